@@ -33,7 +33,7 @@ Except for 06bdbae, they are dev builds. Other work on the machine changed a cor
 **CPU is a second capacity** (`crates/relay/src/cpu.rs`). Each kind of work has a nominal cost. The nominal cost of all that is done, over the share of time that the threads are runnable, is the relay's speed.
 Only work that cannot be shed counts against it, with promised assignments and new cameras counted before they show. The recorder has its own estimate.
 
-**Handshakes get the time that is left** (`crates/node/src/transport/accept_queue.rs`). First packets wait, undecrypted, until a tick's media is done, and then get 1 ms, the newest first.
+**Handshakes get the time that is left** (`crates/transport/src/transport/accept_queue.rs`). First packets wait, undecrypted, until a tick's media is done, and then get 1 ms, the newest first.
 Ticks lengthen as the core fills, so no rate has to be learned. Other relays' handshakes do not wait. The limit of 1,400 a second remains only to share them fairly among addresses.
 
 A thread that has read 32 batches in one tick drops reports older than 50 ms, so that the kernel need not drop new ones. What that gains by itself was not measured.

@@ -58,7 +58,7 @@ secrets to the fast path ([relay-cost.md](relay-cost.md) says why not the keys) 
 are passed to quinn in packets of their own numbering, and acknowledgements of quinn's few packets
 are translated. quinn's own congestion control came back, since it now sees only the stream.
 
-What had to be got right, each with a test in `crates/node/tests/transport`:
+What had to be got right, each with a test in `crates/transport/tests/transport`:
 
 - Stand-in keys accept anything, so a packet counts as opened only if it ends in a secret that never
   leaves the process.
@@ -95,7 +95,7 @@ connections, for five seconds.
 
 **The problem.** The fast path seals and acknowledges QUIC packets itself. Stock clients worked with it, but
 that shows only what honest peers do. We read it again as an attacker would, asking at each step what quinn would have
-done with the same packet. Each fault below has a test in `fastpath/tests.rs` or `crates/node/tests/transport`, but for the
+done with the same packet. Each fault below has a test in `fastpath/tests.rs` or `crates/transport/tests/transport`, but for the
 count of forgeries and the timing, which no test can reach.
 
 | Found | Harm | Now |

@@ -56,7 +56,7 @@ train() {
 check_profile_applied() {
   local hot crate
   hot=$("$tools/llvm-objdump" --syms "$program" | grep -F .text.hot || true)
-  for crate in proto cc client relay node lab; do
+  for crate in proto cc client relay transport lab; do
     [[ $hot == *panorelay_$crate* ]] || { rm "$program" && fail "the profile did not apply to $crate"; }
   done
 }

@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code, reason = "only its reading half is fuzzed")]
-#[path = "../../crates/node/src/transport/fastpath/frames.rs"]
+#[path = "../../crates/transport/src/transport/fastpath/frames.rs"]
 mod frames;
 
 use frames::{Frame, Frames, short_packet_start};

@@ -2,15 +2,15 @@
 //! after their checksums are made.
 #![no_main]
 
-#[path = "../../crates/node/src/recording/crc.rs"]
+#[path = "../../crates/storage/src/recording/crc.rs"]
 mod crc;
 #[allow(dead_code, reason = "only its reading half is fuzzed")]
-#[path = "../../crates/node/src/recording/log.rs"]
+#[path = "../../crates/storage/src/recording/log.rs"]
 mod log;
 #[allow(dead_code, reason = "the archive alone copies records")]
-#[path = "../../crates/node/src/recording/record.rs"]
+#[path = "../../crates/storage/src/recording/record.rs"]
 mod record;
-#[path = "../../crates/node/src/recording/scan.rs"]
+#[path = "../../crates/storage/src/recording/scan.rs"]
 mod scan;
 
 use std::fs::File;

@@ -25,4 +25,4 @@ Up to 32 MiB more are copied again. What is still believed rests on a checksum a
 
 Tests: `a_camera_that_foresees_two_damages_to_a_log_without_marks_cannot_forge_a_frame`, `frames_that_their_relay_is_not_sure_of_count_only_if_another_copy_is_the_same`,
 `a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_payload`, `a_frame_that_may_be_from_a_payload_is_out_of_reach_and_not_lost`, and
-`a_damaged_log_without_marks_takes_no_frame_from_a_payload` with those around it in `crates/node/src/recording/tests/recovery.rs`.
+`a_damaged_log_without_marks_takes_no_frame_from_a_payload` with those around it in `crates/storage/src/recording/tests/recovery.rs`.

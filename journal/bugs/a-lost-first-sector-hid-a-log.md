@@ -13,4 +13,4 @@ Each log still has a mark of its own. Frames without a manifest count as out of 
 **Cost.** One more file, which earlier releases ignore. Logs that were begun without it, or whose `marks` is lost too, are recovered as before.
 
 **Tests.** `a_small_log_that_loses_its_first_sector_keeps_its_other_frames_and_its_end`, `a_log_that_was_not_begun_under_the_directorys_secret_is_not_cut_by_it` and
-`intact_frames_whose_only_manifest_is_damaged_do_not_pass_for_lost` in `crates/node/src/recording/tests/recovery.rs`.
+`intact_frames_whose_only_manifest_is_damaged_do_not_pass_for_lost` in `crates/storage/src/recording/tests/recovery.rs`.

@@ -12,4 +12,4 @@ is over 40 ms, and QUIC slows down. It always leaves the recorder a tenth of the
 **Cost.** Where the card would have lost anyone's packets, the recorder now loses its own.
 
 **Tests.** `a_recorders_retransmissions_and_the_bases_do_not_overflow_the_network_card` in `bucket.rs`, and `a_socket_behind_a_gate_sends_no_more_than_the_card_can_queue_but_still_acknowledges`
-in `crates/node/src/socket.rs`. Other fixes had moved trial 9723 so that it passed before this one, and no whole trial is known that shows the difference.
+in `crates/transport/src/socket.rs`. Other fixes had moved trial 9723 so that it passed before this one, and no whole trial is known that shows the difference.

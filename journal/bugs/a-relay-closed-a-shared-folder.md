@@ -8,4 +8,4 @@ Reports: none; found while trying to break the fix that keeps recordings private
 
 **Fix.** A folder with the sticky bit is left as it is, with a warning. What the relay creates in it is still private, by its umask. Files that an earlier release left there stay readable.
 
-**Test.** `a_folder_is_closed_to_others_unless_it_is_there_for_all` in `node/src/private.rs`.
+**Test.** `a_folder_is_closed_to_others_unless_it_is_there_for_all` in `storage/src/private.rs`.

@@ -24,5 +24,5 @@ And `drained` was written only with `has_left`, which needs a disk that takes th
 (`known_issue_a_deletion_that_no_upgraded_relay_saw_is_undone_if_all_stop_for_the_upgrade`). The third rule was the attempt at that, and mends it for a rolling upgrade.
 Without its condition it would mend this too, but a relay that was down while another was added and lost finds the very same, and would then leave out that one's takes in silence.
 
-Tests: in `crates/node/src/etcd/tests.rs`, `a_removal_from_before_a_relays_return_is_not_believed_after_a_restart_either`, `the_roll_is_mended_after_the_records_of_an_earlier_release` and `a_removal_that_only_an_earlier_release_has_seen_outlasts_the_upgrade`;
+Tests: in `crates/membership/src/etcd/tests.rs`, `a_removal_from_before_a_relays_return_is_not_believed_after_a_restart_either`, `the_roll_is_mended_after_the_records_of_an_earlier_release` and `a_removal_that_only_an_earlier_release_has_seen_outlasts_the_upgrade`;
 with a real etcd, `a_relay_that_cannot_write_its_list_is_on_the_roll_as_drained_all_the_same`.

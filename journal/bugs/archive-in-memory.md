@@ -9,4 +9,4 @@ A folder counted as another machine's unless it was on a list of local kinds.
 Now it counts as the relay's own unless the mount table shows a cluster file system, or NFS or SMB from an address that is neither this machine's nor a member's. Other shares, such as those through FUSE or a local tunnel,
 now need `--trust-archive-disk`. The NFS and SMB cases were tried on lines of a mount table, not on real mounts. A relay in a container cannot know its host's other addresses, which was [mended later](archive-on-a-relays-host.md).
 
-Tests: those of `crates/node/src/recording/archive/mount.rs`, and `a_share_that_is_served_from_a_members_address_is_no_replica` in `crates/recorder/tests/recording/doubt.rs`.
+Tests: those of `crates/storage/src/recording/archive/mount.rs`, and `a_share_that_is_served_from_a_members_address_is_no_replica` in `crates/recorder/tests/recording/doubt.rs`.

@@ -26,4 +26,4 @@ would lose a live call's frames whenever it is down. If the camera began a new t
 
 Tests: `an_end_that_an_earlier_release_may_have_presumed_for_an_idle_camera_is_marked_as_unsure`, `an_end_that_an_earlier_release_presumed_does_not_pass_for_the_cameras`, `an_end_that_a_camera_gave_after_frames_that_it_gave_up_is_believed`,
 `the_archive_alone_does_not_pass_a_reopened_take_for_whole`, `an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_end` and
-`new_relays_do_not_vouch_for_the_old_end_of_a_reopened_take_either` in `crates/recorder/tests/recording/doubt.rs`, and `objects_past_a_takes_end_reopen_it_unless_its_manifest_knows_of_them` in `crates/node/src/recording/archive/tests.rs`.
+`new_relays_do_not_vouch_for_the_old_end_of_a_reopened_take_either` in `crates/recorder/tests/recording/doubt.rs`, and `objects_past_a_takes_end_reopen_it_unless_its_manifest_knows_of_them` in `crates/storage/src/recording/archive/tests.rs`.

@@ -8,4 +8,4 @@ Takes were found by their manifests alone.
 
 Now a listing first looks which takes have frames, and names any without a manifest as damaged. It costs one more request for each call that is listed. A take of which the archive has nothing at all cannot be missed.
 
-Test: `a_take_whose_manifests_are_missing_is_named_as_long_as_it_has_frames`, in `crates/node/src/recording/archive/tests.rs`.
+Test: `a_take_whose_manifests_are_missing_is_named_as_long_as_it_has_frames`, in `crates/storage/src/recording/archive/tests.rs`.

@@ -8,4 +8,4 @@ Reports: none; found while reading the limits on a first message. The fixes of a
 
 **Fix.** The rulings in a ticket are one run of hexadecimal digits.
 
-**Test.** `a_ticket_with_all_its_rulings_passes_beside_the_longest_token`, in `node/src/transport/standing.rs`.
+**Test.** `a_ticket_with_all_its_rulings_passes_beside_the_longest_token`, in `transport/src/transport/standing.rs`.

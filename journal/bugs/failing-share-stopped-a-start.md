@@ -6,4 +6,4 @@ With a FUSE mount whose server had died, a relay exited with "File exists". A sh
 
 Now the errors that a share or a failing disk gives (`EIO`, `ESTALE`, `ENOTCONN` and their like) mean that the archive is down, and the relay starts.
 
-Test: `a_relay_starts_while_its_share_answers_with_errors`, in `crates/node/src/recording/archive/bad_disk.rs`.
+Test: `a_relay_starts_while_its_share_answers_with_errors`, in `crates/storage/src/recording/archive/bad_disk.rs`.

@@ -15,5 +15,5 @@ It offers that frame again only every ten minutes, since each try downloads the 
 **Cost:** each holder downloads each object once, so three reads of all that is archived where there were none. Each check also gets the take's manifests, usually one or two, and reads the frames from the relay's disk.
 Frames of a running take are dropped by whole stretches, or each object would be read four times, so a disk holds up to 4 s more. Damage that comes after the last holder's check is still the archive's own affair.
 
-Tests: `the_check_before_a_drop_reads_the_objects` and the others in `crates/node/src/recording/archive/check_tests.rs`; `each_holder_reads_each_stretch_back_once`;
+Tests: `the_check_before_a_drop_reads_the_objects` and the others in `crates/storage/src/recording/archive/check_tests.rs`; `each_holder_reads_each_stretch_back_once`;
 `a_home_keeps_a_frame_that_the_archive_has_otherwise_and_reads_fail_even_once_it_is_gone`.

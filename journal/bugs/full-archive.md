@@ -6,4 +6,4 @@ Each retry of a take's first upload wrote another manifest, until no byte was fr
 
 Now an open take's manifest is stored once, and frames leave a folder 1 MiB free. If a tombstone does not fit, the take's frames are removed first. A full archive counts as down, so a relay starts.
 
-Tests: `crates/node/src/recording/archive/bad_disk.rs`, and `retries_of_a_takes_first_upload_store_one_manifest` in `crates/node/src/recording/archive/tests.rs`.
+Tests: `crates/storage/src/recording/archive/bad_disk.rs`, and `retries_of_a_takes_first_upload_store_one_manifest` in `crates/storage/src/recording/archive/tests.rs`.

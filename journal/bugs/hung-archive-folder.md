@@ -6,6 +6,6 @@ With the folder hung as a hard NFS mount hangs, even `fetch --partial` of frames
 
 Now every request has one: 10 s in a folder and 30 s in a bucket, and more for large objects. Opening a folder has 5 s. A call that is stuck keeps its thread, so no more than 128 are begun, and nothing waits for them at exit.
 
-Tests: `every_request_to_a_store_that_hangs_ends` and `a_hung_folder_is_given_only_so_many_calls`, in `crates/node/src/recording/archive/tests.rs`.
+Tests: `every_request_to_a_store_that_hangs_ends` and `a_hung_folder_is_given_only_so_many_calls`, in `crates/storage/src/recording/archive/tests.rs`.
 
 The kernel has the last word. On a hung FUSE mount that another process is already waiting for, a command reports its error, but a thread of it cannot be ended until the mount is released.

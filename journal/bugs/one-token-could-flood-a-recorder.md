@@ -9,11 +9,11 @@ Readers that took nothing could each leave 128 MiB in memory. And readers that k
 
 **Fix.** All who have proved one right over one call share one allowance, so a reader cannot delay the camera.
 
-- A message is paid for by its length before it is read ([`pace.rs`](../../crates/node/src/transport/pace.rs)). Meanwhile QUIC's flow control holds the sender back, so nothing is refused. A camera's frames do not come this way.
+- A message is paid for by its length before it is read ([`pace.rs`](../../crates/transport/src/transport/pace.rs)). Meanwhile QUIC's flow control holds the sender back, so nothing is refused. A camera's frames do not come this way.
 - Reads wait while 64 MiB are on their way to the call's readers ([`clients.rs`](../../crates/recorder/src/inbound/clients.rs)). Those have one turn in the outbox together, and do not count against replicas.
 - They may have 256 connections. One more reader is refused as `full`, and one more camera closes the oldest.
 - A first message must be a hello.
 
 **Cost.** One call's readers get about 13,000 frames a second from each relay.
 
-**Tests.** All of `crates/node/tests/transport/pace.rs` and `crates/recorder/tests/recording/floods.rs`.
+**Tests.** All of `crates/transport/tests/transport/pace.rs` and `crates/recorder/tests/recording/floods.rs`.

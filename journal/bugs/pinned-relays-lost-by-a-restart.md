@@ -12,5 +12,5 @@ The cost: pinning one relay now means trusting its member list, and a private ke
 knows, because all were wiped while it was away, cannot tell them from strangers, and needs new pins.
 
 **Test.** `a_pinned_relay_vouches_for_one_that_was_wiped_and_a_stranger_for_nobody` and `a_relay_believes_no_certificate_that_a_client_names` in
-`crates/node/tests/transport/trust.rs`; `a_relay_that_signs_its_own_certificate_has_the_same_after_a_restart` and `a_relay_that_records_nothing_keeps_its_certificate_too`
+`crates/transport/tests/transport/trust.rs`; `a_relay_that_signs_its_own_certificate_has_the_same_after_a_restart` and `a_relay_that_records_nothing_keeps_its_certificate_too`
 in `crates/cli/tests/cluster/access.rs`.

@@ -29,4 +29,4 @@ A relay that was killed in its drain counts as lost if another joins, or returns
 If etcd's data and every last known list are lost at once, nothing is left that knew of the members: that is a new cluster, until one of them returns. Nor does an empty etcd know of a removal, so an old list then still brings the relay back, aloud.
 
 Tests: with a real etcd `relays_that_were_all_lost_at_once_are_missed_by_one_that_joins_later`, `lost_relays_are_put_on_the_roll_of_an_etcd_that_has_lost_its_data` and `a_relay_that_was_down_does_not_undo_the_deletion_of_a_lost_one`;
-the last four of `crates/node/src/etcd/tests.rs`; and `a_new_disk_does_not_answer_for_a_member_that_it_hears_of_only_once_that_is_lost`.
+the last four of `crates/membership/src/etcd/tests.rs`; and `a_new_disk_does_not_answer_for_a_member_that_it_hears_of_only_once_that_is_lost`.

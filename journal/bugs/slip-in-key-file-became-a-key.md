@@ -9,4 +9,4 @@ Reports: access-7.
 **Fix.** A line is a key only if it is ASCII without a space or a full stop, and does not look like part of a token or like a stream key. `revoked` takes one whole token.
 Anything else makes the file invalid, which ingests and `serve` now log too. The cost: a passphrase with spaces is no longer a key, and a relay that has one does not start.
 
-**Test.** `a_slip_in_a_revoked_line_is_an_error_and_never_a_key`, in `crates/node/src/key_file.rs`.
+**Test.** `a_slip_in_a_revoked_line_is_an_error_and_never_a_key`, in `crates/membership/src/key_file.rs`.

@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { weeklyHashes } from "../src/net/certificate";
 
-/** What `crates/node/src/tls/weekly.rs` makes of this key at this time. */
+/** What `crates/transport/src/tls/weekly.rs` makes of this key at this time. */
 const [KEY, THEN_MS] = ["07".repeat(91), 1_800_000_000_000];
 const SHOWN = "00120675a334b7194a9809d183b3c1dce535ceafc27f16467aeebcb4ecc791fb";
 

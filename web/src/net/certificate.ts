@@ -1,6 +1,6 @@
 /**
  * The certificates of a relay that no authority vouches for. It shows a new one each week, which
- * follows from its public key: the twin of `crates/node/src/tls/weekly.rs`.
+ * follows from its public key: the twin of `crates/transport/src/tls/weekly.rs`.
  */
 
 const DAY_MS = 86_400_000;

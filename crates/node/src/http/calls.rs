@@ -16,8 +16,8 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::bearer;
+use super::operator::Stopping;
 use crate::relay::Control;
-use crate::runner::Stopped;
 
 /// How long an answer waits for the relay to find the call, and for a decision to be confirmed.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ async fn list_seats(
     Path(call): Path<CallName>,
     Query(Page { after, limit }): Query<Page>,
     headers: HeaderMap,
-) -> Result<Response, Stopped> {
+) -> Result<Response, Stopping> {
     match refusal(&relay, &call, &headers) {
         Some(refusal) => Ok(refusal),
         None => Ok(Json(relay.occupants(&call, (after, limit)).await?).into_response()),
@@ -67,7 +67,7 @@ async fn rule(
     relay: State<Arc<Control>>,
     Path((call, seat, ruling)): Path<(CallName, u64, Ruling)>,
     headers: HeaderMap,
-) -> Result<Response, Stopped> {
+) -> Result<Response, Stopping> {
     let order = Some(Order::Rule(ParticipantId(seat), ruling));
     obey(relay, Path(Target { call, order }), headers).await
 }
@@ -76,7 +76,7 @@ async fn obey(
     State(relay): State<Arc<Control>>,
     Path(Target { call, order }): Path<Target>,
     headers: HeaderMap,
-) -> Result<Response, Stopped> {
+) -> Result<Response, Stopping> {
     if let Some(refusal) = refusal(&relay, &call, &headers) {
         return Ok(refusal);
     }

@@ -25,13 +25,16 @@ type Asked = State<Arc<Control>>;
 pub(super) fn routes(control: &Arc<Control>, sync_log: Option<PathBuf>) -> Router<Arc<Control>> {
     Router::new()
         .route("/status", get(async |relay: Asked| Json(relay.cluster_status().await)))
-        .route("/status/relay", get(async |relay: Asked| relay.status().await.map(Json)))
+        .route(
+            "/status/relay",
+            get(async |relay: Asked| relay.status().await.map(Json).map_err(Stopping::from)),
+        )
         .route("/metrics", get(metrics))
         .route("/sync-log", get(move |relay| testify(relay, sync_log)))
         .route_layer(middleware::from_fn_with_state(control.clone(), guard))
 }
 
-async fn metrics(relay: Asked) -> Result<impl IntoResponse, Stopped> {
+async fn metrics(relay: Asked) -> Result<impl IntoResponse, Stopping> {
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], relay.metrics().await?))
 }
 
@@ -60,7 +63,16 @@ async fn guard(relay: Asked, request: Request, next: Next) -> Response {
     next.run(request).await
 }
 
-impl IntoResponse for Stopped {
+/// The answer of a relay whose threads have stopped.
+pub(super) struct Stopping;
+
+impl From<Stopped> for Stopping {
+    fn from(_: Stopped) -> Self {
+        Self
+    }
+}
+
+impl IntoResponse for Stopping {
     fn into_response(self) -> Response {
         (StatusCode::SERVICE_UNAVAILABLE, "the relay is stopping\n").into_response()
     }

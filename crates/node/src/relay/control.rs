@@ -14,10 +14,10 @@ use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
 
 use super::event_log::EventCounts;
-use super::members::read_members;
 use crate::clock;
 use crate::etcd::Listed;
 use crate::keys::Keys;
+use crate::members::read_members;
 use crate::recording::{RecorderThreads, Tap};
 use crate::runner::Handle;
 use crate::store::StoreClient;

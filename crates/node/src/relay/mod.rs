@@ -4,7 +4,6 @@ mod cluster;
 mod control;
 mod decisions;
 mod event_log;
-mod members;
 mod metrics;
 mod one_port;
 mod shard;
@@ -16,10 +15,10 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use crate::members::{MembersError, parse_member, read_members, write_members};
 pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
 pub use control::Control;
 use control::authority;
-pub use members::{MembersError, parse_member, read_members, write_members};
 
 use panorelay_proto::member::{Member, Web};
 use panorelay_recorder::{ArchiveMode, Recorder, Redundancy};

@@ -1,0 +1,167 @@
+//! The catalog in etcd: which member is asked, how long it is waited for, and compaction.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::future::select_all;
+use panorelay_store::{Applied, Op, Outcome, Revision};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::etcd_pages::Pages;
+use super::{RUNTIME, etcd_restore};
+use panorelay_membership::etcd::{Client, Config, EtcdError, TIMEOUT, Tls, Uri};
+
+/// A request that etcd has passed to a dead leader is never answered, and saving pauses until it is
+/// given up. So the wait is this short, unless etcd has lately been slow.
+const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// How soon a member that had no leader is asked again. The pause then doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+/// A connection mends itself unseen. So one that has been unused for this long may reach a restored etcd.
+const RECHECK_AFTER: Duration = Duration::from_secs(2);
+/// Commits add about 1 MB of history a second, and etcd stops at 2 GiB.
+const COMPACT_EVERY: Duration = Duration::from_secs(30);
+
+pub(super) struct EtcdStore {
+    session: Arc<Session>,
+    _tasks: JoinSet<()>,
+}
+
+struct Session {
+    /// The member in use, or why there is none.
+    member: watch::Sender<Result<Arc<Client>, String>>,
+    /// How long the next request is waited for. It adapts as TCP's retransmission timeout does.
+    timeout: Mutex<Duration>,
+    answered_at: Mutex<Instant>,
+    /// What the keys of the catalog begin with.
+    prefix: String,
+    pages: Pages,
+}
+
+impl EtcdStore {
+    pub fn start(config: &Config) -> Self {
+        let member = watch::Sender::new(Err("no member of etcd has answered".into()));
+        let root = format!("/{}/", config.cluster);
+        let (timeout, answered_at) = (Mutex::new(TIMEOUT), Mutex::new(Instant::now()));
+        let session = Arc::new(Session {
+            member,
+            timeout,
+            answered_at,
+            prefix: format!("{root}catalog/"),
+            pages: Pages::default(),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(session.clone().keep_connected(config.clone()), RUNTIME.handle());
+        tasks.spawn_on(session.clone().keep_compacting(root), RUNTIME.handle());
+        Self { session, _tasks: tasks }
+    }
+
+    pub async fn transact(&self, ops: Vec<Op>) -> Result<Applied, String> {
+        self.session.transact(&self.session.prefix, &ops).await
+    }
+}
+
+impl Session {
+    async fn transact(&self, prefix: &str, ops: &[Op]) -> Result<Applied, String> {
+        let (began, mut members) = (Instant::now(), self.member.subscribe());
+        let timeout = *self.timeout.lock().expect("no holder panics");
+        drop(timeout_at(began + timeout, members.wait_for(Result::is_ok)).await);
+        let member = members.borrow().clone()?;
+        let sent = Instant::now();
+        let result = match timeout_at(sent + timeout, self.run(&member, prefix, ops)).await {
+            Ok(result) => result.map_err(|error| error.to_string()),
+            Err(_) => Err(format!("etcd gave no answer within {timeout:.1?}")),
+        };
+        let wanted = sent.elapsed().mul_f64(if result.is_ok() { 3.0 } else { 1.5 });
+        let mut next = self.timeout.lock().expect("no holder panics");
+        *next = wanted.max(next.mul_f64(0.8)).clamp(MIN_TIMEOUT, TIMEOUT);
+        if let Err(why) = &result {
+            self.give_up(&member, why);
+        }
+        result
+    }
+
+    async fn run(&self, member: &Client, prefix: &str, ops: &[Op]) -> Result<Applied, EtcdError> {
+        let answered_at = || self.answered_at.lock().expect("no holder panics");
+        if answered_at().elapsed() > RECHECK_AFTER {
+            etcd_restore::check(member, &self.prefix).await?;
+            *answered_at() = Instant::now();
+        }
+        let applied = self.pages.run(member, prefix, ops).await?;
+        *answered_at() = Instant::now();
+        Ok(applied)
+    }
+
+    fn give_up(&self, failed: &Arc<Client>, why: &str) {
+        self.member.send_if_modified(|member| {
+            let is_in_use = member.as_ref().is_ok_and(|it| Arc::ptr_eq(it, failed));
+            if is_in_use {
+                *member = Err(why.into());
+            }
+            is_in_use
+        });
+    }
+
+    /// Whenever no member is in use, takes the first that can read. That one is near, and has a leader.
+    async fn keep_connected(self: Arc<Self>, config: Config) {
+        let mut members = self.member.subscribe();
+        while members.wait_for(Result::is_err).await.is_ok() {
+            let mut urls = Vec::from_iter(&config.urls);
+            fastrand::shuffle(&mut urls);
+            let reach = |url| Box::pin(self.reach(url, &config.tls));
+            let (client, ..) = select_all(urls.into_iter().map(reach)).await;
+            self.member.send_modify(|member| *member = Ok(Arc::new(client)));
+            // An etcd that reads but refuses to write, as a full one does, is not dialled in a loop.
+            sleep(MIN_TIMEOUT / 2).await;
+        }
+    }
+
+    async fn reach(&self, url: &Uri, tls: &Tls) -> Client {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            match probe(url, tls, &self.prefix).await {
+                Ok(client) => {
+                    *self.answered_at.lock().expect("no holder panics") = Instant::now();
+                    return client;
+                }
+                Err(error) => self.member.send_modify(|member| *member = Err(error.to_string())),
+            }
+            sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
+            pause = (pause * 2).min(MIN_TIMEOUT);
+        }
+    }
+
+    /// Compacts as Kubernetes' API servers do: whoever finds a key unchanged for a whole period
+    /// writes it anew, and drops the history from before its last write.
+    async fn keep_compacting(self: Arc<Self>, root: String) {
+        let key = || "compaction".to_owned();
+        let mut seen = Revision::ABSENT;
+        loop {
+            sleep(COMPACT_EVERY).await;
+            let (then, otherwise) = (vec![Op::Put(key(), Vec::new())], vec![Op::Get(key())]);
+            let claim = [Op::If { unchanged: vec![(key(), seen)], then, otherwise }];
+            let Ok(applied) = self.transact(&root, &claim).await else { continue };
+            if let [Outcome::Otherwise(read)] = &applied.outcomes[..]
+                && let [Outcome::Got(entry)] = &read[..]
+            {
+                seen = entry.as_ref().map_or(Revision::ABSENT, |it| it.revision);
+                continue;
+            }
+            let (old, member) = (seen, self.member.borrow().clone());
+            seen = applied.revision;
+            if let Some(member) = member.ok().filter(|_| old != Revision::ABSENT)
+                && let Err(error) = Client::clone(&member).compact(old.0 as i64).await
+            {
+                tracing::debug!(%error, "cannot compact etcd");
+            }
+        }
+    }
+}
+
+/// Connects to a member, and checks that it reaches a leader and has not been restored.
+async fn probe(url: &Uri, tls: &Tls, prefix: &str) -> Result<Client, EtcdError> {
+    let client = Client::connect(url, tls).await?;
+    etcd_restore::check(&client, prefix).await?;
+    Ok(client)
+}

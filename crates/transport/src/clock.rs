@@ -1,0 +1,46 @@
+//! This process's monotonic clock, in the core's units.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use panorelay_proto::units::{Time, TimeDelta};
+use rustix::time::{ClockId, Timespec, clock_gettime};
+
+static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// The time since this process first asked.
+pub fn now() -> Time {
+    Time(START.elapsed().as_micros() as i64)
+}
+
+/// Milliseconds since 1970, by this machine's calendar, which may be wrong and may jump.
+pub fn calendar_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// How long the machine has been suspended since it booted. [`now`] stands still meanwhile.
+pub fn suspended() -> TimeDelta {
+    let micros = |it: Timespec| it.tv_sec * 1_000_000 + it.tv_nsec / 1000;
+    let since_boot = micros(clock_gettime(ClockId::Boottime));
+    TimeDelta(since_boot - micros(clock_gettime(ClockId::Monotonic)))
+}
+
+/// A span as the standard library's `Duration`; zero if it is negative.
+pub fn duration(span: TimeDelta) -> Duration {
+    Duration::from_micros(span.0.max(0) as u64)
+}
+
+/// Sleeps until [`now`] reaches `time`.
+pub fn sleep_until(time: Time) {
+    std::thread::sleep(duration(time - now()));
+}
+
+pub(crate) fn instant(time: Time) -> Instant {
+    *START + duration(time - Time(0))
+}
+
+/// Rounds up, so that a timer has always expired at the time returned for it.
+pub fn time(instant: Instant) -> Time {
+    let since = instant.saturating_duration_since(*START);
+    Time(since.as_secs() as i64 * 1_000_000 + i64::from(since.subsec_nanos().div_ceil(1000)))
+}

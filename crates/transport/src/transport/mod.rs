@@ -1,0 +1,227 @@
+//! QUIC for any [`Machine`], without a socket or a clock: packets and the time in, packets out.
+//!
+//! A [`Host`] is a machine with its connections. Whoever owns the socket feeds it, so a link
+//! shaper fits below it, and thousands of hosts can share one socket: see [`tag_of`].
+//!
+//! A packet comes in through `tick`, which has `fastpath` decrypt it. Its datagrams go straight to
+//! the machine, and all other frames to quinn, whose state `connection` turns into events. Bursts
+//! leave through `path`. With [`PacketPath::Quinn`], quinn handles whole packets instead.
+
+mod accept_queue;
+mod acquaintances;
+mod config;
+mod connection;
+mod endpoint;
+mod fastpath;
+mod handshake_limiter;
+mod ids;
+mod open_window;
+mod pace;
+pub mod params;
+mod path;
+mod standing;
+mod stream;
+mod tick;
+mod timers;
+mod tunnel;
+mod unproven;
+mod webtransport;
+
+use std::net::SocketAddr;
+
+use accept_queue::AcceptQueue;
+pub use config::{Config, NATIVE_PROTOCOL, PacketPath};
+use connection::Connection;
+use endpoint::Endpoint;
+pub use handshake_limiter::network;
+pub use ids::{tag_for, tag_of};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::units::Time;
+use tick::Tick;
+pub use tunnel::Tunnels;
+
+use crate::packet::Batch;
+pub use crate::packet::{Burst, MAX_PACKET_BYTES, Packet, Sink};
+
+/// A machine and its connections. Times are never negative and never go back.
+pub struct Host<M> {
+    machine: M,
+    endpoint: Endpoint,
+    unaccepted: AcceptQueue,
+    /// Those who say that they have yet to be admitted wait apart, behind all others.
+    newcomers: AcceptQueue,
+}
+
+impl<M: Machine> Host<M> {
+    /// A host with a socket to itself.
+    pub fn new(config: &Config, machine: M) -> Self {
+        Self::tagged(config, fastrand::u32(..), machine)
+    }
+
+    /// A host that shares its socket or its port: [`tag_of`] gives `tag` for every packet meant for it.
+    pub fn tagged(config: &Config, tag: u32, machine: M) -> Self {
+        let (unaccepted, newcomers) = Default::default();
+        Self { machine, endpoint: Endpoint::new(config, tag), unaccepted, newcomers }
+    }
+
+    /// The machine.
+    pub fn machine(&self) -> &M {
+        &self.machine
+    }
+
+    /// The machine, for calls that need no network.
+    pub fn machine_mut(&mut self) -> &mut M {
+        &mut self.machine
+    }
+
+    /// Asks the processor for what the next tick of a viewer's host will use.
+    pub fn prefetch(&self) {
+        self.endpoint.prefetch();
+        self.machine.prefetch();
+    }
+
+    /// Names the addresses from which other relays dial. Their paths are probed for jumbo frames.
+    pub fn set_relays(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
+        self.endpoint.relays = addresses.into_iter().collect();
+    }
+
+    /// Takes in one packet.
+    pub fn receive(&mut self, now: Time, packet: Packet<'_>, sink: Sink<'_>) {
+        self.tick(now, sink, |machine, net| net.receive(packet, machine));
+    }
+
+    /// Takes in packets that arrived together. It costs less than taking each in by itself.
+    pub fn receive_all<'a>(
+        &mut self,
+        now: Time,
+        packets: impl Iterator<Item = Packet<'a>>,
+        sink: Sink<'_>,
+    ) {
+        self.tick(now, sink, |machine, net| {
+            for packet in packets {
+                net.receive(packet, machine);
+            }
+        });
+    }
+
+    /// As [`Self::receive_all`], for a thread that may be short of time. Packets that would begin a
+    /// client's connection wait for [`Self::accept`]. If the packets `are_stale`, viewers' reports
+    /// among them are dropped.
+    pub fn receive_urgent<'a>(
+        &mut self,
+        now: Time,
+        packets: impl Iterator<Item = Packet<'a>>,
+        are_stale: bool,
+        sink: Sink<'_>,
+    ) {
+        let mut net = Tick::new(&mut self.endpoint, now, sink);
+        net.drops_reports = are_stale;
+        for packet in packets {
+            if !net.endpoint.is_from_new_client(now, packet) {
+                net.receive(packet, &mut self.machine);
+            } else if ids::is_from_newcomer(packet.bytes) {
+                self.newcomers.push(now, packet);
+            } else {
+                self.unaccepted.push(now, packet);
+            }
+        }
+        net.finish(&mut self.machine);
+    }
+
+    /// Takes in the newest packet that waits to begin a connection. Returns whether there was one.
+    pub fn accept(&mut self, now: Time, sink: Sink<'_>) -> bool {
+        let next = self.unaccepted.pop(now).or_else(|| self.newcomers.pop(now));
+        let Some((origin, bytes)) = next else { return false };
+        self.receive(now, Packet { bytes: &bytes, ..origin }, sink);
+        true
+    }
+
+    /// Refuses a newcomer without a handshake, if more wait than the machine has room or time for.
+    /// Returns whether it did.
+    pub fn refuse_newcomer(&mut self, now: Time, sink: Sink<'_>) -> bool {
+        let next = self.newcomers.pop_excess(now, &self.machine);
+        let Some((origin, bytes)) = next else { return false };
+        self.endpoint.refuse(now, Packet { bytes: &bytes, ..origin }, sink);
+        true
+    }
+
+    /// Asks the processor for what taking in these packets needs. It changes nothing.
+    pub fn prefetch_for<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
+        let mut slots: Batch<_> = packets.filter_map(ids::slot_of).collect();
+        slots.dedup();
+        let connections = || slots.iter().filter_map(|&slot| self.endpoint.peek(slot));
+        connections().for_each(prefetch);
+        connections().for_each(Connection::prefetch_for_opening);
+        self.machine.prefetch_for(&connections().map(|it| it.id).collect::<Batch<_>>());
+    }
+
+    /// Does whatever is due, for the machine and for its connections.
+    pub fn wake(&mut self, now: Time, sink: Sink<'_>) {
+        self.tick(now, sink, |machine, net| {
+            if machine.deadline() <= now {
+                machine.wake(now, net);
+            }
+            net.expire(machine);
+        });
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.machine.deadline().min(self.endpoint.deadline())
+    }
+
+    /// Calls the machine with the network at hand.
+    pub fn act<T>(
+        &mut self,
+        now: Time,
+        sink: Sink<'_>,
+        action: impl FnOnce(&mut M, &mut dyn Net) -> T,
+    ) -> T {
+        self.tick(now, sink, |machine, net| action(machine, net))
+    }
+
+    /// Tells every peer that this host is gone. The machine hears nothing of it.
+    pub fn shut_down(&mut self, now: Time, sink: Sink<'_>) {
+        self.tick(now, sink, |_, net| net.abort_all());
+    }
+
+    /// How many connections it has, counting those that are opening or closing.
+    pub fn connections(&self) -> usize {
+        self.endpoint.connections()
+    }
+
+    /// Gives the machine a connection that something other than QUIC carries.
+    pub fn open_tunnel(&mut self, now: Time, sink: Sink<'_>) -> ConnId {
+        let conn = self.endpoint.tunnels.open();
+        self.act(now, sink, |machine, net| machine.handle(now, conn, Event::Opened, net));
+        conn
+    }
+
+    /// Takes in one frame from a tunnel. One that is malformed, or empty, ends the tunnel.
+    pub fn receive_frame(&mut self, now: Time, conn: ConnId, frame: &[u8], sink: Sink<'_>) {
+        let decoded = self.endpoint.tunnels.decode(conn, frame);
+        self.tick(now, sink, |machine, net| match decoded {
+            Ok(None) => {}
+            Ok(Some(event)) => machine.handle(now, conn, event, net),
+            Err(malformed) => net.fail(conn, malformed),
+        });
+    }
+
+    /// Its ends of its tunnels.
+    pub fn tunnels(&mut self) -> &mut Tunnels {
+        &mut self.endpoint.tunnels
+    }
+
+    fn tick<T>(
+        &mut self,
+        now: Time,
+        sink: Sink<'_>,
+        work: impl FnOnce(&mut M, &mut Tick<'_>) -> T,
+    ) -> T {
+        let mut net = Tick::new(&mut self.endpoint, now, sink);
+        let result = work(&mut self.machine, &mut net);
+        net.finish(&mut self.machine);
+        result
+    }
+}
