@@ -7,7 +7,7 @@ use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::room::{ParticipantId, Role};
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Migration, MigrationCause, SeatUse, Verdict};
 use rustc_hash::FxHashMap;
 
@@ -288,6 +288,10 @@ impl Viewers {
     }
 
     fn prefetch_for_bursts(&self, due: &[(Time, ConnId)], cx: &Context<'_>) {
+        // On a full shard, other viewers have evicted what the last report fetched.
+        if cx.shard.gaps.steady > TimeDelta::ZERO {
+            self.prefetch_for_reports(&due.iter().map(|&(_, conn)| conn).collect::<Batch<_>>());
+        }
         for &(at, conn) in due {
             if let Some(session) = self.sessions.get(&conn).filter(|it| it.alarm.is_for(at))
                 && let Some(cache) =
