@@ -60,3 +60,13 @@ These profiles are of 6 to 14 calls on four cores of a busy VM, whose driver ran
 
 What is left on ext4: the kernel has 32%, the allocator 9%, copies 7 to 8%, the cipher 7 to 8% and the two caches 4%. The allocator's time is nearly all the first touch of a unit's memory, which is a second old when it is used again.
 Only fewer packets from the camera, or fewer replicas, would halve the whole.
+
+## A third search
+
+Two variants ran at once on a busy VM, with five to seven calls each on ext4. Every run was void for a late driver, so these are rough.
+
+| Tried | Gain | Kept |
+|---|---|---|
+| Prefetching units before the recorder reads or copies them, and no clone of the call's name for each of a camera's packets | Those lines were about 3% of the profile. One pair of runs could not show a gain | Yes |
+| jemalloc, which does not touch a block to hand it out | The allocator's share fell by a quarter, but the misses moved to the copies, and the whole took 12% more | No |
+| A loaded recorder waking every 8 ms, not 4 (8a79e4d5) | 3% in a first pair with 12 ms, and none in nine more runs | No: it also needs twice the socket buffer |

@@ -129,3 +129,29 @@ Not built: letting a frame's second burst go on with the first one's bookings (a
 both gaze and spread); and putting off a paused viewer's reports (about 3% of a light viewer, and gaze lag would no longer mean what it says).
 
 **The aims of 1.5 and 2 times are still missed.** The kernel, the cipher and copies are 46% of a full viewer, and what would shorten the rest costs turns.
+
+## A third search
+
+The profiles were of a full viewer, a light one, a shard in overload, and the 400 ms after another relay's death. A read from memory takes 190 ns on this VM, so we looked for misses that nothing overlapped.
+One binary had a switch for each change, and ran beside itself. The gains are differences between the two profiles, since whole runs differ by more than they do. None changes what a relay sends.
+
+| Tried | Gain, by itself | Kept |
+|---|---|---|
+| Crediting a viewer that is taken over with each tile's frames by the word, not 513 times by the bit | That loop was 7% of a shard's CPU just after a death, and in overload, where false alarms restart feeds | Yes |
+| Sealing each packet as the next is written, and prefetching into the next unit too | Copies fell from 4.1% of a full viewer to 2.5% | Yes |
+| Prefetching sessions in stages in the tick | 0.9% of a light viewer | Yes |
+| Prefetching a viewer again before its burst, while there are gaps | 1% on a shard that is 84% busy, in two runs. We had dropped this before, at 0.6% | Yes |
+| Leaving out the zeros of the gaze network's hidden layers | 0.5% of a light viewer, and none of a full one | No |
+| Not prefetching the start of each run | None | No |
+| jemalloc | 5% more CPU, in one void run, and a third more memory | No |
+| Pinning each thread to a core | None, in two pairs of runs | No |
+| Waking every 8 ms, not 4 | 4 and 5% of a full viewer on shards that are 45% busy; with 12 ms, 10% of a light one, in one pair | No |
+
+**Waking.** After 2.5 ms of sleep, a line that had been in the core's cache takes 20 to 26 ns to read, not 4. So a shard that is half idle takes 1,100 µs a second for a light viewer, where a full one takes 540 to 770.
+Longer rests would raise viewers a core on `capacity`, whose shards are a third busy. But they save only time that was spare, a full shard gains nothing, and each report waits 2 ms longer.
+
+**Is admission too careful?** It depends on the moment. With admission by CPU off, one shard carried 1,667 light viewers after a death, with 94% of turns in time, where admission had let in 1,186.
+Half an hour later the same machine carried 1,300 with 88%, and 1,700 with 27%. A quarter of `tour-light` on eight cores admitted about 3,100 of 5,000, and still shed tiles.
+These were single runs beside other work, and all but the one of 1,300 were void. A core's speed varies by a third here, and the fall beyond it is steep, so the margin stays.
+
+Shedding only after 200 ms of lateness, not 20, gave 91% for 88% at 1,300 viewers, but more stalls, and freezes at 1,700. That stays too.
