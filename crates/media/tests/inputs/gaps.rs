@@ -13,7 +13,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::Time;
 
-use crate::camera::{Played, flv, tags};
+use crate::camera::{AAC, Played, clip, flv, tags};
 use crate::endings::{encoder, recorded};
 use crate::late_sound::speak;
 
@@ -120,4 +120,13 @@ fn an_export_tells_of_each_gap_that_it_closes_within_a_take_or_between_two() {
          with any speech that reached no publisher or ingest",
     ];
     assert_eq!(Vec::from_iter(written.remarks.iter().map(ToString::to_string)), expected);
+}
+
+#[test]
+fn the_daily_wrap_of_the_timestamps_of_mpeg_ts_is_no_jump() {
+    let stream = clip(30, &format!("{AAC} -bf 2 -output_ts_offset 95439 -f mpegts"));
+    let played = Played::pushed(Container::MpegTs, stream, 30);
+    played.shows_clip(1);
+    played.hears(1..12);
+    assert_eq!(played.jumps, []);
 }

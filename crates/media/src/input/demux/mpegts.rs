@@ -35,6 +35,7 @@ struct Track {
 #[derive(Default)]
 pub struct MpegTs {
     scanner: Scanner,
+    unwrapper: pes::Unwrapper,
     map_pid: Option<u16>,
     /// What has come of the program association table, and of the program map.
     sections: [Vec<u8>; 2],
@@ -127,6 +128,7 @@ impl MpegTs {
         if is_start {
             let stamps = pes::timestamps(payload);
             (track.is_in_packet, times) = (stamps.is_some(), stamps.flatten());
+            times = times.map(|(stamp, shown_after)| (self.unwrapper.extend(stamp), shown_after));
         }
         let codec = track.is_in_packet.then(|| track.codec.clone())?;
         let begins_picture = match (codec.id, is_start) {

@@ -1,6 +1,29 @@
 //! The headers of the PES packets in MPEG-TS (ITU-T H.222.0, 2.4.3.6).
 
+use super::piece::SECOND;
+
 const STAMP_MASK: i64 = (1 << 33) - 1;
+/// A step that is this near to the whole range of timestamps is their wrap, and no jump.
+const WRAP_TOLERANCE: i64 = 60 * SECOND;
+
+/// Has a stream's timestamps count on where they wrap, every 26.5 hours.
+#[derive(Default)]
+pub struct Unwrapper {
+    last: Option<i64>,
+    wraps: i64,
+}
+
+impl Unwrapper {
+    /// Takes the next timestamp of either track. One that is behind the other may not have wrapped yet.
+    pub fn extend(&mut self, stamp: i64) -> i64 {
+        let step = stamp - self.last.replace(stamp).unwrap_or(stamp);
+        if step.abs() > STAMP_MASK - WRAP_TOLERANCE {
+            // No real stream reaches this limit, which keeps a hostile one from overflowing.
+            self.wraps = (self.wraps - step.signum()) % i64::from(u16::MAX);
+        }
+        stamp + self.wraps * (STAMP_MASK + 1)
+    }
+}
 
 /// The decoding time of a PES packet, and how much later it is shown. None if its header is broken, and
 /// some none if it has no timestamp.

@@ -38,7 +38,7 @@ pub struct Piece {
     pub kind: Kind,
     pub codec: Arc<Codec>,
     /// The decoding time of the packet that it begins, if it begins one. A demuxer gives the camera's
-    /// own timestamp, which wraps as its container's do.
+    /// own timestamp. That of MPEG-TS counts on where the container's wraps.
     pub time: Option<i64>,
     /// How long after that time a picture is shown, if pictures are decoded out of order.
     pub shown_after: i64,
