@@ -246,7 +246,7 @@ impl Export {
         let yielded = mark.filter(|it| it.time_s >= share.shown_until_s);
         // What was said while a picture was shown again goes with the copy that the file has.
         let copy_s = match yielded {
-            Some(mark) => self.overlaps.place_of(mark).or(Some(own_s)),
+            Some(mark) => self.overlaps.place_of(mark, 1.0 / fps).or(Some(own_s)),
             None => mark.and_then(|it| self.places.first_copy(it)),
         };
         let at_s = copy_s.unwrap_or(own_s);

@@ -111,9 +111,11 @@ impl Overlaps {
     }
 
     /// Where a frame that is not shown belongs, if the one before it was of its stream.
-    pub fn place_of(&self, mark: Mark) -> Option<f64> {
+    pub fn place_of(&self, mark: Mark, interval_s: f64) -> Option<f64> {
         let last = self.last.as_ref().filter(|last| last.mark.stream == mark.stream)?;
-        Some((last.at_s + mark.time_s - last.mark.time_s).max(0.0))
+        // Marks are rounded, and a take's packets of sound join only if its frames lie whole intervals apart.
+        let frames = ((mark.time_s - last.mark.time_s) / interval_s).round();
+        Some((last.at_s + frames * interval_s).max(0.0))
     }
 
     /// Notes the place of the next frame.

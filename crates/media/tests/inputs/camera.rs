@@ -161,6 +161,8 @@ pub struct Played {
     pub starts_ms: Vec<i64>,
     /// The mean square of each frame's sound.
     pub powers: Vec<f32>,
+    /// The most that each frame's sound changes from one sample to the next.
+    pub largest_steps: Vec<f32>,
     /// How many frames were repeats, or carried the sound of earlier ones.
     pub belated: usize,
     /// The frame rate of each decoder.
@@ -231,6 +233,8 @@ impl Played {
             sound.extend(input.sound());
             self.jumps.extend(&origin.jumps);
             self.belated += usize::from(origin.is_repeat || !origin.late_sound.is_empty());
+            let steps = input.sound().windows(2).map(|two| (two[1][0] - two[0][0]).abs());
+            self.largest_steps.push(steps.fold(0.0, f32::max));
             let squares = input.sound().iter().map(|it| it[0] * it[0]);
             self.powers.push(squares.sum::<f32>() / input.sound().len().max(1) as f32);
         }

@@ -102,3 +102,12 @@ fn what_was_said_before_and_after_a_move_is_heard_in_that_order() {
     let starts = Vec::from_iter(loud.chunk_by(|a, b| b - a < 5).map(|it| (it[0] + 2) / 5 * 5));
     assert_eq!(starts, [60, 90], "{loud:?}");
 }
+
+#[test]
+fn a_tone_does_not_crackle_while_two_takes_overlap() {
+    let tone = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
+    let (played, _) = Played::exported(&tiled(shares(&tone, &[0..150, 30..180])), 30);
+    // The second take's sound begins at frame 90.
+    let steps = &played.largest_steps[10..88];
+    assert!(steps.iter().all(|it| (0.02..0.07).contains(it)), "{steps:?}");
+}
