@@ -17,7 +17,7 @@ viewers were on loopback, so the middle level could rest after the first 4 s. Co
 | Export of 4 s: CPU | 10.6 to 4.0 | 0.35 to 0.38 | 40.3 to 14.0 | 0.31 to 0.38 |
 | The same: elapsed, for each second | 2.1 to 0.8 | 0.40 to 0.41 | 6.0 to 1.5 | 0.19 to 0.25 |
 
-The aim of 0.5 with four viewers is missed. Five minutes of 8K by SRT ran at 3 to 5 frames/s, which showed [a bug](bugs/large-srt-pictures-were-cut.md). That run was not repeated after the fix.
+That missed the aim of 0.5 with four viewers, which [a new loop in the encoder](motion-by-gradients.md) took up. Five minutes of 8K by SRT ran at 3 to 5 frames/s, which showed [a bug](bugs/large-srt-pictures-were-cut.md). The next run showed [another](bugs/an-8k-tiler-jumped-ahead-for-ever.md).
 
 ## What each change gains by itself
 
@@ -35,7 +35,7 @@ These are single runs at 8K on a busy machine, where the same run varied by 15%.
 
 ## OpenH264's macroblock loop
 
-OpenH264 has no setting below the one that we used. But it calls its mode decision through a pointer, so `media/include/openh264_speed.h` puts ours there. Each cell has the time against OpenH264's own,
+OpenH264 has no setting below the one that we used. But it calls its mode decision through a pointer, so `media/include/openh264_speed.h` put ours there, until d32a4f42. Each cell has the time against OpenH264's own,
 and the PSNR at equal bytes, over 49 frames.
 
 | | Hall, top | Hall, middle | Hall, low | Tripod |
