@@ -21,6 +21,9 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Forecasts](turns-by-forecast.md) | A learned forecast, the crowd's first movers, and prefetching on idle links |
 | [Refresh frames](refresh-frames.md) | Long-lived keyframes for still tiles, and shorter chains for moving ones |
 | [A crowd's votes](turns-by-votes.md) | Find where a crowd turns sooner, and spend idle time on keyframes |
+| [Fallback levels](fallback-levels.md) | Which lower level is kept ready for a link's fall, and for a change of relay |
+| [Falls and runs of loss](falls-and-runs-of-loss.md) | Notice a fall one burst sooner, and get tiles through runs of loss |
+| [A few viewers on one link](a-few-on-one-link.md) | They divide it equally, and keep their levels |
 
 ## Through a failure
 
@@ -38,6 +41,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | *[Large keyframes of the base](base-keyframes.md)* | Halve them, and bound the frames that sharpen them |
 | [Membership](membership.md) | etcd advises, and a missing member fades |
 | [An overdue base](overdue-base.md) | Tiles and voices give way by what happens, not by an estimate |
+| [Returns and first losses](returns-and-first-losses.md) | Ignore what an outage has held in the link, and send the first request twice |
 
 ## Room for everyone
 
@@ -54,6 +58,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Joins](joins.md) | Seats by the block, and refusals without a handshake |
 | [A fleet](a-fleet.md) | What hundreds of relays cost, idle and restarting |
 | [Three thousand recorded calls](many-calls.md) | What a call costs, and a run on many machines |
+| [One call of 100,000](an-event-of-100000.md) | Pace the requests for new standbys after a zone dies |
 | [Events and usage](events-and-usage.md) | One node folds a log of relays' reports |
 
 ## Recording
@@ -74,6 +79,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Receipts and zones](camera-receipts-and-zones.md) | The camera carries receipts, and keeps its homes in two zones |
 | [Replay](replay.md) | A relay's feed, on the viewer's clock |
 | [Replay's low level](replay-low-level.md) | Record it, and do not make it on demand |
+| [Turns and seeks in a replay](replay-turns.md) | Send the focus first, and do not record the middle level |
 | [The archive's requests](archive-requests.md) | Batches, receipts and uploads without a check before |
 
 ## The relay as a process

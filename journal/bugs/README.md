@@ -204,6 +204,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A paused relay held up every page of `serve`](a-paused-relay-held-up-every-page.md)
 - [A paused relay put a guide's old decisions over its newer ones](a-paused-relay-replayed-old-decisions.md)
 - [A presumed end passed for the take's while its homes were away](a-presumed-end-passed-while-its-homes-were-away.md)
+- [A read gave up on relays that were only slow](a-read-gave-up-on-slow-relays.md)
 - [A reader went by an old member list](a-reader-went-by-an-old-member-list.md)
 - [A relay closed a folder that all users share](a-relay-closed-a-shared-folder.md)
 - [A relay that had been paused locked a later call of the same name](a-paused-relay-locked-a-later-call.md)
@@ -257,6 +258,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An empty home called frames lost](an-empty-home-called-frames-lost.md)
 - [An empty take passed for two lost disks](an-empty-take-passed-for-two-lost-disks.md)
 - [An export left out the only copy of a picture](an-export-left-out-the-only-copy-of-a-picture.md)
+- [An export repeated a moved stream's pictures, and named a gap](an-export-repeated-a-moved-streams-pictures.md)
 - [An honest take lost its base to other calls](an-honest-take-lost-its-base-to-other-calls.md)
 - [An ingest's first call could be thrown out by every relay](a-first-frame-had-a-negative-time.md)
 - [An old entry on the roll was believed](an-old-entry-on-the-roll-was-believed.md)
@@ -278,6 +280,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Homes that joined beyond a cut lost their disks unseen](homes-that-joined-beyond-a-cut-lost-their-disks-unseen.md)
 - [Jitter made a newcomer cut its share, and a lone viewer was told of a crowd](jitter-made-a-newcomer-cut-its-share.md)
 - [Jittery timestamps chopped the sound](jittery-timestamps-chopped-the-sound.md)
+- [Large pictures that came by SRT were cut in two](large-srt-pictures-were-cut.md)
 - [Long chains kept a core busy](long-chains-kept-a-core-busy.md)
 - [Lost frames without a receipt were called never saved](lost-frames-without-a-receipt-were-called-never-saved.md)
 - [Made-up relays swamped the recorders](made-up-relays-swamped-the-recorders.md)
@@ -352,7 +355,6 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Viewers stayed at a relay that loses half of what it sends, and froze or fell a second behind](thin-links-freeze-at-a-lossy-relay.md)
 - [Voices between slow or late frames were not recorded](voices-between-slow-frames-were-not-recorded.md)
 - [Voices piled up in an export after an ingest's pause](voices-piled-up-after-a-pause.md)
-- [Large pictures that came by SRT were cut in two](large-srt-pictures-were-cut.md)
 - [Voices stopped at a relay that a failover had filled](voices-stopped-at-a-relay-that-a-failover-filled.md)
 - [Voices stopped at a relay that lost half of what it sent](voices-stop-at-a-lossy-relay.md)
 - [Voices stopped while a relay's packets to its peers came in bursts](voices-stopped-when-a-relay-stuttered.md)

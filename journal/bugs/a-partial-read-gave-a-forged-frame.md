@@ -1,6 +1,6 @@
 # A partial read gave a forged frame
 
-Reports: none; found by a reviewer of [the fix for false frames](a-false-frame-was-fetched-beside-true-copies.md).
+Reports: none; found in an independent check of [the fix for false frames](a-false-frame-was-fetched-beside-true-copies.md).
 
 **How it showed.** After damage to a log without marks, `fetch --partial` and `export --partial` wrote frames that were *unconfirmed*, with a warning. One of those could be bytes from inside a payload, made up by a camera that had foreseen the damage.
 
