@@ -115,6 +115,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
 | [A pool of ingests](ingest-pool.md) | Offer a stream to one tiler after another |
 | [The tiler's CPU](tiler-cpu.md) | Vector scaling, and a faster loop in OpenH264 |
+| [Motion by gradients](motion-by-gradients.md) | Our own motion search in OpenH264, which codes only what is worth its bits |
 | [Encoding on demand](encoding-on-demand.md) | Levels that nobody wants rest |
 | [A faster export](faster-export.md) | What makes an MP4 sooner at the same picture |
 

@@ -254,6 +254,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A witness answered before it had synced](a-witness-answered-before-it-had-synced.md)
 - [After a long sleep, a page said that its connection was lost when only the camera was](lost-after-sleep-without-a-camera.md)
 - [After eighty rulings no relay read the guide's ticket, nor the camera's](eighty-rulings-made-tickets-unreadable.md)
+- [An 8K tiler jumped ahead for ever](an-8k-tiler-jumped-ahead-for-ever.md)
 - [An empty disk answered for a relay that was down](an-empty-disk-answered-for-a-relay-that-was-down.md)
 - [An empty home called frames lost](an-empty-home-called-frames-lost.md)
 - [An empty take passed for two lost disks](an-empty-take-passed-for-two-lost-disks.md)
