@@ -124,11 +124,11 @@ fn known_issue_voices_that_do_not_fit_a_shared_link_now_and_then_freeze_its_view
     super::assert_no_freeze_on_any(1..600, &scenario);
 }
 
-/// A feed may take the full relay's own queue for its link's.
+/// A feed may take the full relay's own queue for its link's. That takes about 150 seeds to show.
 #[test]
 fn four_voices_go_on_after_a_failure_in_a_full_cluster() {
     let scenario = ALL_LISTEN.replace("voices = 1", "voices = 4");
-    for first in (1..40).step_by(8) {
+    for first in (1..640).step_by(8) {
         for report in super::run_on(&Vec::from_iter(first..first + 8), &scenario) {
             assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
         }
