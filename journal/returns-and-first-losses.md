@@ -21,7 +21,7 @@ A connection now sends the first packet of its first two flights with messages t
 Repeating whole flights broke the limit on what a forged address can draw. A browser gains only on the relay's answer.
 
 Keeping a second connection as a spare, or dialling again sooner, was not built: in a flash crowd either would double the admissions.
-A run of ten lost packets on busy Wi-Fi still keeps a newcomer waiting for over a second. That was 2 of 180 simulated newcomers, and none of 300 real ones.
+A run of ten lost packets on busy Wi-Fi still keeps a newcomer waiting for over a second. That is about one simulated newcomer in 250, and was none of 300 real ones.
 
 ## A low frame rate
 

@@ -170,3 +170,22 @@ fn known_issue_an_edge_is_blamed_for_a_viewers_policer_while_nobody_talks() {
         }
     }
 }
+
+/// One seed in seven has such a newcomer.
+#[test]
+#[should_panic(expected = "a newcomer waited")]
+fn known_issue_a_long_run_of_losses_keeps_a_newcomer_waiting_for_over_a_second() {
+    let scenario = "name = 'runs-of-loss'
+        duration_s = 5
+        warmup_s = 3
+        cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
+        [[calls]]
+        viewers = 40
+        join_over_s = 2
+        camera = { top_mbps = 4, grid = [2, 2] }
+        audience = [{ link = { mbps = 8, rtt_ms = 40, jitter_ms = 15, loss = 0.02, loss_burst = 4 } }]";
+    for seed in 1..=200 {
+        let report = run(&format!("seed = {seed}\n{scenario}"));
+        assert!(!report.guards.failed().contains(&"join"), "a newcomer waited");
+    }
+}
