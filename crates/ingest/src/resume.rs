@@ -48,7 +48,7 @@ fn encode(registry: &Arc<Registry>, call: &CallName) {
     if let Err(error) = encode_backlogs(&config(registry, call, RecordMode::Off)) {
         let why = format!("{error:#}");
         registry.note_dropped(call, 0, &why);
-        registry.note_spool(call, Some(why));
+        registry.note_outcome(call, Some(why));
     }
 }
 
@@ -58,10 +58,10 @@ fn save(registry: &Arc<Registry>, call: &CallName) {
     match Publisher::save_spool(Config { has_successor, ..config(registry, call, RecordMode::Off) })
     {
         Ok(false) => {}
-        Ok(true) => registry.note_spool(call, None),
+        Ok(true) => registry.note_outcome(call, None),
         Err(error) => {
             tracing::warn!(%call, "{error}");
-            registry.note_spool(call, Some(error.to_string()));
+            registry.note_outcome(call, Some(error.to_string()));
         }
     }
 }

@@ -75,6 +75,11 @@ impl Route {
                 if self.tail.is_over {
                     return "the stream has ended".into();
                 }
+                if self.tail.cut_from(0).is_none() {
+                    let why = "its tiler has gone, and the stream has had no keyframe for too long";
+                    self.registry.note_dropped(&self.admission.key.call, 0, why);
+                    return why.into();
+                }
                 self.tail.trim(0, self.tail.settled());
                 self.read().await;
             }
@@ -88,6 +93,7 @@ impl Route {
             let offer = Offer { fit, moved_ms, provenance: Some(self.tail.provenance()) };
             let writer = match &peer {
                 Some(peer) => link::open(peer, &config.keys, &key, self.protocol, offer).await.ok(),
+                None if !self.registry.has_room_for(&self.admission.key.call) => None,
                 None => self.registry.admit(&key, self.protocol, self.address, offer).ok(),
             };
             let Some(writer) = writer else { continue };
@@ -195,6 +201,7 @@ impl Route {
             self.registry.note_dropped(&self.admission.key.call, 0, why);
         }
         self.registry.refuse(self.protocol, self.address, Refusal::Busy);
+        self.registry.note_outcome(&self.admission.key.call, Some(Refusal::Busy.to_string()));
         Refusal::Busy.to_string()
     }
 }

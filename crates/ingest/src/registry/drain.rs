@@ -31,6 +31,12 @@ impl Registry {
         self.stop_of(call).and_then(Stop::farewell).is_some()
     }
 
+    /// Whether it is worth offering a call's stream to this ingest.
+    pub fn has_room_for(&self, call: &CallName) -> bool {
+        let state = self.state.lock();
+        state.running.contains_key(call) || state.status.free_cores() > 0.0
+    }
+
     pub fn drain(&self) {
         self.state.lock().status.draining = true;
     }

@@ -423,8 +423,8 @@ impl Registry {
         }
     }
 
-    /// Notes what has come of saving the spool of a call that had ended: a problem, or none any longer.
-    pub fn note_spool(&self, call: &CallName, problem: Option<String>) {
+    /// Notes what has come of a call that is not running, or of its spool: a problem, or none any longer.
+    pub fn note_outcome(&self, call: &CallName, problem: Option<String>) {
         let state = &mut *self.state.lock();
         if !state.running.contains_key(call) {
             state.status.calls.entry(call.clone()).or_default().problem = problem;

@@ -50,6 +50,7 @@ fn a_full_ingest_is_ready_and_takes_cameras_while_its_pool_has_room() {
     assert!(full.get("/ready").is_ok());
     let pushing = camera(PATTERN, &full.url("rtmp", &key));
     idle.saves_more("site");
+    assert!(full.status()["calls"]["site"].is_null());
     service.ask(0, "POST calls/site/replace-key", NONE);
     assert!(complaint(pushing).contains("withdrawn"));
 
@@ -164,11 +165,20 @@ fn nor_does_one_that_had_lost_its_tiler_and_finds_another_only_then() {
 
 #[test]
 fn a_drain_keeps_the_pictures_that_come_after_a_keyframe_and_are_due_before_it() {
+    drain_keeps_all("open-gop=1:keyint=12:bframes=3:b-adapt=0:scenecut=0:qp=4", "x265");
+}
+
+#[test]
+fn a_drain_keeps_the_pictures_of_a_gradual_refresh() {
+    drain_keeps_all("intra-refresh=1:repeat-headers=1:keyint=12:scenecut=0:qp=4", "x264");
+}
+
+/// Drains the tiler of a stream by RTMP, and of one by SRT in this `codec`.
+fn drain_keeps_all(encoding: &str, codec: &str) {
     let service = Service::new();
     let [front, mut first, _second] = service.pool([0, 8, 2]);
     let path = |name: &str| service.etcd.folder.path().join(name).display().to_string();
-    let open_groups = "open-gop=1:keyint=12:bframes=3:b-adapt=0:scenecut=0:qp=4";
-    let streams = [("rtmp", "x264", "flv", ""), ("srt", "x265", "mpegts", "&linger=5")];
+    let streams = [("rtmp", "x264", "flv", ""), ("srt", codec, "mpegts", "&linger=5")];
     std::thread::scope(|scope| {
         for (call, codec, format, more) in streams {
             let (clip, url) = (path(call), front.url(call, &service.recorded_key(call)));
@@ -176,7 +186,7 @@ fn a_drain_keeps_the_pictures_that_come_after_a_keyframe_and_are_due_before_it()
                 format!("-f lavfi -i {} -f lavfi -i sine -t 24", shaded("20+mod(N\\,25)*8"));
             scope.spawn(move || {
                 ffmpeg(&format!(
-                    "{inputs} -c:v lib{codec} -{codec}-params {open_groups} -f mp4 {clip}"
+                    "{inputs} -c:v lib{codec} -{codec}-params {encoding} -f mp4 {clip}"
                 ));
                 ffmpeg(&format!("-re -i {clip} -c copy -f {format} {url}{more}"));
             });

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Buf;
+
 use super::flv::{FILE_HEADER_BYTES, parse_tag, split_tag, stamp_ms};
 use super::mpegts::{MpegTs, Role, shown_at, split_packet};
 use super::piece::{Container, Kind, SECOND};
+use super::{flv_tag, starts};
 
 /// How many pictures and packets of sound after a keyframe are looked through for earlier ones, and how many bytes.
 const MAX_POSTSCRIPT: (usize, usize) = (64, 32 << 20);
@@ -19,7 +22,8 @@ pub struct CutPoint {
     /// What a decoder needs ahead of the bytes from there on.
     pub preface: Vec<u8>,
     /// What a decoder needs after the bytes before it: later sound and pictures that are shown before the keyframe.
-    /// Such pictures, which an open group has, come with the keyframe itself.
+    /// Such pictures, which an open group has, come with the keyframe itself. If that only begins a gradual
+    /// refresh, they are all up to the next one, before which the other decoder shows nothing.
     pub postscript: Vec<u8>,
     /// A decoder that has so many bytes of the stream has all of that.
     pub whole_at: u64,
@@ -31,6 +35,8 @@ struct Pending {
     /// When its picture is shown, and whether that is known to be a keyframe.
     shown: i64,
     is_key: bool,
+    /// Whether it begins a gradual refresh, and the next has yet to begin.
+    is_refreshing: bool,
     /// The postscript with the keyframe in it, and whether any picture needs that.
     with_pictures: Vec<u8>,
     has_leading: bool,
@@ -59,11 +65,12 @@ impl Postscripts {
     fn begin(&mut self, offset: u64, preface: Vec<u8>) {
         let mut has_passed = [false; 2];
         has_passed[Kind::Sound as usize] = self.shown[Kind::Sound as usize].is_none();
-        self.decide(false);
+        self.decide(false, false);
         self.pending.push(Pending {
             cut: CutPoint { offset, preface, ..CutPoint::default() },
             shown: self.shown[Kind::Picture as usize].unwrap_or(0),
             is_key: false,
+            is_refreshing: false,
             with_pictures: Vec::new(),
             has_leading: false,
             has_passed,
@@ -71,12 +78,14 @@ impl Postscripts {
         });
     }
 
-    /// Notes whether that picture is a keyframe.
-    fn decide(&mut self, is_key: bool) {
-        self.pending.retain_mut(|it| {
-            it.is_key |= is_key;
-            it.is_key
-        });
+    /// Notes whether that picture is marked as a keyframe, and whether it needs no other.
+    fn decide(&mut self, is_key: bool, is_intra: bool) {
+        let Some(new) = self.pending.pop_if(|it| !it.is_key).filter(|_| is_key) else { return };
+        for it in self.pending.iter_mut().filter(|it| it.is_refreshing) {
+            (it.is_refreshing, it.has_leading) = (false, true);
+            (it.shown, it.starts) = (new.shown + SOUND_OVERLAP, 0);
+        }
+        self.pending.push(Pending { is_key, is_refreshing: !is_intra, ..new });
     }
 
     /// Takes bytes of the latest packet of a kind, which stop at the offset `end`.
@@ -85,7 +94,7 @@ impl Postscripts {
             (self.shown[kind as usize].unwrap_or(i64::MAX), kind == Kind::Sound);
         for it in &mut self.pending {
             it.has_passed[kind as usize] |=
-                shown > it.shown + if is_sound { SOUND_OVERLAP } else { 0 };
+                !it.is_refreshing && shown > it.shown + if is_sound { SOUND_OVERLAP } else { 0 };
             if !it.has_passed[kind as usize] {
                 it.with_pictures.extend(bytes);
                 it.cut.postscript.extend(if is_sound { bytes } else { &[] });
@@ -93,7 +102,8 @@ impl Postscripts {
             }
         }
         let is_whole = |it: &mut Pending| {
-            let is_full = it.starts > MAX_POSTSCRIPT.0 || it.with_pictures.len() > MAX_POSTSCRIPT.1;
+            let is_full = (it.starts > MAX_POSTSCRIPT.0 && !it.is_refreshing)
+                || it.with_pictures.len() > MAX_POSTSCRIPT.1;
             is_full || (it.is_key && it.has_passed == [true; 2])
         };
         while self.pending.first_mut().is_some_and(is_whole) {
@@ -176,11 +186,21 @@ impl FlvCuts {
             if packet.is_key && self.setups.contains_key(&track) {
                 let preface = self.header.iter().chain(self.setups.values().flatten());
                 cuts.begin(tag_end - tag.len() as u64, preface.copied().collect());
-                cuts.decide(true);
+                cuts.decide(true, is_intra(&packet));
             }
             cuts.push(kind, tag, tag_end);
         }
     }
+}
+
+/// Whether a tag's picture is known to need no other.
+fn is_intra(packet: &flv_tag::Packet<'_>) -> bool {
+    let mut data = packet.data;
+    let mut units = std::iter::from_fn(|| {
+        let len = data.try_get_u32().ok()? as usize;
+        data.split_off(..len)
+    });
+    units.any(|unit| starts::is_intra(packet.format == flv_tag::Format::Hevc, unit))
 }
 
 #[derive(Default)]
@@ -201,8 +221,8 @@ impl MpegTsCuts {
                 if is_start && kind == Kind::Picture {
                     cuts.begin(packet_end - packet.len() as u64, self.context.concat());
                 }
-                if let Role::Picture { is_key: Some(is_key) } = role {
-                    cuts.decide(is_key);
+                if let Role::Picture { is_key: Some(is_key), is_intra } = role {
+                    cuts.decide(is_key, is_intra);
                 }
                 cuts.push(kind, packet, packet_end);
             }

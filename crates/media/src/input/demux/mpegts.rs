@@ -66,6 +66,7 @@ pub enum Role {
     /// Whether it is a keyframe is None until that is known.
     Picture {
         is_key: Option<bool>,
+        is_intra: bool,
     },
     Sound {
         is_whole: bool,
@@ -94,14 +95,15 @@ impl MpegTs {
     /// Follows a packet without keeping its pieces. Also says whether it is the first of what it is part of.
     pub fn skim(&mut self, packet: &[u8; PACKET_BYTES]) -> (Role, bool) {
         self.take(*packet, &mut Vec::new());
-        let (pid, Scanner { is_key, has_slice, .. }) = (pid_of(&packet[1..]), &self.scanner);
+        let (pid, Scanner { is_key, is_intra, has_slice, .. }) =
+            (pid_of(&packet[1..]), &self.scanner);
         let is_of = |track: &Option<Track>| track.as_ref().is_some_and(|it| it.pid == pid);
         let is_scanned = self.picture.as_ref().is_some_and(|it| matches!(it.codec.id, H264 | HEVC));
         let role = match pid {
             0 => Role::Programs,
             _ if Some(pid) == self.map_pid => Role::Map,
             _ if is_of(&self.picture) && is_scanned => {
-                Role::Picture { is_key: (*is_key || *has_slice).then_some(*is_key) }
+                Role::Picture { is_key: has_slice.then_some(*is_key), is_intra: *is_intra }
             }
             _ if is_of(&self.sound) => {
                 Role::Sound { is_whole: self.held[Kind::Sound as usize].is_none() }

@@ -36,6 +36,16 @@ pub fn is_first_slice(is_hevc: bool, unit: &[u8]) -> bool {
     role(is_hevc, unit) == Role::FirstSlice
 }
 
+/// Whether a unit is the first slice of a picture that needs no other: for H.264, one whose `slice_type` is 2 or 7.
+pub fn is_intra(is_hevc: bool, unit: &[u8]) -> bool {
+    is_first_slice(is_hevc, unit)
+        && if is_hevc {
+            matches!(unit[0] >> 1, 16..=23)
+        } else {
+            matches!(unit[1], 0xb0..=0xbf | 0x88)
+        }
+}
+
 /// The units in some bytes that have start codes.
 pub fn units(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     let find = |bytes: &[u8]| bytes.windows(3).position(|it| it == [0, 0, 1]);
@@ -63,6 +73,8 @@ pub struct Scanner {
     pub has_slice: bool,
     /// Whether it has had a sequence header, which any amount of side data may precede.
     pub is_key: bool,
+    /// Whether its slice is of a picture that needs no other.
+    pub is_intra: bool,
     /// The latest bytes: room for a start code and three of its unit.
     recent: u64,
 }
@@ -84,6 +96,7 @@ impl Scanner {
             let [_, _, 0, 0, 1, unit @ ..] = self.recent.to_be_bytes() else { continue };
             let role = role(is_hevc, &unit);
             self.is_key |= is_sequence_header(is_hevc, &unit);
+            self.is_intra = is_intra(is_hevc, &unit);
             has_begun |= match role {
                 Role::Delimiter => true,
                 Role::Preface | Role::FirstSlice => !self.awaits_slice,
