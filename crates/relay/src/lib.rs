@@ -121,6 +121,7 @@ pub struct Shard {
     tick_at: Time,
     /// Whether the operator has asked for a drain. A slow relay also drains by itself, until it is well.
     is_told_to_drain: bool,
+    awaits_members: bool,
 }
 
 impl Shard {
@@ -139,12 +140,20 @@ impl Shard {
             shares: None,
             tick_at: now,
             is_told_to_drain: false,
+            awaits_members: false,
             state: ShardState::new(now, config),
         }
     }
 
+    /// Has it hang up on everyone until it is given a member list. It would otherwise take itself for the whole
+    /// cluster, and let in those whom the others keep out.
+    pub fn await_members(&mut self) {
+        self.awaits_members = true;
+    }
+
     /// Replaces the member list. Every shard of a relay should be given it.
     pub fn set_members(&mut self, now: Time, members: Arc<[Member]>) {
+        self.awaits_members &= members.is_empty();
         if !members.is_empty() && members != self.state.members {
             (self.state.members, self.tick_at) = (members, self.tick_at.min(now));
             (self.shares, self.state.threshold) = Default::default();
@@ -271,6 +280,9 @@ impl Shard {
         if matches!(first, Message::Recording(_)) {
             let address = self.state.config.member.recorder();
             net.send(conn, RecorderMessage::Elsewhere { address }.into());
+            return net.close(conn);
+        }
+        if self.awaits_members {
             return net.close(conn);
         }
         let has_room = self.room() > Rate::ZERO;

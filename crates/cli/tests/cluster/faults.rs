@@ -2,7 +2,7 @@
 
 use panorelay_node::local::LocalCluster;
 
-use crate::live_call::{LiveCall, edge, eventually, socket};
+use crate::live_call::{LiveCall, Process, edge, eventually, socket};
 
 /// Does something to the viewer's edge, undoes it, and then does the same to its next edge.
 fn survives(fault: fn(&mut LocalCluster, usize), repair: fn(&mut LocalCluster, usize)) {
@@ -79,4 +79,17 @@ fn the_ports_of_a_relay_that_is_down_are_kept_for_it() {
     }
     cluster.restart(0).unwrap();
     assert_eq!(cluster.members()[0], before);
+}
+
+#[test]
+fn a_relay_that_has_never_had_a_member_list_serves_nobody() {
+    let members = tempfile::NamedTempFile::new().unwrap();
+    let (_relay, member) = Process::relay(&format!("--members {}", members.path().display()));
+    let call = format!("--call site --relay 127.0.0.1:{}", member.ports[0]);
+    let _camera = Process::start(&format!("publish --synthetic still --top-mbps 1 {call}"));
+    let mut viewer = Process::start(&format!("watch --json {call}"));
+    let seen = viewer.sees("it has waited", |it| it["seconds"].as_f64() >= Some(2.0));
+    assert_eq!(seen["frames"], 0);
+    std::fs::write(&members, serde_json::to_string(&member).unwrap()).unwrap();
+    viewer.sees("it is served", |it| it["frames"].as_u64() > Some(0));
 }

@@ -69,13 +69,13 @@ impl Control {
         for member in all.iter() {
             relays.extend(member.ports.iter().map(|&port| SocketAddr::new(member.host, port)));
         }
-        for shard in &self.shards {
-            let (all, relays) = (all.clone(), relays.clone());
-            shard.command(move |_, host, _| host.set_relays(relays)).ok();
-            shard.act(|now, shard, _| shard.set_members(now, all)).ok();
-        }
         // An empty list says that the members are unknown, not that this relay is the whole cluster.
         if !listed.is_empty() {
+            for shard in &self.shards {
+                let (all, relays) = (all.clone(), relays.clone());
+                shard.command(move |_, host, _| host.set_relays(relays)).ok();
+                shard.act(|now, shard, _| shard.set_members(now, all)).ok();
+            }
             self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
         }
         self.members.send_replace(listed.into());

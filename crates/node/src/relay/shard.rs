@@ -74,6 +74,7 @@ pub(super) fn spawn_all(
         let config =
             relay::Config { member, shard, authority, strategy, floor, seed: fastrand::u64(..) };
         let mut shard = Shard::new(clock::now(), config);
+        shard.await_members();
         outputs.decisions.iter().for_each(|file| file.recall(clock::now(), &mut shard));
         if outputs.catalog.is_some() {
             shard.use_catalog();
