@@ -14,6 +14,8 @@ use super::gaze::{Estimate, Forecast, Target};
 use super::lens::{FOCUS_RADIUS_DEG, Lens, Outline, Patch, SPACINGS_DEG};
 use super::params::params;
 
+/// The chance that a jumpy viewer soon sees a given tile on the horizon.
+const JUMP_CHANCE: f32 = 0.2;
 /// A view is narrow if its edge is within this many radians of the focus.
 const NARROW: f32 = 0.15;
 
@@ -93,7 +95,7 @@ impl TilePoints {
         fov_deg: [u8; 2],
         later: Option<Estimate>,
     ) -> impl Iterator<Item = Attention> {
-        let outline = Outline::new(fov_deg);
+        let (outline, is_jumpy) = (Outline::new(fov_deg), forecast.is_jumpy);
         let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
         let later = later.map(|estimate| Lens::new(&estimate, &outline));
         // Where the focus reaches the viewport's edge, its margin is outside the viewport and may not
@@ -122,6 +124,12 @@ impl TilePoints {
             it.touches_focus = it.look[0] >= 0.5 || on_rim.contains(&tile);
             if it.touches_focus && !on_rim.is_empty() {
                 it.look = it.look.map(|look| look.max(params().ready_share));
+            }
+            if is_jumpy {
+                // A fast turn may end anywhere, but most likely near the horizon.
+                let chance = JUMP_CHANCE * (1.0 - patch.centre.y * patch.centre.y);
+                let share = chance * chance * patch.solid_angle / outline.view_solid_angle;
+                (it.seen[2], it.share[2]) = (it.seen[2].max(chance), it.share[2].max(share));
             }
             if let Some(lens) = &later {
                 let coarse = &self.points[patch.points[1].clone()];
