@@ -142,3 +142,29 @@ impl Booker<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+    use panorelay_proto::sphere::Tile;
+    use panorelay_proto::units::{Rate, Time};
+    use panorelay_proto::wire::Due;
+
+    use super::*;
+    use crate::feed::history::SendHistory;
+    use crate::feed::plan::{Purpose, TileRequest};
+
+    #[test]
+    fn a_lower_level_goes_on_for_the_first_frames_of_a_higher_one() {
+        let (cache, tile) = (sample::cache(50), Tile(11));
+        let [middle, top] = [Level::Middle, Level::Top].map(|level| Track::of(tile, level));
+        let mut history = SendHistory::new(cache.take().track_count());
+        history.credit(UnitId { track: middle, frame: 42 }, &cache);
+        let due = Due { take: cache.take().id, frame: 43, at: Time(200_000), has_shown: true };
+        let window = PlayoutWindow::new(&cache, 50, Some(due), Time(0));
+        let mut booker = Booker::new(&cache, &history, window, Rate::mbps(20.0));
+        booker.book_all(&[TileRequest::new(tile, Level::Top, Purpose::Enter, 1.0)], usize::MAX);
+        let booked: Vec<_> = booker.bookings.iter().map(|it| (it.track, it.frames)).collect();
+        assert_eq!(booked, [(middle, 0b11), (top, 0b1111_1111)]);
+    }
+}
