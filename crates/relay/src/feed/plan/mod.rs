@@ -140,6 +140,8 @@ impl Plan {
         let context =
             request::Context { situation: it, urgent, fallback: self.focus.fallback, link };
         self.requests.clear();
+        // A tile seldom has more, and a vector that grows by doubling allocates twice its size.
+        self.requests.reserve(3 * items.len());
         for item in &items {
             request::add(item, &context, &mut self.requests);
         }
