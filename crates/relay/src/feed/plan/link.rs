@@ -22,7 +22,7 @@ pub struct Bandwidth {
     pub trusted: f32,
     /// Whether it has fallen lately, and so may well fall again.
     pub is_unsteady: bool,
-    /// Whether it is unsteady, or has a measured limit and is too new to have proved steady.
+    /// Whether it is unsteady, or too new to have shown that it is not.
     pub may_fall: bool,
 }
 
@@ -67,7 +67,7 @@ impl LinkHistory {
             trusted: if has_fallen { 0.0 } else { least },
             is_unsteady: now < self.unsteady_until,
             may_fall: now < self.unsteady_until
-                || (is_measured && now - self.began < UNSTEADY_FOR && bandwidth < self.ample),
+                || (now - self.began < UNSTEADY_FOR && bandwidth < self.ample),
         }
     }
 }

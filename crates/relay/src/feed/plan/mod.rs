@@ -139,17 +139,17 @@ impl Plan {
         let urgent = self.focus.urgent_level(it.now);
         let context =
             request::Context { situation: it, urgent, fallback: self.focus.fallback, link };
-        self.requests.clear();
-        // A tile seldom has more, and a vector that grows by doubling allocates twice its size.
-        self.requests.reserve(3 * items.len());
+        let mut requests = request::Requests::new();
         for item in &items {
-            request::add(item, &context, &mut self.requests);
+            request::add(item, &context, &mut requests);
         }
-        request::add_target(&self.points, &context, &mut self.requests);
+        request::add_target(&self.points, &context, &mut requests);
         if it.now >= self.keyframes_due {
             self.keyframes = keyframes::likeliest(it, &self.points, &self.focus, link.is_unsteady);
             self.keyframes_due = it.now + LONGEST_KEPT * 0.5;
         }
+        self.requests.clear();
+        self.requests.extend_from_slice(&requests);
         self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
         self.made = Some((it.now, it.forecast, steady));
     }

@@ -6,6 +6,7 @@
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track, USUAL_CHAIN_FRAMES, UnitId};
 use panorelay_proto::units::TimeDelta;
+use smallvec::SmallVec;
 
 use super::attention::{Attention, TilePoints, is_narrow};
 use super::gaze::Forecast;
@@ -18,6 +19,9 @@ use super::situation::Situation;
 /// With this share of itself in the viewport, a tile has its full worth as cover. Its share of the
 /// viewport does not count, since a small tile takes as small a share of the link.
 const WELL_SEEN: f32 = 0.25;
+
+/// A plan's requests while they are gathered. They are on the stack, so that a new plan allocates only once.
+pub type Requests = SmallVec<[TileRequest; 64]>;
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,7 +82,7 @@ pub struct Context<'a> {
 }
 
 /// Adds a tile's requests: for the focus, for the viewport, and for whatever it gets beyond those.
-pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
+pub fn add(item: &Item, context: &Context<'_>, requests: &mut Requests) {
     let (params, it) = (params(), context.situation);
     let Attention { tile, share, seen, later, .. } = item.attention;
     let Some(level) = item.level.and_then(|level| item.offers.nearest(level)) else { return };
@@ -130,12 +134,7 @@ fn fallback(item: &Item, context: &Context<'_>) -> Option<Level> {
 
 /// Adds the requests for as long as a tile may be looked at. Returns their worth if they ask for
 /// every frame at its planned `level`, and otherwise 0.
-fn add_for_focus(
-    item: &Item,
-    level: Level,
-    context: &Context<'_>,
-    requests: &mut Vec<TileRequest>,
-) -> f32 {
+fn add_for_focus(item: &Item, level: Level, context: &Context<'_>, requests: &mut Requests) -> f32 {
     let (Attention { tile, look, share, .. }, forecast) =
         (item.attention, &context.situation.forecast);
     // What lies farthest ahead can wait for a later plan, unless the view is rushing there.
@@ -163,7 +162,7 @@ fn add_for_focus(
 }
 
 /// Adds requests for the chains into a place that the view may turn to, as others are doing.
-pub fn add_target(points: &TilePoints, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
+pub fn add_target(points: &TilePoints, context: &Context<'_>, requests: &mut Requests) {
     let (it, level) = (context.situation, context.urgent);
     let Some(target) = it.forecast.target.filter(|_| it.view.limits.tiles() > 0) else { return };
     for (tile, look) in points.around(target, it.view.fov_deg) {
