@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::machine::ConnId;
+use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::units::{Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
+use super::context::Context;
 use super::meter::CameraReading;
 use crate::params::room::params;
 use crate::router::{CallRouter, Memory};
@@ -71,6 +72,26 @@ impl Calls {
         let deadline = router.deadline();
         self.timers.set(call, &mut router.alarm, deadline);
         outcome
+    }
+
+    /// Gives an event to the router that its connection belongs to, or else hands it back. It runs for
+    /// each of a camera's packets, so it does not clone the call's name: an atomic count would wait for
+    /// the last packet's bytes to reach memory.
+    pub fn handle<'a>(
+        &mut self,
+        conn: ConnId,
+        event: Event<'a>,
+        cx: &mut Context<'_>,
+    ) -> Option<Event<'a>> {
+        let Some(call) = self.calls.get(&conn) else { return Some(event) };
+        if let Some(router) = self.routers.get_mut(call) {
+            router.handle(conn, event, cx);
+            let deadline = router.deadline();
+            self.timers.set(call, &mut router.alarm, deadline);
+        } else {
+            self.with(cx.now, &call.clone(), |router| router.handle(conn, event, cx));
+        }
+        None
     }
 
     pub fn with_all(&mut self, mut act: impl FnMut(&mut CallRouter)) {

@@ -526,24 +526,22 @@ impl Machine for Shard {
         self.cpu.handshakes += u64::from(matches!(event, Event::Opened));
         let cx = &mut Context { now, net, shard: &mut self.state };
         let event = self.replays.handle(conn, event, &mut self.viewers, cx);
-        if let Some(event) = event.and_then(|event| self.viewers.handle(conn, event, cx)) {
-            match (self.calls.calls.get(&conn).cloned(), event) {
-                (Some(call), event) => {
-                    self.calls.with(now, &call, |router| router.handle(conn, event, cx));
-                }
-                (None, Event::Opened) if self.unauthenticated.len() >= MAX_UNAUTHENTICATED => {
+        let event = event.and_then(|event| self.viewers.handle(conn, event, cx));
+        if let Some(event) = event.and_then(|event| self.calls.handle(conn, event, cx)) {
+            match event {
+                Event::Opened if self.unauthenticated.len() >= MAX_UNAUTHENTICATED => {
                     cx.close(conn)
                 }
-                (None, Event::Opened) => drop(self.unauthenticated.insert(conn, now)),
-                (None, Event::Closed) => drop(self.unauthenticated.remove(&conn)),
-                (None, Event::Message(first)) => {
+                Event::Opened => drop(self.unauthenticated.insert(conn, now)),
+                Event::Closed => drop(self.unauthenticated.remove(&conn)),
+                Event::Message(first) => {
                     let is_staying = self.viewers.sessions.remove(&conn).is_some();
                     if is_staying || self.unauthenticated.remove(&conn).is_some() {
                         self.on_hello(now, conn, first, net);
                     }
                 }
                 // A viewer's first reports may overtake its hello.
-                (None, Event::Datagram(_)) => {}
+                Event::Datagram(_) => {}
             }
         }
         self.settle(now, net);
