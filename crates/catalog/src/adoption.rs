@@ -1,13 +1,14 @@
 //! Gives the catalog back its retired records, once in each epoch.
 //!
 //! A rebuild learns of takes from relays' disks, which forget those that are wholly archived. So the
-//! auditor goes through the archive, and enters each finished take that has no record.
+//! auditor goes through the archive, and enters each finished take that has no record. A record that a
+//! restored store has brought back learns what the archive has got since.
 
 use std::collections::VecDeque;
 
 use panorelay_proto::recording::{FrameSet, Key, Manifest};
 use panorelay_proto::units::Time;
-use panorelay_store::Op;
+use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
 use crate::interface::Event;
@@ -26,6 +27,8 @@ pub struct Adoption {
     asked_in: Option<u64>,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
+    /// The finished takes of the page that they are for.
+    finished: Vec<Manifest>,
     due: Time,
 }
 
@@ -53,9 +56,12 @@ impl Adoption {
             self.due = now + params().patience;
             return;
         };
-        let mut ops: Vec<_> = manifests.iter().filter_map(|it| adopt(it, region)).collect();
-        ops.extend(next.is_none().then(|| Op::Put(keys::ADOPTED.into(), encode(&epoch))));
-        (self.writes, self.after) = (update::batches(ops).into(), next);
+        self.finished = manifests.iter().filter(|it| is_finished(it)).cloned().collect();
+        let ops = self.finished.iter().filter_map(|it| adopt(it, region)).collect();
+        self.writes = update::batches(ops).into();
+        let last = || (vec![Op::Put(keys::ADOPTED.into(), encode(&epoch))], 1);
+        self.writes.extend(next.is_none().then(last));
+        self.after = next;
     }
 
     /// When [`Self::next_write`] has a transaction.
@@ -68,31 +74,57 @@ impl Adoption {
         self.writes.front().filter(|_| now >= self.due).map(|(ops, _)| ops.clone())
     }
 
-    pub fn absorb_write(&mut self, now: Time, is_confirmed: bool) {
-        self.due = match self.writes.pop_front_if(|_| is_confirmed) {
+    /// Takes in what the store has made of it, if it has answered.
+    pub fn absorb_write(&mut self, now: Time, results: Option<&Results>) {
+        self.due = match self.writes.pop_front_if(|_| results.is_some()) {
             Some((_, takes)) => now + spacing(takes, params().scans_per_second),
             None => now + params().heartbeat,
         };
+        let ops = self.finished.iter().filter_map(|it| bring_up_to_date(it, results?)).collect();
+        update::batches(ops).into_iter().for_each(|batch| self.writes.push_front(batch));
     }
 }
 
-/// Enters a take that the archive says has ended, or forgets one that it has erased. A take that may
-/// have gone on is left out, since a record would vouch for its end.
-fn adopt(manifest: &Manifest, region: &str) -> Option<Op> {
-    let key = manifest.key();
-    let name = keys::take(keys::RETIRED, &key);
-    if manifest.deleted {
-        return Some(Op::Delete(name));
-    }
-    let mut record = Record::new(&manifest.take, region);
+/// Whether the archive says that a take has ended, or has erased it. One that may have gone on is left
+/// out, since a record would vouch for its end.
+fn is_finished(manifest: &Manifest) -> bool {
+    manifest.deleted
+        || manifest.is_closed() && (!manifest.is_end_presumed() || manifest.rank.is_some())
+}
+
+fn merged(mut record: Record, manifest: &Manifest) -> Record {
     record.recover(manifest, &FrameSet::default());
     record.merge_manifest(manifest);
-    let value = encode(&record);
-    let has_ended =
-        manifest.is_closed() && (!manifest.is_end_presumed() || manifest.rank.is_some());
-    (has_ended && value.len() <= update::MAX_RECORD_BYTES).then(|| Op::If {
+    record
+}
+
+/// Enters a finished take, or forgets an erased one. If it has a record that is not retired, that is read instead.
+fn adopt(manifest: &Manifest, region: &str) -> Option<Op> {
+    let key = manifest.key();
+    let [audited, retired] = [keys::TAKES, keys::RETIRED].map(|it| keys::take(it, &key));
+    let otherwise = vec![Op::Get(audited.clone())];
+    if manifest.deleted {
+        let unchanged = vec![(audited, Revision::ABSENT)];
+        return Some(Op::If { unchanged, then: vec![Op::Delete(retired)], otherwise });
+    }
+    let value = encode(&merged(Record::new(&manifest.take, region), manifest));
+    (value.len() <= update::MAX_RECORD_BYTES).then(|| Op::If {
         unchanged: update::no_record(&key),
-        then: vec![Op::Put(name, value)],
-        otherwise: Vec::new(),
+        then: vec![Op::Put(retired, value)],
+        otherwise,
+    })
+}
+
+/// Adds what the archive says to a record that has been read, or reads it again if it changes meanwhile.
+fn bring_up_to_date(manifest: &Manifest, results: &Results) -> Option<Op> {
+    let key = manifest.key();
+    let name = keys::take(keys::TAKES, &key);
+    let old: Record = results.value(&name).ok()??;
+    let is_behind = !old.archived().covers(&manifest.archived.frames) || manifest.deleted;
+    let new = (is_behind && !old.deleted).then(|| merged(old.clone(), manifest))?;
+    (encode(&new).len() <= update::MAX_RECORD_BYTES).then(|| Op::If {
+        unchanged: vec![(name.clone(), results.revision_of(&name))],
+        then: update::write(&key, Some(&old), Some(&new), None),
+        otherwise: vec![Op::Get(name)],
     })
 }

@@ -122,7 +122,7 @@ impl Auditor {
     ) {
         let step = self.step.take();
         if step == Some(Step::Adoption) {
-            return self.adoption.absorb_write(now, results.is_ok());
+            return self.adoption.absorb_write(now, results.ok());
         }
         let outcome = results.and_then(|results| match step {
             Some(Step::Heartbeats(epoch)) => {

@@ -206,3 +206,21 @@ fn the_first_relay_to_be_upgraded_waits_for_those_that_its_member_list_has_as_go
     cluster.run(5.0);
     assert_eq!(cluster.status().awaited, [RelayId(1), RelayId(2)].into());
 }
+
+#[test]
+fn takes_that_were_archived_or_erased_since_a_backup_are_not_lost_after_its_restore() {
+    let mut cluster = Cluster::unstarted("aaa", true);
+    cluster.run(1.0);
+    let [mut kept, deleted] = ["hall", "yard"].map(|call| cluster.record(call, [0, 1]));
+    cluster.run(60.0);
+    let backup = cluster.store.clone();
+    cluster.end(&mut kept, 1);
+    cluster.relays[0].catalog.delete(cluster.now, deleted.key());
+    cluster.run(3800.0);
+    cluster.relays.iter_mut().for_each(|relay| relay.disk.takes.clear());
+    cluster.store = backup;
+    cluster.run(30.0);
+    let status = cluster.status();
+    assert!(status.is_clean(), "{status:?}");
+    assert_eq!(cluster.find(0, &kept).manifest.archived.frames, (0..30).into());
+}
