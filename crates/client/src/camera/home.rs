@@ -71,6 +71,14 @@ pub(super) struct Home {
     jitter: WindowedMin<Reverse<TimeDelta>>,
 }
 
+/// A home that has been replaced, and is still in use.
+pub(super) struct Predecessor {
+    pub home: Home,
+    pub successor: ConnId,
+    /// The newest frame when it was replaced.
+    pub frame: Frame,
+}
+
 impl Home {
     pub fn new(now: Time, conn: ConnId, endpoint: Endpoint, rate: Rate) -> Self {
         Self {

@@ -43,10 +43,9 @@ use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal,
 
 use self::burst::Burst;
 use self::earlier::EarlierTakes;
-use self::home::Home;
+use self::home::{Home, Predecessor};
 pub use self::interface::{Config, Output, Unsaved};
 use self::params::params;
-use self::predecessor::Predecessor;
 use self::recording::Recording;
 use self::search::Search;
 use self::selector::TrackSelector;

@@ -5,20 +5,12 @@
 //! told to go on pulling from it.
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::unit::{Frame, Track};
+use panorelay_proto::unit::Track;
 use panorelay_proto::units::Time;
 
 use super::Camera;
-use super::home::Home;
+use super::home::{Home, Predecessor};
 use super::params::params;
-
-/// A home that has been replaced, and is still in use.
-pub(super) struct Predecessor {
-    pub home: Home,
-    successor: ConnId,
-    /// The newest frame when it was replaced.
-    frame: Frame,
-}
 
 impl Camera {
     /// Hangs up on an `old` home whose place a `successor` has taken, unless it is worth keeping for now.
