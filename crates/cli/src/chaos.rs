@@ -23,7 +23,8 @@ pub struct Args {
     /// From 8000000000 on, links lose nothing and playout is short. From 9000000000 on, there is an
     /// archive that fails too. From 10000000000 on, relays fail in part while recordings are read.
     /// From 11000000000 on, whole zones fail, and so does the catalog. From 14000000000 on, viewers
-    /// lose a zone, a region or both homes, or have a slow relay. From 16000000000 on, a tour loses
+    /// lose a zone, a region or both homes, or have a slow relay. From 15000000000 on, more come
+    /// than slow cores carry, and a relay or a zone then fails. From 16000000000 on, a tour loses
     /// the relays that forward it
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u64,

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use panorelay_lab::chaos::{FIRST_OVERLOAD_SEED, Trial};
+use panorelay_lab::chaos::{FIRST_OVERLOAD_SEED, Sweep, Trial};
 use panorelay_lab::history::{Note, ViewerHistory};
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
@@ -198,7 +198,22 @@ fn a_crowd_of_many_times_what_the_cores_carry_freezes_nobody() {
     );
 }
 
-/// In the first two, the cores have had no time for the handshakes of all standbys.
+#[test]
+fn the_first_overloads_break_no_promise() {
+    let sweep = Sweep::run(FIRST_OVERLOAD_SEED..FIRST_OVERLOAD_SEED + 8, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.admitted > 2000, "{sweep:#?}");
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_few_viewers_freeze_when_a_failure_follows_a_flood_of_cameras() {
+    for seed in (FIRST_OVERLOAD_SEED + 12..).step_by(3).take(200) {
+        let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
+        assert!(!wrong.iter().any(|it| it.starts_with("freeze")), "viewers froze in {seed}");
+    }
+}
+
+/// In the first, the cores have had no time for the handshakes of all standbys.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_some_viewers_freeze_when_a_failure_follows_a_rush_on_slow_cores() {

@@ -48,6 +48,8 @@ pub const FIRST_CATALOG_SEED: u64 = 11_000_000_000;
 pub const FIRST_DISASTER_SEED: u64 = 14_000_000_000;
 /// Seeds from this one on offer more viewers or calls than the cores carry, and then lose a relay or a zone.
 pub const FIRST_OVERLOAD_SEED: u64 = 15_000_000_000;
+/// Seeds from this one on do the same on faster cores too, and so with larger crowds.
+pub const FIRST_LARGE_OVERLOAD_SEED: u64 = 15_500_000_000;
 /// Seeds from this one on have a tour on many relays, and lose those that forward it, or their zones.
 pub const FIRST_TREE_SEED: u64 = 16_000_000_000;
 
@@ -71,7 +73,8 @@ impl Trial {
             FIRST_AILING_SEED..FIRST_CATALOG_SEED => ailments::draw(seed),
             FIRST_CATALOG_SEED..FIRST_DISASTER_SEED => catalogs::draw(seed),
             FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED => disasters::draw(seed),
-            FIRST_OVERLOAD_SEED..FIRST_TREE_SEED => overloads::draw(seed),
+            FIRST_OVERLOAD_SEED..FIRST_LARGE_OVERLOAD_SEED => overloads::draw(seed, 0.3),
+            FIRST_LARGE_OVERLOAD_SEED..FIRST_TREE_SEED => overloads::draw(seed, 0.8),
             FIRST_TREE_SEED.. => trees::draw(seed),
         };
         Self { population, options: Options { sabotage, ..options } }
@@ -97,8 +100,9 @@ impl Trial {
     /// Simulates and judges the trial, and stores its history in `folder` if there is one.
     pub fn run(&self, folder: Option<&Path>) -> io::Result<TrialResult> {
         let history = sim::run(&self.population, &self.options, |_| {});
-        let stalls = stalls::counts(&self.population, &history);
         let seed = self.population.scenario.seed;
+        let is_overload = (FIRST_OVERLOAD_SEED..FIRST_TREE_SEED).contains(&seed);
+        let stalls = stalls::counts(&self.population, &history, is_overload);
         let is_crowd = (FIRST_CROWD_SEED..FIRST_ROUGH_SEED).contains(&seed);
         let limit = is_crowd.then_some(crowds::LONGEST_PAUSE);
         let pauses =

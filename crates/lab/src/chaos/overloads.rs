@@ -12,14 +12,11 @@ use crate::source::Motion;
 /// About how many viewers one core of the usual speed carries.
 const VIEWERS_A_CORE: f64 = 1400.0;
 
-/// Seeds from this one on have faster cores too, and so larger crowds.
-const FIRST_FASTER_SEED: u64 = super::FIRST_OVERLOAD_SEED + 500_000_000;
-
-/// The population and the options that a seed stands for.
-pub fn draw(seed: u64) -> (Population, Options) {
+/// The population and the options that a seed stands for, on cores of up to the `highest_speed`.
+pub fn draw(seed: u64, highest_speed: f64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "overloads", 0));
     let (zones, relays) = dice.pick([(1, 3), (1, 3), (1, 4), (3, 3), (2, 4), (3, 6)]);
-    let speed = dice.between(0.2, if seed < FIRST_FASTER_SEED { 0.3 } else { 0.8 });
+    let speed = dice.between(0.2, highest_speed);
     let cluster =
         Cluster { relays, zones, threads: 1, core_speed: Some(speed), ..Cluster::default() };
     let first = dice.watched_calls();

@@ -13,10 +13,16 @@ use crate::sim::History;
 const STALL_LIMIT: TimeDelta = TimeDelta::ms(5000);
 
 /// How many viewers were neither let in nor turned away, and how many recordings had stopped
-/// being saved by the end, each with its name.
-pub fn counts(population: &Population, history: &History) -> [(&'static str, u64); 2] {
+/// being saved by the end, each with its name. Only if the trial `is_overload` may cameras be refused.
+pub fn counts(
+    population: &Population,
+    history: &History,
+    is_overload: bool,
+) -> [(&'static str, u64); 2] {
     let unanswered = history.viewers.iter().filter(|log| is_unanswered(population, history, log));
-    let unsaved = history.run.cameras.iter().filter(|log| is_unsaved(population, history, log));
+    let due =
+        history.run.cameras.iter().filter(|log| !(is_overload && was_kept_out(population, log)));
+    let unsaved = due.filter(|log| is_unsaved(population, history, log));
     [("unanswered", unanswered.count() as u64), ("unsaved", unsaved.count() as u64)]
 }
 
@@ -41,6 +47,12 @@ fn is_unanswered(population: &Population, history: &History, log: &ViewerLog) ->
         && is_filming(population, camera, from, viewer.leave)
 }
 
+/// Whether a camera was refused for lack of room, and got no home in time to save anything.
+fn was_kept_out(population: &Population, log: &CameraLog) -> bool {
+    let from = population.scenario.end() - STALL_LIMIT;
+    log.was_refused && log.homes.first().is_none_or(|(at, _)| *at > from)
+}
+
 fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bool {
     let (cluster, end) = (&population.scenario.cluster, population.scenario.end());
     let (spec, from) = (population.spec(log.call), end - STALL_LIMIT);
@@ -61,9 +73,7 @@ fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bo
         true => log.held.last().map(|held| held.0),
         false => log.saved.last().map(|saved| saved.at),
     };
-    let was_kept_out = log.was_refused && log.homes.first().is_none_or(|(at, _)| *at > from);
     spec.record.is_on()
-        && !was_kept_out
         && has_room
         && is_filming(population, log, from, end)
         && (0..cluster.relays).filter(is_well).count() >= 2

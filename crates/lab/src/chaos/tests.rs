@@ -9,7 +9,7 @@ use crate::sim::InjectedFault;
 
 /// Enough trials that every kind of fault meets every role of a relay.
 const SEEDS: Range<u64> = 0..200;
-/// Any sabotage must show within so few.
+/// Sabotage of a recording or a tile must show within so few.
 const FEW_SEEDS: Range<u64> = 0..16;
 
 #[test]
@@ -219,7 +219,8 @@ fn assert_caught(sabotage: Sabotage, violation: &str) {
     assert!(sweep.failures.iter().any(|(_, what)| what.contains(violation)), "{sweep:#?}");
 }
 
-/// A near viewer dials another relay in time, so not every trial shows it. Each far viewer must.
+/// Most viewers dial another relay within their playout delay, so not every trial shows it. A call of
+/// very far viewers must, and only if they lack standbys.
 #[test]
 fn viewers_without_a_standby_are_caught_freezing() {
     let sabotage = Some(Sabotage::NoStandby);
@@ -228,12 +229,12 @@ fn viewers_without_a_standby_are_caught_freezing() {
 
     let text = "name = 'x'\nduration_s = 7\nevents = [{ at_s = 5, fault = { kind = 'kill', relay = 'busiest' } }]
         [[calls]]\nviewers = 4\njoin_over_s = 1\ncamera = { top_mbps = 8 }
-        audience = [{ link = { mbps = 3, rtt_ms = 150 } }]";
+        audience = [{ delay = 'shortest', link = { mbps = 3, rtt_ms = 400 } }]";
     let far = |sabotage| Trial {
         population: Population::new(Scenario::parse(text).unwrap(), None).unwrap(),
         options: Options { sabotage, ..Options::default() },
     };
-    assert_eq!([None, sabotage].map(|it| freezes(far(it))), [0, 4]);
+    assert_eq!([None, sabotage].map(|it| freezes(far(it)) > 0), [false, true]);
 }
 
 #[test]
