@@ -103,8 +103,46 @@ With 90 recorded calls at 60 Mbit/s on three relays of four shards, a third to t
 Seeds from 15000000000 offer up to three times what the cores carry, in viewers or in calls, and lose a relay or a zone 2 s later. Of the first 24, no tour froze, and one left viewers unanswered.
 Three of the eight floods of cameras froze one to five viewers. Two more count the cameras that were refused as unsaved.
 
+## Learning from the rush itself
+
+That family's core speeds had been widened from 0.2–0.3 to 0.2–0.8 after 14 of 36 trials failed. The slow range is back, and the wide one begins at seed 15500000000.
+
+A nearly idle thread says little of its speed. Real relays read 0.5 to 1.0 before a flash and 1.05 to 1.3 after it, and simulated ones 0.8 to 1.0 where 0.4 was right. The floor of 0.7 kept that guess all through the rush.
+Three things changed.
+
+- A handshake counts for the 150 µs that follow its acceptance, since the time for accepting is not in the load. At 500 µs any core seemed fast enough.
+- The floor is gone. In a rush the speed is capped by the thread's busy time, without its wait for a core, and rises at once to what the other work proves.
+- The room that a relay is assured of for cameras counts their bytes. A slow core had taken about twice the cameras that it carried.
+
+Letting handshakes raise the speed too gave more of a shared core's room away at once (859 of 1,002), but let 960 into a test's cluster that carries 800.
+
+| Failed trials | Seeds | Before | After, with [prompt refusals](joins.md#refusing-at-once-and-only-those-beyond-the-room) |
+|---|---|---|---|
+| Slow cores | 24 from 15000000000, used for tuning | 7: five froze, and four left viewers unanswered | 3, a step before the last |
+| Slow cores | 72 fresh, from 15000200000 | Not run | 3, with 1, 1 and 396 freezes |
+| Up to 0.8 | 24 fresh, from 15500200000 | Not run | 1, with 121 |
+
+None leaves a viewer unanswered. A camera that is refused no longer counts as unsaved in these trials. In the large failures that were traced, a crowd waits for its camera and is then admitted all at once.
+Tiles take the time that its remaining handshakes need, so some viewers have no standby, or still no picture, when a relay fails 2 s later. Putting those handshakes before tiles was not tried.
+
+On an idle EPYC VM, at a098b930 without a profile, nobody froze:
+
+| Cores | Case | Viewers admitted, by run | Of a flash, at once | Longest gap, ms |
+|---|---|---|---|---|
+| Own | Calls | 480; 528; 527 | | 127 |
+| Own | Flash | 2,861; 2,980; 2,991 | 2,102; 2,245; 2,124 | 127 |
+| Own | Ramp | 2,946; 2,976; 3,199 | | 127 |
+| Own | Ramp-kill | 2,711; 3,001; 2,968 | | 328 |
+| Shared | Calls | 160; 108; 88 | | 152 |
+| Shared | Flash | 1,218; 1,247; 1,284 | 516; 739; 527 | 127 |
+| Shared | Ramp-kill | 1,123; 1,272; 1,176 | | 127 |
+
+The first three calls had at least 99.9% of their frames saved within 1 s. One void run of ramp-kill at 06bdbae had 9,066 freezes.
+Single runs of a dev build of 13364c3e, on a busy machine, admitted 1,956 of 3,278 at once on own cores, and 1,029 of 1,449 on a shared one, with 1,487 freezes. So a shared core now gives less away at once.
+
 ## What remains
 
-- [The largest flashes are still not answered at once](joins.md#results).
-- A rush makes a core seem slow for about 2 s. Of a flash of 5,000 on three cores, 1,550 to 1,830 got in at once, and 2,300 to 2,900 as those who were refused came back.
+- The last of a flash wait up to 2 s for their answer. That was measured only in the simulator.
+- A rush makes a core seem slow. A quarter of the room, or half on a shared core, is given away only as those who were refused come back.
+- New cameras' handshakes go before newcomers', so in a flood of cameras most viewers are refused the first time.
 - Reading the recordings back failed on the shared core. [That is traced and mended](bugs/a-read-gave-up-on-slow-relays.md).

@@ -55,3 +55,22 @@ Nobody froze. In the first row a Retry replaced the newcomer's connection ID, so
 - **A quarter of each long tick for handshakes, in place of 1 ms.** It was meant to find standbys sooner. After a failure those handshakes took the last of the core:
   18 of 24 simulated overloads failed, five with over 1,000 freezes. Without it 6 failed, with at most five.
 - A shorter join starts feeds inside a camera's first large frames. With eight viewers on one thin link, 15 of 80 seeds then froze, where 3 had. Joining together later in a call froze in 48 and 52 of 80, so the fault is in how feeds start.
+
+## Refusing at once, and only those beyond the room
+
+Handshakes take a second or two to fill the room, and nobody was refused until then. Those for whom there was no time got no answer at all, for as long as the rush lasted.
+Now a relay that has been behind for 500 ms keeps about as many newcomers waiting as it has CPU for, and refuses the rest without a handshake. After 2 s it refuses all that it has no time for (`crates/proto/src/backlog.rs`).
+
+The waits are of 2,500 who come in 2 s to three simulated cores of a quarter of the speed, on one to four seeds. The last column is of trials 15000000004, -5 and -14, whose crowds come faster.
+
+| Whom a relay that is behind refuses | Wait for a refusal: median, longest | Admitted |
+|---|---|---|
+| Nobody, until it is full | 0.94 s, 2.5 s | 749; 788; 808 |
+| Each packet that is 1 s old | 1.4 s, 3.3 s | Not compared |
+| All, once it has been behind for 1 s | 0.2 s, 1.5 s | 557; not run; not run |
+| The newest packets, while more wait than there is room for (7c3fc57d) | 0.2 s, 1.0 s | 399; 374; 413 |
+| **The same share, chosen by address** | 0.2 s, 2.0 s | 660; 706; 645 |
+
+Old packets are mostly of clients who have gone, so refusing those used the time up. A waiting newcomer sends about 15 first packets a second, and one refusal sends it away. So refusing any share of packets
+sent nearly all away, and left half of the room empty. The last row has a longer tail, which is of those who still had a chance. It also has [the new estimate of a core's speed](cpu-overload.md#learning-from-the-rush-itself),
+which changed those three counts by under 6%. Newcomers that share one address and port, as a load driver's do, are kept or refused together.

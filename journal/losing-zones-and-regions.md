@@ -54,9 +54,42 @@ Twelve relays of one shard in three zones or regions, with etcd and TLS, on eigh
 At 3a9c8411, 25 of the 10,000 from seed 14001400000 froze a viewer for longer than their kind allows: 13 after both homes failed, and three each after a zone, a region, a cut and a slow relay. An earlier sweep had shown that a standby which was moved off an exposed relay
 could land in its edge's zone (seed 14001400450), which is mended.
 
+At 13364c3e, 18 of those 25 still failed. They and five more from other seeds had four causes.
+
+| Cause | Trials | Cure |
+|---|---|---|
+| A relay that had only begun to get the call could not see the chain of the frame that a viewer held, and sent it all again: up to five seconds of the base | 15 | All that is older than that frame is counted on, as for tiles |
+| The ingest changed under a crowd. Its successor gave the same room away again, to 65 viewers where about 40 fit | 2 | For 400 ms a new ingest admits as warily as a second home does |
+| Viewers who had waited 250 ms at a small home shut its trunks out altogether. The other relays' viewers then came there too | 4 | Trunks and viewers take turns |
+| A relay under a CPU quota sent one ordinary burst in 100 ms, which is 200 kbit/s | 2 | Bursts are sized for the stalls, and the relay is left after about one second, not two |
+
+Each of the first three was checked alone on its trials. With an ingest that runs 8 ms in 100, the larger bursts alone took freezes from 12 of 300 runs to 1, and with the quicker leaving 1 of 900 froze.
+Those bursts can overflow a viewer's buffer of 60 ms. A wrong guess was that the first group's far cameras noticed too late: none needed that.
+
+On the 10,000 fresh seeds from 14003000000, one trial fails (14003008717). One viewer, 130 ms away with 1% of loss, waits 2.3 s after its region is cut off. That was not traced.
+
+## On an idle machine
+
+Twelve real relays and the driver share eight threads of an EPYC VM, in a build without a profile. The old release was run once.
+
+| Case | Viewers | Longest gap at 06bdbae, ms | At a098b930, by run |
+|---|---|---|---|
+| One relay of a tour dies | 900 | | 127; 127; 127 |
+| A zone dies under a tour | 900 | 2,124 | 127; 143; 127 |
+| A zone dies under 80 calls | 636; 633; 611 of 640 | | 143 (void); 127; 184 |
+| Both homes of a tour die | 900 | 1,592 | 143; 143; 143 |
+| A region dies | 1,140 | 2,143 | 1,182; 1,257; 1,319 |
+| A region's relays are cut off for 10 s | 1,140 | | 1,079; 1,097; 1,104 |
+| The ingest runs a tenth of the time | 1,140 | | 127 each; not ready, and with nobody |
+| etcd loses its quorum, and a relay dies | 1,140 | | 127 each |
+| etcd is wiped, and a relay dies for good | 1,140 | | 127 each |
+
+In the last case the driver read nothing back, and counted every saved frame as lost. Reads are meant to fail until each relay has reported to a rebuild or has been given up, and these runs did not give the dead one up.
+Why up to 29 viewers of the 80 calls were not admitted was not traced. The likely cause is that threads which share cores seem slow.
+
 ## What remains
 
 - Far or thin links, above all with a fixed camera's large keyframes, take over a second after both homes die.
-- A slow relay is left after 2 to 3 s. Meanwhile a camera can lose a frame of the base that others depend on. The likely cause is that feedback in batches makes it overrate its uplink.
+- A viewer can still freeze in the second or two before a slow relay is left.
 - No room is kept for another region's viewers. A camera stays in the far region until its next take. A newcomer in a region that is cut off is told to wait for the camera.
 - Browsers learn the fallbacks and probe them in turn. That has not been tried across regions.
