@@ -9,7 +9,7 @@ use crate::sim::InjectedFault;
 
 /// Enough trials that every kind of fault meets every role of a relay.
 const SEEDS: Range<u64> = 0..200;
-/// Sabotage of a recording or a tile must show within so few.
+/// Any sabotage must show within so few.
 const FEW_SEEDS: Range<u64> = 0..16;
 
 #[test]
@@ -219,22 +219,9 @@ fn assert_caught(sabotage: Sabotage, violation: &str) {
     assert!(sweep.failures.iter().any(|(_, what)| what.contains(violation)), "{sweep:#?}");
 }
 
-/// Most viewers dial another relay within their playout delay, so not every trial shows it. A call of
-/// very far viewers must, and only if they lack standbys.
 #[test]
 fn viewers_without_a_standby_are_caught_freezing() {
-    let sabotage = Some(Sabotage::NoStandby);
-    let freezes = |trial: Trial| trial.run(None).unwrap().report.violations.freeze;
-    assert!(SEEDS.clone().any(|seed| freezes(Trial::new(seed, sabotage)) > 0));
-
-    let text = "name = 'x'\nduration_s = 7\nevents = [{ at_s = 5, fault = { kind = 'kill', relay = 'busiest' } }]
-        [[calls]]\nviewers = 4\njoin_over_s = 1\ncamera = { top_mbps = 8 }
-        audience = [{ delay = 'shortest', link = { mbps = 3, rtt_ms = 400 } }]";
-    let far = |sabotage| Trial {
-        population: Population::new(Scenario::parse(text).unwrap(), None).unwrap(),
-        options: Options { sabotage, ..Options::default() },
-    };
-    assert_eq!([None, sabotage].map(|it| freezes(far(it)) > 0), [false, true]);
+    assert_caught(Sabotage::NoStandby, "freeze");
 }
 
 #[test]

@@ -14,7 +14,8 @@ pub(super) const STEP: TimeDelta = TimeDelta::ms(2);
 /// One thing done wrong on purpose, to show that the judge would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sabotage {
-    /// Viewers keep no second connection.
+    /// Viewers keep no second connection, and have only one address to dial. With more, most would find
+    /// another relay within their playout delay.
     NoStandby,
     /// The first relay confirms frames without keeping them, so they have only one replica.
     OneHolder,

@@ -194,7 +194,10 @@ fn viewer_client(
     let host = cluster.relays + population.calls.len() + viewer;
     let near = Regions::of(cluster).near(host, members);
     let mut config = ViewerActor::config(population, viewer, &near);
-    config.standby = options.sabotage != Some(Sabotage::NoStandby);
+    if options.sabotage == Some(Sabotage::NoStandby) {
+        config.standby = false;
+        config.entries.truncate(1);
+    }
     let mut actor = ViewerActor::new(population, viewer, config, options.max_drift);
     actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
     let link = at_least_a_step(population.link(viewer));
