@@ -63,7 +63,7 @@ At 13364c3e, 18 of those 25 still failed. They and five more from other seeds ha
 | Viewers who had waited 250 ms at a small home shut its trunks out altogether. The other relays' viewers then came there too | 4 | Trunks and viewers take turns |
 | A relay under a CPU quota sent one ordinary burst in 100 ms, which is 200 kbit/s | 2 | Bursts are sized for the stalls, and the relay is left after about one second, not two |
 
-Each of the first three was checked alone on its trials. With an ingest that runs 8 ms in 100, the larger bursts alone took freezes from 12 of 300 runs to 1, and with the quicker leaving 1 of 900 froze.
+The cures were added one at a time, and each of the first three mended all its trials. With an ingest that runs 8 ms in 100, the larger bursts alone took freezes from 12 of 300 runs to 1, and with the quicker leaving 1 of 900 froze.
 Those bursts can overflow a viewer's buffer of 60 ms. A wrong guess was that the first group's far cameras noticed too late: none needed that.
 
 On the 10,000 fresh seeds from 14003000000, one trial fails (14003008717). One viewer, 130 ms away with 1% of loss, waits 2.3 s after its region is cut off. That was not traced.
