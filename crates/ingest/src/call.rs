@@ -12,6 +12,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{Config, Publisher, Refused, Report, Unfinished, combine, new_take_id};
 
 use crate::feed::{Feed, Stream};
@@ -122,7 +123,13 @@ fn publish_streams(
             let take = live.encoder().take().clone();
             let publisher = match publisher {
                 Some(publisher) => publisher.begin(take, record).map(|()| publisher)?,
-                None => publisher.insert(Publisher::start(config(registry, call, record), take)?),
+                None => {
+                    let age = TimeDelta::ms(new_take_id().0.saturating_sub(id.0) as i64);
+                    publisher.insert(Publisher::start(
+                        Config { age, ..config(registry, call, record) },
+                        take,
+                    )?)
+                }
             };
             publisher.run(live)
         })?;
@@ -163,6 +170,7 @@ pub fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> 
         saving: registry.config.saving.clone(),
         has_successor: Box::new(move || returning.0.has_connection(&returning.1)),
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
+        age: TimeDelta::ZERO,
         on_superseded: Some(Box::new(move || moving.0.make_way(&moving.1))),
         report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),
     }

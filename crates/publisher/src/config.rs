@@ -28,6 +28,8 @@ pub struct Config {
     pub saving: Saving,
     /// Asked between frames: whether to stop.
     pub should_stop: Box<dyn Fn() -> bool + Send>,
+    /// How long before its start the first take was filmed.
+    pub age: TimeDelta,
     /// Is told when a later camera has the call, and must then end the source, whose rest is still recorded.
     /// Without it, the take stops at once and fails.
     pub on_superseded: Option<Box<dyn Fn() + Send>>,

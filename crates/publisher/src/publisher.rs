@@ -49,7 +49,8 @@ impl Publisher {
     pub fn start(config: Config, take: Take) -> anyhow::Result<Self> {
         let mut tally = Tally::new(clock::now());
         announce(&config, &take, &mut tally);
-        let camera = Camera::new(clock::now(), camera_config(&config, take));
+        let mut camera = Camera::new(clock::now(), camera_config(&config, take));
+        camera.backdate(config.age);
         Self::with(open_spool(&config), config, camera, tally)
     }
 

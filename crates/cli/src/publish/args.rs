@@ -171,6 +171,7 @@ impl Args {
             token: self.cluster.token.clone(),
             renew_token: Box::new(|| None),
             record: self.record.unwrap_or_default(),
+            age: TimeDelta::ZERO,
             on_superseded: None,
             saving: self.spool.saving(None)?,
             has_successor: Box::new(|| false),

@@ -38,7 +38,7 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::{Tracks, Unit};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
 use self::burst::Burst;
@@ -333,6 +333,11 @@ impl Camera {
             }
         }
         self.on_final_refusal(now, refusal, net);
+    }
+
+    /// Notes that its take was filmed so much earlier than it is sent, which orders it among the call's others.
+    pub fn backdate(&mut self, age: TimeDelta) {
+        self.recording.iter_mut().for_each(|it| it.uploader.backdate(age));
     }
 
     /// A take that may not be live is still saved. If that is refused too, it stays in the spool.

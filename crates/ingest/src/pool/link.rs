@@ -40,7 +40,7 @@ const WORDS: u32 = 5;
 struct Word {
     taken_bytes: Option<u64>,
     closed: Option<String>,
-    /// When it was last seen to be open, in milliseconds since 1970.
+    /// When it was last seen to be open, or to bring anything if it has been replaced, in milliseconds since 1970.
     open_ms: u64,
 }
 
@@ -145,12 +145,18 @@ pub async fn accept(
         let upgraded = hyper::upgrade::on(request).await.map_err(io::Error::other)?;
         let ((stream, mut words), closer) =
             (tokio::io::split(TokioIo::new(upgraded)), writer.closer.clone());
+        let mut fed = (None, open_ms);
         let mut receiving = tokio::spawn(receive_stream(stream, writer));
         loop {
             let (now_ms, is_whole, closed) =
                 (clock::calendar_ms(), receiving.is_finished(), closer.reason());
-            open_ms = if closed.is_none() { now_ms } else { open_ms };
-            let word = Word { taken_bytes: closer.taken_bytes(), closed, open_ms };
+            let taken_bytes = closer.taken_bytes();
+            if closed.is_none() {
+                (open_ms, fed) =
+                    (now_ms, if fed.0 == taken_bytes { fed } else { (taken_bytes, now_ms) });
+            }
+            let open_ms = if closed.as_deref() == Some(REPLACED) { fed.1 } else { open_ms };
+            let word = Word { taken_bytes, closed, open_ms };
             words.write_all((serde_json::to_string(&word)? + "\n").as_bytes()).await?;
             words.flush().await?;
             if is_whole && word.closed.is_some() {

@@ -126,6 +126,8 @@ fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_c
     let stale = camera(PATTERN, &old.url("rtmp", &key));
     tiler.saves_more("site");
     old.process.signal(Signal::STOP);
+    eventually("the camera is away", || tiler.status()["calls"]["site"]["state"] == "reconnecting");
+    std::thread::sleep(Duration::from_secs(5));
     let mut pushing = camera(PATTERN, &new.url("rtmp", &key));
     eventually("it has reconnected", || tiler.status()["calls"]["site"]["reconnects"] == 1);
     (0..3).for_each(|_| _ = tiler.saves_more("site"));
@@ -136,6 +138,8 @@ fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_c
     eventually("what it held is recorded", || {
         rest()["state"] == "ended" && rest()["saved"].as_u64() > Some(30)
     });
+    let takes = &service.ask(0, "GET recordings", NONE)["recordings"][0]["takes"];
+    assert!(takes.as_array().unwrap().is_sorted_by_key(Value::as_u64), "{takes}");
     tiler.saves_more("site");
     assert!(pushing.is_running());
 }

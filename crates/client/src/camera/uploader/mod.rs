@@ -94,6 +94,10 @@ impl Uploader {
         Self { began: Some(now), ..Self::with(now, token, secret, manifest, buffer) }
     }
 
+    pub fn backdate(&mut self, age: TimeDelta) {
+        self.began = self.began.map(|it| it - age);
+    }
+
     fn with(
         now: Time,
         token: String,
