@@ -36,3 +36,9 @@ A front that had lost its tiler could find another seconds later, when its camer
 
 A busy test run then showed the converse. A tiler waited for a hung front to end its stream, so the camera's new connection stood behind that until the call's timeout of 75 s.
 The test had passed because it set that to 10 s. A closed link is now given up after a second of silence. A front that wakes has what it still held recorded by another tiler, under a number too old to go live.
+That take was first ranked last, as if its clock had been set back, so it now states how long ago it was filmed.
+
+## Gradual refresh
+
+A stream with intra refresh marks keyframes from which a decoder shows nothing for a whole refresh, and a drain lost those 22 pictures.
+A postscript of a whole refresh kept them, but the picture stood still while it was collected, and 0.4 s of sound was lost in two runs of six. The new tiler now starts two such keyframes back.

@@ -17,7 +17,7 @@ pub struct Args {
     /// The cluster's keys. The first signs
     #[arg(long, value_name = "FILE", env = "PANORELAY_KEYS")]
     keys: PathBuf,
-    /// The call, or 'acme-*' for those whose names start so, or '*' for every call
+    /// The call, or 'acme_*' for those whose names start so, or '*' for every call
     #[arg(long)]
     call: String,
     /// One or more, with commas: publish, watch, speak (watch, talk and point), guide (speak, and

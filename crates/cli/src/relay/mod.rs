@@ -147,7 +147,7 @@ pub struct Args {
     /// recordings to be replicated and archived
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
     drain_s: TimeDelta,
-    /// What is kept for every viewer before newcomers are refused, with any one relay lost: low (the
+    /// What is kept for every viewer before newcomers are refused, with any one relay or zone lost: low (the
     /// viewport at the low level) or base. Give all relays the same
     #[arg(long, default_value = "low", value_parser = options::word::<Floor>)]
     floor: Floor,

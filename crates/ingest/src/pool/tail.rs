@@ -69,9 +69,8 @@ impl Tail {
 
     /// Forgets what no tiler will need, now that one has been `sent` so much and has `taken` so much.
     pub fn trim(&mut self, taken: u64, sent: u64) {
-        while self.cuts.get(1).is_some_and(|next| next.whole_at <= taken)
-            || self.cuts.front().is_some_and(|cut| cut.offset < self.oldest_kept())
-        {
+        self.skip_while(|cut| cut.whole_at <= taken);
+        while self.cuts.front().is_some_and(|cut| cut.offset < self.oldest_kept()) {
             self.cuts.pop_front();
         }
         let needed = self.cuts.front().map_or(sent, |cut| cut.offset.min(sent));
@@ -84,7 +83,16 @@ impl Tail {
 
     /// Forgets the cuts before one at which a tiler has stopped.
     pub fn skip_to(&mut self, offset: u64) {
-        self.cuts.retain(|cut| cut.offset >= offset);
+        self.skip_while(|cut| cut.offset <= offset);
+    }
+
+    /// Forgets the oldest cut for as long as the next gives all pictures beyond a cut that a tiler `has_reached`.
+    fn skip_while(&mut self, has_reached: impl Fn(&CutPoint) -> bool) {
+        while let Some(next) = self.cuts.get(1)
+            && self.cuts.get(if next.is_gradual { 3 } else { 1 }).is_some_and(&has_reached)
+        {
+            self.cuts.pop_front();
+        }
     }
 
     /// A stream with hardly any keyframes is kept no further back than a tiler's queue, and as much again.

@@ -22,11 +22,12 @@ pub struct CutPoint {
     /// What a decoder needs ahead of the bytes from there on.
     pub preface: Vec<u8>,
     /// What a decoder needs after the bytes before it: later sound and pictures that are shown before the keyframe.
-    /// Such pictures, which an open group has, come with the keyframe itself. If that only begins a gradual
-    /// refresh, they are all up to the next one, before which the other decoder shows nothing.
+    /// Such pictures, which an open group has, come with the keyframe itself.
     pub postscript: Vec<u8>,
     /// A decoder that has so many bytes of the stream has all of that.
     pub whole_at: u64,
+    /// Whether it only begins a gradual refresh, so that a decoder shows nothing until about the next cut.
+    pub is_gradual: bool,
 }
 
 /// A cut whose postscript is being collected.
@@ -35,8 +36,6 @@ struct Pending {
     /// When its picture is shown, and whether that is known to be a keyframe.
     shown: i64,
     is_key: bool,
-    /// Whether it begins a gradual refresh, and the next has yet to begin.
-    is_refreshing: bool,
     /// The postscript with the keyframe in it, and whether any picture needs that.
     with_pictures: Vec<u8>,
     has_leading: bool,
@@ -70,7 +69,6 @@ impl Postscripts {
             cut: CutPoint { offset, preface, ..CutPoint::default() },
             shown: self.shown[Kind::Picture as usize].unwrap_or(0),
             is_key: false,
-            is_refreshing: false,
             with_pictures: Vec::new(),
             has_leading: false,
             has_passed,
@@ -81,11 +79,11 @@ impl Postscripts {
     /// Notes whether that picture is marked as a keyframe, and whether it needs no other.
     fn decide(&mut self, is_key: bool, is_intra: bool) {
         let Some(new) = self.pending.pop_if(|it| !it.is_key).filter(|_| is_key) else { return };
-        for it in self.pending.iter_mut().filter(|it| it.is_refreshing) {
-            (it.is_refreshing, it.has_leading) = (false, true);
-            (it.shown, it.starts) = (new.shown + SOUND_OVERLAP, 0);
-        }
-        self.pending.push(Pending { is_key, is_refreshing: !is_intra, ..new });
+        self.pending.push(Pending {
+            is_key,
+            cut: CutPoint { is_gradual: !is_intra, ..new.cut },
+            ..new
+        });
     }
 
     /// Takes bytes of the latest packet of a kind, which stop at the offset `end`.
@@ -94,7 +92,7 @@ impl Postscripts {
             (self.shown[kind as usize].unwrap_or(i64::MAX), kind == Kind::Sound);
         for it in &mut self.pending {
             it.has_passed[kind as usize] |=
-                !it.is_refreshing && shown > it.shown + if is_sound { SOUND_OVERLAP } else { 0 };
+                shown > it.shown + if is_sound { SOUND_OVERLAP } else { 0 };
             if !it.has_passed[kind as usize] {
                 it.with_pictures.extend(bytes);
                 it.cut.postscript.extend(if is_sound { bytes } else { &[] });
@@ -102,8 +100,7 @@ impl Postscripts {
             }
         }
         let is_whole = |it: &mut Pending| {
-            let is_full = (it.starts > MAX_POSTSCRIPT.0 && !it.is_refreshing)
-                || it.with_pictures.len() > MAX_POSTSCRIPT.1;
+            let is_full = it.starts > MAX_POSTSCRIPT.0 || it.with_pictures.len() > MAX_POSTSCRIPT.1;
             is_full || (it.is_key && it.has_passed == [true; 2])
         };
         while self.pending.first_mut().is_some_and(is_whole) {
