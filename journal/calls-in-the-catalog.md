@@ -57,5 +57,16 @@ Participants are asked of every relay. That is simple and needs no new message, 
 | List one call's recordings | 32 | 83 |
 | List 100 recordings | 85 | 148 |
 
-The aim of 100 ms at p99 is missed for locks and for pages of recordings. A relay grew from 207 to about 360 MiB, which was not traced.
+That missed the aim of 100 ms at p99 for locks and for pages of recordings, and a relay grew from 207 to about 360 MiB.
 Before pages were sought under a longer prefix, the last row made etcd miss its timeout.
+
+## Pages and memory
+
+These runs were of a development build, on eight hyperthreads of a busy machine.
+
+| Change | What it gave by itself |
+|---|---|
+| Dial recorders directly, start their windows at 96 kB, ask for no second page, and give a client no queue of 1.5 MB | One call's recordings fell from 35 to 30 ms at the median. A page stayed at 85, so round trips were a wrong guess |
+| List 1,024 takes in a recorder's tick, not 512 | A page fell from 85 to 42 ms. Timers showed a constant sum of catalog and holders, which meant a queue: eight clients used up that budget |
+| No transparent huge pages | 50 MiB less. It was not kept, since it hid the cause |
+| One router for all HTTP connections | 270 to 300 MiB after the load, from 430. `Router::layer` had copied every route for each connection, which was 1.5 MB |

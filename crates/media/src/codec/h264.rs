@@ -20,7 +20,7 @@ use crate::{Error, Picture, Size};
 // Built without that header, OpenH264 writes past its buffer on a noisy picture.
 const _: () = assert!(
     matches!(option_env!("HOST_CXXFLAGS"), Some(flags) if matches!(flags.as_bytes().first_chunk(), Some(b"-include openh264_buffers.h"))),
-    "build from the project's folder, so that cargo reads .cargo/config.toml"
+    "build from the project's folder, so that cargo reads .cargo/config.toml: clone it, and run `make install`"
 );
 
 /// BT.709, as H.264 numbers primaries, transfer curves and matrices.
