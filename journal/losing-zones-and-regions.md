@@ -84,7 +84,7 @@ Twelve real relays and the driver share eight threads of an EPYC VM, in a build 
 | etcd loses its quorum, and a relay dies | 1,140 | | 127 each |
 | etcd is wiped, and a relay dies for good | 1,140 | | 127 each |
 
-In the last case the driver read nothing back, and counted every saved frame as lost. Reads are meant to fail until each relay has reported to a rebuild or has been given up, and these runs did not give the dead one up.
+In the last case the driver read nothing back, and counted every saved frame as lost. Reads are meant to fail until each relay has reported to a rebuild or has been given up, and these runs did not give the dead one up. One more run did, with `catalog remove-relay`, and read every saved frame back.
 Why up to 29 viewers of the 80 calls were not admitted was not traced. The likely cause is that threads which share cores seem slow.
 
 ## What remains
