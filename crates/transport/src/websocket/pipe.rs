@@ -15,7 +15,7 @@ thread_local! {
     static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
-/// Reading gives what has been [fetched](Self::fetch), and what is written waits to be [sent](Self::send).
+/// Reading gives what has been fetched, and what is written waits to be sent.
 pub struct Pipe {
     pub(super) tcp: TcpStream,
     pub(super) tls: Option<Box<ServerConnection>>,

@@ -94,6 +94,7 @@ impl Uploader {
         Self { began: Some(now), ..Self::with(now, token, secret, manifest, buffer) }
     }
 
+    /// Notes that its take began so much earlier.
     pub fn backdate(&mut self, age: TimeDelta) {
         self.began = self.began.map(|it| it - age);
     }
