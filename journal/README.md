@@ -156,6 +156,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of the room](check-of-the-room.md) | Ways back into a locked or ended call |
 | [A check of the API and the recorder](check-of-the-api-and-recorder.md) | Retention, revocations and refresh frames, under faults |
 | [A check of the pool and the events](check-of-the-pool-and-events.md) | Frames and bills through pauses, kills and drains |
+| [A check of cameras, the room and replay](check-of-cameras-room-and-replay.md) | Odd streams through a pool, blank relays, shared links and webhooks |
 
 ## Bugs
 
