@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -29,6 +29,7 @@ const PORTS_EACH: u16 = SHARDS + 1;
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
 /// A relay gives up on its archive sooner than this, unless it hangs.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+const READY_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Relays {
     program: PathBuf,
@@ -50,6 +51,16 @@ struct Relay {
 pub struct Upstream {
     pub http: SocketAddr,
     pub shards: Vec<u16>,
+}
+
+impl Upstream {
+    fn is_ready(&self) -> std::io::Result<bool> {
+        let (mut stream, mut status) = (TcpStream::connect(self.http)?, String::new());
+        stream.set_read_timeout(Some(READY_WAIT))?;
+        stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n")?;
+        BufReader::new(stream).read_line(&mut status)?;
+        Ok(status.contains(" 200 "))
+    }
 }
 
 impl Relays {
@@ -104,7 +115,15 @@ impl Relays {
         }
         let members: Vec<_> = relays.iter().map(|relay| relay.member.clone()).collect();
         write_members(&members_file, &members)?;
-        Ok(Self { program: config.program.clone(), relays, first_port, _catalog })
+        let relays = Self { program: config.program.clone(), relays, first_port, _catalog };
+        // They serve nobody until they have read that list.
+        let (upstreams, began) = (relays.upstreams(config.listen), Instant::now());
+        while began.elapsed() < READY_WAIT
+            && !upstreams.iter().all(|it| it.is_ready().is_ok_and(|it| it))
+        {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(relays)
     }
 
     pub fn supervise(&mut self) {
