@@ -85,6 +85,26 @@ fn viewers_cross_a_cut_between_the_relays_of_two_regions_and_come_back() {
     assert_viewers_left_their_region_and_returned(&outcome);
 }
 
+#[test]
+fn cameras_that_begin_together_stay_in_the_region_that_they_dial() {
+    let text = "name = 'survival'\nwarmup_s = 0\nduration_s = 3
+        cluster = { relays = 8, regions = 2, threads = 1, region_rtt_ms = 2 }
+        events = [
+            { at_s = 0.1, fault = { kind = 'pause', relay = 'region:0', for_s = 0.8 } },
+        ]
+        [[calls]]\ncount = 16\nviewers = 1
+        camera = { grid = [2, 1], top_mbps = 1, uplink = { mbps = 30, rtt_ms = [40, 70] } }";
+    let regions = |text: &str| {
+        let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+        let cameras = sim::run(&population, &Options::default(), |_| {}).run.cameras;
+        let homes = cameras.iter().map(|it| &it.homes.last().unwrap().1);
+        Vec::from_iter(homes.map(|homes| [homes[0] % 2, homes[1] % 2]))
+    };
+    let dialled = regions(&text.replace("{ at_s", "# { at_s"));
+    assert!(dialled.contains(&[0, 0]) && dialled.contains(&[1, 1]), "{dialled:?}");
+    assert_eq!(regions(text), dialled, "one region stalls as its cameras seek their homes");
+}
+
 const HOMES_DIE: &str = "duration_s = 8\ncluster = { relays = 6, threads = 1 }
     events = [{ at_s = 4, fault = { kind = 'kill', relay = 'homes:0' } }]";
 

@@ -30,6 +30,10 @@ pub(super) struct Search {
     dialer: Dialer,
     candidates: Vec<Endpoint>,
     zones: Zones,
+    /// When it was first given candidates.
+    began: Option<Time>,
+    /// Whether a relay has put it off since then, as one does when many cameras begin together.
+    was_put_off: bool,
     attempts: Vec<Attempt>,
     /// When each relay was last left for holding up the call or its recording.
     blamed: BTreeMap<RelayId, Time>,
@@ -90,6 +94,8 @@ impl Search {
             spreads: Backoff::default(),
             spread_at: now,
             tried: BTreeMap::new(),
+            began: None,
+            was_put_off: false,
             is_running: false,
             had_failed: false,
             full: BTreeMap::new(),
@@ -106,6 +112,7 @@ impl Search {
         net: &mut dyn Net,
     ) {
         endpoints.truncate(MAX_CANDIDATES);
+        self.began.get_or_insert(now);
         self.tried.retain(|&relay, _| endpoints.iter().any(|endpoint| endpoint.relay == relay));
         self.blamed.retain(|relay, _| self.tried.contains_key(relay));
         self.zones = Zones::new(endpoints.iter().map(|endpoint| endpoint.relay).zip(zones));
@@ -286,6 +293,7 @@ impl Search {
                 self.attempts[index].partitioned = *partitioned
             }
             (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
+                self.was_put_off |= !self.is_running && !matches!(event, Event::Closed);
                 net.close(self.attempts.remove(index).conn);
             }
             // The dialer goes on until there is an answer. But all the dials of an outage open at its
@@ -326,6 +334,17 @@ impl Search {
         self.dialer.shut(net);
     }
 
+    /// Whether other regions may be tried. A take and its recording stay where they begin, so its own
+    /// region is first given time to provide both homes, unless that lacks two relays with room.
+    fn may_go_far(&self, now: Time, homes: &[Home]) -> bool {
+        let is_queued = self.was_put_off && homes.len() < 2;
+        let patience =
+            if is_queued { params().attempt_memory } else { params().candidates_timeout };
+        let near = self.candidates.iter().filter(|it| self.zones.is_near(it.relay));
+        near.filter(|it| !self.full.contains_key(&it.relay)).count() < 2
+            || self.began.is_some_and(|at| now - at > patience)
+    }
+
     /// The best candidate, by its zone first, that has not been tried lately, or else the one tried longest ago.
     /// A camera that is cut off tries again sooner, since each unanswered handshake slows down.
     fn next(&self, now: Time, homes: &[Home], is_cut_off: bool) -> Option<Endpoint> {
@@ -333,6 +352,7 @@ impl Search {
         let tried = |endpoint: &Endpoint| {
             self.tried.get(&endpoint.relay).filter(|&&at| now - at < params().attempt_memory)
         };
+        let may_go_far = self.may_go_far(now, homes);
         let is_free = |endpoint: &&Endpoint| {
             !homes
                 .iter()
@@ -341,6 +361,7 @@ impl Search {
                     || self.attempts.iter().all(|attempt| attempt.endpoint.relay != endpoint.relay))
                 && tried(endpoint).is_none_or(|&at| now - at >= retry_after)
                 && !self.full.contains_key(&endpoint.relay)
+                && (may_go_far || self.zones.is_near(endpoint.relay))
         };
         let (mut kept, mut silent) = (Vec::new(), Vec::new());
         for home in homes {

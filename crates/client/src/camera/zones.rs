@@ -14,6 +14,11 @@ impl Zones {
         Self(zones.into_iter().collect())
     }
 
+    /// Whether a relay is in the camera's region.
+    pub fn is_near(&self, relay: RelayId) -> bool {
+        self.0.contains_key(&relay)
+    }
+
     /// Whether two relays are known to be in one zone.
     pub fn are_together(&self, one: RelayId, other: RelayId) -> bool {
         self.0.get(&one).is_some_and(|zone| self.0.get(&other) == Some(zone))
@@ -30,11 +35,7 @@ impl Zones {
         let count = |relays: &[RelayId]| {
             relays.iter().filter(|&&relay| self.are_together(candidate, relay)).count()
         };
-        if self.0.contains_key(&candidate) {
-            3 * count(kept) + 2 * count(silent)
-        } else {
-            usize::MAX
-        }
+        if self.is_near(candidate) { 3 * count(kept) + 2 * count(silent) } else { usize::MAX }
     }
 }
 
