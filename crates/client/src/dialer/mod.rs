@@ -318,21 +318,23 @@ impl Dialer {
         let is_useless = |to| {
             self.turn < self.useless_until && self.useless.iter().any(|&it| is_same_host(to, it))
         };
-        let next =
-            self.fallbacks.next(self.turn, |it| is_allowed(it) && !is_useless(it)).or_else(|| {
-                // What was learned is mostly where the client is no longer being answered, so it is tried less.
-                let given = self.entries.len() * (self.entries.len() + 1);
-                let addresses =
-                    self.entries.iter().cycle().take(given).chain(&self.learned).copied();
-                let count = given + self.learned.len();
-                let turns =
-                    addresses.cycle().skip(self.dials % count.max(1)).take(count).enumerate();
-                let (skipped, address) = turns
-                    .filter(|&(_, it)| is_allowed(it))
-                    .min_by_key(|&(_, it)| is_useless(it))?;
-                self.dials += skipped + 1;
-                Some(address)
-            });
+        // After so many dials a fallback is no likelier to answer than an entry, and must not take half of them.
+        let is_repeat = |to| {
+            let mut latest = self.attempts.iter().rev().take(MAX_ATTEMPTS / 3);
+            self.turn >= MAX_ATTEMPTS && latest.any(|it| is_same_host(to, it.peer.address))
+        };
+        let is_fit = |to| is_allowed(to) && !is_useless(to) && !is_repeat(to);
+        let next = self.fallbacks.next(self.turn, is_fit).or_else(|| {
+            // What was learned is mostly where the client is no longer being answered, so it is tried less.
+            let given = self.entries.len() * (self.entries.len() + 1);
+            let addresses = self.entries.iter().cycle().take(given).chain(&self.learned).copied();
+            let count = given + self.learned.len();
+            let turns = addresses.cycle().skip(self.dials % count.max(1)).take(count).enumerate();
+            let (skipped, address) =
+                turns.filter(|&(_, it)| is_allowed(it)).min_by_key(|&(_, it)| is_useless(it))?;
+            self.dials += skipped + 1;
+            Some(address)
+        });
         if let Some(address) = next {
             let conn = match self.urgent_interval {
                 Some(_) => net.dial(address),
@@ -434,6 +436,17 @@ mod tests {
         dialer.attempts = (0..).zip([1, 1, 2, 1]).map(attempt).collect();
         dialer.close_duplicates(ConnId(1), &mut Wire(0));
         assert_eq!([0, 1, 2, 3].map(|it| dialer.owns(ConnId(it))), [false, true, true, false]);
+    }
+
+    #[test]
+    fn in_a_long_search_a_dead_fallback_does_not_slow_the_round_of_the_entries() {
+        let mut dialer = Dialer::new(Time(0), (1..=4).map(|host| address(host, 1)).collect());
+        dialer.fallbacks = Fallbacks::new([address(3, 2)].into_iter(), true);
+        dialer.dial_urgently(Time(0), Rate::UNLIMITED);
+        let wire = &mut Wire(0);
+        (0..40).for_each(|_| dialer.wake(dialer.deadline(), wire));
+        let to_first = dialer.attempts.iter().filter(|it| it.peer.address == address(1, 1));
+        assert_eq!(to_first.count(), MAX_ATTEMPTS / 4);
     }
 
     #[test]
