@@ -352,7 +352,7 @@ fn saving_goes_on_when_homes_of_a_camera_on_a_swinging_uplink_lose_what_they_sen
 #[test]
 #[should_panic(expected = "saving pauses for over 2 s")]
 fn known_issue_saving_pauses_when_homes_of_a_camera_on_a_swinging_uplink_can_send_little() {
-    for rtt_ms in [60, 80, 100] {
+    for rtt_ms in (60..=140).step_by(2) {
         for mbps in [0.1, 0.3] {
             let uplink = format!("mbps = [3, 12], swing_s = [4, 9], rtt_ms = {rtt_ms}");
             let faults = [(Target::Ingest(0), Ailment::ThrottledOut(Rate::mbps(mbps)), 6.0); 5];
