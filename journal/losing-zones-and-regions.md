@@ -87,6 +87,14 @@ Twelve real relays and the driver share eight threads of an EPYC VM, in a build 
 In the last case the driver read nothing back, and counted every saved frame as lost. Reads are meant to fail until each relay has reported to a rebuild or has been given up, and these runs did not give the dead one up. One more run did, with `catalog remove-relay`, and read every saved frame back.
 Why up to 29 viewers of the 80 calls were not admitted was not traced. The likely cause is that threads which share cores seem slow.
 
+## Two costs of knowing other relays
+
+**Cameras that began together went abroad.** A camera dials two more candidates every 40 ms, and so reached the far ones whenever its own were slow for a moment. Of 60 cameras at 36 real relays, 1, 6 and 15 kept a home in another region.
+Far candidates are now first tried after 2 s, or 10 s while near relays only put the camera off, unless its region lacks two relays with room. In three runs none went abroad. The driver was late in five of the six.
+
+**A dead fallback took every other dial.** A viewer that returned from a long outage tried the only living relay once in 520 ms, and had a picture after 578 ms (trial 5000010209).
+After twelve dials a fallback now waits its turn like any other address, and that viewer takes 344 ms. The 10,000 trials above were run before both changes.
+
 ## What remains
 
 - Far or thin links, above all with a fixed camera's large keyframes, take over a second after both homes die.
