@@ -40,6 +40,9 @@ one storm run had a freeze of 572 ms.
 
 On `capacity`, on a quiet 32-core Xeon VM: 3.56, 3.82 and 3.63 Gbit/s a core, or 317 to 334 viewers, in 119 MiB at most.
 
+It was run again on seeds 9901 to 9903, six scenarios at a time on 32 cores. That was too many for it: 22 of 30 runs were void, among them all of `swing`, its variants,
+`snap`, `storm` and `failover`, and one of `mobile`. [The figures](../docs/figures.md) have the others. Its runs of `far` and `cliffs` all had freezes, and failed most guards.
+
 To measure it again, build that commit and run its `panorelay bench`.
 
 **What surprised us.** The model behind the design had promised 92% on swing. We think most of the difference is the longer

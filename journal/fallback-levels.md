@@ -33,10 +33,12 @@ These rules were removed, since they earned nothing.
 
 | Rule | Without it |
 |---|---|
-| A jumpy viewer prefetches chains all along the horizon | No change in late turns. Egress -2% on `snap` |
 | Tiles out of view count at 70% of their bitrate, and headers are added to those in view | On real footage, egress -3.6% and viewport PSNR -0.05 dB |
 | A rise goes by the least bandwidth since the last plan | `swing` -1%, `mobile` +2% |
 | A turn is taken to end at the crowd's target only if its own forecast agrees | Storms -6% |
+
+We also removed a jumpy viewer's prefetch of chains all along the horizon, for 2% of `snap`'s egress and no turns. **That was wrong, and it is back.** From a camera with a short uplink,
+tiles outside the view then outshone the focus in up to 1.1% of frames, and not 0.2%. None of our scenarios had such a camera, and a test caught it.
 
 ## Together
 
@@ -51,9 +53,10 @@ These rules were removed, since they earned nothing.
 | A mixture that no tuning saw, two | 5.6, 5.5 | | 3.0, 2.7 | 56.5, 58.3 |
 
 The mixture has a 9x6 cube, phones on a fixed camera, drags, and a relay's death. Its bare share fell from 2.0 to 1.7%. The hall and the tripod at 2K lost 0.02 and 0.03 dB, for 3% less egress.
-These runs also had the lead for a lower level, below. All but the first and last had `focus_fill` at 0.712. [Figures](../docs/figures.md) has the final code on real processes.
+These runs also had the lead for a lower level, below, and lacked the jumpy viewer's prefetch. All but the first and last had `focus_fill` at 0.712. [Figures](../docs/figures.md) has the final code on real processes.
 
-**The gain is small, and egress did not fall:** what the removed rules saved went to the fallback levels.
+**The gain is small, and egress did not fall:** what the removed rules saved went to the fallback levels. On real processes and three fresh seeds, `sharp` still failed on all with 12x6 tiles,
+where 06bdbae holds it, and on one with phones. Cover that is worth 0.35, with other changes, had left 12x6 uncovered for only 6.9% of the time. We gave that up for its late turns, which rose by a quarter there and on `mobile`.
 
 ## Dropped
 
