@@ -327,6 +327,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Saving paused for over 4 s in a crowded cluster](saving-pauses-in-a-crowded-cluster.md)
 - [Saving paused when a home failed in part](saving-paused-when-a-home-failed-in-part.md)
 - [Saving paused when a home of a camera on a swinging uplink lost what it sent](saving-paused-at-a-lossy-home-of-a-swinging-uplink.md)
+- [Saving paused behind a recorder's stale report](saving-paused-behind-a-stale-report.md)
 - [Saving paused when ingests were throttled in turn](saving-paused-when-ingests-were-throttled-in-turn.md)
 - [Saving pauses behind a full policer](saving-pauses-behind-a-full-policer.md)
 - [Slow clocks gave a take to another camera](slow-clocks-gave-a-take-to-another-camera.md)
