@@ -157,6 +157,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of the API and the recorder](check-of-the-api-and-recorder.md) | Retention, revocations and refresh frames, under faults |
 | [A check of the pool and the events](check-of-the-pool-and-events.md) | Frames and bills through pauses, kills and drains |
 | [A check of cameras, the room and replay](check-of-cameras-room-and-replay.md) | Odd streams through a pool, blank relays, shared links and webhooks |
+| [A check of operations and the promises](check-of-operations-and-promises.md) | The guide's procedures with an archive, zones and regions, and old bugs again |
 
 ## Bugs
 
