@@ -4,8 +4,9 @@
 
 **The cause.** That relay's recorder stream was blocked, so its last report stood. By that report the other home seemed to be behind, or neither did, and the camera began its wait anew.
 
-**The fix.** Counting the whole pause against the home that is awaited in the end was not enough: of 26 simulated RTTs from 100 to 150 ms, three still paused for 2.0 to 3.6 s.
-Once saving has paused for long, the camera now also leaves a home whose recorder has missed two heartbeats while the other speaks. The worst of the 26 is then 1,972 ms,
-of which 900 are the timeout and the rest about six round trips of moving.
+**It is cured only in part.** The whole pause now counts against the home that is awaited in the end. Of 26 simulated RTTs from 100 to 150 ms, three still pause for 2.0 to 3.6 s.
 
-**The test** is `saving_pauses_for_under_two_seconds_when_one_ingest_after_another_passes_only_small_packets`.
+**What failed.** eb44c9bb also left a home whose recorder had missed two heartbeats while the other spoke. The worst of the 26 was then 1,972 ms, but a viewer froze in overload trial 15000000003, which passes without it.
+That was not traced: a recorder that is short of CPU may fall silent too. Applying the rule only where the ordinary one blames nobody or the other home brought the pause back. It was removed.
+
+**The test** is `known_issue_saving_pauses_for_over_two_seconds_when_far_ingests_pass_only_small_packets`.

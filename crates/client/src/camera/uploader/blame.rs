@@ -81,10 +81,6 @@ impl Uploader {
     fn holding_up(&mut self, now: Time) -> Option<RelayId> {
         let awaited = self.awaited_home(now);
         let timeout = params().holdup_timeout + self.confirmations.interval * 2.0;
-        if let Some(relay) = self.silent_home(now, timeout) {
-            let (first, memory) = (params().min_move_backoff, params().holdup_memory);
-            return self.holdup.backoff.allows(now, first, memory).then_some(relay);
-        }
         // A home that fails in part may first have held up the other, so that time counts too.
         let patience = if self.pause(now) > timeout { timeout * 0.5 } else { timeout };
         let Holdup { holders, waiting, awaited_at, backoff, has_left_one, .. } = &mut self.holdup;
@@ -106,18 +102,6 @@ impl Uploader {
             && backoff.allows(now, params().min_move_backoff, params().holdup_memory);
         *has_left_one |= is_due;
         is_due.then_some(relay)
-    }
-
-    /// A holder whose recorder has missed two heartbeats in a pause of this `span`, while the other's speaks.
-    /// What it last reported may make the other seem to be behind, or neither.
-    fn silent_home(&self, now: Time, span: TimeDelta) -> Option<RelayId> {
-        let [one, other] = &self.replicas[..] else { return None };
-        let (silent, heard) = if one.heard < other.heard { (one, other) } else { (other, one) };
-        let is_to_blame = self.pause(now) > span
-            && now - silent.heard > span * (2.0 / 3.0)
-            && now - heard.heard < params().holdup_timeout * 0.5
-            && self.holdup.holders?.contains(&silent.relay);
-        is_to_blame.then_some(silent.relay)
     }
 
     /// Whether the oldest unsaved frame has been at neither home for so long, with no rescue first.
