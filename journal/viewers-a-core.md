@@ -150,8 +150,23 @@ One binary had a switch for each change, and ran beside itself. The gains are di
 **Waking.** After 2.5 ms of sleep, a line that had been in the core's cache takes 20 to 26 ns to read, not 4. So a shard that is half idle takes 1,100 µs a second for a light viewer, where a full one takes 540 to 770.
 Longer rests would raise viewers a core on `capacity`, whose shards are a third busy. But they save only time that was spare, a full shard gains nothing, and each report waits 2 ms longer.
 
-**Is admission too careful?** It depends on the moment. With admission by CPU off, one shard carried 1,667 light viewers after a death, with 94% of turns in time, where admission had let in 1,186.
+**Is admission too careful?** It depends on the moment. With admission by CPU off, one shard carried 1,667 light viewers after a death, with 94% of turns in time, where admission had let in 1,186 under a profiler.
 Half an hour later the same machine carried 1,300 with 88%, and 1,700 with 27%. A quarter of `tour-light` on eight cores admitted about 3,100 of 5,000, and still shed tiles.
 These were single runs beside other work, and all but the one of 1,300 were void. A core's speed varies by a third here, and the fall beyond it is steep, so the margin stays.
 
 Shedding only after 200 ms of lateness, not 20, gave 91% for 88% at 1,300 viewers, but more stalls, and freezes at 1,700. That stays too.
+
+## Where it ended
+
+On 32 cores, each commit alternated three times with 06bdbae, in comparisons of their own and on different seeds.
+
+| | Viewers a core | 06bdbae beside it | `recorded` on ext4, against 06bdbae |
+|---|---|---|---|
+| 13364c3e, before the third search | 446, 445, 423 | 358, 348, 369 | 0.73 |
+| eb44c9bb, after it | 410, 418, 393 | 373, 368, 369 | 0.77 |
+
+**So a viewer became about a tenth dearer, where the third search should have made it 2% cheaper.** The planner, the links' control and admission changed in between, and the transport became a crate of its own.
+No run tells those apart, or rules out the search's own changes. The shards were also less even than 06bdbae's, at 31 to 43% busy for 37 to 47%.
+
+`five-thousand` rose from 76.8% of turns, in one run of 34f58ce4, to 94.4 to 95.4%. With unlimited CPU, `sim` had given it 95.9%. After the death its shards were 83 to 94% busy with 94 to 97% of the viewers,
+and those of `tour-light` 92 to 96% with 71%. So the CPU really is gone, and admission is about right.
