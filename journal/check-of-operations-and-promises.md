@@ -52,6 +52,7 @@ No fetch that succeeded was short or altered, and no deleted take came back. The
 | 45 idle relays with 446 takes | Each used 1.1% of a core, and their recorders sent each other nothing |
 | 45 relays with 3,800 takes each restart | They settled in 24 s. A listing of all then failed aloud, while a second cluster overloaded the same cores |
 | Three relays with 100,000 takes | Each used at most 245 MiB. Fetching one call took 0.12 s, and listing all took 18 s, or 45 ms for each page of 250 |
+| A tour of 2,000 in three regions | About 10 Mbit/s left its region, which by its bitrates is two copies. The script says 25, since it supposes that every edge pulls from the ingest |
 
 The package, the systemd unit, the container, real disks and real distances were not tried, nor was a machine rolled back with its memory.
 
@@ -67,3 +68,11 @@ Of the 137 scripts that first showed earlier bugs, 122 no longer do. Those that 
 | player-13 | The microphone now goes off when a call ends | It passes with a camera that is killed |
 | access-1, recording-2 | They count any failed fetch as the bug. Nothing was altered: where two cameras have used one number, `fetch` asks which to read | Not tried |
 | ingest-22 | The ingest did not narrow its second call | Three other settings did not set the case up either, so it is unchecked |
+
+## The outside check
+
+Commit e6f92b4f, which has the two fixes above, ran the new seed 43647723 once, on 24 cores that it shared with `make test`. **All 26 promises that the check covers held in all 19 runs, and none was void:**
+5.0 million pictures, 95,466 saved frames and 725 checks of reads. It caught all 53 doctored records.
+
+One seed clears none of the [known issues](../docs/known-issues.md), most of which show in few runs, so the list still counts their promises as broken. The procedures and the reproductions
+ran on builds from shortly before, and only those that had found the two mended faults were repeated after the fixes.
