@@ -70,3 +70,6 @@ These runs were of a development build, on eight hyperthreads of a busy machine.
 | List 1,024 takes in a recorder's tick, not 512 | A page fell from 85 to 42 ms. Timers showed a constant sum of catalog and holders, which meant a queue: eight clients used up that budget |
 | No transparent huge pages | 50 MiB less. It was not kept, since it hid the cause |
 | One router for all HTTP connections | 270 to 300 MiB after the load, from 430. `Router::layer` had copied every route for each connection, which was 1.5 MB |
+
+A release build then ran six times, on 8 or 20 hyperthreads. 3,000 calls took 4.9 to 6.7 s, and relays ended with 278 to 296 MiB. Every kind of request had a p99 of under 100 ms,
+except a page of 100 recordings. Its median was 44 ms, but the second slowest of 200 took 102 to 265. Those stragglers were not traced.

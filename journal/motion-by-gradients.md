@@ -62,3 +62,5 @@ Every level is encoded for a call's first 4 s, and then the middle one rests. 8K
 
 Decoding is now over a third of a call, getting pictures out of ffmpeg an eighth, and scaling a tenth. These gained nothing that showed above the noise: huge pages or `-flags2 fast` in ffmpeg,
 another `memcpy` there, and a larger socket buffer with unbuffered writes. Shared memory was not built.
+
+Three later alternating runs of an unrecorded 4K call took 0.505, 0.484 and 0.498 of the CPU of 06bdbae.
