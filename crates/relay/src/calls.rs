@@ -8,7 +8,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
 use super::context::Context;
-use super::meter::CameraReading;
+use super::meter::{CameraReading, Pauses};
 use crate::params::room::params;
 use crate::router::{CallRouter, Memory};
 use crate::timers::Timers;
@@ -19,6 +19,7 @@ pub(super) struct Calls {
     pub calls: FxHashMap<ConnId, CallName>,
     /// The last state of routers that have been dropped. None if nobody asks for it.
     dropped: Option<Vec<CameraReading>>,
+    pub pauses: Pauses,
     pub timers: Timers<CallName>,
     /// A camera that restarts in an empty call must find it as it was.
     remembered: FxHashMap<CallName, Remembered>,
@@ -43,17 +44,22 @@ impl Remembered {
     }
 }
 
-fn camera_reading(call: &CallName, router: &CallRouter) -> Option<CameraReading> {
+fn camera_reading(
+    call: &CallName,
+    router: &CallRouter,
+    is_recent: impl Fn(Time) -> bool,
+) -> Option<CameraReading> {
     let (homes, frame) =
         (router.call.homes.clone()?, router.call.cache.as_ref().and_then(|it| it.newest()));
     let ended = homes.ended || router.keeper.decisions.is_ended();
-    Some(CameraReading { call: call.clone(), homes, frame, ended })
+    let is_heard = router.call.camera_heard_at().is_some_and(is_recent);
+    Some(CameraReading { call: call.clone(), homes, frame, ended, is_heard })
 }
 
 impl Calls {
     pub fn new() -> Self {
-        let (routers, calls, remembered) = Default::default();
-        Self { routers, calls, dropped: None, timers: Timers::new(), remembered }
+        let (routers, calls, remembered, pauses) = Default::default();
+        Self { routers, calls, dropped: None, timers: Timers::new(), remembered, pauses }
     }
 
     /// Acts on a call's router, making one if need be.
@@ -111,9 +117,12 @@ impl Calls {
     }
 
     /// How the camera of each call stands, and how it stood in those that have been dropped since the last time.
-    pub fn take_cameras(&mut self) -> Vec<CameraReading> {
+    pub fn take_cameras(&mut self, now: Time) -> Vec<CameraReading> {
         let mut readings = self.dropped.replace(Vec::new()).unwrap_or_default();
-        readings.extend(self.routers.iter().filter_map(|(call, it)| camera_reading(call, it)));
+        let is_recent = |heard| self.pauses.is_recent(now, heard);
+        readings.extend(
+            self.routers.iter().filter_map(|(call, it)| camera_reading(call, it, is_recent)),
+        );
         readings
     }
 
@@ -130,7 +139,7 @@ impl Calls {
         let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
         for (call, router) in idle {
             if let Some(dropped) = &mut self.dropped {
-                dropped.extend(camera_reading(&call, &router));
+                dropped.extend(camera_reading(&call, &router, |_| false));
             }
             let awaits_next_take = router.keeper.awaits_next_take(now);
             self.remember(call.clone(), router.keeper.into_memory(), now);

@@ -88,7 +88,7 @@ use self::viewers::Viewers;
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
-pub use meter::{CameraReading, Counts};
+pub use meter::{CameraReading, Counts, MAX_CAMERA_WAIT_MS};
 pub use readings::Reading;
 pub use replay::{
     RecordingName, ReplayAnswer, ReplayReading, ReplayRequest, StoredTake, TrackUnits,

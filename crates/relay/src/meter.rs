@@ -1,6 +1,6 @@
 //! Counts what one session of a viewer uses, and how the call looks to it.
 
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
@@ -11,8 +11,12 @@ use serde::{Deserialize, Serialize};
 
 /// A turn that is sharp this soon is in time.
 const IN_TIME_MS: u16 = 150;
-/// A viewer that has had no camera for this long no longer counts as watching.
-const MAX_WAIT: TimeDelta = TimeDelta::secs(90.0);
+/// A call, and each stay in it, ends when its camera has been lost for this long. No ingest waits longer by default.
+pub const MAX_CAMERA_WAIT_MS: u64 = 120_000;
+/// Meters are read each second, so a shard that was not read for this long has been paused.
+const MIN_PAUSE: TimeDelta = TimeDelta::secs(3.0);
+/// How long it then takes to read the packets that have waited.
+const CATCHING_UP: TimeDelta = TimeDelta::ms(500);
 
 /// What a viewer has used in some time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +91,33 @@ pub struct CameraReading {
     pub frame: Option<Frame>,
     /// Whether the camera has finished, or the call has been ended.
     pub ended: bool,
+    /// Whether the camera itself has just been heard here.
+    pub is_heard: bool,
+}
+
+/// Keeps the packets that have waited through a shard's pause from passing for signs of life.
+#[derive(Default)]
+pub(crate) struct Pauses {
+    read_at: Option<Time>,
+    last: Option<Range<Time>>,
+}
+
+impl Pauses {
+    pub fn note_reading(&mut self, now: Time) {
+        if let Some(before) = self.read_at.replace(now).filter(|at| now - *at > MIN_PAUSE) {
+            self.last = Some(before..now + CATCHING_UP);
+        }
+    }
+
+    /// When a peer was surely still there, if its last packet was read at `heard`.
+    pub fn surely(&self, heard: Time) -> Time {
+        self.last.as_ref().filter(|it| it.contains(&heard)).map_or(heard, |it| it.start)
+    }
+
+    /// Whether that was a moment ago.
+    pub fn is_recent(&self, now: Time, heard: Time) -> bool {
+        now - self.surely(heard) < MIN_PAUSE
+    }
 }
 
 #[derive(Default)]
@@ -103,6 +134,8 @@ pub(crate) struct Meter {
     due_at: Option<Time>,
     /// When its call was last seen to be live.
     live_at: Option<Time>,
+    /// Up to when its time has been reported, if the last reading said that it is watching.
+    counted_to: Option<Time>,
 }
 
 impl Meter {
@@ -111,10 +144,16 @@ impl Meter {
         self.counts.turns_in_time += sharp_ms.iter().filter(|&&ms| ms <= IN_TIME_MS).count() as u64;
     }
 
-    /// Notes whether the call is live, and says whether it has been lately.
-    pub fn has_call(&mut self, now: Time, is_live: bool) -> bool {
+    /// Notes whether the call is live, and says whether it has been lately. None if it never was.
+    pub fn has_call(&mut self, now: Time, is_live: bool) -> Option<bool> {
         self.live_at = is_live.then_some(now).or(self.live_at);
-        self.live_at.is_some_and(|at| now - at < MAX_WAIT)
+        self.live_at.map(|at| now - at < TimeDelta::ms(MAX_CAMERA_WAIT_MS as i64))
+    }
+
+    /// For how long a viewer that was last `heard` then has watched since the reading before this one.
+    pub fn take_watched(&mut self, heard: Time) -> TimeDelta {
+        let since = std::mem::replace(&mut self.counted_to, self.due_at.map(|_| heard));
+        heard - since.unwrap_or(heard).min(heard)
     }
 
     /// Whether a reading is due. If so, the next is after `interval`, which only one that is watching has.

@@ -30,42 +30,65 @@ pub struct Reading {
     pub left: bool,
     /// What it has used.
     pub counts: Counts,
+    /// How long before the reading it was last heard.
+    #[serde(default)]
+    pub silent_ms: u64,
+    /// For how long it had watched by then, beyond what earlier readings have said.
+    #[serde(default)]
+    pub watched_ms: u64,
 }
 
 impl Shard {
     /// How the cameras stand whose home it is, or has been since this was last called.
-    pub fn take_cameras(&mut self) -> Vec<CameraReading> {
-        let (mut readings, own) = (self.calls.take_cameras(), self.state.id());
+    pub fn take_cameras(&mut self, now: Time) -> Vec<CameraReading> {
+        self.calls.pauses.note_reading(now);
+        let (mut readings, own) = (self.calls.take_cameras(now), self.state.id());
         readings.retain(|it| it.homes.ingest == own || it.homes.second == Some(own));
         readings
     }
 
     /// The readings that are due of those who only play recordings. Call it as often as [`Self::take_readings`].
-    pub fn take_replay_readings(&mut self, now: Time) -> Vec<(CallName, ReplayReading)> {
-        self.replays.take_readings(now, self.state.is_draining())
+    pub fn take_replay_readings(
+        &mut self,
+        now: Time,
+        is_last: bool,
+    ) -> Vec<(CallName, ReplayReading)> {
+        self.replays.take_readings(now, is_last || self.state.is_draining())
     }
 
     /// The readings that are due. Sessions that end are kept for it only once it has been called, so call it
-    /// about once a second, or never.
-    pub fn take_readings(&mut self, now: Time, net: &dyn Net) -> Vec<(CallName, Reading)> {
+    /// about once a second, or never. If this `is_last`, nobody counts as watching on.
+    pub fn take_readings(
+        &mut self,
+        now: Time,
+        net: &dyn Net,
+        is_last: bool,
+    ) -> Vec<(CallName, Reading)> {
+        self.calls.pauses.note_reading(now);
+        let pauses = &self.calls.pauses;
         let shard = self.state.config.shard as u64;
         let (viewers, authority) = (&mut self.viewers, &self.state.config.authority);
         // So that a full shard writes about ten readings a second.
         let interval_s = (viewers.sessions.len() as u64 / 20).clamp(5, 60);
         let read = |conn: Option<ConnId>, session: &mut ViewerSession| {
             let subscribers = viewers.by_call.get(&session.call);
-            let left = session.meter.has_left || subscribers.is_some_and(|it| it.has_ended());
             let is_edge = session.beside.is_none() || session.active_feed(now).is_some();
-            let is_here = conn.is_some() && session.is_in && session.is_present(now) && is_edge;
+            let is_present = !is_last && pauses.is_recent(now, session.heard);
+            let is_here = conn.is_some() && session.is_in && is_present && is_edge;
             let has_call = session.meter.has_call(now, subscribers.is_some_and(|it| it.is_live()));
-            let next_s = (is_here && has_call && !left).then_some(interval_s);
+            let is_over = has_call == Some(false) || subscribers.is_some_and(|it| it.has_ended());
+            let left = session.meter.has_left || is_over;
+            let next_s = (is_here && has_call.is_some() && !left).then_some(interval_s);
             let interval = next_s.map(|seconds| TimeDelta::secs(seconds as f64));
             session.meter.begin_reading(now, interval).then(|| {
                 let (packets, lost) =
                     session.feed.as_mut().map(|feed| feed.take_packet_counts()).unwrap_or_default();
                 conn.inspect(|conn| session.meter.id = conn.0 << 8 | shard);
                 let counts = std::mem::take(&mut session.meter.counts);
+                let heard = pauses.surely(session.heard);
                 let reading = Reading {
+                    silent_ms: (now - heard).as_ms() as u64,
+                    watched_ms: session.meter.take_watched(heard).as_ms() as u64,
                     id: session.credentials.seat(),
                     session: session.meter.id,
                     viewer: authority.viewer(session.credentials.token()),

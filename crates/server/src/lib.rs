@@ -34,7 +34,7 @@ pub use self::cameras::{IngestAddress, IngestLink, StatusAddress};
 pub use self::cluster::Cluster;
 pub use self::config::Config;
 pub use self::directory::Directory;
-pub use self::events::reporter::run as report_usage;
+pub use self::events::reporter::Reporter;
 pub use self::events::webhook::Webhook;
 pub use self::origin::host;
 pub use self::replay::grouping;

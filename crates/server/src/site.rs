@@ -1,12 +1,12 @@
 //! The state behind the API.
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io};
 
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use panorelay_ingest::Ingest;
 use panorelay_node::keys::Keys;
 use panorelay_proto::access::Right;
@@ -18,8 +18,8 @@ use tokio::task::block_in_place;
 use crate::cameras::{self, IngestAddress};
 use crate::cluster::Cluster;
 use crate::directory::Directory;
-use crate::events::FinishedRecording;
-use crate::events::keeper::Keeper;
+use crate::events::keeper::{Calls, Keeper};
+use crate::events::{Awaited, FinishedRecording};
 use crate::exports::Exports;
 use crate::origin::{host, origin};
 use crate::recordings::{Recording, Recordings};
@@ -102,24 +102,7 @@ impl Site {
 
     /// What makes the cluster's events, whenever it is this node's turn.
     pub(crate) fn keeper(self: &Arc<Self>) -> Keeper {
-        let site = self.clone();
-        let find = move |name, live_ms| site.clone().finished_recordings(name, live_ms).boxed();
-        Keeper::new(self.directory.store.clone(), Arc::new(find))
-    }
-
-    async fn finished_recordings(
-        self: Arc<Self>,
-        name: CallName,
-        live_ms: Range<u64>,
-    ) -> Option<Vec<FinishedRecording>> {
-        let mut recordings = self.recordings_of(&name).await.ok()?;
-        recordings.retain(|it| it.began_ms <= live_ms.end);
-        // Both times are rough, so a very short call may seem to have started after its recording's end.
-        let first = recordings.partition_point(|it| it.end_ms < live_ms.start);
-        let finished = |&Recording { id, began_ms, end_ms, seconds, ended, whole, .. }| {
-            ended.then_some(FinishedRecording { id, began_ms, end_ms, seconds, whole })
-        };
-        recordings[first.min(recordings.len().saturating_sub(1))..].iter().map(finished).collect()
+        Keeper::new(self.directory.store.clone(), self.clone())
     }
 
     /// The status of each call's camera.
@@ -141,5 +124,32 @@ impl Site {
 
     pub(crate) fn origin(&self) -> String {
         self.origin.clone()
+    }
+}
+
+impl Calls for Site {
+    fn finished_recordings(
+        self: Arc<Self>,
+        name: CallName,
+        runs: Awaited,
+    ) -> BoxFuture<'static, Option<Vec<FinishedRecording>>> {
+        let find = async move {
+            let mut recordings = self.recordings_of(&name).await.ok()?;
+            recordings.retain(|it| it.began_ms <= runs.end);
+            // Both times are rough, so a very short call may seem to have started after its recording's end.
+            let first = recordings.partition_point(|it| it.end_ms < runs.start);
+            let finished = |&Recording { id, began_ms, end_ms, seconds, ended, whole, .. }| {
+                ended.then_some(FinishedRecording { id, began_ms, end_ms, seconds, whole })
+            };
+            recordings[first.min(recordings.len().saturating_sub(1))..]
+                .iter()
+                .map(finished)
+                .collect()
+        };
+        find.boxed()
+    }
+
+    fn is_closed(&self, name: &CallName) -> bool {
+        self.directory.cached(name).is_some_and(|it| it.closed_by().is_some() || it.rules.deleted)
     }
 }

@@ -2,21 +2,22 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::Router;
 use panorelay_node::etcd::Uri;
 use panorelay_node::relay::{Control, Settings};
 use panorelay_proto::member::Member;
-use panorelay_server::{Cluster, Directory, Site, Webhook, grouping, report_usage, routes};
+use panorelay_server::{Cluster, Directory, Reporter, Site, Webhook, grouping, routes};
 
 use crate::failure::bad_input;
 use crate::options::Roots;
 
-/// Where a relay keeps its copy of the calls, and its MP4s.
+/// Where a relay keeps its copy of the calls, its MP4s, and the usage that waits for the catalog.
 pub struct Files {
     pub calls: Option<PathBuf>,
     pub exports: Option<PathBuf>,
+    pub usage: Option<PathBuf>,
 }
 
 /// Reads `--links-url`.
@@ -27,10 +28,11 @@ pub fn links_url(text: &str) -> Result<String, &'static str> {
 }
 
 /// Has the keys obey the calls that are on disk, before any viewer can come. Returns what makes the
-/// API's routes, of which a relay without keys or a catalog has none.
+/// API's routes, of which a relay without keys or a catalog has none. That also starts the `reporter`.
 pub fn prepare(
     settings: &mut Settings,
-    Files { calls, exports }: Files,
+    Files { calls, exports, usage }: Files,
+    reporter: Arc<OnceLock<Arc<Reporter>>>,
     roots: &Roots,
     links_url: Option<String>,
     webhook: Option<Webhook>,
@@ -53,7 +55,8 @@ pub fn prepare(
         let Some(((directory, keys), store)) = directory.zip(keys).zip(store) else {
             return Ok(Router::new());
         };
-        tokio::spawn(report_usage(relay.clone(), store.clone()));
+        let new = || Arc::new(Reporter::new(relay.clone(), store.clone(), usage));
+        tokio::spawn(reporter.get_or_init(new).clone().run());
         webhook.map(|webhook| tokio::spawn(webhook.run(store)));
         let (member, relay) = (relay.member(), relay.clone());
         let cluster =

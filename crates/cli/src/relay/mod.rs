@@ -9,8 +9,8 @@ use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{env, io, thread};
 
 use anyhow::{bail, ensure};
@@ -336,10 +336,18 @@ pub fn run(args: Args) -> Outcome {
     args.secrets.follow(&settings);
     let (calls, exports) =
         (args.lasting_path("calls", ".jsonl")?, args.lasting_path("mp4-exports", "")?);
-    let (files, roots) = (api::Files { calls, exports }, &args.secrets.roots);
-    let api =
-        api::prepare(&mut settings, files, roots, args.links_url.clone(), args.webhook.load()?)?;
+    let (usage, reporter) = (args.lasting_path("usage", ".d")?, Arc::new(OnceLock::new()));
+    let (files, roots) = (api::Files { calls, exports, usage }, &args.secrets.roots);
+    let api = api::prepare(
+        &mut settings,
+        files,
+        reporter.clone(),
+        roots,
+        args.links_url.clone(),
+        args.webhook.load()?,
+    )?;
     let relay = Relay::start(settings, api)?;
+    let report_last = || reporter.get().map(|it| relay.runtime().block_on(it.finish()));
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;
     let must_flush = Arc::new(AtomicBool::new(false));
@@ -353,6 +361,7 @@ pub fn run(args: Args) -> Outcome {
     while !stop.is_asked() {
         ensure!(!relay.has_failed(), "a shard has failed");
         if must_flush.load(Ordering::Relaxed) {
+            report_last();
             ensure!(wait_until(|| relay.flush_archive(), args.drain_s), "{UNARCHIVED}");
             return Ok(ExitCode::SUCCESS);
         }
@@ -388,6 +397,7 @@ pub fn run(args: Args) -> Outcome {
     if !is_archived.get() {
         tracing::warn!("{UNARCHIVED}");
     }
+    report_last();
     leave();
     drop(relay);
     if let Some(what) = stranded {

@@ -20,14 +20,15 @@ pub struct Usage {
 
 impl Control {
     /// Each shard's cameras, and the [readings](panorelay_relay::Shard::take_readings) that are due.
-    pub async fn take_usage(&self) -> Result<Usage, Stopped> {
+    /// All are if this `is_last`.
+    pub async fn take_usage(&self, is_last: bool) -> Result<Usage, Stopped> {
         let mut usage = Usage::default();
         for shard in &self.shards {
             let (answer, answered) = oneshot::channel();
             shard.act(move |now, shard, net| {
-                usage.cameras.extend(shard.take_cameras());
-                usage.viewers.extend(shard.take_readings(now, net));
-                usage.replays.extend(shard.take_replay_readings(now));
+                usage.cameras.extend(shard.take_cameras(now));
+                usage.viewers.extend(shard.take_readings(now, net, is_last));
+                usage.replays.extend(shard.take_replay_readings(now, is_last));
                 _ = answer.send(usage);
             })?;
             usage = answered.await.map_err(|_| Stopped)?;

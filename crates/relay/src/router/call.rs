@@ -85,8 +85,13 @@ impl Call {
         }
     }
 
+    /// When a camera that is connected, and has declared a take, was last heard.
+    pub fn camera_heard_at(&self) -> Option<Time> {
+        self.sources.values().filter(|it| it.homes.is_some()).map(|it| it.heard).max()
+    }
+
     pub fn has_heard_camera_since(&self, since: Time, cx: &Context<'_>) -> bool {
-        self.is_home(cx) && self.sources.values().any(|it| it.homes.is_some() && it.heard > since)
+        self.is_home(cx) && self.camera_heard_at() > Some(since)
     }
 
     /// Whether the camera's uplink is so thin that the second home has the base from the ingest first.

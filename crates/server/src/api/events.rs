@@ -38,7 +38,7 @@ struct EventQuery {
 struct EventPage {
     /// Oldest first.
     events: Vec<Event>,
-    /// Whether any event of any call that followed `after` has expired.
+    /// Whether any event of any call that followed `after` has expired or been lost.
     may_be_short: bool,
     /// Null once a page has found nothing more. Others may be empty too, if their events are of other customers.
     next: Option<String>,
@@ -62,5 +62,9 @@ async fn list_events(
     let mut events = log::read(store, call, &after, query.limit.unwrap_or(100)).await?;
     let next = events.last().map(|event| event.id.clone());
     events.retain(|event| owner.scope.covers(Some(&event.call)));
-    Ok(Json(EventPage { events, may_be_short: Span::read(store).await?.removed > after, next }))
+    Ok(Json(EventPage {
+        events,
+        may_be_short: Span::read(store).await?.may_be_short(&after),
+        next,
+    }))
 }

@@ -49,6 +49,15 @@ pub enum EventKind {
     /// The call is over, and everyone has left.
     #[serde(rename = "call.ended")]
     Ended { usage: CallUsage },
+    /// A relay has reported usage too late for the stay or the call that it belongs to. No `call.ended` counts it.
+    #[serde(rename = "usage.added")]
+    Added {
+        live_seconds: f64,
+        participant_seconds: f64,
+        bytes: u64,
+        /// The part of that which no `participants.left` counts either.
+        participants: Vec<Addition>,
+    },
     /// A recording has ended. If the camera goes on with it later, this comes again.
     #[serde(rename = "recording.finished")]
     Recorded { recording: FinishedRecording },
@@ -93,6 +102,17 @@ pub struct Departure {
     pub traffic: Traffic,
 }
 
+/// What someone has used beyond the stays that have been told.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Addition {
+    /// As in the list of participants.
+    pub id: u64,
+    /// The viewer that its token names.
+    pub viewer: Option<String>,
+    pub seconds: f64,
+    pub bytes: u64,
+}
+
 /// What a call has used between its start and its end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CallUsage {
@@ -106,6 +126,9 @@ pub struct CallUsage {
     pub participant_seconds: f64,
     #[serde(flatten)]
     pub traffic: Traffic,
+    /// Present, and true, if reports or events were lost while the call was under way.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_short: bool,
 }
 
 /// What viewers were sent, and how that looked. Freezes and turns are by their own word.

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
@@ -19,19 +18,28 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
-use super::event::FinishedRecording;
+use super::event::{Event, FinishedRecording};
 use super::lease::{Lease, PERIOD};
-use super::ledger::{BATCH, Ledger};
-use super::log::Span;
-use super::reports::{self, KEEPER, Report, Row};
+use super::ledger::{Awaited, Ledger};
+use super::log::{self, Span};
+use super::reports::{self, BATCH, KEEPER, Loss, Report, Row};
+use super::upgrade::FirstLedger;
 use crate::stored;
 
 const SNAPSHOT: &str = "ledger/snapshot";
 
-/// A call's recordings of some time, once they have all ended.
-pub type FindRecordings = dyn Fn(CallName, Range<u64>) -> BoxFuture<'static, Option<Vec<FinishedRecording>>>
-    + Send
-    + Sync;
+/// What the keeper asks about calls, since no relay reports it.
+pub trait Calls: Send + Sync {
+    /// The recordings of some runs of a call, once they have all ended.
+    fn finished_recordings(
+        self: Arc<Self>,
+        name: CallName,
+        runs: Awaited,
+    ) -> BoxFuture<'static, Option<Vec<FinishedRecording>>>;
+
+    /// Whether no camera may come back to it.
+    fn is_closed(&self, name: &CallName) -> bool;
+}
 
 /// Says which of two sets of keys has the latest snapshot.
 #[derive(Default, Serialize, Deserialize)]
@@ -65,14 +73,14 @@ pub struct Keeper {
     lease: Lease,
     renewed_at: Instant,
     books: Option<Books>,
-    find_recordings: Arc<FindRecordings>,
+    calls: Arc<dyn Calls>,
     search: Option<JoinHandle<BTreeMap<CallName, Vec<Row>>>>,
 }
 
 impl Keeper {
-    pub fn new(store: StoreClient, find_recordings: Arc<FindRecordings>) -> Self {
+    pub fn new(store: StoreClient, calls: Arc<dyn Calls>) -> Self {
         let (lease, renewed_at) = (Lease::new(KEEPER, 3 * PERIOD), Instant::now());
-        Self { store, lease, renewed_at, books: None, find_recordings, search: None }
+        Self { store, lease, renewed_at, books: None, calls, search: None }
     }
 
     /// Runs for ever.
@@ -99,11 +107,16 @@ impl Keeper {
             return Ok(());
         }
         let books = books.filter(|_| self.lease.is_held);
-        let found = match self.search.take_if(|search| search.is_finished()) {
+        let mut found = match self.search.take_if(|search| search.is_finished()) {
             Some(search) => search.await?,
             None => BTreeMap::new(),
         };
-        let own = Report { time_ms: clock::calendar_ms(), relay: None, calls: found };
+        for (name, take) in books.iter().flat_map(|it| it.ledger.lost_cameras()) {
+            if self.calls.is_closed(name) {
+                found.entry(name.clone()).or_default().push(Row::Ended(take));
+            }
+        }
+        let own = Report { time_ms: clock::calendar_ms(), calls: found, ..Report::default() };
         let last = reports::part(self.lease.revision()) + "~";
         if !self.lease.renew(&self.store, vec![stored::put(&last, &own)]).await? {
             return Ok(());
@@ -146,10 +159,43 @@ impl Keeper {
             );
             self.hold_on().await?;
         }
-        let ledger =
-            if json.is_empty() { Ledger::default() } else { serde_json::from_slice(&json)? };
         let span = Span::read(&self.store).await?;
-        Ok(Books { ledger, span, snapshot, snapshot_bytes: json.len(), ..Books::default() })
+        let mut books = Books { span, snapshot, snapshot_bytes: json.len(), ..Books::default() };
+        if let Ok(ledger) = serde_json::from_slice(&json) {
+            return Ok(Books { ledger, ..books });
+        }
+        let has_none = books.snapshot.parts == 0;
+        let first = if has_none { Ok(FirstLedger::empty()) } else { serde_json::from_slice(&json) };
+        match first {
+            Ok(first) => {
+                let since = self.events_after(first.last_id).await?;
+                books.ledger = Ledger::upgraded(first, &since);
+            }
+            Err(error) => {
+                tracing::error!(%error, "the ledger of events is damaged, and is begun anew");
+                let last_id = books.span.last.parse().unwrap_or(0);
+                books.ledger.note_loss(&Loss::Catalog { last_id }, clock::calendar_ms());
+                // The reports so far may have been told.
+                books.snapshot.through = reports::part(self.lease.revision());
+            }
+        }
+        // A successor must begin from the same ledger, to give the same ids.
+        let through = books.snapshot.through.clone();
+        self.write_snapshot(&mut books, through).await?;
+        Ok(books)
+    }
+
+    async fn events_after(&mut self, id: u64) -> io::Result<Vec<Event>> {
+        let (first, mut events) = (Event::id_of(id), Vec::<Event>::new());
+        loop {
+            let after = events.last().map_or(&first, |it| &it.id);
+            let page = log::read(&self.store, None, after, BATCH).await?;
+            if page.is_empty() {
+                return Ok(events);
+            }
+            events.extend(page);
+            self.hold_on().await?;
+        }
     }
 
     /// Applies the reports up to the one with the key `last`, and logs their events.
@@ -167,21 +213,39 @@ impl Keeper {
             let mut events = Vec::new();
             for entry in entries {
                 if entry.key > books.snapshot.through {
-                    events.extend(books.ledger.apply(serde_json::from_slice(&entry.value)?));
+                    match serde_json::from_slice(&entry.value) {
+                        Ok(report) => events.extend(books.ledger.apply(report)),
+                        Err(error) => {
+                            let (key, text) = (&entry.key, String::from_utf8_lossy(&entry.value));
+                            tracing::error!(%error, key, %text, "a damaged report makes no events");
+                            books.ledger.note_loss(&Loss::Reports, 0);
+                        }
+                    }
                 }
                 books.read_bytes += entry.value.len();
                 books.read.push(entry.key);
             }
             books.span.append(&self.store, &self.lease, &events).await?;
+            if let Some(id) = books.ledger.lost_id {
+                books.span.note_loss(&self.store, &self.lease, Event::id_of(id)).await?;
+            }
             self.hold_on().await?;
         }
         Ok(())
     }
 
+    /// Writes a snapshot, and removes the reports that it includes and the events that have expired.
     async fn save(&mut self, books: &mut Books) -> io::Result<()> {
+        self.write_snapshot(books, books.read.last().cloned().unwrap_or_default()).await?;
+        let kept = usize::from(!books.ledger.is_idle());
+        self.remove(books.read.drain(..books.read.len() - kept).collect()).await?;
+        books.read_bytes = 0;
+        books.span.trim(&self.store, &self.lease, books.ledger.agreed_calendar_ms()).await
+    }
+
+    async fn write_snapshot(&mut self, books: &mut Books, through: String) -> io::Result<()> {
         let json = serde_json::to_vec(&books.ledger)?;
-        let (parts, through) =
-            (json.chunks(MAX_REQUEST_BYTES / 2), books.read.last().cloned().unwrap_or_default());
+        let parts = json.chunks(MAX_REQUEST_BYTES / 2);
         let snapshot =
             Snapshot { is_second: !books.snapshot.is_second, parts: parts.len(), through };
         for (nth, part) in parts.enumerate() {
@@ -190,15 +254,16 @@ impl Keeper {
         }
         self.lease.write(&self.store, vec![stored::put(SNAPSHOT, &snapshot)]).await?;
         let old = std::mem::replace(&mut books.snapshot, snapshot);
-        let kept = usize::from(!books.ledger.is_idle());
-        let mut needless = Vec::from_iter((0..old.parts).map(|part| old.key(part)));
-        needless.extend(books.read.drain(..books.read.len() - kept));
+        books.snapshot_bytes = json.len();
+        self.remove((0..old.parts).map(|part| old.key(part)).collect()).await
+    }
+
+    async fn remove(&mut self, needless: Vec<String>) -> io::Result<()> {
         for keys in needless.chunks(MAX_OPS - 1) {
             self.lease.write(&self.store, keys.iter().cloned().map(Op::Delete).collect()).await?;
             self.hold_on().await?;
         }
-        (books.snapshot_bytes, books.read_bytes) = (json.len(), 0);
-        books.span.trim(&self.store, &self.lease).await
+        Ok(())
     }
 
     /// Has a task look whether the awaited recordings have ended, unless one is doing so.
@@ -206,9 +271,9 @@ impl Keeper {
         if self.search.is_some() || ledger.awaited.is_empty() {
             return;
         }
-        let look = |(call, live_ms): (&CallName, &Range<u64>)| {
-            let (call, until_ms) = (call.clone(), live_ms.end);
-            let finding = (self.find_recordings)(call.clone(), live_ms.clone());
+        let look = |(call, runs): (&CallName, &Awaited)| {
+            let (call, until_ms) = (call.clone(), runs.end);
+            let finding = self.calls.clone().finished_recordings(call.clone(), runs.clone());
             async move { Some((call, vec![Row::Recorded { until_ms, recordings: finding.await? }])) }
         };
         let some = fastrand::choose_multiple(&ledger.awaited, BATCH / 4);

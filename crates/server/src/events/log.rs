@@ -2,7 +2,6 @@
 
 use std::io;
 
-use panorelay_node::clock;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_store::{List, MAX_OPS, MAX_REQUEST_BYTES, Op};
@@ -13,8 +12,10 @@ use super::lease::Lease;
 use crate::stored;
 
 const PREFIX: &str = "events/";
-const SPAN: &str = "ledger/span";
-/// Events are kept for 30 days, unless they take more room than this.
+pub(super) const SPAN: &str = "ledger/span";
+/// The id of the last event that the webhook has accepted. It is there only if a webhook has been tried.
+pub(super) const DELIVERED: &str = "webhook/delivered";
+/// Events are kept for 30 days and until the webhook has them, unless they take more room than this.
 const KEEP_MS: u64 = 30 * 86_400_000;
 const MAX_BYTES: usize = 256 << 20;
 
@@ -24,12 +25,35 @@ pub struct Span {
     /// The id of the last that has been removed, and of the last that has been added.
     pub removed: String,
     pub last: String,
+    /// Events or usage from before this id were lost.
+    #[serde(default)]
+    lost: String,
     bytes: usize,
 }
 
 impl Span {
     pub async fn read(store: &StoreClient) -> io::Result<Self> {
         Ok(stored::value(stored::get(store, SPAN).await?.as_ref())?.unwrap_or_default())
+    }
+
+    /// Whether the events that follow the one with this id may lack any.
+    pub fn may_be_short(&self, after: &str) -> bool {
+        *self.removed > *after || *self.lost > *after
+    }
+
+    /// Notes that something from before this id was lost.
+    pub(super) async fn note_loss(
+        &mut self,
+        store: &StoreClient,
+        lease: &Lease,
+        id: String,
+    ) -> io::Result<()> {
+        if id <= self.lost {
+            return Ok(());
+        }
+        tracing::error!(before = id, "some events or usage have been lost");
+        self.lost = id;
+        lease.write(store, vec![stored::put(SPAN, self)]).await
     }
 
     /// Adds those of the events that an earlier keeper has not.
@@ -57,14 +81,22 @@ impl Span {
         Ok(())
     }
 
-    /// Removes the events that are too old or too many.
-    pub(super) async fn trim(&mut self, store: &StoreClient, lease: &Lease) -> io::Result<()> {
-        let oldest_id = Event::id_of(clock::calendar_ms().saturating_sub(KEEP_MS) * 1000);
+    /// Removes the events that are too many, or too old at a date that has surely come.
+    pub(super) async fn trim(
+        &mut self,
+        store: &StoreClient,
+        lease: &Lease,
+        date_ms: u64,
+    ) -> io::Result<()> {
+        let oldest_id = Event::id_of(date_ms.saturating_sub(KEEP_MS) * 1000);
+        let delivered: Option<String> =
+            stored::value(stored::get(store, DELIVERED).await?.as_ref())?;
         loop {
             let mut ops = Vec::new();
             for entry in stored::page(store, List::under(PREFIX, MAX_OPS / 8)).await?.entries {
                 let event: Event = serde_json::from_slice(&entry.value)?;
-                if event.id < oldest_id || self.bytes > MAX_BYTES {
+                let is_owed = delivered.as_ref().is_some_and(|it| event.id > *it);
+                if (event.id < oldest_id && !is_owed) || self.bytes > MAX_BYTES {
                     ops.extend(keys(&event).map(Op::Delete));
                     (self.removed, self.bytes) =
                         (event.id, self.bytes.saturating_sub(entry.value.len()));

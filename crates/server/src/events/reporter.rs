@@ -1,6 +1,8 @@
 //! Reports what one relay sees of cameras and viewers. Nothing live waits for it.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use panorelay_node::clock;
@@ -9,49 +11,102 @@ use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_relay::CameraReading;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::sleep;
+use tokio::sync::{Mutex, Notify};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use super::lease::PERIOD;
-use super::ledger::{BATCH, LIVE_EVERY_S};
-use super::reports::{self, Report, Row};
+use super::outbox::Outbox;
+use super::reports::{LIVE_EVERY_S, Report, Row, batches};
 
-/// How many rows wait in memory while the catalog is down: over an hour's of a full relay.
-const MAX_WAITING_ROWS: usize = 500_000;
+/// Reports one relay's usage.
+pub struct Reporter {
+    relay: Arc<Control>,
+    store: StoreClient,
+    outbox: Arc<Outbox>,
+    has_news: Notify,
+    /// None after the last reading.
+    cameras: Mutex<Option<Cameras>>,
+}
 
-/// Runs for as long as the relay does.
-pub async fn run(relay: Arc<Control>, store: StoreClient) {
-    let (queue, mut waiting) = mpsc::unbounded_channel();
-    tokio::spawn(async move {
-        while let Some((report, _room)) = waiting.recv().await {
-            let id = fastrand::u64(..);
-            // The store's client logs its outages.
-            while reports::append(&store, id, &report).await.is_err() {
-                sleep(PERIOD).await;
+impl Reporter {
+    /// Reports wait in `folder` while the catalog is out of reach.
+    pub fn new(relay: Arc<Control>, store: StoreClient, folder: Option<PathBuf>) -> Self {
+        let own = relay.member().id.0;
+        let outbox = Arc::new(Outbox::open(own, folder));
+        // This tells the ledger that no more will come of the process before.
+        outbox.push(Report::of(own, clock::calendar_ms(), []));
+        let cameras = Mutex::new(Some(Cameras::default()));
+        Self { relay, store, outbox, has_news: Notify::new(), cameras }
+    }
+
+    /// Runs for ever. Neither the catalog nor the disk holds up the other, or the readings.
+    pub async fn run(self: Arc<Self>) -> Infallible {
+        let has_read = Notify::new();
+        let reading = async {
+            loop {
+                self.read(false).await;
+                // By then the catalog usually has the report, and the disk is spared it.
+                sleep(PERIOD / 4).await;
+                has_read.notify_one();
+                sleep(PERIOD - PERIOD / 4).await;
             }
+        };
+        let sending = async {
+            loop {
+                // The store's client logs its outages.
+                self.outbox.send(&self.store).await.ok();
+                timeout(PERIOD, self.has_news.notified()).await.ok();
+            }
+        };
+        let keeping = async {
+            let mut was_kept = true;
+            loop {
+                has_read.notified().await;
+                let kept = self.keep().await;
+                if let (true, Err(error)) = (std::mem::replace(&mut was_kept, kept.is_ok()), kept) {
+                    tracing::error!(%error, "cannot keep usage on this disk");
+                }
+            }
+        };
+        tokio::select! { never = reading => never, never = sending => never, never = keeping => never }
+    }
+
+    /// Takes a last reading of everyone, and leaves it with the catalog or else on the disk.
+    pub async fn finish(&self) {
+        self.read(true).await;
+        let sent = async {
+            while !self.outbox.is_empty() {
+                sleep(PERIOD / 100).await;
+            }
+        };
+        timeout(PERIOD, sent).await.ok();
+        let is_kept = matches!(timeout(2 * PERIOD, self.keep()).await, Ok(Ok(())));
+        if !is_kept && !self.outbox.is_empty() {
+            tracing::error!("usage is lost: neither the catalog nor this disk has taken it");
         }
-    });
-    let (own, room) = (relay.member().id, Arc::new(Semaphore::new(MAX_WAITING_ROWS)));
-    let mut cameras = Cameras::default();
-    while let Ok(usage) = relay.take_usage().await {
+    }
+
+    async fn keep(&self) -> std::io::Result<()> {
+        let outbox = self.outbox.clone();
+        spawn_blocking(move || outbox.keep()).await?
+    }
+
+    async fn read(&self, is_last: bool) {
+        let mut state = self.cameras.lock().await;
+        let Some(cameras) = state.as_mut() else { return };
+        let Ok(usage) = self.relay.take_usage(is_last).await else { return };
         let mut rows = cameras.review(usage.cameras);
+        if is_last {
+            rows.extend(cameras.review(Vec::new()));
+            *state = None;
+        }
         rows.extend(usage.viewers.into_iter().map(|(call, it)| (call, Row::Viewer(it))));
         rows.extend(usage.replays.into_iter().map(|(call, it)| (call, Row::Replay(it))));
-        for rows in rows.chunks(BATCH) {
-            let (time_ms, relay) = (clock::calendar_ms(), Some(own.0));
-            let mut report = Report { time_ms, relay, calls: BTreeMap::new() };
-            rows.iter()
-                .cloned()
-                .for_each(|(call, row)| report.calls.entry(call).or_default().push(row));
-            match room.clone().try_acquire_many_owned(rows.len() as u32) {
-                Ok(room) => _ = queue.send((report, room)),
-                Err(_) => tracing::error!(
-                    rows = rows.len(),
-                    "usage is lost: the catalog has been down for too long"
-                ),
-            }
+        for rows in batches(rows) {
+            self.outbox.push(Report::of(self.relay.member().id.0, clock::calendar_ms(), rows));
+            self.has_news.notify_one();
         }
-        sleep(PERIOD).await;
     }
 }
 
@@ -70,15 +125,15 @@ struct Camera {
 impl Cameras {
     fn review(&mut self, readings: Vec<CameraReading>) -> Vec<(CallName, Row)> {
         let (mut earlier, mut rows) = (std::mem::take(&mut self.0), Vec::new());
-        for CameraReading { call: name, homes, frame, ended } in readings {
+        for CameraReading { call: name, homes, frame, ended, is_heard } in readings {
             let (take, record, Some(frame)) = (homes.take.id, homes.record.is_on(), frame) else {
                 continue;
             };
             let before = earlier.remove(&name).unwrap_or_default();
-            let has_advanced = before.newest != Some((take, frame));
-            if has_advanced && before.live_s % LIVE_EVERY_S == 0
-                || before.newest.unzip().0 != Some(take)
-            {
+            // A relay that has restarted gets a dead camera's last frames from another's cache.
+            let has_advanced = (is_heard || ended) && before.newest != Some((take, frame));
+            let is_new_take = before.newest.unzip().0 != Some(take);
+            if has_advanced && (before.live_s % LIVE_EVERY_S == 0 || is_new_take) {
                 rows.push((name.clone(), Row::Live { take, record }));
             }
             if ended && (has_advanced || !before.has_ended) {

@@ -1,16 +1,21 @@
+mod bills;
+mod storing;
+
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use panorelay_node::store::{StoreClient, StoreServer};
+use panorelay_proto::call::CallName;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::unit::TakeId;
 use panorelay_relay::{Counts, Reading};
 use panorelay_store::Revision;
 use serde_json::{Value, json};
 
-use super::keeper::Keeper;
+use super::keeper::{Calls, Keeper};
 use super::ledger::Ledger;
-use super::reports::{self, KEEPER, Report, Row};
-use super::{Event, log};
+use super::reports::{self, KEEPER, Report, ReportId, Row, Seen};
+use super::{Awaited, Event, FinishedRecording, log};
 use crate::stored;
 
 const LIVE: Row = Row::Live { take: TakeId(1), record: false };
@@ -22,7 +27,24 @@ fn viewer(id: u64, next_s: u64, left: bool, bytes: u64) -> Row {
 }
 
 fn report(relay: u32, time_ms: u64, rows: &[Row]) -> Report {
-    Report { time_ms, relay: Some(relay), calls: [("hall".parse().unwrap(), rows.into())].into() }
+    Report::of(relay, time_ms, rows.iter().map(|row| ("hall".parse().unwrap(), row.clone())))
+}
+
+/// No recording ends, and every call is closed or every call is open.
+struct Closed(bool);
+
+impl Calls for Closed {
+    fn finished_recordings(
+        self: Arc<Self>,
+        _: CallName,
+        _: Awaited,
+    ) -> BoxFuture<'static, Option<Vec<FinishedRecording>>> {
+        Box::pin(async { None })
+    }
+
+    fn is_closed(&self, _: &CallName) -> bool {
+        self.0
+    }
 }
 
 #[derive(Default)]
@@ -138,9 +160,13 @@ fn a_pause_within_an_outage_of_the_catalog_is_not_billed_and_a_late_word_makes_n
         story.says(1, &[Row::Ended(take), viewer(7, 0, true, 1)]).time_ms += 25_000;
     }
     story.waits(30).says(2, &[viewer(7, 0, false, 1)]).waits(30);
-    assert_eq!(types(&story.events), USUAL);
-    let usage = &json!(story.events[3])["usage"];
-    assert!(usage["live_seconds"] == 6.0 && usage["participant_seconds"] == 6.0, "{usage}");
+    assert_eq!(types(&story.events), [&USUAL[..], &USUAL, &["usage.added"]].concat());
+    for end in [3, 7] {
+        let usage = &json!(story.events[end])["usage"];
+        assert!(usage["live_seconds"] == 3.0 && usage["participant_seconds"] == 3.0, "{usage}");
+    }
+    let added = json!(story.events[8]);
+    assert!(added["bytes"] == 1 && added["participant_seconds"] == 0.0, "{added}");
 }
 
 #[tokio::test]
@@ -148,7 +174,7 @@ async fn a_tour_is_counted_once_in_batches_through_changes_of_keeper_and_repeate
     let folder = tempfile::tempdir().unwrap();
     let _server = StoreServer::start(folder.path()).unwrap();
     let store = StoreClient::local(folder.path(), || ()).unwrap();
-    let new_keeper = || Keeper::new(store.clone(), Arc::new(|_, _| Box::pin(async { None })));
+    let new_keeper = || Keeper::new(store.clone(), Arc::new(Closed(false)));
     let mut keepers = vec![new_keeper()];
     for round in 0..80 {
         let (first, left) = (round % 40 * 250, round >= 40);
@@ -156,7 +182,14 @@ async fn a_tour_is_counted_once_in_batches_through_changes_of_keeper_and_repeate
         rows.extend((first..first + 250).map(|id| viewer(id, if left { 0 } else { 60 }, left, 1)));
         let report = report(1, panorelay_node::clock::calendar_ms(), &rows);
         for _ in 0..2 {
-            reports::append(&store, round, &report).await.unwrap();
+            reports::append(
+                &store,
+                ReportId { process: 1, number: round },
+                report.clone(),
+                Seen::default(),
+            )
+            .await
+            .unwrap();
         }
         if round % 23 == 22 {
             keepers.push(new_keeper());

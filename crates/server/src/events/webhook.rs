@@ -8,23 +8,21 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use panorelay_node::store::StoreClient;
 use panorelay_node::{clock, typed_file};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::redirect::Policy;
-use reqwest::{Client, Url};
+use reqwest::{Client, StatusCode, Url};
 use tokio::time::{sleep, timeout};
 
 use super::event::Event;
 use super::lease::{Lease, PERIOD};
-use super::log::{self, Span};
+use super::log::{self, DELIVERED, Span};
 use crate::stored;
 
-/// The id of the last event that the back end has accepted.
-const DELIVERED: &str = "webhook/delivered";
 const EVENTS_A_REQUEST: usize = 100;
 /// How long a request may take, and the longest pause before it is sent again.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -78,7 +76,9 @@ impl Webhook {
             lease.rest();
             return Ok(false);
         }
-        if !is_available || !(lease.is_held || lease.renew(store, Vec::new()).await?) {
+        let owed =
+            Vec::from_iter(delivered.is_none().then(|| stored::put(DELIVERED, &span.removed)));
+        if !is_available || !(lease.is_held || lease.renew(store, owed).await?) {
             return Ok(false);
         }
         if delivered.is_some() && *span.removed > *after {
@@ -99,10 +99,23 @@ impl Webhook {
         lease.renew(store, vec![stored::put(DELIVERED, through)]).await
     }
 
-    /// Tries until the back end accepts.
-    async fn deliver(&self, events: &[Event]) {
-        let mut pause = PERIOD;
-        while let Err(error) = self.post(events).await {
+    /// Tries until the back end accepts. If it finds a request too large, it gets half as many at a time.
+    async fn deliver(&self, mut events: &[Event]) {
+        let (mut pause, mut most) = (PERIOD, events.len());
+        while !events.is_empty() {
+            let (some, rest) = events.split_at(most.min(events.len()));
+            let error = match self.post(some).await {
+                Ok(status) if status.is_success() => {
+                    events = rest;
+                    continue;
+                }
+                Ok(StatusCode::PAYLOAD_TOO_LARGE) if some.len() > 1 => {
+                    most = some.len() / 2;
+                    continue;
+                }
+                Ok(status) => anyhow!("it answers {status}"),
+                Err(error) => error,
+            };
             tracing::warn!(
                 error = format!("{error:#}"),
                 "the webhook has failed, and is tried again"
@@ -112,8 +125,8 @@ impl Webhook {
         }
     }
 
-    async fn post(&self, events: &[Event]) -> anyhow::Result<()> {
-        let Some((first, last)) = events.first().zip(events.last()) else { return Ok(()) };
+    async fn post(&self, events: &[Event]) -> anyhow::Result<StatusCode> {
+        let (first, last) = events.first().zip(events.last()).context("there is no event")?;
         let (id, time_s) = (format!("{}-{}", first.id, last.id), clock::calendar_ms() / 1000);
         let body = serde_json::json!({ "events": events }).to_string();
         let signature = hmac::sign(&self.key, format!("{id}.{time_s}.{body}").as_bytes());
@@ -125,8 +138,6 @@ impl Webhook {
             .header("webhook-timestamp", time_s)
             .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature)));
         // The URL may hold a secret.
-        let status = request.body(body).send().await.map_err(reqwest::Error::without_url)?.status();
-        ensure!(status.is_success(), "it answers {status}");
-        Ok(())
+        Ok(request.body(body).send().await.map_err(reqwest::Error::without_url)?.status())
     }
 }

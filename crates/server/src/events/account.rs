@@ -1,0 +1,339 @@
+//! The account of one call's name: it opens and closes runs and stays, each once.
+//!
+//! What has been closed is remembered, so a late report can only add the usage that no event has counted.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::unit::TakeId;
+use panorelay_relay::{Counts, MAX_CAMERA_WAIT_MS, Reading};
+use serde::{Deserialize, Serialize};
+
+use super::event::{Addition, Arrival, CallUsage, Departure, EventKind};
+use super::reports::{GRACE_MS, PATIENCE_MS, batches};
+use super::run::Run;
+use super::spans::Spans;
+use super::stay::{Stay, span_of};
+
+/// For how long closed runs and stays are remembered.
+pub const MEMORY_MS: u64 = 2 * 3_600_000;
+
+/// Who says something, and when that was measured: by the ledger's time, and by the relay's wall clock.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub relay: u32,
+    pub at_ms: u64,
+    pub date_ms: u64,
+    /// Whether the ledger has gone on without it.
+    pub is_late: bool,
+}
+
+/// What an account has to tell.
+#[derive(Default)]
+pub struct News {
+    /// Each with its date, unless that is the report's.
+    kinds: Vec<(Option<u64>, EventKind)>,
+    joined: Vec<Arrival>,
+    left: Vec<Departure>,
+    /// The recorded runs that have ended.
+    pub recorded: Vec<Run>,
+}
+
+impl News {
+    pub fn tell(&mut self, date_ms: Option<u64>, kind: EventKind) {
+        self.end_batch();
+        self.kinds.push((date_ms, kind));
+    }
+
+    pub fn take(&mut self) -> Vec<(Option<u64>, EventKind)> {
+        self.end_batch();
+        std::mem::take(&mut self.kinds)
+    }
+
+    fn end_batch(&mut self) {
+        let left = batches(std::mem::take(&mut self.left)).into_iter();
+        self.kinds.extend(left.map(|participants| (None, EventKind::Left { participants })));
+        let joined = batches(std::mem::take(&mut self.joined)).into_iter();
+        self.kinds.extend(joined.map(|participants| (None, EventKind::Joined { participants })));
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    /// None before the camera's first frame, and after the call's end.
+    pub run: Option<Run>,
+    pub stays: BTreeMap<u64, Stay>,
+    /// The number, the length in milliseconds and the counts of the stays that are over, and in no run's usage yet.
+    pub totals: (u64, u64, Counts),
+    pub past: Past,
+}
+
+/// What has been told, and the usage that has been reported for it since.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Past {
+    pub runs: Vec<Run>,
+    stays: BTreeMap<u64, Spans>,
+    /// When the last stay ended.
+    left_ms: u64,
+    added_live_ms: u64,
+    /// For each participant, its viewer, milliseconds and bytes.
+    added: BTreeMap<u64, (Option<String>, u64, u64)>,
+    /// When those are told. A relay's whole backlog thus makes one event.
+    tells_ms: Option<u64>,
+}
+
+impl Past {
+    /// Notes a reading's bytes, and so much of its time, as an addition.
+    pub fn add(&mut self, reading: Reading, ms: u64) {
+        if ms > 0 || reading.counts.bytes > 0 {
+            let added = self.added.entry(reading.id.0).or_insert((reading.viewer, 0, 0));
+            (added.1, added.2) = (added.1 + ms, added.2 + reading.counts.bytes);
+        }
+    }
+
+    fn has_news(&self) -> bool {
+        self.added_live_ms > 0 || !self.added.is_empty()
+    }
+}
+
+impl Account {
+    /// Whether the passing of time can make an event.
+    pub fn is_open(&self) -> bool {
+        self.run.is_some() || !self.stays.is_empty() || self.totals.0 > 0 || self.past.has_news()
+    }
+
+    /// Forgets what was closed long ago. Returns whether anything is left.
+    pub fn forget(&mut self, now_ms: u64) -> bool {
+        self.past.runs.retain(|it| now_ms <= it.ends_ms() + MEMORY_MS);
+        self.past.stays.retain(|_, it| now_ms <= it.end_ms() + MAX_CAMERA_WAIT_MS + MEMORY_MS);
+        self.is_open() || !self.past.runs.is_empty() || !self.past.stays.is_empty()
+    }
+
+    /// Notes that it is from a backup, so that anything open may have been closed and told since.
+    pub fn doubt(&mut self, now_ms: u64) {
+        for stay in self.stays.values_mut() {
+            let interval_ms = stay.sessions.iter().map(|it| it.due_ms - it.read_ms).max();
+            stay.doubted_until_ms = Some(now_ms + interval_ms.unwrap_or(0) + PATIENCE_MS);
+        }
+        match &mut self.run {
+            Some(run) => run.doubted_until_ms = Some(now_ms + PATIENCE_MS),
+            None => self.totals = Default::default(),
+        }
+        (self.past.added_live_ms, self.past.added) = Default::default();
+    }
+
+    pub fn on_live(&mut self, take: TakeId, record: bool, source: Source, news: &mut News) {
+        let Source { relay, at_ms, date_ms, is_late } = source;
+        self.end_doubt(take, at_ms);
+        // A take that was given up for lost may have gone on, and then the next run has the rest of it.
+        let is_cut = |run: &&mut Run| run.finished_ms.is_none() && run.takes.contains(&take);
+        for run in self.past.runs.iter_mut().filter(is_cut) {
+            if run.is_followed_by(take, relay, at_ms) {
+                self.past.added_live_ms += run.on_stop(relay, at_ms);
+            }
+        }
+        let is_in_open = |run: &Run| run.takes.contains(&take) && at_ms >= run.began_ms;
+        let is_of = |run: &&mut Run| {
+            let is_known = is_late || (run.finished_ms.is_some() && run.takes.contains(&take));
+            is_known && !run.is_followed_by(take, relay, at_ms)
+        };
+        if !self.run.as_ref().is_some_and(is_in_open)
+            && let Some(run) = self.past.runs.iter_mut().find(is_of)
+        {
+            self.past.added_live_ms += run.on_live(relay, at_ms);
+            return;
+        }
+        if let Some(run) = self.run.as_ref().filter(|it| it.is_followed_by(take, relay, at_ms)) {
+            let end_ms = run.finished_ms.unwrap_or(run.ends_ms());
+            self.close_stays(|it| it.sessions.iter().all(|it| it.read_ms <= end_ms), news);
+            self.close_run(news);
+        }
+        let run = self.run.get_or_insert_with(|| {
+            news.tell(None, EventKind::Started { record });
+            if let Some(last) = self.past.runs.last_mut() {
+                last.followed_ms = Some(at_ms);
+                self.past.added_live_ms += last.on_stop(relay, at_ms);
+            }
+            Run { started_ms: date_ms, began_ms: at_ms, ..Run::default() }
+        });
+        if at_ms > run.heard_ms() && run.finished_ms.is_none() && std::mem::take(&mut run.is_lost) {
+            news.tell(None, EventKind::CameraReturned);
+        }
+        if !run.takes.contains(&take) {
+            let is_earlier = at_ms + GRACE_MS < run.heard_ms();
+            run.takes.insert(if is_earlier { 0 } else { run.takes.len() }, take);
+        }
+        run.record |= record;
+        run.on_live(relay, at_ms);
+    }
+
+    pub fn on_silent(&mut self, source: Source) {
+        // A home says so after a second without frames.
+        self.on_stop(source.relay, source.at_ms.saturating_sub(1000));
+    }
+
+    pub fn on_ended(&mut self, take: TakeId, Source { relay, at_ms, .. }: Source) {
+        self.end_doubt(take, at_ms);
+        self.on_stop(relay, at_ms);
+        let mut runs = self.run.iter_mut().chain(self.past.runs.iter_mut().rev());
+        if let Some(run) = runs.find(|it| it.takes.last() == Some(&take)) {
+            run.finished_ms.get_or_insert(at_ms);
+        }
+    }
+
+    fn on_stop(&mut self, relay: u32, at_ms: u64) {
+        self.run.iter_mut().for_each(|run| _ = run.on_stop(relay, at_ms));
+        let added = self.past.runs.iter_mut().map(|run| run.on_stop(relay, at_ms));
+        self.past.added_live_ms += added.sum::<u64>();
+    }
+
+    /// Keeps a run from a backup if its take is still going on, and drops it otherwise.
+    fn end_doubt(&mut self, take: TakeId, at_ms: u64) {
+        let Some(run) = self.run.as_mut().filter(|it| it.doubted_until_ms.is_some()) else {
+            return;
+        };
+        if run.finished_ms.is_some() || !run.takes.contains(&take) {
+            return self.drop_run();
+        }
+        run.doubted_until_ms = None;
+        run.live.add(at_ms..at_ms);
+    }
+
+    fn drop_run(&mut self) {
+        self.past.runs.extend(self.run.take());
+        self.totals = Default::default();
+    }
+
+    pub fn on_reading(&mut self, reading: Reading, source: Source, news: &mut News) {
+        let Source { relay, at_ms, date_ms, is_late } = source;
+        let (id, span, is_watching) = (reading.id.0, span_of(&reading, at_ms), reading.next_s > 0);
+        self.close_earlier_stay(&reading, source, news);
+        let told_ms = self.past.stays.get(&id).map(Spans::end_ms);
+        let is_in_past_run = self.past.runs.last().is_some_and(|it| at_ms <= it.ends_ms());
+        let is_addition = match self.stays.get(&id) {
+            Some(stay) => span.end + PATIENCE_MS < stay.span.start || Some(span.end) < told_ms,
+            None if !is_watching => told_ms.is_some() || self.run.is_none() || is_in_past_run,
+            None => is_late && (reading.watched_ms > 0 || is_in_past_run || Some(at_ms) < told_ms),
+        };
+        if is_addition {
+            let open_ms = self.stays.get(&id).map_or(u64::MAX, |it| it.span.start);
+            let ms = self.past.stays.entry(id).or_default().add(span.start..span.end.min(open_ms));
+            return self.past.add(reading, ms);
+        }
+        let start_ms = span.start.max(told_ms.unwrap_or(0));
+        let stay = self.stays.entry(id).or_insert_with(|| {
+            let (viewer, name) = (reading.viewer.clone(), reading.name.clone());
+            let joined_ms = date_ms.saturating_sub(at_ms.saturating_sub(start_ms));
+            let arrival = Arrival { id, viewer, name, joined_ms };
+            news.joined.push(arrival.clone());
+            Stay { arrival, span: start_ms..start_ms, ..Stay::default() }
+        });
+        stay.span.start = stay.span.start.min(start_ms);
+        stay.on_reading(reading, relay, at_ms);
+    }
+
+    /// Ends the participant's stay if this reading is of a later one.
+    fn close_earlier_stay(&mut self, reading: &Reading, source: Source, news: &mut News) {
+        let id = reading.id.0;
+        let Some(stay) = self.stays.get_mut(&id) else { return };
+        // A relay that restarts numbers its sessions anew, so only one that has been read before is the same.
+        if reading.watched_ms > 0 && stay.has_session((source.relay, reading.session)) {
+            stay.doubted_until_ms = None;
+            return;
+        }
+        let is_finished = self.run.as_ref().is_some_and(|it| it.finished_ms.is_some());
+        let has_seen_end = is_finished && stay.has_left && stay.sessions.is_empty();
+        let is_later = span_of(reading, source.at_ms).start > stay.ends_ms();
+        if (stay.doubted_until_ms.is_some() || is_later || (has_seen_end && reading.next_s > 0))
+            && let Some(stay) = self.stays.remove(&id)
+        {
+            self.close_stay(stay, news);
+        }
+    }
+
+    fn close_stays(&mut self, is_over: impl Fn(&Stay) -> bool, news: &mut News) {
+        for (_, stay) in Vec::from_iter(self.stays.extract_if(.., |_, stay| is_over(stay))) {
+            self.close_stay(stay, news);
+        }
+    }
+
+    fn close_stay(&mut self, stay: Stay, news: &mut News) {
+        self.past.stays.entry(stay.arrival.id).or_default().add(stay.span.clone());
+        self.past.left_ms = self.past.left_ms.max(stay.span.end);
+        if stay.doubted_until_ms.is_none() {
+            let (stays, watched_ms, counts) = &mut self.totals;
+            (*stays, *watched_ms) = (*stays + 1, *watched_ms + stay.length_ms());
+            *counts += stay.used.counts;
+            news.left.push(stay.into_departure());
+        }
+    }
+
+    fn close_run(&mut self, news: &mut News) {
+        let Some(run) = self.run.take() else { return };
+        let (participants, watched_ms, counts) = std::mem::take(&mut self.totals);
+        let usage = CallUsage {
+            started_ms: run.started_ms,
+            live_seconds: run.live.length_ms() as f64 / 1e3,
+            participants,
+            participant_seconds: watched_ms as f64 / 1e3,
+            traffic: counts.into(),
+            may_be_short: run.may_be_short,
+        };
+        news.tell(Some(run.heard_date_ms()), EventKind::Ended { usage });
+        news.recorded.extend(run.record.then(|| run.clone()));
+        self.past.runs.push(run);
+    }
+
+    /// Closes what is over by this time, given up to when each relay has reported.
+    pub fn advance(&mut self, now_ms: u64, reported_ms: &BTreeMap<u32, u64>, news: &mut News) {
+        let is_over = |stay: &Stay| match stay.doubted_until_ms {
+            Some(until_ms) => now_ms > until_ms,
+            None => stay.is_over(now_ms, reported_ms),
+        };
+        self.close_stays(is_over, news);
+        match &mut self.run {
+            Some(Run { doubted_until_ms: Some(until_ms), .. }) if now_ms <= *until_ms => {}
+            Some(Run { doubted_until_ms: Some(_), .. }) => self.drop_run(),
+            Some(run) => {
+                if run.finished_ms.is_none() && !run.is_lost && now_ms > run.lost_ms() {
+                    run.is_lost = true;
+                    news.tell(Some(run.heard_date_ms()), EventKind::CameraLost);
+                }
+                if now_ms > run.ends_ms() && self.stays.is_empty() {
+                    self.close_run(news);
+                }
+            }
+            // No home has reported the run of these stays, so no end will count them.
+            None if self.totals.0 > 0 && now_ms > self.past.left_ms + MAX_CAMERA_WAIT_MS => {
+                let (_, watched_ms, Counts { bytes, .. }) = std::mem::take(&mut self.totals);
+                let (participant_seconds, participants) = (watched_ms as f64 / 1e3, Vec::new());
+                let live_seconds = 0.0;
+                news.tell(
+                    None,
+                    EventKind::Added { live_seconds, participant_seconds, bytes, participants },
+                );
+            }
+            None => {}
+        }
+        if self.past.has_news() && now_ms > *self.past.tells_ms.get_or_insert(now_ms + PATIENCE_MS)
+        {
+            self.tell_additions(news);
+        }
+    }
+
+    fn tell_additions(&mut self, news: &mut News) {
+        let addition =
+            |(id, (viewer, ms, bytes))| Addition { id, viewer, seconds: ms as f64 / 1e3, bytes };
+        let mut all = batches(std::mem::take(&mut self.past.added).into_iter().map(addition));
+        all.resize_with(all.len().max(1), Vec::new);
+        for participants in all {
+            let kind = EventKind::Added {
+                live_seconds: std::mem::take(&mut self.past.added_live_ms) as f64 / 1e3,
+                participant_seconds: participants.iter().fold(0.0, |sum, it| sum + it.seconds),
+                bytes: participants.iter().map(|it| it.bytes).sum(),
+                participants,
+            };
+            news.tell(None, kind);
+        }
+        self.past.tells_ms = None;
+    }
+}

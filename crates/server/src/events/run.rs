@@ -1,0 +1,89 @@
+//! A call from its start to its end, as its homes report the camera.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::unit::TakeId;
+use panorelay_relay::MAX_CAMERA_WAIT_MS;
+use serde::{Deserialize, Serialize};
+
+use super::reports::{GRACE_MS, LIVE_EVERY_S, PATIENCE_MS};
+use super::spans::Spans;
+
+/// Its times are the ledger's, but for `started_ms`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    /// The date of its start, and the same moment in the ledger's time.
+    pub started_ms: u64,
+    pub began_ms: u64,
+    /// The last is the present one.
+    pub takes: Vec<TakeId>,
+    pub record: bool,
+    /// When frames came.
+    pub live: Spans,
+    /// When each home last said that frames are coming, unless it has since said otherwise.
+    pub homes: BTreeMap<u32, u64>,
+    pub is_lost: bool,
+    /// When the camera finished, or the call was closed.
+    pub finished_ms: Option<u64>,
+    /// When the next run began.
+    pub followed_ms: Option<u64>,
+    /// It is from a backup, and is dropped at this time unless its take is reported again.
+    pub doubted_until_ms: Option<u64>,
+    pub may_be_short: bool,
+}
+
+impl Run {
+    /// When frames last came.
+    pub fn heard_ms(&self) -> u64 {
+        self.live.end_ms()
+    }
+
+    /// The date of that, by the clock that dated the start.
+    pub fn heard_date_ms(&self) -> u64 {
+        self.started_ms + self.heard_ms().saturating_sub(self.began_ms)
+    }
+
+    /// Takes a home's word that frames are coming. Returns the live time that this adds.
+    pub fn on_live(&mut self, relay: u32, at_ms: u64) -> u64 {
+        // A new home takes over from one that may have died with its last seconds unreported.
+        let of_others = || self.homes.values().copied().filter(|it| *it <= at_ms).max();
+        let since_ms = self.homes.get(&relay).copied().or_else(of_others);
+        self.homes.insert(relay, at_ms);
+        self.count(since_ms.filter(|it| at_ms <= it + PATIENCE_MS).unwrap_or(at_ms), at_ms)
+    }
+
+    /// Takes a home's word that frames came until this time. Returns the live time that this adds.
+    pub fn on_stop(&mut self, relay: u32, at_ms: u64) -> u64 {
+        let since_ms = self.homes.remove(&relay).filter(|it| at_ms <= it + PATIENCE_MS);
+        since_ms.map_or(0, |since_ms| self.count(since_ms, at_ms.max(since_ms)))
+    }
+
+    fn count(&mut self, since_ms: u64, until_ms: u64) -> u64 {
+        let until_ms =
+            self.finished_ms.into_iter().chain(self.followed_ms).fold(until_ms, u64::min);
+        if since_ms <= until_ms { self.live.add(since_ms..until_ms) } else { 0 }
+    }
+
+    /// Whether a home's word that a take is live belongs to a later run.
+    pub fn is_followed_by(&self, take: TakeId, relay: u32, at_ms: u64) -> bool {
+        match self.finished_ms {
+            // One word may be of a home that has missed the end. A second shows that the camera goes on.
+            Some(end_ms) if self.takes.contains(&take) => {
+                self.homes.get(&relay).is_some_and(|it| *it > end_ms && at_ms <= it + PATIENCE_MS)
+            }
+            Some(end_ms) => at_ms + GRACE_MS > end_ms,
+            None => at_ms > self.ends_ms() || self.followed_ms.is_some_and(|it| at_ms >= it),
+        }
+    }
+
+    /// When the camera counts as lost, unless more is heard.
+    pub fn lost_ms(&self) -> u64 {
+        let due = self.homes.values().map(|it| it + 2000 * LIVE_EVERY_S);
+        due.fold(self.heard_ms() + 1000 + GRACE_MS, u64::max)
+    }
+
+    /// When it is over, unless more is heard.
+    pub fn ends_ms(&self) -> u64 {
+        self.finished_ms.map_or(self.lost_ms() + MAX_CAMERA_WAIT_MS, |it| it + GRACE_MS)
+    }
+}

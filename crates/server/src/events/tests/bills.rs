@@ -1,0 +1,271 @@
+//! The ledger, under reports that are late, out of order, wrongly dated or from a backup.
+
+use std::collections::VecDeque;
+
+use super::*;
+use crate::events::reports::Loss;
+
+const DATE_MS: u64 = 1_800_000_000_000;
+
+fn watched(id: u64, seconds: u64, next_s: u64, left: bool) -> Row {
+    let Row::Viewer(reading) = viewer(id, next_s, left, 100 * seconds) else { unreachable!() };
+    Row::Viewer(Reading { watched_ms: 1000 * seconds, ..reading })
+}
+
+fn live(take: u64) -> Row {
+    Row::Live { take: TakeId(take), record: false }
+}
+
+/// Three relays with their queues and clocks, and a keeper on one of them.
+#[derive(Default)]
+struct Cluster {
+    ledger: Ledger,
+    now_s: u64,
+    /// What each relay is to measure, and when.
+    plan: Vec<(u64, usize, Row)>,
+    queues: [VecDeque<Report>; 3],
+    is_cut: [bool; 3],
+    skews_s: [i64; 3],
+    events: Vec<Event>,
+}
+
+impl Cluster {
+    fn camera(&mut self, take: u64, homes: &[usize], (from_s, to_s): (u64, u64), ends: bool) {
+        for &home in homes {
+            self.plan.extend((from_s..to_s).step_by(5).map(|at| (at, home, live(take))));
+            self.plan.extend(ends.then_some((to_s, home, Row::Ended(TakeId(take)))));
+        }
+    }
+
+    /// Its last reading says whether it `left`. With None there is no such reading.
+    fn viewer(&mut self, id: u64, relay: usize, (from_s, to_s): (u64, u64), left: Option<bool>) {
+        let mut last_s = from_s;
+        for at_s in (from_s..to_s).step_by(5) {
+            self.plan.push((at_s, relay, watched(id, at_s - last_s, 5, false)));
+            last_s = at_s;
+        }
+        self.plan.extend(left.map(|left| (to_s, relay, watched(id, to_s - last_s, 0, left))));
+    }
+
+    fn date_ms(&self, relay: usize) -> u64 {
+        (DATE_MS + 1000 * self.now_s).saturating_add_signed(1000 * self.skews_s[relay])
+    }
+
+    fn run_to(&mut self, end_s: u64) -> &mut Self {
+        while self.now_s < end_s {
+            for relay in 0..3 {
+                let due = self.plan.iter().filter(|it| (it.0, it.1) == (self.now_s, relay));
+                let (rows, date_ms) =
+                    (Vec::from_iter(due.map(|it| it.2.clone())), self.date_ms(relay));
+                let queue = &mut self.queues[relay];
+                if !rows.is_empty() || self.now_s == 0 {
+                    queue.push_back(report(relay as u32, date_ms, &rows));
+                }
+                // Backlogs leave at different speeds.
+                for _ in 0..if self.is_cut[relay] { 0 } else { 3 + 10 * relay } {
+                    let Some(first) = queue.pop_front() else { break };
+                    let (waited_ms, has_more) = (date_ms - first.time_ms, !queue.is_empty());
+                    self.ledger.apply(Report { waited_ms, has_more, ..first });
+                }
+            }
+            self.now_s += 1;
+            if let Some(keeper) = (0..3).find(|it| !self.is_cut[*it]) {
+                let tick = Report { time_ms: self.date_ms(keeper), ..Report::default() };
+                self.events.extend(self.ledger.apply(tick));
+            }
+        }
+        // As a successor would find it.
+        self.ledger = serde_json::from_value(json!(self.ledger)).unwrap();
+        assert!(self.events.is_sorted_by(|one, next| one.id < next.id));
+        self
+    }
+
+    fn cut(&mut self, relays: &[usize], (from_s, to_s): (u64, u64)) -> &mut Self {
+        self.run_to(from_s).is_cut = [0, 1, 2].map(|it| relays.contains(&it));
+        self.run_to(to_s).is_cut = [false; 3];
+        self
+    }
+
+    fn restore(&mut self, backup: Ledger) -> &mut Self {
+        let last_id = self.events.last().unwrap().id.parse().unwrap();
+        let loss = Some(Loss::Catalog { last_id });
+        self.queues[0].push_back(Report { loss, ..report(0, self.date_ms(0), &[]) });
+        self.ledger = backup;
+        self
+    }
+
+    fn told(&self, kind: &str) -> Vec<Value> {
+        self.events.iter().map(|it| json!(it)).filter(|it| it["type"] == kind).collect()
+    }
+
+    /// Each stay's seconds, and whether it timed out.
+    fn stays(&self) -> Vec<(f64, bool)> {
+        let told = self.told("participants.left");
+        let stays = told.iter().flat_map(|it| it["participants"].as_array().unwrap());
+        stays.map(|it| (it["seconds"].as_f64().unwrap(), it["timed_out"] == true)).collect()
+    }
+
+    /// The live seconds, participants' seconds and bytes of each end, and then of each addition.
+    fn bills(&self) -> Vec<[f64; 3]> {
+        let ends = self.told("call.ended").into_iter().map(|mut it| it["usage"].take());
+        let fields = ["live_seconds", "participant_seconds", "bytes"];
+        let figures = |usage: Value| fields.map(|it| usage[it].as_f64().unwrap());
+        ends.chain(self.told("usage.added")).map(figures).collect()
+    }
+
+    fn total(&self) -> [f64; 3] {
+        [0, 1, 2].map(|nth| self.bills().iter().map(|it| it[nth]).sum())
+    }
+}
+
+/// A call of 45 s, whose one viewer is at its home, relay 1.
+fn one_call() -> Cluster {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1, 2], (1, 46), true);
+    cluster.viewer(7, 1, (1, 46), Some(true));
+    cluster
+}
+
+#[test]
+fn a_relay_that_is_cut_off_from_the_catalog_is_waited_for() {
+    for to_s in [36, 68, 110] {
+        let mut cluster = one_call();
+        cluster.cut(&[1], (6, to_s)).run_to(300);
+        assert_eq!(types(&cluster.events), USUAL);
+        assert_eq!(
+            (cluster.stays(), cluster.bills()),
+            (vec![(45.0, false)], vec![[45.0, 45.0, 4500.0]])
+        );
+    }
+}
+
+#[test]
+fn usage_that_comes_after_the_wait_is_one_addition_and_starts_nothing() {
+    let mut cluster = one_call();
+    cluster.cut(&[1], (7, 600)).run_to(700);
+    assert_eq!(types(&cluster.events), [&USUAL[..], &["usage.added"]].concat());
+    assert_eq!(cluster.bills(), [[45.0, 5.0, 500.0], [0.0, 40.0, 4000.0]]);
+}
+
+#[test]
+fn a_relay_that_everyone_has_left_revives_nothing_when_it_returns() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1], (1, 5), false);
+    cluster.camera(1, &[2], (1, 9), true);
+    cluster.viewer(7, 1, (1, 4), Some(false));
+    cluster.viewer(7, 2, (4, 9), Some(true));
+    cluster.cut(&[1], (1, 40)).run_to(300);
+    assert_eq!(types(&cluster.events), [&USUAL[..], &["usage.added"]].concat());
+    assert_eq!(cluster.total(), [8.0, 8.0, 800.0]);
+}
+
+#[test]
+fn the_time_for_which_everything_was_stopped_is_not_billed_and_can_end_a_call() {
+    for (down_s, calls) in [(60, 1), (150, 2), (86_400, 2)] {
+        let (mut cluster, again) = (Cluster::default(), (12 + down_s, 22 + down_s));
+        cluster.camera(1, &[0, 1], (1, 12), false);
+        cluster.viewer(7, 1, (1, 12), None);
+        cluster.camera(2, &[0, 1], again, true);
+        cluster.viewer(7, 1, again, Some(true));
+        cluster.cut(&[0, 1, 2], (12, again.0)).run_to(again.1 + 30);
+        assert_eq!(cluster.stays(), [(10.0, true), (10.0, false)]);
+        assert_eq!((cluster.bills().len(), cluster.total()), (calls, [20.0, 20.0, 2000.0]));
+    }
+}
+
+#[test]
+fn a_call_that_is_used_again_at_once_ends_first_even_if_a_viewer_has_vanished() {
+    for pause_s in [1, 8] {
+        let (mut cluster, again) = (Cluster::default(), (16 + pause_s, 28 + pause_s));
+        cluster.camera(1, &[0, 1], (1, 16), true);
+        cluster.viewer(7, 1, (1, 13), Some(false));
+        cluster.camera(2, &[0, 1], again, true);
+        cluster.viewer(8, 1, again, Some(true));
+        assert_eq!(types(&cluster.run_to(60).events), [USUAL, USUAL].concat());
+        assert_eq!(cluster.bills(), [[15.0, 12.0, 1200.0], [12.0, 12.0, 1200.0]]);
+    }
+}
+
+#[test]
+fn no_wrong_clock_is_billed_whether_it_is_a_relays_or_the_keepers() {
+    for skews_s in [[0, 0, 180], [0, 0, -180], [0, 180, 0], [0, -30, 0], [3_000_000, 0, 0]] {
+        let mut cluster = Cluster { skews_s, ..Cluster::default() };
+        cluster.camera(1, &[1, 2], (1, 46), true);
+        cluster.viewer(7, 1, (1, 12), Some(false));
+        cluster.viewer(7, 2, (12, 46), Some(true));
+        assert_eq!(types(&cluster.cut(&[0], (20, 100)).events), USUAL, "{skews_s:?}");
+        let [live, watched, _] = cluster.total();
+        assert!(
+            (live - 45.0).abs() <= 1.5 && (watched - 45.0).abs() <= 1.5,
+            "{skews_s:?}: {live}, {watched}"
+        );
+    }
+}
+
+#[test]
+fn a_silent_viewers_stay_ends_when_it_was_last_heard() {
+    let last = Reading { silent_ms: 3500, watched_ms: 500, ..Reading::default() };
+    let mut story = Story::default();
+    story.says(1, &[LIVE, viewer(0, 5, false, 0)]).waits(4).says(1, &[Row::Viewer(last), ENDED]);
+    assert_eq!(json!(story.waits(20).events[3])["usage"]["participant_seconds"], 0.5);
+}
+
+#[test]
+fn a_backup_from_any_moment_of_a_call_that_has_been_billed_tells_nothing_more() {
+    for backup_s in 2..50 {
+        let mut cluster = one_call();
+        let backup = cluster.run_to(backup_s).ledger.clone();
+        cluster.run_to(60).restore(backup).run_to(400);
+        assert_eq!(types(&cluster.events), USUAL, "{backup_s}");
+        assert!(cluster.ledger.is_idle() && cluster.ledger.lost_id.is_some());
+    }
+}
+
+#[test]
+fn a_call_that_outlasts_a_restore_is_billed_once_and_may_be_short() {
+    let mut cluster = one_call();
+    let backup = cluster.run_to(8).ledger.clone();
+    cluster.run_to(35).restore(backup).run_to(400);
+    assert_eq!(
+        (types(&cluster.events), cluster.stays()),
+        (USUAL.map(Value::from).into(), vec![(45.0, false)])
+    );
+    assert_eq!(cluster.told("call.ended")[0]["usage"]["may_be_short"], true);
+}
+
+#[test]
+fn one_relays_date_does_not_age_events() {
+    let mut cluster = Cluster { skews_s: [40 * 86_400, 0, 0], ..Cluster::default() };
+    assert_eq!(cluster.run_to(5).ledger.agreed_calendar_ms(), DATE_MS);
+}
+
+#[test]
+fn any_cuts_from_the_catalog_give_the_same_totals() {
+    for seed in 0..2000 {
+        let (mut rng, mut cluster) = (fastrand::Rng::with_seed(seed), Cluster::default());
+        let (mut at_s, mut owed) = (1, [0.0; 3]);
+        for take in 1..=3 {
+            let (end_s, home) = (at_s + rng.u64(20..200), rng.usize(0..3));
+            cluster.camera(take, &[home, (home + 1) % 3], (at_s, end_s), true);
+            owed[0] += (end_s - at_s) as f64;
+            for id in 1..=3 {
+                let (from_s, relay) = (rng.u64(at_s + 1..end_s - 10), rng.usize(0..3));
+                let moved_s = rng.u64(from_s + 1..end_s - 2);
+                let to_s = rng.u64(moved_s + 1..=end_s);
+                cluster.viewer(id, relay, (from_s, moved_s), Some(false));
+                cluster.viewer(id, (relay + 1) % 3, (moved_s, to_s), Some(true));
+                owed[1] += (to_s - from_s) as f64;
+            }
+            at_s = end_s + rng.u64(5..100);
+        }
+        owed[2] = 100.0 * owed[1];
+        while cluster.now_s < at_s {
+            let from_s = cluster.now_s + rng.u64(1..100);
+            let relays = Vec::from_iter((0..3).filter(|_| rng.bool()));
+            cluster.cut(&relays, (from_s, from_s + rng.u64(1..300)));
+        }
+        cluster.run_to(cluster.now_s + 600);
+        assert_eq!(cluster.total(), owed, "seed {seed}");
+        assert!(cluster.ledger.is_idle(), "seed {seed}");
+    }
+}

@@ -1,0 +1,207 @@
+//! Reports and events on their way through disks, the catalog and the webhook.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use panorelay_node::clock::calendar_ms;
+use panorelay_store::Op;
+use tempfile::TempDir;
+
+use super::*;
+use crate::events::lease::Lease;
+use crate::events::log::{DELIVERED, Span};
+use crate::events::outbox::Outbox;
+use crate::events::webhook::Webhook;
+
+struct Catalog {
+    store: StoreClient,
+    _server: StoreServer,
+    _folder: TempDir,
+}
+
+impl Catalog {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let server = StoreServer::start(folder.path()).unwrap();
+        let store = StoreClient::local(folder.path(), || ()).unwrap();
+        Self { store, _server: server, _folder: folder }
+    }
+
+    async fn send(&self, reports: impl IntoIterator<Item = Report>) {
+        let outbox = Outbox::open(1, None);
+        reports.into_iter().for_each(|it| outbox.push(it));
+        outbox.send(&self.store).await.unwrap();
+    }
+
+    async fn write(&self, op: Op) {
+        stored::transact(&self.store, vec![op]).await.unwrap();
+    }
+
+    /// All events, once a keeper has nothing left to do.
+    async fn fold(&self, calls: Closed) -> Vec<Event> {
+        let mut keeper = Keeper::new(self.store.clone(), Arc::new(calls));
+        let reports = || stored::list(&self.store, reports::PREFIX, Revision::ABSENT);
+        while !reports().await.unwrap().is_empty() {
+            keeper.turn().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        let mut events = Vec::<Event>::new();
+        loop {
+            let after = events.last().map_or("", |it| &it.id);
+            match log::read(&self.store, None, after, 100).await.unwrap() {
+                page if page.is_empty() => return events,
+                page => events.extend(page),
+            }
+        }
+    }
+
+    async fn may_be_short(&self) -> bool {
+        Span::read(&self.store).await.unwrap().may_be_short("")
+    }
+
+    /// Logs the events of a call at this date.
+    async fn log_call(&self, time_ms: u64) -> (Span, Lease, Vec<Event>) {
+        let (mut span, mut story) = (Span::default(), Story { time_ms, ..Story::default() });
+        let mut lease = Lease::new("test", Duration::ZERO);
+        lease.renew(&self.store, Vec::new()).await.unwrap();
+        story.says(1, &whole_call()).waits(5);
+        span.append(&self.store, &lease, &story.events).await.unwrap();
+        (span, lease, story.events)
+    }
+}
+
+fn whole_call() -> [Row; 4] {
+    [LIVE, viewer(7, 5, false, 10), viewer(7, 0, true, 1), ENDED]
+}
+
+fn minutes_ago(rows: &[Row]) -> Report {
+    report(1, calendar_ms() - 300_000, rows)
+}
+
+#[tokio::test]
+async fn reports_outlast_their_process_and_count_once_however_often_it_restarts() {
+    let (catalog, folder) = (Catalog::new(), tempfile::tempdir().unwrap());
+    let open = || Outbox::open(1, Some(folder.path().join("usage.d")));
+    let first = open();
+    whole_call().into_iter().for_each(|row| first.push(minutes_ago(&[row])));
+    first.keep().unwrap();
+    for _ in 0..2 {
+        open().send(&catalog.store).await.unwrap();
+    }
+    let events = catalog.fold(Closed(false)).await;
+    assert_eq!(types(&events), USUAL);
+    assert!(json!(events[3])["usage"]["bytes"] == 11 && !catalog.may_be_short().await);
+}
+
+#[tokio::test]
+async fn a_relay_notices_that_the_catalog_has_lost_its_reports_even_after_a_restart() {
+    let (lost, empty, folder) = (Catalog::new(), Catalog::new(), tempfile::tempdir().unwrap());
+    let open = || Outbox::open(1, Some(folder.path().into()));
+    let first = open();
+    first.push(minutes_ago(&whole_call()));
+    first.send(&lost.store).await.unwrap();
+    first.keep().unwrap();
+    open().send(&empty.store).await.unwrap();
+    assert!(empty.fold(Closed(false)).await.is_empty() && empty.may_be_short().await);
+}
+
+#[tokio::test]
+async fn long_names_fit_in_reports_and_events() {
+    let (catalog, viewer) = (Catalog::new(), Some("x".repeat(2800)));
+    let row = |id| {
+        Row::Viewer(Reading {
+            id: ParticipantId(id),
+            viewer: viewer.clone(),
+            left: true,
+            ..Reading::default()
+        })
+    };
+    let rows = [LIVE].into_iter().chain((0..450).map(row)).chain([ENDED]);
+    catalog.send(reports::batches(rows).iter().map(|it| minutes_ago(it))).await;
+    assert_eq!(json!(catalog.fold(Closed(false)).await.last())["usage"]["participants"], 450);
+}
+
+#[tokio::test]
+async fn a_damaged_report_holds_up_no_other_and_pages_say_that_they_may_be_short() {
+    let catalog = Catalog::new();
+    catalog.write(Op::Put(reports::part(Revision::ABSENT), b"{\"time".into())).await;
+    catalog.send([minutes_ago(&whole_call())]).await;
+    assert_eq!(types(&catalog.fold(Closed(false)).await), USUAL);
+    assert!(catalog.may_be_short().await);
+}
+
+#[tokio::test]
+async fn a_closed_call_does_not_wait_for_its_lost_camera() {
+    let (catalog, lost_ms) = (Catalog::new(), calendar_ms() - 20_000);
+    catalog.send([report(1, lost_ms, &[LIVE])]).await;
+    let events = catalog.fold(Closed(true)).await;
+    assert_eq!(types(&events), ["call.started", "camera.lost", "call.ended"]);
+    assert!(events[2].id < Event::id_of((lost_ms + 120_000) * 1000));
+}
+
+#[tokio::test]
+async fn a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice() {
+    let (catalog, began_ms) = (Catalog::new(), calendar_ms() - 320_000);
+    let stay = |id: u64| {
+        json!({
+            "arrival": {"id": id, "viewer": null, "name": "", "joined_ms": began_ms},
+            "heard_ms": began_ms + 20_000, "away_ms": 0, "ends_s": 40, "has_left": false,
+            "sessions": [[[1, 0], 25]], "tcp": false, "relays": [1], "counts": [9, 0, 0, 0, 0, 0, 0, 0]
+        })
+    };
+    let run = json!({
+        "started_ms": began_ms, "take": 1, "record": false, "homes": {"1": 30}, "awaited_s": 0,
+        "heard_ms": began_ms + 20_000, "lost_ms": 2000, "is_lost": false, "ends_s": null
+    });
+    let totals = json!([0, 0, Counts::default()]);
+    let call = json!({"run": run, "finished": null, "stays": {"7": stay(7), "8": stay(8)}, "totals": totals});
+    let ledger = json!({"now_s": 20, "last_id": 2, "calls": {"hall": call}, "awaited": {}});
+    catalog.write(stored::put("ledger/snapshot/0/0", &ledger)).await;
+    catalog
+        .write(stored::put(
+            "ledger/snapshot",
+            &json!({"is_second": false, "parts": 1, "through": ""}),
+        ))
+        .await;
+    // The log has the departure of 7 from after that snapshot.
+    catalog.log_call(began_ms).await;
+    catalog.send([report(1, calendar_ms(), &[])]).await;
+    let events = catalog.fold(Closed(false)).await.split_off(4);
+    assert_eq!(types(&events), ["participants.left", "camera.lost", "call.ended"]);
+    let (left, usage) = (&json!(events[0])["participants"], &json!(events[2])["usage"]);
+    assert!(left[0]["id"] == 8 && left[1].is_null(), "{left}");
+    assert!(usage["live_seconds"] == 18.0 && usage["participant_seconds"] == 40.0, "{usage}");
+}
+
+#[tokio::test]
+async fn old_events_are_kept_until_the_webhook_has_them() {
+    let catalog = Catalog::new();
+    let (mut span, lease, events) = catalog.log_call(0).await;
+    catalog.write(stored::put(DELIVERED, &events[1].id)).await;
+    span.trim(&catalog.store, &lease, calendar_ms()).await.unwrap();
+    assert_eq!(log::read(&catalog.store, None, "", 9).await.unwrap(), events[2..]);
+}
+
+#[tokio::test]
+async fn a_back_end_that_finds_a_post_too_large_gets_smaller_ones() {
+    let (catalog, (sender, mut accepted)) =
+        (Catalog::new(), tokio::sync::mpsc::unbounded_channel());
+    let (.., events) = catalog.log_call(0).await;
+    let receive = async move |axum::Json(mut body): axum::Json<Value>| {
+        if !body["events"][1].is_null() {
+            return StatusCode::PAYLOAD_TOO_LARGE;
+        }
+        sender.send(body["events"][0].take()).unwrap();
+        StatusCode::NO_CONTENT
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
+    let secret = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&secret, "A".repeat(32)).unwrap();
+    tokio::spawn(Webhook::new(&url, secret.path()).unwrap().run(catalog.store.clone()));
+    for event in events {
+        let next = tokio::time::timeout(Duration::from_secs(100), accepted.recv());
+        assert_eq!(next.await.unwrap(), Some(json!(event)));
+    }
+}
