@@ -154,6 +154,7 @@ impl Args {
         directory: Arc<Directory>,
         ingest: &Arc<Ingest>,
         identity: Identity,
+        trust: panorelay_node::tls::Trust,
     ) -> std::io::Result<impl FnOnce() + use<>> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let name = self.name.clone().unwrap_or_else(|| host(self.address()));
@@ -162,6 +163,8 @@ impl Args {
         let status = move || {
             Some(StatusAddress { address: address?, pin: identity.fingerprint().to_string() })
         };
+        runtime.spawn(directory.clone().learn_relays());
+        runtime.spawn(directory.clone().follow_relays(trust));
         runtime.spawn(directory.follow());
         let (link, (stop, stopped)) =
             (link.in_pool(self.name.as_deref().unwrap_or_default()), oneshot::channel::<()>());
@@ -183,7 +186,7 @@ pub fn run(args: Args) -> Outcome {
     let identity = args.identity()?.unwrap_or_else(Identity::self_signed);
     let saving = args.spool.saving(None)?;
     let directory = args.directory(&keys, &saving)?;
-    let known = directory.clone();
+    let (known, trust) = (directory.clone(), args.roots.trust_for(&args.relay, &args.pin)?);
     let ingest = Arc::new(Ingest::start(Config {
         listen: args.listen,
         ports: args.cameras.ports(Some(args.http_port)),
@@ -193,11 +196,12 @@ pub fn run(args: Args) -> Outcome {
             known.as_ref().and_then(|it| it.terms(call)).unwrap_or_default()
         }),
         entries: args.relay.clone(),
-        trust: args.roots.trust_for(&args.relay, &args.pin)?,
+        trust: trust.clone(),
         tiling: args.cameras.tiling(),
         saving,
     })?);
-    let leave_api = directory.map(|it| args.join_api(it, &ingest, identity.clone())).transpose()?;
+    let leave_api =
+        directory.map(|it| args.join_api(it, &ingest, identity.clone(), trust)).transpose()?;
     println!("{}", serde_json::to_string(&ingest.ports())?);
 
     let mut read = Instant::now();

@@ -79,6 +79,8 @@ impl Args {
             saving: self.spool.saving(Some(data.join("spool")))?,
             data,
             listen: match address {
+                Some(address) if address.is_loopback() => address,
+                None if self.name.is_none() => Ipv4Addr::LOCALHOST.into(),
                 Some(IpAddr::V6(_)) => std::net::Ipv6Addr::UNSPECIFIED.into(),
                 _ => Ipv4Addr::UNSPECIFIED.into(),
             },

@@ -43,12 +43,14 @@ pub struct CallTerms {
     pub salts: Vec<u64>,
     /// Whether it takes cameras.
     pub is_open: bool,
+    /// When its own key stops admitting cameras. The key itself has room only for the day.
+    pub expires_s: Option<u64>,
 }
 
 impl Default for CallTerms {
     /// Those of a call of which nothing is known.
     fn default() -> Self {
-        Self { salts: vec![0], is_open: true }
+        Self { salts: vec![0], is_open: true, expires_s: None }
     }
 }
 
@@ -71,7 +73,12 @@ impl Admission {
         // Taken first, so that keys which change meanwhile cannot vouch for it.
         let voucher = keys.secrets().first().copied();
         let key = StreamKey::verify(text, keys, terms)?;
-        match terms(&key.call).is_open {
+        let CallTerms { is_open, expires_s, .. } = terms(&key.call);
+        let is_its_expiry = |at: &u64| at.div_ceil(DAY_S) == u64::from(key.expiry_day);
+        if expires_s.filter(is_its_expiry).is_some_and(|at| at < keys.calendar_s()) {
+            return Err("the stream key has expired");
+        }
+        match is_open {
             true => Ok(Self { text: text.into(), key, voucher }),
             false => Err("the call has been deleted, or ended until it is opened again"),
         }
@@ -284,7 +291,8 @@ mod tests {
     #[test]
     fn a_salted_key_holds_only_while_its_call_has_that_salt() {
         let keys = Keys::parse(&Keys::generate()).unwrap();
-        let with = |salt| move |_: &CallName| CallTerms { salts: vec![salt], is_open: true };
+        let with =
+            |salt| move |_: &CallName| CallTerms { salts: vec![salt], ..CallTerms::default() };
         let text = key(&keys, 60).salted(7).sign(&keys);
         let mut admission = Admission::new(&text, &keys, &with(7)).unwrap();
         assert!(admission.records() && admission.holds(&keys, &with(7)));

@@ -38,8 +38,11 @@ impl CallRules {
         viewer: Option<&String>,
         right: Right,
     ) -> Option<Withdrawal> {
-        let is_barred = self.deleted || viewer.is_some_and(|it| self.revoked_viewers.contains(it));
-        let revoked = (is_barred && Right::Guide.includes(right)).then_some(Withdrawal::Revoked);
+        let (is_live, is_replay) = (Right::Guide.includes(right), Right::Read.includes(right));
+        let is_named = viewer.is_some_and(|it| self.revoked_viewers.contains(it));
+        // A deleted call's recordings stay.
+        let is_barred = (is_named && (is_live || is_replay)) || (self.deleted && is_live);
+        let revoked = is_barred.then_some(Withdrawal::Revoked);
         revoked.or_else(|| self.withdrawn.get(&digest(signed_part)).copied())
     }
 }

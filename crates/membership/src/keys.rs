@@ -32,6 +32,8 @@ use crate::typed_file;
 pub const READ_EVERY: Duration = Duration::from_millis(250);
 /// A bad token costs a shard one hash for each.
 const MAX_KEYS: usize = 8;
+/// How early a token may be used. A fraction in `nbf` is rounded, and its maker's clock may be ahead.
+const NBF_LEEWAY_S: u64 = 2;
 /// A relay's token is used at once, but relays' clocks may differ by minutes.
 pub const PEER_TOKEN_LIFE: Duration = Duration::from_secs(600);
 
@@ -104,9 +106,13 @@ struct Claims {
     jti: Option<String>,
 }
 
+fn new_jti() -> String {
+    format!("{:x}", fastrand::u64(..))
+}
+
 impl Claims {
     fn of_link(call: &CallName, right: Right, expires_s: u64) -> Self {
-        let (call, jti) = (call.as_str().into(), Some(format!("{:x}", fastrand::u64(..))));
+        let (call, jti) = (call.as_str().into(), Some(new_jti()));
         let (right, exp) = (Rights::One(right), expires_s.into());
         Self { call, right, exp, viewer: None, recording: None, ranks: None, jti }
     }
@@ -237,7 +243,9 @@ impl Keys {
         };
         let call = scope.to_string();
         let exp = self.calendar_s().saturating_add(life.as_secs()).into();
-        let claims = Claims { call, right, exp, viewer, recording: None, ranks: None, jti: None };
+        // A viewer's new token must differ from one that has just been revoked.
+        let jti = viewer.as_ref().map(|_| new_jti());
+        let claims = Claims { call, right, exp, viewer, recording: None, ranks: None, jti };
         self.sign(&claims, signed_as)
     }
 
@@ -287,16 +295,18 @@ impl Keys {
         claims.right.require(right)
     }
 
-    /// The calls in which a token gives a right. If there are none, says why.
-    pub fn scope(&self, token: &str, right: Right) -> Result<Scope, String> {
-        let claims = self.claims(token, None, right)?;
-        claims.right.require(right)?;
+    /// The calls in which a token gives all of an owner's `rights`. If there are none, says why.
+    /// The owner of a deleted call still has its recordings to look after.
+    pub fn owned(&self, token: &str, rights: &[Right]) -> Result<Scope, String> {
+        let claims = self.claims(token, None, Right::Administer)?;
+        rights.iter().try_for_each(|&right| claims.right.require(right))?;
         claims.call.parse().map_err(|why| format!("the token names no call: {why}"))
     }
 
-    /// Whether a key has signed a token, though it may have expired or been withdrawn.
+    /// Whether a key has signed a token for watching, though it may have expired or been withdrawn.
     pub fn has_signed(&self, token: &str) -> bool {
-        self.decode(token, Right::Watch, false).is_ok()
+        let claims = self.decode(token, Right::Watch, false);
+        claims.is_ok_and(|it| it.right.give(Right::Watch) && it.recording.is_none())
     }
 
     /// A good token's claims. The rules are those of `call`, or else of the call that it names.
@@ -337,7 +347,9 @@ impl Keys {
         }
         let mut validation = Validation::new(Algorithm::HS256);
         (validation.leeway, validation.validate_nbf, validation.validate_aud) =
-            (0, must_be_current, false);
+            (NBF_LEEWAY_S, must_be_current, false);
+        // This cancels the leeway for `exp`.
+        validation.reject_tokens_expiring_in_less_than = NBF_LEEWAY_S;
         validation.validate_exp = must_be_current;
         for key in &self.file().keys {
             let key = DecodingKey::from_secret(key.signing(right));
@@ -383,14 +395,20 @@ impl Authority for Keys {
         unverified(token)?.ranks.map(|(first, last)| first..=last)
     }
 
-    fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
+    fn withdrawal(&self, token: &str, call: &CallName, right: Right) -> Option<Withdrawal> {
         let by_file = self.file().withdrawn.get(signed_part(token)).copied();
         let genuine = self.decode(token, right, false).ok();
         let by_key = genuine.is_none().then_some(Withdrawal::KeyRemoved);
         // One who has outlasted the key of its token can still be revoked.
         let claims = genuine.or_else(|| unverified(token));
-        let by_rules = claims.and_then(|it| self.withdrawal_by_rules(&it.call, token, &it, right));
+        let by_rules =
+            claims.and_then(|it| self.withdrawal_by_rules(call.as_str(), token, &it, right));
         by_rules.filter(|&it| it == Withdrawal::Revoked).or(by_file).or(by_rules).or(by_key)
+    }
+
+    fn is_deleted(&self, call: &CallName) -> bool {
+        let rules = self.rules.read().unwrap_or_else(PoisonError::into_inner);
+        rules.get(call.as_str()).is_some_and(|it| it.deleted)
     }
 
     fn max_viewers(&self, call: &CallName) -> Option<u32> {

@@ -10,7 +10,8 @@ use panorelay_proto::call::{BadCallName, CallName};
 pub enum Scope {
     /// One call.
     Call(CallName),
-    /// The calls whose names start with this, written as in `acme-*`.
+    /// The calls whose names start with this, written as in `acme_*`. A name belongs to the
+    /// customer whose prefix ends at its first underscore, and no other prefix covers it.
     Prefix(CallName),
     /// Every call, and the cluster itself, written as `*`.
     Every,
@@ -21,7 +22,9 @@ impl Scope {
     pub fn covers(&self, call: Option<&CallName>) -> bool {
         match self {
             Self::Call(own) => call == Some(own),
-            Self::Prefix(start) => call.is_some_and(|it| it.as_str().starts_with(start.as_str())),
+            Self::Prefix(start) => call
+                .and_then(|it| it.as_str().strip_prefix(start.as_str()))
+                .is_some_and(|rest| start.as_str().ends_with('_') || !rest.contains('_')),
             Self::Every => true,
         }
     }
@@ -35,14 +38,28 @@ impl Scope {
     }
 }
 
-impl FromStr for Scope {
-    type Err = BadCallName;
+/// Why a text names no calls.
+#[derive(Debug, thiserror::Error)]
+pub enum BadScope {
+    /// It is not a call's name, or the start of one.
+    #[error(transparent)]
+    Name(#[from] BadCallName),
+    /// A shorter prefix would cover its calls.
+    #[error("a prefix may have an underscore only at its end, as in acme-eu_*")]
+    Nested,
+}
 
-    fn from_str(text: &str) -> Result<Self, BadCallName> {
+impl FromStr for Scope {
+    type Err = BadScope;
+
+    fn from_str(text: &str) -> Result<Self, BadScope> {
         match text.strip_suffix('*') {
             Some("") => Ok(Self::Every),
-            Some(start) => start.parse().map(Self::Prefix),
-            None => text.parse().map(Self::Call),
+            Some(start) if start.split_once('_').is_some_and(|(_, rest)| !rest.is_empty()) => {
+                Err(BadScope::Nested)
+            }
+            Some(start) => Ok(Self::Prefix(start.parse()?)),
+            None => Ok(Self::Call(text.parse()?)),
         }
     }
 }

@@ -88,9 +88,13 @@ pub trait Authority: Send + Sync {
     fn playable_ranks(&self, _token: &str) -> Option<RangeInclusive<u64>> {
         None
     }
-    /// Whether a token that once gave `right` has been withdrawn. Its expiry is no withdrawal.
-    fn withdrawal(&self, _token: &str, _right: Right) -> Option<Withdrawal> {
+    /// Whether a token that once gave `right` in `call` has been withdrawn. Its expiry is no withdrawal.
+    fn withdrawal(&self, _token: &str, _call: &CallName, _right: Right) -> Option<Withdrawal> {
         None
+    }
+    /// Whether a call's owner has deleted it. Its cameras may then only save what they have captured.
+    fn is_deleted(&self, _call: &CallName) -> bool {
+        false
     }
     /// A number that changes whenever [`Self::withdrawal`] may answer otherwise. It is far cheaper.
     fn generation(&self) -> u64 {

@@ -55,6 +55,10 @@ pub(super) struct Credentials {
     /// Why its token is no good, if its ticket is past its date too. It then gets in only while the
     /// ticket's take is live, which shows that a wall clock is wrong or that the run goes on.
     pub overdue: Option<Box<Refusal>>,
+    /// The take and the expiry of the ticket that it came with.
+    pub resumes: Option<(TakeId, u64)>,
+    /// The call that it is used in. Its token may be for many.
+    call: CallName,
     token: String,
     terms: Terms,
     /// The run in which it was last found good.
@@ -78,15 +82,22 @@ pub(super) struct Credentials {
 
 impl Credentials {
     /// The credentials of a bearer whose token is good, or is excused by the ticket that says `pass`.
-    pub fn new(token: String, pass: Pass, right: Right, cx: &Context<'_>) -> Self {
+    pub fn new(
+        token: String,
+        pass: Pass,
+        (call, right): (&CallName, Right),
+        cx: &Context<'_>,
+    ) -> Self {
         Self {
             viewer: pass.viewer,
             overdue: None,
+            resumes: None,
+            call: call.clone(),
             run: pass.terms.decisions.run(),
             void_take: None,
             terms: pass.terms,
             expiry_s: pass.expiry_s,
-            withdrawal: cx.shard.config.authority.withdrawal(&token, right),
+            withdrawal: cx.shard.config.authority.withdrawal(&token, call, right),
             // The keys may have changed since the token or the ticket was checked.
             generation: cx.shard.key_generation,
             secret: cx.shard.secrets[0],
@@ -127,6 +138,17 @@ impl Credentials {
     /// in may publish no other.
     pub fn take(&self) -> Option<TakeId> {
         self.terms.take
+    }
+
+    /// Whether it returns to a `take` that was under way before the call was ended and opened for this `run`.
+    /// A relay may issue a ticket before it knows the run, so the ticket's date must show that too.
+    pub fn missed_end(&self, take: TakeId, run: Run) -> bool {
+        let is_earlier = |(resumed, expiry_s): (TakeId, u64)| {
+            resumed == take && expiry_s < run.opened_ms() / 1000 + Ticket::LIFE_S
+        };
+        self.run.opened_ms() < run.opened_ms()
+            && run.follows(take)
+            && self.resumes.is_some_and(is_earlier)
     }
 
     /// When its bearer has been in the call while that was recorded.
@@ -340,7 +362,7 @@ impl Credentials {
             return Ok(());
         }
         let secrets = authority.secrets();
-        self.withdrawal = authority.withdrawal(&self.token, right);
+        self.withdrawal = authority.withdrawal(&self.token, &self.call, right);
         let puts_out =
             |&it: &Withdrawal| it == Withdrawal::Revoked || !secrets.contains(&self.secret);
         if let Some(withdrawal) = self.withdrawal.filter(puts_out) {

@@ -108,20 +108,24 @@ fn authorise(
     let Some(mut pass) = pass.filter(|pass| (pass.viewer == ViewerId::CAMERA) == is_camera) else {
         by_token()?;
         let pass = first_pass(token, is_camera, cx);
-        return Ok(Credentials::new(token.to_owned(), pass, right, cx));
+        return Ok(Credentials::new(token.to_owned(), pass, (call, right), cx));
     };
-    if authority.withdrawal(token, right) == Some(Withdrawal::Revoked) {
+    let withdrawal = authority.withdrawal(token, call, right);
+    if withdrawal == Some(Withdrawal::Revoked) {
         return Err(denial(Withdrawal::Revoked));
     }
     let late_s = authority.calendar_s().checked_sub(pass.expiry_s);
-    let mut overdue = None;
+    let (mut overdue, resumes) = (None, pass.terms.take.map(|take| (take, pass.expiry_s)));
     if is_camera || late_s.is_some() {
         let grace_s = if is_camera { Ticket::CAMERA_GRACE_S } else { 0 };
         match by_token() {
             // A ticket binds its bearer to one take, which a good token does not.
             Ok(()) => pass.terms.take = None,
             // Its bearer could have had a later ticket, so a relay that was behind may have dated it.
-            Err(_) if !is_camera && has_only_just_expired(token, &*authority) => {}
+            Err(_)
+                if !is_camera
+                    && withdrawal.is_none()
+                    && has_only_just_expired(token, &*authority) => {}
             Err(refusal) if pass.terms.take.is_none() => return Err(refusal),
             Err(refusal) => overdue = (late_s >= Some(grace_s)).then(|| Box::new(refusal)),
         }
@@ -130,8 +134,8 @@ fn authorise(
         // The decisions in it may be of an earlier run, and a viewer must be admitted again.
         (pass.terms.decisions, pass.terms.waiting) = (Default::default(), !is_camera);
     }
-    let mut credentials = Credentials::new(token.to_owned(), pass, right, cx);
-    credentials.overdue = overdue;
+    let mut credentials = Credentials::new(token.to_owned(), pass, (call, right), cx);
+    (credentials.overdue, credentials.resumes) = (overdue, resumes);
     Ok(credentials)
 }
 

@@ -93,7 +93,7 @@ pub use readings::Reading;
 pub use replay::{
     RecordingName, ReplayAnswer, ReplayReading, ReplayRequest, StoredTake, TrackUnits,
 };
-pub use room_store::state_key as room_key;
+pub use room_store::{ACTIVE as ACTIVE_ROOMS, state_key as room_key};
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};
 

@@ -15,7 +15,8 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_store::{Op, Outcome, Request, RequestId, Revision};
 
-pub(super) const ACTIVE: &str = "rooms/active/";
+/// What the key begins with that is written with each change of a room.
+pub const ACTIVE: &str = "rooms/active/";
 pub(super) const IDLE: &str = "rooms/idle/";
 
 /// The key of a call's run, lock and rulings, which are [`Decisions`] as JSON.

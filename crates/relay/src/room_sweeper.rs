@@ -13,6 +13,8 @@ use crate::room_store::{self, ACTIVE, Asker, IDLE, Requests, seats_key, state_ke
 
 /// How many times the keys are listed within the time for which one must not change.
 const LISTINGS: f64 = 30.0;
+/// A listing may be this late without a fault.
+const SLACK: TimeDelta = TimeDelta::ms(1000);
 
 /// Watches the keys under one prefix.
 pub(super) struct Sweeper {
@@ -27,13 +29,15 @@ pub(super) struct Sweeper {
     current: Option<(String, Revision)>,
     /// When to begin the next listing. Never, while a request is under way.
     list_at: Time,
+    /// When the last page of keys came.
+    heard_at: Time,
 }
 
 impl Sweeper {
     pub fn both(now: Time) -> Vec<Self> {
         let new = |(prefix, patience): (_, TimeDelta)| {
             let (seen, listed, stale, current) = Default::default();
-            Self { prefix, patience, seen, listed, stale, current, list_at: now }
+            Self { prefix, patience, seen, listed, stale, current, list_at: now, heard_at: now }
         };
         let idle_time = params().memory + params().save_interval;
         [(ACTIVE, idle_time), (IDLE, params().lasting_memory)].map(new).into()
@@ -67,6 +71,13 @@ impl Sweeper {
 
     /// Takes a page of keys, and returns what lists the next.
     fn on_page(&mut self, now: Time, page: Page) -> Option<Op> {
+        // While this relay was paused or the catalog was down, nobody could say that a run goes on.
+        let gap = now - std::mem::replace(&mut self.heard_at, now);
+        let unwatched = gap - self.patience * (2.0 / LISTINGS);
+        if unwatched > SLACK {
+            let all = self.seen.values_mut().chain(self.listed.values_mut());
+            all.for_each(|(_, since)| *since += unwatched);
+        }
         let after = page.entries.last().map(|entry| entry.key.clone());
         for entry in page.entries {
             let call = entry.key.trim_start_matches(self.prefix);
@@ -100,8 +111,11 @@ impl Sweeper {
         let next = stored.after_idle();
         let mut then = room_store::puts(call, &next, &stored);
         then.push(Op::Delete(marker.clone()));
-        // A call that is ended, or that its owner has locked, stays so for good.
-        then.extend((!next.has_any()).then(|| Op::Put(format!("{IDLE}{call}"), Vec::new())));
+        // A call that is ended, or that its owner has locked, stays so for good. An opening is kept too,
+        // since it is what voids the end, and the tickets from before it.
+        then.extend(
+            next.lasting().is_empty().then(|| Op::Put(format!("{IDLE}{call}"), Vec::new())),
+        );
         let unchanged = vec![(marker, marked), (state_key(call), revision)];
         Op::If { unchanged, then, otherwise: Vec::new() }
     }

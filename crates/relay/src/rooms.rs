@@ -76,8 +76,8 @@ impl Shard {
         (after, limit): (ParticipantId, usize),
     ) -> Vec<Occupant> {
         let mut sessions = Vec::from_iter(self.viewers.sessions.iter().filter(|(_, it)| {
-            let is_here =
-                (it.is_in && it.is_present(now)) || (!it.admitted && it.credentials.has_seat());
+            let is_here = (it.is_in && it.is_present(now))
+                || (!it.admitted && (it.credentials.has_seat() || it.knock_at.is_some()));
             it.call == *call && it.credentials.seat() > after && is_here
         }));
         sessions.sort_by_key(|(_, it)| (it.credentials.seat(), it.active_feed(now).is_none()));

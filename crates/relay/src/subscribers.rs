@@ -155,7 +155,7 @@ impl Subscribers {
     /// Sends a new viewer the state that the others have been told already.
     pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
         if self.marks != CallMarks::default() {
-            cx.net.send(conn, self.marks_for(conn));
+            cx.net.send(conn, Message::Marks(self.marks));
         }
         self.send_notice(conn, cx);
         if let Some((summary, _)) = self.uplink {
@@ -169,13 +169,8 @@ impl Subscribers {
             self.homes.as_ref().is_some_and(|homes| homes.record.is_on() && !homes.ended);
         let marks = CallMarks { recorded, locked: self.room.decided.decisions.is_locked() };
         if std::mem::replace(&mut self.marks, marks) != marks {
-            self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, self.marks_for(conn)));
+            self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Marks(self.marks)));
         }
-    }
-
-    fn marks_for(&self, conn: ConnId) -> Message {
-        let recorded = self.marks.recorded && !self.early.contains(&conn);
-        Message::Marks(CallMarks { recorded, ..self.marks })
     }
 
     /// Whether viewers have been told that the camera has finished. Nobody is heard after that.

@@ -165,7 +165,11 @@ impl ViewerSession {
     fn tend(&mut self, conn: ConnId, subscribers: &mut Subscribers, cx: &mut Context<'_>) {
         if self.is_in {
             let homes = subscribers.homes.as_ref().filter(|_| !subscribers.early.contains(&conn));
-            let take = homes.map(|homes| homes.take.id);
+            // No finish voids a ticket without a take, so even an early guide's names one that is under way.
+            let run = subscribers.room.decided.decisions.run();
+            let under_way =
+                subscribers.homes.as_ref().filter(|it| !it.ended && !run.follows(it.take.id));
+            let take = homes.or(under_way).map(|homes| homes.take.id);
             if let Some((homes, cache)) = homes.zip(subscribers.cache.as_ref())
                 && let Some(newest) = cache.newest()
                 && homes.record.is_on()

@@ -1,11 +1,12 @@
 //! The record of one call, and how it is named.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use panorelay_node::keys::{CallRules, Keys, signed_part};
 use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -33,6 +34,9 @@ pub struct Call {
     pub rules: CallRules,
     /// No camera is admitted while it is closed.
     pub closure: Option<Closure>,
+    /// What [lasts](Decisions::lasting) of its room, for a catalog that has lost that.
+    #[serde(skip_serializing_if = "Decisions::is_empty")]
+    pub room: Decisions,
     /// When its room is last known to have been opened.
     pub opened_ms: u64,
     /// A moment after each visit that was ended by hand and before the next, in milliseconds since
@@ -46,7 +50,10 @@ pub struct Call {
     /// The links to its recordings that have not been revoked.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shares: Vec<Share>,
-    /// Whether the API has not made the call, so that the record is there only for those links.
+    /// The ids of those that have been.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_shares: BTreeSet<String>,
+    /// Whether the API has not made the call, so that the record is there only for those links and its room.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_only_shared: bool,
 }
@@ -94,9 +101,10 @@ impl Call {
     }
 
     /// The rights of its links that have been withdrawn, as by the key file.
-    pub fn dead_links(&self, keys: &Keys) -> Vec<Right> {
+    pub fn dead_links(&self, name: &CallName, keys: &Keys) -> Vec<Right> {
         let links = [(&self.viewer_token, Right::Speak), (&self.guide_token, Right::Guide)];
-        let is_dead = |token: &str| keys.withdrawal(&keys.complete(token), Right::Watch).is_some();
+        let is_dead =
+            |token: &str| keys.withdrawal(&keys.complete(token), name, Right::Watch).is_some();
         let dead = links.into_iter().filter(|(token, _)| !self.rules.deleted && is_dead(token));
         dead.map(|(_, right)| right).collect()
     }

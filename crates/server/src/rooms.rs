@@ -3,17 +3,50 @@
 //! Relays keep viewers out of a call whose room has been ended, and ingests keep cameras out of one
 //! whose record has a [`Closure`]. A guide or a command may end or open the room at a relay, and the
 //! record then follows the room. So no crash or restart lets a camera back in.
+//!
+//! The record also keeps what lasts of the room: an end, an opening and the owner's lock. Every node has
+//! the records on its disk, so those outlive the catalog.
 
+use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 
+use panorelay_node::keys::READ_EVERY;
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
-use panorelay_relay::room_key;
+use panorelay_relay::{ACTIVE_ROOMS, room_key};
+use panorelay_store::Revision;
 
 use crate::call::{Call, ClosedBy, Closure};
 use crate::directory::Directory;
 use crate::stored;
+
+/// Brings the record of each room that changes into line, for ever.
+pub async fn follow(directory: Arc<Directory>) -> Infallible {
+    let mut seen = (None, Revision::ABSENT);
+    loop {
+        // The store's client logs its outages.
+        read_changed(&directory, &mut seen).await.ok();
+        tokio::time::sleep(2 * READ_EVERY).await;
+    }
+}
+
+/// Reads the rooms that have been written since the epoch and the revision that were `seen` last.
+pub(crate) async fn read_changed(
+    directory: &Directory,
+    seen: &mut (Option<Vec<u8>>, Revision),
+) -> io::Result<()> {
+    let epoch =
+        stored::get(&directory.store, panorelay_catalog::EPOCH_KEY).await?.map(|it| it.value);
+    let after = if epoch == seen.0 { seen.1 } else { Revision::ABSENT };
+    let marks = stored::list(&directory.store, ACTIVE_ROOMS, after).await?;
+    let names = marks.iter().filter_map(|it| it.key.strip_prefix(ACTIVE_ROOMS)?.parse().ok());
+    let names: Vec<_> = names.collect();
+    read(directory, &names).await?;
+    *seen = (epoch, marks.iter().map(|it| it.revision).max().unwrap_or(after));
+    Ok(())
+}
 
 /// The rooms of these calls as the catalog has them. Their records are brought into line.
 pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<Decisions>> {
@@ -31,6 +64,14 @@ pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<D
             };
             directory.update(name, follow).await?;
         }
+        let kept = directory.any_cached(name).unwrap_or_default();
+        if lasting(&kept, &room) != kept.room {
+            let keep = |call: &mut Call| {
+                call.room = lasting(call, &room);
+                io::Result::Ok(())
+            };
+            directory.update_or_add(name, keep).await?;
+        }
         rooms.push(room);
     }
     Ok(rooms)
@@ -47,11 +88,18 @@ pub fn open(call: &mut Call, opened_ms: u64, now_ms: u64) {
     call.ends_ms.extend(call.closure.take().map(|_| now_ms));
 }
 
-/// The closure that a call should have. A room from before its last opening says nothing.
+/// What a call's record should keep of its room.
+fn lasting(call: &Call, room: &Decisions) -> Decisions {
+    let mut both = call.room.clone();
+    both.adopt(room);
+    both.lasting()
+}
+
+/// The closure that a call should have. An end from before its last opening says nothing.
 fn closure(call: &Call, room: &Decisions) -> Option<Closure> {
     let opened_ms = room.run().opened_ms();
-    let is_ended = room.is_ended() && opened_ms >= call.opened_ms;
+    let is_ended = room.ended_ms() >= Some(call.opened_ms);
     let by = if room.is_ended_by_owner() { ClosedBy::Owner } else { ClosedBy::Guide };
     let standing = call.closure.filter(|it| it.opened_ms >= opened_ms);
-    standing.or(is_ended.then_some(Closure { by, opened_ms }))
+    standing.or(is_ended.then_some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) }))
 }

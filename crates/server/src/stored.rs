@@ -1,6 +1,7 @@
 //! Values that are kept in the catalog as JSON.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use panorelay_node::store::StoreClient;
@@ -10,6 +11,9 @@ use serde::de::DeserializeOwned;
 
 /// How many requests one task has under way, to the catalog or to other nodes.
 pub const AT_ONCE: usize = 64;
+const SMALL_PAGE: usize = 32;
+/// A page that takes twice as long is still well within the store's shortest timeout.
+const QUICK_PAGE: Duration = Duration::from_millis(120);
 
 pub async fn transact(store: &StoreClient, ops: Vec<Op>) -> io::Result<Applied> {
     store.transact(ops).await.map_err(io::Error::other)
@@ -33,11 +37,35 @@ pub async fn list(
     prefix: &str,
     changed_after: Revision,
 ) -> io::Result<Vec<Entry>> {
-    let mut entries = Vec::<Entry>::new();
+    list_from(store, prefix, changed_after, MAX_LIST).await
+}
+
+/// Like [`list`], for values of which a whole page may not cross a slow link before the request times out.
+pub async fn list_large(
+    store: &StoreClient,
+    prefix: &str,
+    changed_after: Revision,
+) -> io::Result<Vec<Entry>> {
+    list_from(store, prefix, changed_after, SMALL_PAGE).await
+}
+
+/// The size of the page after one that took this long.
+fn next_limit(limit: usize, least: usize, took: Duration) -> usize {
+    if took < QUICK_PAGE { limit * 2 } else { limit / 2 }.clamp(least, MAX_LIST)
+}
+
+async fn list_from(
+    store: &StoreClient,
+    prefix: &str,
+    changed_after: Revision,
+    least: usize,
+) -> io::Result<Vec<Entry>> {
+    let (mut entries, mut limit) = (Vec::<Entry>::new(), least);
     loop {
+        let began = Instant::now();
         let after = entries.last().map(|it| it.key.clone());
-        let page =
-            page(store, List { after, changed_after, ..List::under(prefix, MAX_LIST) }).await?;
+        let page = page(store, List { after, changed_after, ..List::under(prefix, limit) }).await?;
+        limit = next_limit(limit, least, began.elapsed());
         entries.extend(page.entries);
         if !page.has_more {
             return Ok(entries);

@@ -7,7 +7,7 @@ use panorelay_media::{Error, Input, Push, Size, Source};
 use panorelay_proto::call::CallName;
 
 use crate::capacity::Grant;
-use crate::connection::{Closer, Connection, Fit, NO_ROOM};
+use crate::connection::{Closer, Connection, Fit, NO_ROOM, WITHDRAWN};
 use crate::key::Admission;
 use crate::registry::{Registry, Stop};
 
@@ -105,6 +105,10 @@ impl Stream {
         };
         while self.input.stays_silent() {
             is_wanted().then_some(())?;
+            if !self.admission.holds(&*registry.config.keys, &registry.config.terms) {
+                registry.give_up(call, &self.closer, "key", WITHDRAWN);
+                return None;
+            }
         }
         (registry.stop_of(call) != Some(Stop::End)).then(|| self.sequel(registry, call))?
     }
@@ -205,8 +209,12 @@ impl Opening<'_> {
     }
 
     /// Reserves cores for the size that pictures have turned out to have, or closes the connection.
-    fn finish(self, opened: Result<(Input, f64), Failure>) -> Option<Stream> {
+    fn finish(mut self, opened: Result<(Input, f64), Failure>) -> Option<Stream> {
         let granted = opened.and_then(|(input, camera_fps)| {
+            // Its take would put out the camera that has the new key.
+            if !self.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
+                return Err(("key", WITHDRAWN.into()));
+            }
             let grant = self.reserve(input.size(), camera_fps, input.is_converted())?;
             let grant = Grant { fps: input.fps(), ..grant };
             Ok((input, camera_fps, grant))

@@ -77,7 +77,7 @@ fn a_revocation_outranks_a_replacement_in_either_order_and_each_change_is_counte
     let after = |words: [&str; 2]| {
         let [first, second] = words.map(|word| format!("{word}{token}"));
         keys.replace(Keys::parse(&format!("{KEY}\n{first}\n{second}")).unwrap());
-        (keys.withdrawal(&token, Right::Watch).unwrap(), keys.generation())
+        (keys.withdrawal(&token, &hall(), Right::Watch).unwrap(), keys.generation())
     };
     assert_eq!(after([REPLACED; 2]), (Withdrawal::Replaced, 1));
     assert_eq!(after([REPLACED, REVOKED]), (Withdrawal::Revoked, 2));
@@ -90,7 +90,7 @@ fn a_revocation_and_a_removed_key_withdraw_a_token_and_its_expiry_does_not() {
     let token = signed(Algorithm::HS256, claims);
     let files = [KEY.into(), format!("{KEY}\n{REVOKED}{token}"), Keys::generate()];
     assert_eq!(
-        files.map(|text| Keys::parse(&text).unwrap().withdrawal(&token, Right::Watch)),
+        files.map(|text| Keys::parse(&text).unwrap().withdrawal(&token, &hall(), Right::Watch)),
         [None, Some(Withdrawal::Revoked), Some(Withdrawal::KeyRemoved)]
     );
 }
@@ -126,11 +126,14 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
     let mut rules = CallRules::default();
     rules.revoked_viewers.insert("eve".into());
     keys.set_rules(&hall(), &rules);
-    assert_eq!(keys.withdrawal(&here, Right::Publish), None);
-    assert_eq!((keys.withdrawal(&elsewhere, Right::Watch), keys.generation()), (None, 1));
+    assert_eq!(keys.withdrawal(&here, &hall(), Right::Publish), None);
+    assert_eq!(
+        (keys.withdrawal(&elsewhere, &"yard".parse().unwrap(), Right::Watch), keys.generation()),
+        (None, 1)
+    );
     assert!(keys.check(&here, &hall(), Right::Watch).is_err());
     keys.replace(Keys::parse(&Keys::generate()).unwrap());
-    assert_eq!(keys.withdrawal(&here, Right::Watch), Some(Withdrawal::Revoked));
+    assert_eq!(keys.withdrawal(&here, &hall(), Right::Watch), Some(Withdrawal::Revoked));
 }
 
 #[test]
@@ -141,4 +144,67 @@ fn known_issue_a_relay_whose_wall_clock_is_over_ten_minutes_behind_cannot_pull_a
     let exp = (keys.calendar_s() + PEER_TOKEN_LIFE.as_secs() - 15 * 60).into();
     let dated_early = keys.sign(&Claims { exp, ..unverified(&token).unwrap() }, Right::Peer);
     keys.check(&dated_early, &hall(), Right::Peer).unwrap();
+}
+
+#[test]
+fn a_revoked_name_loses_the_call_and_its_recordings_whatever_its_tokens_scope() {
+    let keys = Keys::parse(KEY).unwrap();
+    let call = "acme_hall".parse().unwrap();
+    keys.set_rules(
+        &call,
+        &CallRules { revoked_viewers: ["eve".into()].into(), ..CallRules::default() },
+    );
+    for scope in ["acme_hall", "acme_*", "*"] {
+        let rights = [Right::Guide, Right::Read];
+        let token = keys.issue_to(Some("eve".into()), &scope.parse().unwrap(), &rights, HOUR);
+        for right in [Right::Watch, Right::Replay, Right::Read] {
+            assert!(keys.check(&token, &call, right).is_err(), "{scope} {right}");
+            assert_eq!(keys.withdrawal(&token, &call, right), Some(Withdrawal::Revoked));
+        }
+    }
+}
+
+#[test]
+fn a_deleted_call_loses_all_its_viewers_and_keeps_its_owner() {
+    let keys = Keys::parse(KEY).unwrap();
+    keys.set_rules(&hall(), &CallRules { deleted: true, ..CallRules::default() });
+    let viewer = keys.issue(None, &[Right::Watch], HOUR);
+    assert_eq!(keys.withdrawal(&viewer, &hall(), Right::Watch), Some(Withdrawal::Revoked));
+    let rights = [Right::Administer, Right::Guide];
+    let owner = keys.issue(Some(&hall()), &rights, HOUR);
+    assert_eq!(keys.owned(&owner, &rights), Ok(Scope::Call(hall())));
+}
+
+#[test]
+fn no_prefix_covers_another_customers_calls() {
+    assert!("acme_eu_*".parse::<Scope>().is_err());
+    let call = "acme-eu_board_1".parse().ok();
+    let covers = |prefix: &str| prefix.parse::<Scope>().unwrap().covers(call.as_ref());
+    assert_eq!(["acme-eu_*", "acme_*", "acme-*", "acme*"].map(covers), [true, false, false, false]);
+}
+
+#[test]
+fn a_token_is_good_from_a_fractional_nbf_and_not_after_its_expiry() {
+    let keys = Keys::parse(KEY).unwrap();
+    let now = keys.calendar_s() as f64;
+    let check = |nbf: f64, exp: f64| {
+        let claims = serde_json::json!({"call": "hall", "right": "watch", "nbf": nbf, "exp": exp});
+        keys.check(&signed(Algorithm::HS256, claims), &hall(), Right::Watch)
+    };
+    assert_eq!(check(now + 1.9, now + 60.0), Ok(()));
+    assert_eq!(check(now - 60.0, now - 1.0), Err(EXPIRED.into()));
+}
+
+#[test]
+fn each_token_of_a_viewer_is_new() {
+    let keys = Keys::parse(KEY).unwrap();
+    let issue = || keys.issue_to(Some("ann".into()), &Scope::Every, &[Right::Watch], HOUR);
+    assert_ne!(issue(), issue());
+}
+
+#[test]
+fn a_share_link_never_was_a_viewers() {
+    let keys = Keys::parse(KEY).unwrap();
+    assert!(keys.has_signed(&keys.issue_link(&hall(), Right::Speak, 9)));
+    assert!(!keys.has_signed(&keys.issue_share(&hall(), TakeId(1), 1..=1, 9)));
 }

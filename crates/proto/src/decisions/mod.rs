@@ -113,6 +113,22 @@ impl Decisions {
         Some(self.named.get(&self.lock()?)?.seats())
     }
 
+    /// The seats that passed the lock which the present one has replaced, if no unlocking came between.
+    pub fn inherited_seats(&self) -> SeatSet {
+        let standing = self.standing(Subject::Lock);
+        let locks = self.acts.get(&Subject::Lock).into_iter().flatten().copied();
+        let earlier =
+            Vec::from_iter(locks.filter(|&it| Some(it) < standing && it.lock() != self.lock()));
+        let before = self.best(&earlier);
+        let Some(named) = before.and_then(|it| self.named.get(&it.lock()?)) else {
+            return SeatSet::default();
+        };
+        let was_let_in = |&it: &ParticipantId| {
+            !self.is_removed(it) && self.standing(Subject::Entry(it)) > before
+        };
+        named.seats().union(&self.ruled_on().filter(was_let_in).collect())
+    }
+
     /// Whether it has seats of any lock, even of one that it lacks.
     pub fn has_seats(&self) -> bool {
         !self.named.is_empty()
@@ -126,6 +142,11 @@ impl Decisions {
     /// Whether it is the owner who has [ended](Self::is_ended) it.
     pub fn is_ended_by_owner(&self) -> bool {
         self.standing(Subject::End).is_some_and(|act| act.by.guide == ParticipantId::OWNER)
+    }
+
+    /// When it was [ended](Self::is_ended), in the order of [`Author::at_ms`].
+    pub fn ended_ms(&self) -> Option<u64> {
+        Some(self.standing(Subject::End)?.by.at_ms)
     }
 
     /// Whether there are [`MAX_RULED`] rulings.
@@ -277,7 +298,12 @@ impl Decisions {
     }
 
     fn best(&self, acts: &[Act]) -> Option<Act> {
-        acts.iter().copied().filter(|&act| !self.has_fallen(act) && !self.is_void(act, acts)).max()
+        let valid =
+            acts.iter().copied().filter(|&act| !self.has_fallen(act) && !self.is_void(act, acts));
+        // Only the owner may open what the owner has ended, even if a guide has ended it too.
+        valid.max_by_key(|&act| {
+            (act.decision == Decision::End && act.by.guide == ParticipantId::OWNER, act)
+        })
     }
 
     fn standing(&self, subject: Subject) -> Option<Act> {

@@ -12,7 +12,11 @@ impl Decisions {
         // Cameras number their takes by the wall clock, which serves if the last is not known here.
         let last = take.unwrap_or(TakeId(now_ms)).max(self.run.finish.take);
         let void = self.run.next_finish(last);
-        let ended_by = self.standing(Subject::End).and_then(|it| Some((it.by.guide, it.by.turn?)));
+        let ends = self.acts.get(&Subject::End).into_iter().flatten();
+        let ended_by = ends
+            .filter(|it| it.by.turn.is_some())
+            .max()
+            .and_then(|it| Some((it.by.guide, it.by.turn?)));
         Self::new(Run { opened_ms: since_ms, since_ms, ended_by, void, ..Run::default() }, [])
     }
 
@@ -35,10 +39,10 @@ impl Decisions {
     /// keeps a lock of the owner's, which then names no seat.
     pub fn after_idle(&self) -> Self {
         let (number, since_ms) = (self.run.number.saturating_add(1), self.next_ms());
-        let by = Author { at_ms: since_ms, guide: ParticipantId::OWNER, turn: None };
+        let renew = |act: Act| Act { by: Author { at_ms: since_ms, turn: None, ..act.by }, ..act };
         let lasting = self.lasting_acts().filter(|act| act.decision != Decision::Unlock);
         let run = Run { number, since_ms, ..self.run };
-        let mut next = Self::new(run, lasting.map(|act| Act { by, ..act }));
+        let mut next = Self::new(run, lasting.map(renew));
         next.name_no_seat();
         next
     }

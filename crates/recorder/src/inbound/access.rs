@@ -37,7 +37,9 @@ pub(crate) fn withdrawal(
 ) -> Option<Withdrawal> {
     let pass = || ticket.as_ref().and_then(|ticket| ticket.open(authority, call, token));
     let has_ticket = || right == Right::Publish && pass().is_some();
-    authority.withdrawal(token, right).filter(|&why| why == Withdrawal::Revoked || !has_ticket())
+    authority
+        .withdrawal(token, call, right)
+        .filter(|&why| why == Withdrawal::Revoked || !has_ticket())
 }
 
 /// What a connection has proved. It stays good when the token expires, for work that had begun.

@@ -30,7 +30,7 @@ impl Authority for Keys {
     fn check(&self, _: &str, _: &CallName, _: Right) -> Result<(), String> {
         if *self.0.lock().unwrap() == Standing::Good { Ok(()) } else { Err("no".into()) }
     }
-    fn withdrawal(&self, _: &str, _: Right) -> Option<Withdrawal> {
+    fn withdrawal(&self, _: &str, _: &CallName, _: Right) -> Option<Withdrawal> {
         match *self.0.lock().unwrap() {
             Standing::Withdrawn(how) => Some(how),
             _ => None,

@@ -221,7 +221,10 @@ fn check(
         // Whoever is put out of the call loses this very connection.
         if session.take.is_none()
             && viewers.sessions.get(&conn).is_some_and(|live| live.is_in)
-            && let Some(homes) = viewers.by_call.get(call).and_then(|it| it.homes.as_ref())
+            && let Some(subscribers) = viewers.by_call.get(call)
+            && let Some(homes) = &subscribers.homes
+            && (subscribers.is_live()
+                || !subscribers.room.decided.decisions.run().follows(homes.take.id))
             && homes.record.is_on()
         {
             session.take = Some(homes.take.id);

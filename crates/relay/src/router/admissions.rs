@@ -126,8 +126,10 @@ impl CallRouter {
         let is_overdue = cx.now - request.since >= timeout;
         if let Some(outcome) = self.bar(&request) {
             // A briefing may yet lift the bar, and a new lock may yet name the seat.
-            let is_briefed =
-                self.keeper.clock.is_some() || self.call.links.have_answered(cx.now, None);
+            // A router without clients has had no links, so what it once heard may be out of date.
+            let has_clients = self.call.has_camera() || !self.call.shards.is_empty();
+            let is_briefed = (self.keeper.clock.is_some() && has_clients)
+                || self.call.links.have_answered(cx.now, None);
             let is_decided = !matches!(outcome, AssignOutcome::Barred(Entry::Undecided))
                 || request.newcomer.is_some_and(|it| !it.keeps_seat);
             if is_overdue || (is_briefed && is_decided) {

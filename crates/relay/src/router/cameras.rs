@@ -67,8 +67,13 @@ impl CallRouter {
         if let Some(refusal) = &source.credentials.overdue {
             return Err(*refusal.clone());
         }
+        let is_over = |take| {
+            self.keeper.decisions.is_ended()
+                || cx.shard.config.authority.is_deleted(&self.call.name)
+                || source.credentials.missed_end(take, self.keeper.decisions.run())
+        };
         let homes = match message {
-            Message::Homes(_) if self.keeper.decisions.is_ended() => return Err(ended()),
+            Message::Homes(homes) if is_over(homes.take.id) => return Err(ended()),
             Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },
             Message::Catalog(catalog) if source.take == Some(catalog.take) => {
                 return self.forwarder.on_catalog(&mut self.call, *catalog, cx);

@@ -135,7 +135,8 @@ impl CallRouter {
             && let Some(held) = self.held_seats(cx)
             && !may_lack_seats(&held, cx.now - since)
         {
-            self.on_decisions(false, &Decisions::naming(lock, held), cx);
+            let seats = held.union(&self.keeper.decisions.inherited_seats());
+            self.on_decisions(false, &Decisions::naming(lock, seats), cx);
         }
     }
 }

@@ -114,6 +114,7 @@ fn a_run_ends_after_ten_idle_minutes_and_its_keys_go_a_day_later() {
     world.run(2000);
     assert!(knock(&mut world, 0, LINK).is_assigned(&world));
     stop_camera(&mut world);
+    world.run(680_000);
     for _ in 0..28 {
         world.skip(TimeDelta::secs(3600.0));
         world.run(500);

@@ -30,6 +30,7 @@ pub struct Keys {
     pub file: Mutex<Vec<u8>>,
     /// By how many seconds the calendars of some relays are behind.
     pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
+    pub deleted: AtomicBool,
     pub max_viewers: Mutex<Option<u32>>,
 }
 
@@ -40,8 +41,11 @@ impl Authority for KeysOf {
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
         self.1.check(token, call, right)
     }
-    fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
-        self.1.withdrawal(token, right)
+    fn withdrawal(&self, token: &str, call: &CallName, right: Right) -> Option<Withdrawal> {
+        self.1.withdrawal(token, call, right)
+    }
+    fn is_deleted(&self, _: &CallName) -> bool {
+        self.1.deleted.load(Ordering::Relaxed)
     }
     fn max_viewers(&self, _: &CallName) -> Option<u32> {
         *self.1.max_viewers.lock().unwrap()
@@ -88,16 +92,16 @@ impl Keys {
 }
 
 impl Authority for Keys {
-    fn check(&self, token: &str, _: &CallName, right: Right) -> Result<(), String> {
+    fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
         let good = match right {
             Right::Peer => token.starts_with("peer"),
             _ if self.expired_tokens.lock().unwrap().iter().any(|it| it == token) => false,
             _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),
         };
-        let good = good && self.withdrawal(token, right).is_none();
+        let good = good && self.withdrawal(token, call, right).is_none();
         good.then_some(()).ok_or_else(|| "no".to_owned())
     }
-    fn withdrawal(&self, token: &str, _: Right) -> Option<Withdrawal> {
+    fn withdrawal(&self, token: &str, _: &CallName, _: Right) -> Option<Withdrawal> {
         let is_in = |list: &Mutex<Vec<String>>| list.lock().unwrap().iter().any(|it| it == token);
         let revoked = is_in(&self.revoked).then_some(Withdrawal::Revoked);
         let replaced = is_in(&self.replaced).then_some(Withdrawal::Replaced);

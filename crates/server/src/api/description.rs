@@ -98,11 +98,11 @@ pub async fn describe(site: &Site, names: &[CallName]) -> io::Result<Vec<Descrip
 
 /// Sees to it that each link that is shown works.
 async fn renew_dead_links(site: &Site, name: &CallName) -> io::Result<()> {
-    if site.directory.cached(name).is_none_or(|call| call.dead_links(&site.keys).is_empty()) {
+    if site.directory.cached(name).is_none_or(|call| call.dead_links(name, &site.keys).is_empty()) {
         return Ok(());
     }
     let renew = |call: &mut Call| {
-        call.dead_links(&site.keys)
+        call.dead_links(name, &site.keys)
             .into_iter()
             .for_each(|it| call.replace_link(name, it, &site.keys));
         Ok(())

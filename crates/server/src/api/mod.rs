@@ -13,6 +13,7 @@ mod visits;
 
 use std::sync::Arc;
 
+use axum::extract::Query;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -26,6 +27,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 
 use self::answer::{Answer, Shared, not_found, unauthorized};
+use crate::directory::peers::{CHANGES_PATH, ChangePage, Cursor};
 use crate::export_jobs::REPORTS_PATH;
 use crate::exports::Report;
 use crate::retention;
@@ -41,6 +43,11 @@ struct Document;
 /// Starts a site's background tasks on the current runtime, and returns what it serves.
 pub fn routes(site: Arc<Site>) -> Router {
     tokio::spawn(site.directory.clone().follow());
+    tokio::spawn(crate::rooms::follow(site.directory.clone()));
+    if site.relay.is_some() {
+        tokio::spawn(site.directory.clone().list_relays(site.cluster.members.clone()));
+        tokio::spawn(site.directory.clone().follow_relays(site.cluster.trust.clone()));
+    }
     tokio::spawn(site.keeper().run());
     tokio::spawn(retention::run(site.clone()));
     let (mut router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
@@ -64,6 +71,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/api/openapi.json", get(Json(document)))
         .route("/api/metrics", get(metrics))
         .route("/api/{*unknown}", any(async || not_found("the API has no such path")))
+        .route(CHANGES_PATH, get(changes))
         .route(REPORTS_PATH, get(reports))
         .layer(middleware::from_fn(owner::identify_request))
         .layer(middleware::map_response(answer::finish))
@@ -79,4 +87,13 @@ async fn metrics(site: Shared, headers: HeaderMap) -> Answer<impl IntoResponse> 
 async fn reports(site: Shared, headers: HeaderMap) -> Answer<Json<Vec<Report>>> {
     site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
     Ok(Json(site.exports.reports()))
+}
+
+async fn changes(
+    site: Shared,
+    headers: HeaderMap,
+    Query(cursor): Query<Cursor>,
+) -> Answer<Json<ChangePage>> {
+    site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
+    Ok(Json(site.directory.changes_after(cursor)))
 }

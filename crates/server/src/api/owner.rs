@@ -79,9 +79,7 @@ impl FromRequestParts<Arc<Site>> for Owner {
     type Rejection = Failure;
 
     async fn from_request_parts(head: &mut Parts, site: &Arc<Site>) -> Answer<Self> {
-        let [scope, others @ ..] = OWNER_RIGHTS
-            .map(|right| site.keys.scope(bearer(&head.headers), right).map_err(unauthorized));
-        let scope = others.into_iter().fold(scope, Result::and)?;
+        let scope = site.keys.owned(bearer(&head.headers), &OWNER_RIGHTS).map_err(unauthorized)?;
         Ok(Self { scope, request: digest(head) })
     }
 }
@@ -162,10 +160,11 @@ impl Target {
             }
             let withdrawn = call.rules.count();
             change(call);
-            if call.rules.count() > withdrawn.max(MAX_RULED) {
-                let why = format!(
-                    "a call can have {MAX_RULED} revoked tokens and viewers: make a new call"
-                );
+            // Guides leave room for the owner to revoke them.
+            let most = if self.asker == ClosedBy::Owner { MAX_RULED } else { MAX_RULED / 2 };
+            if call.rules.count() > withdrawn.max(most) {
+                let why =
+                    format!("a call can have {most} revoked tokens and viewers: make a new call");
                 return Err(conflict(why));
             }
             self.request.iter().for_each(|it| call.changed_by.push_front(it.clone()));

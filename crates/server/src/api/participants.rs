@@ -192,8 +192,8 @@ async fn revoke(target: Target, Json(Revocation { viewer, token }): Json<Revocat
     match (viewer, token) {
         (Some(viewer), None) => {
             check_viewer(&viewer)?;
-            // A session is judged by the call that its token names, and a token may name many.
-            target.order(Order::Rule(ViewerId::named(&viewer).into(), Ruling::Removed)).await?;
+            // A removal tells its clients not to try other relays. The revocation holds without it.
+            target.order(Order::Rule(ViewerId::named(&viewer).into(), Ruling::Removed)).await.ok();
             target.commit(|call| _ = call.rules.revoked_viewers.insert(viewer.clone())).await
         }
         (None, Some(token)) if claimed_call(&token).as_ref() == Some(&target.name) => {

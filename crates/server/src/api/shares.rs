@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::Path;
 use axum::http::StatusCode;
 use panorelay_node::keys::signed_part;
@@ -118,10 +119,12 @@ async fn share_recording(
     site: Shared,
     owner: Owner,
     Path(RecordingPath { name, id }): Path<RecordingPath>,
-    body: Option<Json<NewShare>>,
+    body: Bytes,
 ) -> Answer<(StatusCode, Json<SharedLink>)> {
     owner.check(&name)?;
-    let Json(NewShare { valid_s }) = body.unwrap_or_default();
+    let asked = (!body.is_empty()).then(|| Json::from_bytes(&body)).transpose();
+    let asked = asked.map_err(|it| Failure(it.status(), it.body_text()))?;
+    let Json(NewShare { valid_s }) = asked.unwrap_or_default();
     check_range("valid_s", valid_s, 1..=MAX_LIFE_S)?;
     // Its record says where one recording ends and the next begins.
     site.directory.read(&name).await?;
@@ -143,11 +146,20 @@ async fn share_recording(
 
 /// Adds a link, unless an earlier try of the request has. There must be room to revoke them all.
 fn add(call: &mut Call, share: &Share, now_s: u64) -> Answer<()> {
-    call.shares.retain(|it| it.expires_s > now_s);
+    if call.revoked_shares.contains(&share.id) {
+        return Err(conflict("the link that this request made has been revoked"));
+    }
     if call.shares.iter().any(|it| it.id == share.id) {
         return Ok(());
     }
-    if call.shares.len() >= MAX_SHARES.min(MAX_RULED.saturating_sub(call.rules.count())) {
+    let most = MAX_SHARES.min(MAX_RULED.saturating_sub(call.rules.count()));
+    // This clock may be ahead, and a link that is forgotten cannot be revoked. So one goes only to make room.
+    let oldest = call.shares.iter().enumerate().min_by_key(|(_, it)| it.expires_s);
+    if let Some((index, _)) =
+        oldest.filter(|(_, it)| call.shares.len() >= most && it.expires_s <= now_s)
+    {
+        call.shares.remove(index);
+    } else if call.shares.len() >= most {
         return Err(conflict(format!(
             "a call's recordings can have {MAX_SHARES} links that work, and {MAX_RULED} that are revoked"
         )));
@@ -169,8 +181,9 @@ async fn revoke_share(
     let revoke = |call: &mut Call| -> Answer<()> {
         for revoked in call.shares.extract_if(.., |it| it.id == share) {
             call.rules.withdraw(&revoked.token, Withdrawal::Revoked);
+            call.revoked_shares.insert(revoked.id);
         }
-        Ok(())
+        call.revoked_shares.contains(&share).then_some(()).ok_or(not_found("there is no such link"))
     };
     site.directory.update_or_add(&name, revoke).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -45,6 +45,11 @@ impl Directory {
 
     /// The same for the changes that the catalog has, which during a rebuild are not all.
     async fn catch_up(&self) -> io::Result<Revision> {
+        let began = Instant::now().into_std();
+        self.read_changes().await.inspect(|_| self.changes.lock().level_at = Some(began))
+    }
+
+    async fn read_changes(&self) -> io::Result<Revision> {
         let now = self.read_position().await?;
         let mut position = self.position.lock().await;
         if position.as_ref() == Some(&now) {
@@ -61,6 +66,7 @@ impl Directory {
             is_level = self.reload().await?;
         }
         if last.is_none() {
+            self.give_rooms_back().await?;
             self.report(now.epoch.clone()).await?;
         }
         Ok(position.insert(now).head)
@@ -74,7 +80,7 @@ impl Directory {
 
     /// Returns whether the log still had every change after that revision.
     async fn read_log(&self, after: Revision) -> io::Result<bool> {
-        self.absorb_all(&stored::list(&self.store, LOG, after).await?);
+        self.absorb_all(&stored::list_large(&self.store, LOG, after).await?);
         let trimmed = stored::value(stored::get(&self.store, TRIMMED).await?.as_ref())?;
         Ok(trimmed <= Some(after))
     }
@@ -82,7 +88,8 @@ impl Directory {
     /// Reads every call, and stores those of which this node has the later record. Returns false if
     /// another node stored one first, which may be older still.
     async fn reload(&self) -> io::Result<bool> {
-        let stored = self.absorb_all(&stored::list(&self.store, CALLS, Revision::ABSENT).await?);
+        let stored =
+            self.absorb_all(&stored::list_large(&self.store, CALLS, Revision::ABSENT).await?);
         let (own, mut writes) = (self.calls.read().clone(), Vec::new());
         for (name, call) in own {
             let (version, revision) = stored.get(&name).copied().unzip();
@@ -119,7 +126,7 @@ impl Directory {
         {
             return Ok(());
         }
-        let mut old = stored::list(&self.store, LOG, Revision::ABSENT).await?;
+        let mut old = stored::list_large(&self.store, LOG, Revision::ABSENT).await?;
         old.retain(|entry| entry.revision <= through);
         let remove = |Entry { key, revision, .. }: &Entry| Op::If {
             unchanged: vec![(key.clone(), *revision)],

@@ -8,10 +8,13 @@
 //! | `call-log/head` | Nothing. It is written with each change |
 //! | `call-log/trimmed` | The revision up to which entries may have been removed |
 //! | `call-log/reports/RELAY` | The last epoch in which that relay has given the catalog its calls |
+//! | `call-log/relays` | Some relays that an ingest can ask while the catalog is out of its reach |
 //! | `call-log/whole` | The last epoch in which all relays have |
 
 mod file;
 mod follow;
+mod lost_rooms;
+pub(crate) mod peers;
 mod rebuild;
 #[cfg(test)]
 mod tests;
@@ -71,6 +74,7 @@ pub struct Directory {
     role: Role,
     position: tokio::sync::Mutex<Option<Position>>,
     listener: OnceLock<Listener>,
+    changes: Mutex<peers::Changes>,
     shortest_keep_s: Mutex<Option<u64>>,
 }
 
@@ -79,8 +83,17 @@ impl Directory {
     pub fn open(store: StoreClient, keys: Arc<Keys>, file: Option<PathBuf>) -> io::Result<Self> {
         let (file, kept) = file.map(CallFile::open).transpose()?.unzip();
         let (calls, role, position, listener, shortest_keep_s) = Default::default();
-        let directory =
-            Self { store, keys, calls, file: None, role, position, listener, shortest_keep_s };
+        let directory = Self {
+            store,
+            keys,
+            calls,
+            changes: Mutex::default(),
+            file: None,
+            role,
+            position,
+            listener,
+            shortest_keep_s,
+        };
         kept.into_iter().flatten().for_each(|(name, call)| directory.absorb(&name, call));
         Ok(Self { file, ..directory })
     }
@@ -95,7 +108,7 @@ impl Directory {
     pub fn terms(&self, name: &CallName) -> Option<CallTerms> {
         let call = self.cached(name)?;
         let is_open = call.closure.is_none() && !call.rules.deleted;
-        Some(CallTerms { salts: call.salts.clone(), is_open })
+        Some(CallTerms { salts: call.salts.clone(), is_open, expires_s: Some(call.expires_s) })
     }
 
     /// A call as it was last heard of, even if it is deleted.
@@ -233,6 +246,7 @@ impl Directory {
         self.file.iter().for_each(|file| file.append(name, &call));
         let before = calls.insert(name.clone(), call.clone()).unwrap_or_default();
         drop(calls);
+        self.changes.lock().note(name);
         let mut shortest = self.shortest_keep_s.lock();
         *shortest = shortest.iter().chain(&call.keep_s).copied().min();
         drop(shortest);

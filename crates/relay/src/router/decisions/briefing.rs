@@ -72,9 +72,13 @@ impl DecisionKeeper {
             }
         }
         call.post(|name| ShardMessage::Briefing(name, news.clone(), None), cx);
-        if self.decisions.is_ended() {
-            let live = call.sources.iter().filter(|(_, source)| source.homes.is_some());
-            live.for_each(|(&conn, _)| cx.refuse(conn, ended()));
+        for (&conn, source) in &call.sources {
+            let Some(homes) = &source.homes else { continue };
+            if self.decisions.is_ended()
+                || source.credentials.missed_end(homes.take.id, self.decisions.run())
+            {
+                cx.refuse(conn, ended());
+            }
         }
     }
 

@@ -14,25 +14,60 @@ use crate::params::room::params;
 use crate::router::call::Call;
 
 impl DecisionKeeper {
-    /// What an order of the owner's adds to the decisions. None until it knows them all.
-    pub fn decide(&self, call: &Call, order: Option<Order>, cx: &Context<'_>) -> Option<Decisions> {
+    /// What an order of the owner's adds to the decisions. None until it knows them all. An order is
+    /// written even if the call already looks that way, since this relay may have missed its undoing.
+    pub fn decide(
+        &mut self,
+        call: &Call,
+        order: Option<Order>,
+        cx: &Context<'_>,
+    ) -> Option<Decisions> {
         let has_asked_all = call.links.have_answered(cx.now, Some(params().briefing_timeout))
             && (cx.shard.catalog.is_none()
                 || self.stored.has_answered.is_some()
                 || call.homes.is_some());
         let now_ms = self.clock.filter(|_| has_asked_all)?.ms(cx.now);
+        if order == Some(Order::Open) && !self.may_open(call, cx) {
+            return None;
+        }
         let known = &self.decisions;
         let decide = |decision| known.deciding(decision, (ParticipantId::OWNER, None), now_ms);
         Some(match order {
-            Some(Order::Lock) if !known.is_locked() => decide(Decision::Lock),
-            Some(Order::Unlock) if known.is_locked() => decide(Decision::Unlock),
-            Some(Order::End) if !known.is_ended() => decide(Decision::End),
+            Some(Order::Lock) => decide(Decision::Lock),
+            Some(Order::Unlock) => decide(Decision::Unlock),
+            Some(Order::End) => decide(Decision::End),
             Some(Order::Open) if known.is_ended() => {
                 known.reopening(call.homes.as_ref().map(|homes| homes.take.id), now_ms)
             }
             Some(Order::Rule(whom, ruling)) => decide(Decision::Rule(whom, ruling)),
             _ => Decisions::default(),
         })
+    }
+
+    /// Whether it has heard, since the order to open came, if the call is ended. That order cannot be written
+    /// regardless, as it would end a run that is under way.
+    fn may_open(&mut self, call: &Call, cx: &Context<'_>) -> bool {
+        let waiting =
+            self.runs.opening.filter(|&(_, last)| cx.now - last < params().briefing_timeout);
+        let since = waiting.map_or(cx.now, |(since, _)| since);
+        let is_evident = self.decisions.is_ended() || call.advanced > since;
+        let knows = match cx.shard.catalog {
+            Some(_) => self.stored.answers >= Some(since) && (self.hears_catalog() || is_evident),
+            None => is_evident || call.links.hears_all_sought(cx.now),
+        };
+        self.runs.opening = (!knows).then_some((since, cx.now));
+        knows
+    }
+
+    /// Ends a call that has been deleted while it has a camera.
+    fn end_if_deleted(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        if call.has_camera()
+            && !self.decisions.is_ended()
+            && cx.shard.config.authority.is_deleted(&call.name)
+            && let Some(end) = self.decide(call, Some(Order::End), cx)
+        {
+            self.on_decisions(call, None, &end, cx);
+        }
     }
 
     /// Notes that the owner asks about the call here.
@@ -141,6 +176,7 @@ impl DecisionKeeper {
 
     /// Settles a dispute: if that take is still live, its run has not ended.
     pub fn tend_run(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        self.end_if_deleted(call, cx);
         self.void_tickets_of_finished_take(call, cx);
         self.share_finish(call, cx);
         let is_ripe = |(.., at): &mut (_, _, Time)| cx.now - *at >= params().catch_up;

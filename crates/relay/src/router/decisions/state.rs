@@ -44,6 +44,8 @@ pub(super) struct Runs {
     pub disputed: Option<(Decisions, TakeId, Time)>,
     /// When the owner last asked about the call here.
     pub ordered_at: Option<Time>,
+    /// When an order to open, which has yet to be answered, was first and last given.
+    pub opening: Option<(Time, Time)>,
 }
 
 /// How the router stands with the catalog.
@@ -56,6 +58,8 @@ pub(super) struct Stored {
     pub is_behind: bool,
     /// Whether the catalog answered the last request. None before the first has ended.
     pub has_answered: Option<bool>,
+    /// When that request was made.
+    pub answers: Option<Time>,
     pub under_way: Option<(RequestId, Exchange)>,
     pub asked_at: Option<Time>,
     pub marked_at: Option<Time>,

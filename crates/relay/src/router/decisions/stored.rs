@@ -19,7 +19,12 @@ impl DecisionKeeper {
     /// Reads or writes the room, if that is due. Most routers never do, since the ingest briefs them.
     pub fn tend_stored(&mut self, call: &Call, newcomers: Newcomers, cx: &mut Context<'_>) {
         let ends_run = self.stored.is_behind && self.awaits_next_take(cx.now);
+        // The ingest does not know of those who wait here for the camera, and they keep the run going.
+        let keeps_run = !call.is_live(cx.now)
+            && self.decisions.has_any()
+            && self.is_active(call, newcomers, cx.now);
         let is_concerned = ends_run
+            || keeps_run
             || call.is_ingest(cx)
             || self.is_directed(call, cx.now)
             || self.lacks_home(call, newcomers, cx);
@@ -34,7 +39,8 @@ impl DecisionKeeper {
             || (!self.decisions.is_empty()
                 && self.is_active(call, newcomers, cx.now)
                 && is_due(self.stored.marked_at, params().save_interval));
-        if is_due(self.stored.asked_at, interval) || (marks && self.hears_catalog()) {
+        let is_awaited = self.stored.asked_at < self.runs.opening.map(|(since, _)| since);
+        if is_awaited || is_due(self.stored.asked_at, interval) || (marks && self.hears_catalog()) {
             let writes = self.stored.is_behind.then(|| self.decisions.clone());
             self.ask_catalog(call, Exchange { writes, marks }, cx);
         }
@@ -65,7 +71,8 @@ impl DecisionKeeper {
     ) {
         let under_way = self.stored.under_way.take_if(|(asked, _)| *asked == id);
         let Some((_, Exchange { writes, marks })) = under_way else { return };
-        self.stored.has_answered = Some(applied.is_some());
+        (self.stored.has_answered, self.stored.answers) =
+            (Some(applied.is_some()), self.stored.asked_at);
         let Some(Applied { revision, outcomes }) = applied else { return };
         if let [Outcome::Otherwise(room)] = &outcomes[..] {
             let (decisions, revision) = room_store::read(room);

@@ -175,7 +175,7 @@ impl Link {
         }
         if let Some((token, generation)) = &mut self.token
             && std::mem::replace(generation, cx.shard.key_generation) != cx.shard.key_generation
-            && let Some(withdrawal) = cx.shard.config.authority.withdrawal(token, Right::Peer)
+            && let Some(withdrawal) = cx.shard.config.authority.withdrawal(token, call, Right::Peer)
         {
             cx.refuse(conn, denial(withdrawal));
         }

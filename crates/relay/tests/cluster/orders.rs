@@ -1,0 +1,164 @@
+//! An order that has been confirmed holds, whatever its relay had heard and however long the call lies idle.
+
+use std::sync::atomic::Ordering;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::RecordMode;
+use panorelay_proto::room::{Order, ParticipantId, Presence, SeatState};
+use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wire::{Hello, Message, Reason};
+
+use crate::calls::{ingest, running, running_with_catalog};
+use crate::decisions::{assert_guarded, guard, leave, stop_camera};
+use crate::knocks::{close_page, is_watching, last_refusal, open_page};
+use crate::locks::{GUS, cut_off, not_homes, stay};
+use crate::runs::order;
+use crate::tickets::{LINK, Puppet, door, hello, knock, publish, replace_link};
+use crate::world::{TOKEN, World, take};
+
+#[test]
+fn the_owners_lock_keeps_the_seats_of_a_guides_and_outlasts_it() {
+    let mut world = running_with_catalog(2);
+    let ann = open_page(&mut world, "ann", None);
+    let (mut world, guide) = guard(world);
+    let ticket = close_page(&mut world, ann);
+    leave(&mut world, guide);
+    world.run(60_000);
+    assert!(!order(&mut world, 0, Some(Order::Lock)).pending);
+    let ann = open_page(&mut world, "ann", ticket);
+    world.run(2000);
+    assert!(is_watching(&world, ann));
+    close_page(&mut world, ann);
+    stop_camera(&mut world);
+    world.run(720_000);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Locked));
+}
+
+#[test]
+fn an_order_is_carried_out_by_a_relay_that_has_missed_its_undoing() {
+    for (given, undoing) in [(Order::Lock, Order::Unlock), (Order::Open, Order::End)] {
+        let mut world = running_with_catalog(4);
+        let ([apart, _], home) = (not_homes(&world), ingest(&world).0);
+        order(&mut world, apart.0, Some(given));
+        cut_off(&mut world, [apart; 2]);
+        assert!(!order(&mut world, home, Some(undoing)).pending);
+        order(&mut world, apart.0, Some(given));
+        world.is_cut = Box::new(|_, _| false);
+        world.run(25_000);
+        let state = order(&mut world, home, None);
+        assert_eq!((state.locked, state.ended), (given == Order::Lock, false));
+    }
+}
+
+#[test]
+fn one_who_waits_for_an_unfinished_take_keeps_the_lock_at_any_relay() {
+    for relay in 0..2 {
+        let (mut world, guide) = guard(running_with_catalog(2));
+        leave(&mut world, guide);
+        stop_camera(&mut world);
+        world.run(3000);
+        let address = door(&world, relay);
+        world.add_viewer_with(0, |mut config| {
+            (config.entries, config.token) = (vec![address], "good for ann".into());
+            config
+        });
+        world.run(720_000);
+        world.add_camera(0, take(2));
+        world.run(5000);
+        assert_guarded(&mut world);
+    }
+}
+
+#[test]
+fn a_pause_of_all_relays_is_no_idle_time() {
+    let (mut world, guide) = guard(running_with_catalog(2));
+    leave(&mut world, guide);
+    stop_camera(&mut world);
+    world.run(90_000);
+    world.skip(TimeDelta::secs(900.0));
+    world.run(30_000);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert_guarded(&mut world);
+}
+
+#[test]
+fn a_camera_that_was_away_while_its_call_was_ended_and_opened_does_not_go_on() {
+    let mut world = World::new(2, 1000.0).with_catalog();
+    let camera = publish(&mut world, TOKEN, None, 1);
+    let ticket = camera.ticket(&world);
+    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.run(60_000);
+    [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
+    assert_eq!(publish(&mut world, TOKEN, ticket, 1).refusal(&world), Some(Reason::Ended));
+    assert_eq!(publish(&mut world, TOKEN, None, 2).refusal(&world), None);
+}
+
+#[test]
+fn a_deleted_call_loses_its_camera_and_takes_no_other_even_if_it_is_opened() {
+    let mut world = World::new(2, 1000.0).with_catalog();
+    let camera = publish(&mut world, TOKEN, None, 1);
+    world.keys.deleted.store(true, Ordering::Relaxed);
+    world.run(1000);
+    assert_eq!(camera.refusal(&world), Some(Reason::Ended));
+    order(&mut world, 0, Some(Order::Open));
+    assert_eq!(publish(&mut world, TOKEN, None, 2).refusal(&world), Some(Reason::Ended));
+}
+
+#[test]
+fn an_old_ticket_excuses_no_replaced_link_in_a_later_take() {
+    let mut world = running(2, 1000.0, 0);
+    world.keys.expiry_s.store(1 << 30, Ordering::Relaxed);
+    let bob = open_page(&mut world, "bob", None);
+    world.run(2000);
+    replace_link(&world, LINK);
+    world.run(2000);
+    let ticket = close_page(&mut world, bob);
+    stop_camera(&mut world);
+    world.keys.calendar_s.store(700, Ordering::Relaxed);
+    world.run(60_000);
+    world.add_camera(0, take(2));
+    let bob = open_page(&mut world, "bob", ticket);
+    world.run(5000);
+    assert_eq!(
+        (is_watching(&world, bob), last_refusal(&world, bob)),
+        (false, Some(Reason::Denied))
+    );
+}
+
+#[test]
+fn a_guide_with_a_ticket_from_before_the_take_is_told_of_its_recording_and_bound_to_it() {
+    let mut world = World::new(2, 1000.0);
+    let newcomer = Some(Box::new(Presence { guide: true, ..Presence::default() }));
+    let (address, hello) = (door(&world, 0), Hello { newcomer, ..hello(GUS) });
+    let early = Puppet::dial(&mut world, address, Message::Join { hello, ticket: None });
+    world.run(3000);
+    world.add_camera_of("hall", 0, take(1), RecordMode::Fit);
+    world.run(3000);
+    stop_camera(&mut world);
+    world.run(2000);
+    let ticket = early.ticket(&world);
+    let guide = Puppet::join(&mut world, address, GUS, ticket);
+    stay(&mut world, &[guide], 1000);
+    assert!(
+        guide.messages(&world).iter().any(|it| matches!(it, Message::Marks(it) if it.recorded))
+    );
+    let pass = guide.ticket(&world).unwrap().open(&*world.keys, &"hall".parse().unwrap(), GUS);
+    assert_eq!(pass.unwrap().terms.take, Some(take(1).id));
+}
+
+#[test]
+fn one_who_knocks_is_among_the_occupants() {
+    let (mut world, _) = guard(running(2, 1000.0, 0));
+    open_page(&mut world, "kim", None);
+    world.run(2000);
+    let (call, mut all) = ("hall".parse().unwrap(), Vec::new());
+    for relay in [0, 1].map(RelayId) {
+        world.each_shard(relay, |now, shard, _| {
+            all.extend(shard.occupants(now, &call, (ParticipantId(0), 9)))
+        });
+    }
+    assert!(all.iter().any(|it| it.seat.state == SeatState::Knocking && it.seat.name == "kim"));
+}

@@ -1,0 +1,156 @@
+//! Lets a node that cannot follow the catalog take the newest records from the relays.
+//!
+//! Each node numbers the changes that it takes in. A node that is behind asks one relay after another for
+//! those that it has not had from that relay. No wall clock has a part in this.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use panorelay_node::http::Client;
+use panorelay_node::keys::READ_EVERY;
+use panorelay_node::tls::Trust;
+use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::{Member, RelayId};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::Directory;
+use crate::call::Call;
+use crate::stored;
+
+/// Where a relay tells other nodes of its changes.
+pub(crate) const CHANGES_PATH: &str = "/api/call-changes";
+/// The key of some relays that are running, for ingests, which have no member list.
+const RELAYS: &str = "call-log/relays";
+const RELAYS_LISTED: usize = 8;
+const LIST_EVERY: Duration = Duration::from_secs(30);
+/// A node asks the relays once it has not been level with the catalog for this long.
+const STALE_AFTER: Duration = READ_EVERY.saturating_mul(2);
+const ASKED_AT_ONCE: usize = 3;
+const TIMEOUT: Duration = Duration::from_secs(1);
+const PAGE: usize = 128;
+
+/// What a node has taken in since it started.
+pub(super) struct Changes {
+    /// Tells this start of the node from the others.
+    start: u64,
+    names: Vec<(Instant, CallName)>,
+    /// It has every change that the catalog had at this time.
+    pub level_at: Option<Instant>,
+    relays: Vec<Member>,
+}
+
+impl Default for Changes {
+    fn default() -> Self {
+        Self { start: fastrand::u64(1..), names: Vec::new(), level_at: None, relays: Vec::new() }
+    }
+}
+
+impl Changes {
+    pub fn note(&mut self, name: &CallName) {
+        self.names.push((Instant::now(), name.clone()));
+    }
+}
+
+/// Which of a relay's changes a node lacks.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    start: u64,
+    next: usize,
+    /// For how long the node has been behind. It has all that is older.
+    behind_ms: Option<u64>,
+}
+
+/// Some records, and where the next page begins.
+pub(crate) type ChangePage = (Vec<(CallName, Call)>, Cursor);
+
+impl Directory {
+    /// The records that another node may lack.
+    pub(crate) fn changes_after(&self, cursor: Cursor) -> ChangePage {
+        let changes = self.changes.lock();
+        let behind =
+            cursor.behind_ms.map_or(Duration::MAX, Duration::from_millis).saturating_add(TIMEOUT);
+        let old = changes.names.partition_point(|(at, _)| at.elapsed() > behind);
+        let first = if cursor.start == changes.start { cursor.next.max(old) } else { old };
+        let names =
+            Vec::from_iter(changes.names.iter().skip(first).take(PAGE).map(|it| it.1.clone()));
+        let next = Cursor { start: changes.start, next: first + names.len(), behind_ms: None };
+        drop(changes);
+        let record = |name| self.any_cached(&name).map(|call| (name, Call::clone(&call)));
+        (names.into_iter().filter_map(record).collect(), next)
+    }
+
+    /// Keeps a relay's list of whom to ask up to date, and leaves some of it in the catalog for ingests.
+    pub(crate) async fn list_relays(
+        self: Arc<Self>,
+        members: Arc<dyn Fn() -> Vec<Member> + Send + Sync>,
+    ) -> Infallible {
+        let mut written = None;
+        loop {
+            let mut relays = members();
+            self.changes.lock().relays.clone_from(&relays);
+            relays.truncate(RELAYS_LISTED);
+            let is_due =
+                |(list, at): &(Vec<Member>, Instant)| *list != relays || at.elapsed() > LIST_EVERY;
+            if written.as_ref().is_none_or(is_due)
+                && stored::transact(&self.store, vec![stored::put(RELAYS, &relays)]).await.is_ok()
+            {
+                written = Some((relays, Instant::now()));
+            }
+            sleep(TIMEOUT).await;
+        }
+    }
+
+    /// Keeps an ingest's list of whom to ask up to date.
+    pub async fn learn_relays(self: Arc<Self>) -> Infallible {
+        loop {
+            let entry = stored::get(&self.store, RELAYS).await;
+            if let Ok(Some(relays)) = entry.and_then(|it| stored::value(it.as_ref())) {
+                self.changes.lock().relays = relays;
+            }
+            sleep(TIMEOUT).await;
+        }
+    }
+
+    /// Follows the relays for ever, whenever it is behind the catalog.
+    pub async fn follow_relays(self: Arc<Self>, trust: Trust) -> Infallible {
+        let mut cursors = BTreeMap::<RelayId, Cursor>::new();
+        loop {
+            sleep(READ_EVERY).await;
+            let behind = self.changes.lock().level_at.map(|at| at.elapsed());
+            if behind.is_some_and(|it| it < STALE_AFTER) {
+                continue;
+            }
+            let mut relays = self.changes.lock().relays.clone();
+            fastrand::shuffle(&mut relays);
+            relays.truncate(ASKED_AT_ONCE);
+            let mut asks = Vec::new();
+            for relay in &relays {
+                let behind_ms = behind.map(|it| it.as_millis() as u64);
+                let cursor =
+                    Cursor { behind_ms, ..cursors.get(&relay.id).copied().unwrap_or_default() };
+                asks.push(self.ask(relay, cursor, &trust));
+            }
+            for (relay, next) in relays.iter().zip(join_all(asks).await) {
+                cursors.extend(next.map(|next| (relay.id, next)));
+            }
+        }
+    }
+
+    async fn ask(&self, relay: &Member, cursor: Cursor, trust: &Trust) -> io::Result<Cursor> {
+        let Some(web) = &relay.web else { return Ok(cursor) };
+        trust.pin(web.certificate_hash.iter().flat_map(|it| it.parse()));
+        let behind = cursor.behind_ms.map(|ms| format!("&behind_ms={ms}")).unwrap_or_default();
+        let path = format!("{CHANGES_PATH}?start={}&next={}{behind}", cursor.start, cursor.next);
+        let client = Client::of_node(&self.keys, Right::Administer, trust.clone(), TIMEOUT);
+        let answer = client.get((relay.host, web.http_port).into(), &path).await?;
+        let (calls, next): ChangePage = serde_json::from_str(&answer)?;
+        calls.into_iter().for_each(|(name, call)| self.absorb(&name, call));
+        Ok(next)
+    }
+}
