@@ -93,7 +93,10 @@ def main() -> None:
         time.sleep(1)
     own = [event for _, event in sorted(events.items()) if event["call"] == name]
     stays = [stay for it in own if it["type"] == "participants.left" for stay in it["participants"]]
-    minutes, gigabytes = usage["participant_seconds"] / 60, usage["bytes"] / 1e9
+    # A relay that was out of reach reports late. A real back end puts any later additions on the next bill.
+    parts = [usage, *(it for it in own if it["type"] == "usage.added")]
+    minutes = sum(it["participant_seconds"] for it in parts) / 60
+    gigabytes = sum(it["bytes"] for it in parts) / 1e9
     cents = round(minutes * CENTS_A_MINUTE + gigabytes * CENTS_A_GIGABYTE, 2)
     say(cents=cents, usage=usage, stays=stays, recording=recording, mp4=export["url"])
 

@@ -22,6 +22,7 @@ mod knocks;
 mod late_decisions;
 mod later_calls;
 mod locks;
+mod meters;
 mod orders;
 mod outages;
 mod refusals;

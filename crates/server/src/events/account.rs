@@ -64,6 +64,8 @@ pub struct Account {
     pub stays: BTreeMap<u64, Stay>,
     /// The number, the length in milliseconds and the counts of the stays that are over, and in no run's usage yet.
     pub totals: (u64, u64, Counts),
+    /// When any of its runs was live.
+    pub live: Spans,
     pub past: Past,
 }
 
@@ -103,6 +105,7 @@ impl Account {
 
     /// Forgets what was closed long ago. Returns whether anything is left.
     pub fn forget(&mut self, now_ms: u64) -> bool {
+        self.live.forget_before(now_ms.saturating_sub(MAX_CAMERA_WAIT_MS + MEMORY_MS));
         self.past.runs.retain(|it| now_ms <= it.ends_ms() + MEMORY_MS);
         self.past.stays.retain(|_, it| now_ms <= it.end_ms() + MAX_CAMERA_WAIT_MS + MEMORY_MS);
         self.is_open() || !self.past.runs.is_empty() || !self.past.stays.is_empty()
@@ -128,7 +131,7 @@ impl Account {
         let is_cut = |run: &&mut Run| run.finished_ms.is_none() && run.takes.contains(&take);
         for run in self.past.runs.iter_mut().filter(is_cut) {
             if run.is_followed_by(take, relay, at_ms) {
-                self.past.added_live_ms += run.on_stop(relay, at_ms);
+                self.past.added_live_ms += run.on_stop(&mut self.live, relay, at_ms);
             }
         }
         let is_in_open = |run: &Run| run.takes.contains(&take) && at_ms >= run.began_ms;
@@ -139,31 +142,31 @@ impl Account {
         if !self.run.as_ref().is_some_and(is_in_open)
             && let Some(run) = self.past.runs.iter_mut().find(is_of)
         {
-            self.past.added_live_ms += run.on_live(relay, at_ms);
+            self.past.added_live_ms += run.on_live(&mut self.live, take, relay, at_ms);
             return;
         }
         if let Some(run) = self.run.as_ref().filter(|it| it.is_followed_by(take, relay, at_ms)) {
             let end_ms = run.finished_ms.unwrap_or(run.ends_ms());
-            self.close_stays(|it| it.sessions.iter().all(|it| it.read_ms <= end_ms), news);
+            self.close_stays(|it| it.is_from_before(end_ms), news);
             self.close_run(news);
         }
         let run = self.run.get_or_insert_with(|| {
             news.tell(None, EventKind::Started { record });
             if let Some(last) = self.past.runs.last_mut() {
                 last.followed_ms = Some(at_ms);
-                self.past.added_live_ms += last.on_stop(relay, at_ms);
+                self.past.added_live_ms += last.on_stop(&mut self.live, relay, at_ms);
             }
             Run { started_ms: date_ms, began_ms: at_ms, ..Run::default() }
         });
-        if at_ms > run.heard_ms() && run.finished_ms.is_none() && std::mem::take(&mut run.is_lost) {
+        if at_ms > run.heard_ms && run.finished_ms.is_none() && std::mem::take(&mut run.is_lost) {
             news.tell(None, EventKind::CameraReturned);
         }
         if !run.takes.contains(&take) {
-            let is_earlier = at_ms + GRACE_MS < run.heard_ms();
+            let is_earlier = at_ms + GRACE_MS < run.heard_ms;
             run.takes.insert(if is_earlier { 0 } else { run.takes.len() }, take);
         }
         run.record |= record;
-        run.on_live(relay, at_ms);
+        run.on_live(&mut self.live, take, relay, at_ms);
     }
 
     pub fn on_silent(&mut self, source: Source) {
@@ -181,8 +184,8 @@ impl Account {
     }
 
     fn on_stop(&mut self, relay: u32, at_ms: u64) {
-        self.run.iter_mut().for_each(|run| _ = run.on_stop(relay, at_ms));
-        let added = self.past.runs.iter_mut().map(|run| run.on_stop(relay, at_ms));
+        self.run.iter_mut().for_each(|run| _ = run.on_stop(&mut self.live, relay, at_ms));
+        let added = self.past.runs.iter_mut().map(|run| run.on_stop(&mut self.live, relay, at_ms));
         self.past.added_live_ms += added.sum::<u64>();
     }
 
@@ -195,7 +198,7 @@ impl Account {
             return self.drop_run();
         }
         run.doubted_until_ms = None;
-        run.live.add(at_ms..at_ms);
+        run.heard_ms = run.heard_ms.max(at_ms);
     }
 
     fn drop_run(&mut self) {
@@ -210,7 +213,7 @@ impl Account {
         let told_ms = self.past.stays.get(&id).map(Spans::end_ms);
         let is_in_past_run = self.past.runs.last().is_some_and(|it| at_ms <= it.ends_ms());
         let is_addition = match self.stays.get(&id) {
-            Some(stay) => span.end + PATIENCE_MS < stay.span.start || Some(span.end) < told_ms,
+            Some(stay) => (is_late && span.end < stay.span.start) || Some(span.end) < told_ms,
             None if !is_watching => told_ms.is_some() || self.run.is_none() || is_in_past_run,
             None => is_late && (reading.watched_ms > 0 || is_in_past_run || Some(at_ms) < told_ms),
         };
@@ -240,9 +243,11 @@ impl Account {
             stay.doubted_until_ms = None;
             return;
         }
-        let is_finished = self.run.as_ref().is_some_and(|it| it.finished_ms.is_some());
-        let has_seen_end = is_finished && stay.has_left && stay.sessions.is_empty();
-        let is_later = span_of(reading, source.at_ms).start > stay.ends_ms();
+        let start_ms = span_of(reading, source.at_ms).start;
+        let has_seen_end = self.run.as_ref().and_then(|it| it.finished_ms).is_some_and(|end_ms| {
+            stay.is_from_before(end_ms) && (stay.has_left || start_ms > end_ms + GRACE_MS)
+        });
+        let is_later = start_ms > stay.ends_ms();
         if (stay.doubted_until_ms.is_some() || is_later || (has_seen_end && reading.next_s > 0))
             && let Some(stay) = self.stays.remove(&id)
         {
@@ -272,7 +277,7 @@ impl Account {
         let (participants, watched_ms, counts) = std::mem::take(&mut self.totals);
         let usage = CallUsage {
             started_ms: run.started_ms,
-            live_seconds: run.live.length_ms() as f64 / 1e3,
+            live_seconds: run.live_ms as f64 / 1e3,
             participants,
             participant_seconds: watched_ms as f64 / 1e3,
             traffic: counts.into(),

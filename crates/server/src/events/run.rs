@@ -18,10 +18,11 @@ pub struct Run {
     /// The last is the present one.
     pub takes: Vec<TakeId>,
     pub record: bool,
-    /// When frames came.
-    pub live: Spans,
-    /// When each home last said that frames are coming, unless it has since said otherwise.
-    pub homes: BTreeMap<u32, u64>,
+    /// For how long frames came, and when they last did.
+    pub live_ms: u64,
+    pub heard_ms: u64,
+    /// When each home last said that frames are coming, and of which take, unless it has since said otherwise.
+    pub homes: BTreeMap<u32, (u64, TakeId)>,
     pub is_lost: bool,
     /// When the camera finished, or the call was closed.
     pub finished_ms: Option<u64>,
@@ -33,44 +34,46 @@ pub struct Run {
 }
 
 impl Run {
-    /// When frames last came.
-    pub fn heard_ms(&self) -> u64 {
-        self.live.end_ms()
-    }
-
-    /// The date of that, by the clock that dated the start.
+    /// When frames last came, by the clock that dated the start.
     pub fn heard_date_ms(&self) -> u64 {
-        self.started_ms + self.heard_ms().saturating_sub(self.began_ms)
+        self.started_ms + self.heard_ms.saturating_sub(self.began_ms)
     }
 
     /// Takes a home's word that frames are coming. Returns the live time that this adds.
-    pub fn on_live(&mut self, relay: u32, at_ms: u64) -> u64 {
+    pub fn on_live(&mut self, live: &mut Spans, take: TakeId, relay: u32, at_ms: u64) -> u64 {
         // A new home takes over from one that may have died with its last seconds unreported.
-        let of_others = || self.homes.values().copied().filter(|it| *it <= at_ms).max();
-        let since_ms = self.homes.get(&relay).copied().or_else(of_others);
-        self.homes.insert(relay, at_ms);
-        self.count(since_ms.filter(|it| at_ms <= it + PATIENCE_MS).unwrap_or(at_ms), at_ms)
+        let before = self.homes.values().filter(|it| it.0 <= at_ms && it.1 == take);
+        let since_ms = self.homes.get(&relay).or(before.max()).map(|it| it.0);
+        self.homes.insert(relay, (at_ms, take));
+        self.count(live, since_ms.filter(|it| at_ms <= it + PATIENCE_MS).unwrap_or(at_ms), at_ms)
     }
 
     /// Takes a home's word that frames came until this time. Returns the live time that this adds.
-    pub fn on_stop(&mut self, relay: u32, at_ms: u64) -> u64 {
-        let since_ms = self.homes.remove(&relay).filter(|it| at_ms <= it + PATIENCE_MS);
-        since_ms.map_or(0, |since_ms| self.count(since_ms, at_ms.max(since_ms)))
+    pub fn on_stop(&mut self, live: &mut Spans, relay: u32, at_ms: u64) -> u64 {
+        let since_ms =
+            self.homes.remove(&relay).map(|it| it.0).filter(|it| at_ms <= it + PATIENCE_MS);
+        since_ms.map_or(0, |since_ms| self.count(live, since_ms, at_ms.max(since_ms)))
     }
 
-    fn count(&mut self, since_ms: u64, until_ms: u64) -> u64 {
-        let until_ms =
-            self.finished_ms.into_iter().chain(self.followed_ms).fold(until_ms, u64::min);
-        if since_ms <= until_ms { self.live.add(since_ms..until_ms) } else { 0 }
+    /// Counts what is not yet among the times at which any run of the call was `live`.
+    fn count(&mut self, live: &mut Spans, since_ms: u64, until_ms: u64) -> u64 {
+        let until_ms = until_ms.min(self.finished_ms.unwrap_or(u64::MAX));
+        if since_ms > until_ms {
+            return 0;
+        }
+        let added_ms = live.add(since_ms..until_ms);
+        (self.live_ms, self.heard_ms) = (self.live_ms + added_ms, self.heard_ms.max(until_ms));
+        added_ms
     }
 
     /// Whether a home's word that a take is live belongs to a later run.
     pub fn is_followed_by(&self, take: TakeId, relay: u32, at_ms: u64) -> bool {
         match self.finished_ms {
             // One word may be of a home that has missed the end. A second shows that the camera goes on.
-            Some(end_ms) if self.takes.contains(&take) => {
-                self.homes.get(&relay).is_some_and(|it| *it > end_ms && at_ms <= it + PATIENCE_MS)
-            }
+            Some(end_ms) if self.takes.contains(&take) => self
+                .homes
+                .get(&relay)
+                .is_some_and(|it| it.0 > end_ms && at_ms <= it.0 + PATIENCE_MS),
             Some(end_ms) => at_ms + GRACE_MS > end_ms,
             None => at_ms > self.ends_ms() || self.followed_ms.is_some_and(|it| at_ms >= it),
         }
@@ -78,8 +81,8 @@ impl Run {
 
     /// When the camera counts as lost, unless more is heard.
     pub fn lost_ms(&self) -> u64 {
-        let due = self.homes.values().map(|it| it + 2000 * LIVE_EVERY_S);
-        due.fold(self.heard_ms() + 1000 + GRACE_MS, u64::max)
+        let due = self.homes.values().map(|it| it.0 + 2000 * LIVE_EVERY_S);
+        due.fold(self.heard_ms + 1000 + GRACE_MS, u64::max)
     }
 
     /// When it is over, unless more is heard.

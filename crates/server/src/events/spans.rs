@@ -18,6 +18,10 @@ impl Spans {
         self.length_ms() - before_ms
     }
 
+    pub fn forget_before(&mut self, at_ms: u64) {
+        self.0.retain(|it| it.1 >= at_ms);
+    }
+
     pub fn length_ms(&self) -> u64 {
         self.0.iter().map(|(start, end)| end - start).sum()
     }

@@ -64,6 +64,11 @@ impl Stay {
         self.sessions.iter().any(|it| it.id == id)
     }
 
+    /// Whether no relay has seen it watching after this time.
+    pub fn is_from_before(&self, at_ms: u64) -> bool {
+        self.sessions.iter().all(|it| it.read_ms <= at_ms)
+    }
+
     pub fn on_reading(&mut self, reading: Reading, relay: u32, at_ms: u64) {
         let (id, is_watching) = ((relay, reading.session), reading.next_s > 0);
         let (heard_ms, was_watching) = (span_of(&reading, at_ms).end, self.has_session(id));

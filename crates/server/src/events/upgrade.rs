@@ -75,18 +75,18 @@ impl<A> FirstLedger<A> {
 
 impl FirstRun {
     fn upgraded(&self, finished: Option<TakeId>) -> Run {
-        let mut run = Run {
+        Run {
+            heard_ms: self.heard_ms,
+            live_ms: self.heard_ms.saturating_sub(self.started_ms + self.lost_ms),
             started_ms: self.started_ms,
             began_ms: self.started_ms,
             takes: vec![self.take],
             record: self.record,
-            homes: self.homes.keys().map(|home| (*home, self.heard_ms)).collect(),
+            homes: self.homes.keys().map(|home| (*home, (self.heard_ms, self.take))).collect(),
             is_lost: self.is_lost,
             finished_ms: (finished == Some(self.take)).then_some(self.heard_ms),
             ..Run::default()
-        };
-        run.live.add(self.started_ms + self.lost_ms..self.heard_ms);
-        run
+        }
     }
 }
 

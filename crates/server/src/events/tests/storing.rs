@@ -164,7 +164,7 @@ async fn a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice() 
         ))
         .await;
     // The log has the departure of 7 from after that snapshot.
-    catalog.log_call(began_ms).await;
+    catalog.log_call(began_ms - 1000).await;
     catalog.send([report(1, calendar_ms(), &[])]).await;
     let events = catalog.fold(Closed(false)).await.split_off(4);
     assert_eq!(types(&events), ["participants.left", "camera.lost", "call.ended"]);

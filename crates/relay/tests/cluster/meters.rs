@@ -1,0 +1,91 @@
+//! What relays read off their viewers and cameras for the bill.
+
+use panorelay_proto::member::RelayId;
+use panorelay_relay::{CameraReading, Reading};
+
+use crate::calls::running;
+use crate::world::{Node, World};
+
+const RELAY: RelayId = RelayId(0);
+
+fn read(world: &mut World, is_last: bool) -> Vec<Reading> {
+    let mut readings = Vec::new();
+    world.each_shard(RELAY, |now, shard, net| {
+        readings.extend(shard.take_readings(now, net, is_last))
+    });
+    readings.into_iter().map(|it| it.1).collect()
+}
+
+fn cameras(world: &mut World) -> Vec<CameraReading> {
+    let mut readings = Vec::new();
+    world.each_shard(RELAY, |now, shard, _| readings.extend(shard.take_cameras(now)));
+    readings
+}
+
+fn read_for(world: &mut World, seconds: u32) -> Vec<Reading> {
+    let second = |_| {
+        world.run(1000);
+        read(world, false)
+    };
+    (0..seconds).flat_map(second).collect()
+}
+
+/// One relay, whose one viewer has just had its first reading.
+fn watched() -> World {
+    let mut world = running(1, 1000.0, 1);
+    assert_eq!(read(&mut world, false)[0].next_s, 5);
+    world
+}
+
+fn kill(world: &mut World, is_victim: fn(&Node) -> bool) {
+    *world.nodes.iter_mut().find(|it| is_victim(it)).unwrap() = Node::Dead;
+}
+
+#[test]
+fn the_last_reading_has_all_that_was_not_yet_counted() {
+    let mut world = watched();
+    assert_eq!(read_for(&mut world, 3), []);
+    let last = &read(&mut world, true)[0];
+    assert!(last.counts.bytes > 0 && last.watched_ms.abs_diff(3000) < 200, "{last:?}");
+    assert!(last.next_s == 0 && !last.left, "{last:?}");
+}
+
+#[test]
+fn a_reading_says_when_its_viewer_was_last_heard() {
+    let mut world = watched();
+    world.run(500);
+    kill(&mut world, |it| matches!(it, Node::Viewer(..)));
+    let last = &read_for(&mut world, 4)[0];
+    assert!(last.silent_ms >= 3000 && last.watched_ms.abs_diff(500) < 200, "{last:?}");
+}
+
+#[test]
+fn what_waited_through_a_pause_is_no_sign_of_life() {
+    let mut world = watched();
+    world.pause(RELAY);
+    world.run(2000);
+    kill(&mut world, |it| matches!(it, Node::Viewer(..)));
+    world.run(6000);
+    world.resume(true);
+    let readings = [read(&mut world, false), read_for(&mut world, 6)].concat();
+    assert!(!readings.is_empty(), "it has counted nothing");
+    assert!(readings.iter().all(|it| it.next_s == 0 && it.watched_ms < 200), "{readings:?}");
+}
+
+#[test]
+fn a_home_does_not_hear_a_dead_camera_though_it_has_its_frames() {
+    let mut world = watched();
+    assert!(cameras(&mut world)[0].is_heard);
+    kill(&mut world, |it| matches!(it, Node::Camera(..)));
+    read_for(&mut world, 4);
+    let camera = &cameras(&mut world)[0];
+    assert!(camera.frame.is_some() && !camera.is_heard);
+}
+
+#[test]
+fn a_viewer_who_outwaits_a_lost_camera_has_left_with_the_call() {
+    let mut world = watched();
+    kill(&mut world, |it| matches!(it, Node::Camera(..)));
+    assert!(read_for(&mut world, 115).iter().all(|it| it.next_s > 0));
+    assert!(read_for(&mut world, 15).last().unwrap().left);
+}
