@@ -145,3 +145,18 @@ pub fn run(args: Args) -> Outcome {
     server.stop()?;
     Ok(ExitCode::SUCCESS)
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches};
+
+    #[test]
+    fn a_server_for_this_machine_listens_only_on_loopback() {
+        let folder = tempfile::tempdir().unwrap();
+        let words = ["serve", "--address", "127.0.0.1", "--data", folder.path().to_str().unwrap()];
+        let matches =
+            super::Args::augment_args(clap::Command::new("serve")).get_matches_from(words);
+        let config = super::Args::from_arg_matches(&matches).unwrap().config().unwrap();
+        assert!(config.listen.is_loopback());
+    }
+}

@@ -289,6 +289,19 @@ mod tests {
     }
 
     #[test]
+    fn a_calls_key_stops_admitting_at_its_expiry_and_not_at_the_midnight_after() {
+        let keys = Keys::parse(&Keys::generate()).unwrap();
+        let terms = CallTerms { expires_s: Some(keys.calendar_s() - 1), ..CallTerms::default() };
+        let key = StreamKey::new(
+            "site".parse().unwrap(),
+            true,
+            Duration::from_secs(terms.expires_s.unwrap()),
+        );
+        let admission = Admission::new(&key.sign(&keys), &keys, &move |_| terms.clone());
+        assert_eq!(admission.err(), Some("the stream key has expired"));
+    }
+
+    #[test]
     fn a_salted_key_holds_only_while_its_call_has_that_salt() {
         let keys = Keys::parse(&Keys::generate()).unwrap();
         let with =

@@ -184,6 +184,14 @@ pub enum Order {
     Unlock,
     /// Put out its viewers and its camera, and let none in.
     End,
+    /// End it, unless it has been opened again since this was asked for.
+    #[serde(skip)]
+    Close {
+        /// Whether the owner acts for a guide, who may then open it.
+        by_guide: bool,
+        /// When it had last been opened.
+        opened_ms: u64,
+    },
     /// Begin a new run of a call that has been ended.
     Open,
     /// Decide something about one participant, as a guide does.
@@ -193,6 +201,9 @@ pub enum Order {
 /// Writes it as the end of a request's path.
 impl std::fmt::Display for Order {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if let Self::Close { by_guide, opened_ms } = self {
+            return write!(out, "close/{by_guide}/{opened_ms}");
+        }
         let Self::Rule(seat, ruling) = self else { return self.serialize(out) };
         write!(out, "seats/{}/", seat.0)?;
         ruling.serialize(out)

@@ -216,6 +216,9 @@ impl Room {
     ) {
         let Some(attendee) = self.attendees.get_mut(&conn) else { return };
         let needed = match signal.body {
+            SignalBody::Voice { .. } if self.decided.decisions.is_muted_by_owner(attendee.id) => {
+                return;
+            }
             SignalBody::Voice { .. } | SignalBody::Pointer(_) => Role::Speaker,
             SignalBody::LookHere { .. } => Role::Guide,
         };

@@ -101,5 +101,24 @@ fn closure(call: &Call, room: &Decisions) -> Option<Closure> {
     let is_ended = room.ended_ms() >= Some(call.opened_ms);
     let by = if room.is_ended_by_owner() { ClosedBy::Owner } else { ClosedBy::Guide };
     let standing = call.closure.filter(|it| it.opened_ms >= opened_ms);
-    standing.or(is_ended.then_some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) }))
+    let ended = is_ended.then_some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) });
+    ended.into_iter().chain(standing).max_by_key(|it| it.by)
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::decisions::{Author, Decision};
+    use panorelay_proto::room::ParticipantId;
+
+    use super::*;
+
+    #[test]
+    fn an_end_counts_if_it_is_later_than_an_opening_that_the_room_has_forgotten() {
+        let call = Call { opened_ms: 5000, ..Call::default() };
+        let closed_by = |at_ms| {
+            let by = Author { at_ms, guide: ParticipantId(7), turn: None };
+            closure(&call, &Decisions::of([(by, Decision::End)])).map(|it| it.by)
+        };
+        assert_eq!([4000, 6000].map(closed_by), [None, Some(ClosedBy::Guide)]);
+    }
 }

@@ -7,6 +7,8 @@ import type { Participant, RoomView, Seat, SeatPage } from "../room/types";
 
 /** How often the guide's list of seats is asked for while it is on show. */
 const SEATS_REFRESH_MS = 2000;
+/** How long knocks ignore taps after their rows have moved, so that a second tap lets nobody else in. */
+const SETTLE_MS = 1000;
 
 /** One row: a seat, with what else is known of whoever is in it. */
 type Person = Pick<Seat, "id" | "name" | "state"> & Partial<Seat & Participant>;
@@ -29,16 +31,44 @@ export function bindPeople(player: HTMLElement, room: Room): void {
     );
   const [knocking, listed] = [listIn(".knocking ul"), listIn(".listed")];
   const search = new SeatSearch(panel, room, () => show());
+  let knockers: Person[] = [];
+  let settling: ReturnType<typeof setTimeout> | undefined;
   const show = () => {
     const { view } = room;
     if (!view) return;
-    knocking.show(view.knocking);
+    const before = knockers;
+    knockers = inOrderOfArrival(before, view.knocking);
+    if (hasShifted(before, knockers)) {
+      const { style } = find(panel, ".knocking ul");
+      style.pointerEvents = "none";
+      clearTimeout(settling);
+      settling = setTimeout(() => style.removeProperty("pointer-events"), SETTLE_MS);
+    }
+    knocking.show(knockers);
     find(panel, ".knocking").hidden = view.knocks === 0;
     setText(panel, ".knocking h3", `${view.knocks.toLocaleString()} asking to come in`);
     find(panel, ".search").hidden = view.role !== "guide";
     listed.show(peopleOf(view, search.page));
   };
   room.on("change", show);
+}
+
+/** Keeps the order of those who were shown `before`, and puts the others after them. */
+export function inOrderOfArrival<T extends { id: number }>(
+  before: readonly T[],
+  now: readonly T[],
+): T[] {
+  const places = new Map(before.map((it, index) => [it.id, index]));
+  const place = (it: T) => places.get(it.id) ?? before.length;
+  return [...now].sort((a, b) => place(a) - place(b));
+}
+
+/** Whether a row's place has gone to somebody else, or is free for the next who comes. */
+export function hasShifted(
+  before: readonly { id: number }[],
+  now: readonly { id: number }[],
+): boolean {
+  return before.some((it, index) => now[index]?.id !== it.id);
 }
 
 /** Those whom the call lists by itself come first, unless the guide has searched or turned the page. */

@@ -5,6 +5,7 @@ mod events;
 mod participants;
 mod pool;
 mod recordings;
+mod rights;
 mod shares;
 
 use std::process::Command;

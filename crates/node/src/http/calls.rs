@@ -42,6 +42,7 @@ pub(super) fn routes() -> Router<Arc<Control>> {
         .route("/calls/{call}", get(obey))
         .route("/calls/{call}/seats", get(list_seats))
         .route("/calls/{call}/seats/{seat}/{ruling}", post(rule))
+        .route("/calls/{call}/close/{by_guide}/{opened_ms}", post(close))
         .route("/calls/{call}/{order}", post(obey))
 }
 
@@ -69,6 +70,15 @@ async fn rule(
     headers: HeaderMap,
 ) -> Result<Response, Stopping> {
     let order = Some(Order::Rule(ParticipantId(seat), ruling));
+    obey(relay, Path(Target { call, order }), headers).await
+}
+
+async fn close(
+    relay: State<Arc<Control>>,
+    Path((call, by_guide, opened_ms)): Path<(CallName, bool, u64)>,
+    headers: HeaderMap,
+) -> Result<Response, Stopping> {
+    let order = Some(Order::Close { by_guide, opened_ms });
     obey(relay, Path(Target { call, order }), headers).await
 }
 

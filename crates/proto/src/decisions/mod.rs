@@ -160,6 +160,13 @@ impl Decisions {
         Some(self.standing(Subject::Voice(participant))?.ruling()? == Ruling::Allowed)
     }
 
+    /// Whether the owner has muted a participant. That silences even a guide.
+    pub fn is_muted_by_owner(&self, participant: ParticipantId) -> bool {
+        let is_mute =
+            |it: Act| it.ruling() == Some(Ruling::Muted) && it.by.guide == ParticipantId::OWNER;
+        self.standing(Subject::Voice(participant)).is_some_and(is_mute)
+    }
+
     /// Whether a guide has put a participant out of the call.
     pub fn is_removed(&self, participant: ParticipantId) -> bool {
         self.standing(Subject::Entry(participant)).and_then(Act::ruling) == Some(Ruling::Removed)

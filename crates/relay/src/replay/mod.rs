@@ -223,7 +223,7 @@ fn check(
             && viewers.sessions.get(&conn).is_some_and(|live| live.is_in)
             && let Some(subscribers) = viewers.by_call.get(call)
             && let Some(homes) = &subscribers.homes
-            && (subscribers.is_live()
+            && ((subscribers.is_live() && !subscribers.is_stale())
                 || !subscribers.room.decided.decisions.run().follows(homes.take.id))
             && homes.record.is_on()
         {

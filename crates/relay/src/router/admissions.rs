@@ -197,7 +197,8 @@ impl CallRouter {
         let ingest = self.call.homes.as_ref().map(|homes| homes.ingest);
         // Neither home sees the other's assignments until they are taken, so the second gives few.
         let hears_ingest = || ingest.is_some_and(|it| self.call.links.is_alive(cx.now, it));
-        let defers = request.is_local() && age < params().home_timeout && hears_ingest();
+        let is_early = request.is_local() && age < params().home_timeout;
+        let defers = (is_early || self.is_capped(request, cx)) && hears_ingest();
         // A new second home has yet to hear from the edges, which may know more of the room.
         let is_settled = self
             .call
@@ -223,6 +224,12 @@ impl CallRouter {
     pub(super) fn awaits_choices(&self, region: &str, cx: &Context<'_>) -> bool {
         let table = &self.admissions.load_table;
         table.choices() <= table.spread(region) && self.call.links.is_settling(cx.now)
+    }
+
+    /// Whether it asks to come into a call with a limit, which only one home can count towards.
+    fn is_capped(&self, request: &Request, cx: &Context<'_>) -> bool {
+        request.newcomer.is_some_and(|it| !it.is_guide)
+            && cx.shard.config.authority.max_viewers(&self.call.name).is_some()
     }
 
     /// Whether a newcomer would be one more than the call's owner allows.
@@ -360,6 +367,10 @@ impl CallRouter {
             return;
         }
         let mut homes: Vec<_> = self.call.homes.iter().flat_map(|homes| homes.relays()).collect();
+        let has_ingest = homes.first().is_some_and(|&it| !self.call.links.is_missing(cx.now, it));
+        if has_ingest && self.is_capped(request, cx) {
+            homes.truncate(1);
+        }
         homes.sort_by_key(|&home| !self.call.links.is_alive(cx.now, home));
         let mut conns = homes.into_iter().filter_map(|home| self.call.links.to(home));
         if let Some(conn) = conns.nth(request.passes) {

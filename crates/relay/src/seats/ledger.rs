@@ -40,6 +40,8 @@ struct Record {
     /// Since when two shards that are heard have both been feeding it.
     doubled_since: Option<Time>,
     passes_lock: bool,
+    /// Whether its viewer has been let in, and does not just wait for the camera.
+    is_admitted: bool,
     name: Box<str>,
 }
 
@@ -47,7 +49,15 @@ impl Record {
     fn new(now: Time) -> Self {
         let (holders, name) = Default::default();
         let (held_until, leased_until) = (now, now);
-        Self { holders, held_until, leased_until, doubled_since: None, passes_lock: false, name }
+        Self {
+            holders,
+            held_until,
+            leased_until,
+            doubled_since: None,
+            passes_lock: false,
+            is_admitted: false,
+            name,
+        }
     }
 
     fn has(&self, usages: &[SeatUse]) -> bool {
@@ -88,7 +98,7 @@ impl Ledger {
             [params().arrival_time, admission_params().assignment_timeout].map(|it| now + it);
         record.held_until = record.held_until.max(times[0]);
         record.leased_until = record.leased_until.max(times[1]);
-        record.passes_lock = passes_lock;
+        (record.passes_lock, record.is_admitted) = (passes_lock, true);
         self.due.extend(times.map(|at| (at, id)));
     }
 
@@ -120,6 +130,7 @@ impl Ledger {
         if usage > SeatUse::Unused {
             record.holders.push(Holder { reporter, shard, usage, has_lease });
             record.passes_lock = passes_lock;
+            record.is_admitted |= usage > SeatUse::Connected;
         }
         if !change.name.is_empty() {
             record.name = change.name.as_str().into();
@@ -211,9 +222,10 @@ impl Ledger {
         self.records.len() + self.in_blocks()
     }
 
-    /// Whether at least so many seats other than this one have a lease.
+    /// Whether at least so many seats other than this one have a lease, or are in the call without one.
     pub fn has_others(&self, now: Time, seat: ParticipantId, count: usize) -> bool {
-        let others = self.records.iter().filter(|&(&id, it)| id != seat && now < it.leased_until);
+        let counts = |it: &Record| now < it.leased_until || (it.is_admitted && it.is_present());
+        let others = self.records.iter().filter(|&(&id, it)| id != seat && counts(it));
         self.records.len() >= count && others.take(count).count() == count
     }
 

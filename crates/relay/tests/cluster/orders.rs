@@ -4,16 +4,17 @@ use std::sync::atomic::Ordering;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
-use panorelay_proto::room::{Order, ParticipantId, Presence, SeatState};
+use panorelay_proto::room::{Order, ParticipantId, Presence, Ruling, SeatState};
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Hello, Message, Reason};
 
 use crate::calls::{ingest, running, running_with_catalog};
 use crate::decisions::{assert_guarded, guard, leave, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
-use crate::locks::{GUS, cut_off, not_homes, stay};
+use crate::locks::{GUS, cut_off, not_homes, show, stay};
+use crate::room::{join, room, talk, voices};
 use crate::runs::order;
-use crate::tickets::{LINK, Puppet, door, hello, knock, publish, replace_link};
+use crate::tickets::{LINK, Puppet, admitted, door, hello, knock, publish, replace_link};
 use crate::world::{TOKEN, World, take};
 
 #[test]
@@ -161,4 +162,41 @@ fn one_who_knocks_is_among_the_occupants() {
         });
     }
     assert!(all.iter().any(|it| it.seat.state == SeatState::Knocking && it.seat.name == "kim"));
+}
+
+#[test]
+fn those_who_take_no_video_count_towards_the_limit() {
+    let mut world = running(2, 1000.0, 0);
+    *world.keys.max_viewers.lock().unwrap() = Some(1);
+    let ticket = admitted(&mut world, LINK);
+    let listener = show(&mut world, 0, ticket);
+    for _ in 0..400 {
+        listener.report_as(&mut world, false);
+        world.run(100);
+    }
+    assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Full));
+}
+
+#[test]
+fn a_close_that_comes_late_does_not_end_the_next_visit() {
+    let mut world = World::new(2, 1000.0).with_catalog();
+    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    let close = Order::Close { by_guide: false, opened_ms: 0 };
+    assert!(order(&mut world, 0, Some(close)).ended);
+    order(&mut world, 0, Some(Order::Open));
+    assert!(!order(&mut world, 1, Some(close)).ended);
+}
+
+#[test]
+fn the_owners_mute_silences_a_guide() {
+    let mut world = running(2, 1000.0, 0);
+    let (guide, lea) = (join(&mut world, "guide", "gus"), join(&mut world, "listener", "lea"));
+    world.run(2500);
+    let seat = room(&world, guide).you;
+    for ruling in [Ruling::Muted, Ruling::Allowed] {
+        order(&mut world, 0, Some(Order::Rule(seat, ruling)));
+        world.run(200);
+        talk(&mut world, &[guide], 500);
+        assert_eq!(voices(&world, lea).is_empty(), ruling == Ruling::Muted);
+    }
 }

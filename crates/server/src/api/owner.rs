@@ -148,7 +148,8 @@ impl Target {
         self.has_changed(&self.call)
     }
 
-    fn has_changed(&self, call: &Call) -> bool {
+    /// Whether this record shows that.
+    pub fn has_changed(&self, call: &Call) -> bool {
         self.request.as_ref().is_some_and(|it| call.changed_by.contains(it))
     }
 
@@ -187,6 +188,11 @@ impl Target {
             )));
         }
         let why = "the camera's relays or the catalog have yet to confirm that";
-        if state.pending { Err(std::io::Error::other(why).into()) } else { Ok(()) }
+        if state.pending {
+            return Err(std::io::Error::other(why).into());
+        }
+        // The record is what outlasts the catalog.
+        crate::rooms::reconcile(&self.site.directory, &self.name).await?;
+        Ok(())
     }
 }

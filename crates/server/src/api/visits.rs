@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure};
 use super::owner::{Guided, IdempotencyKey, Named, Target};
-use crate::call::{Call, Closure};
+use crate::call::{Call, ClosedBy, Closure};
 use crate::rooms;
 use crate::site::Site;
 
@@ -40,21 +40,31 @@ async fn close_call(target: Target) -> Answer {
     if target.is_retry() {
         return Ok(StatusCode::NO_CONTENT);
     }
-    let refused = refuse_cameras(&target).await;
+    // This relay may stand still at any point, while a retry is carried out and the call is opened.
+    let read = rooms::reconcile(&target.site.directory, &target.name).await;
+    let opened_ms = read.as_ref().map_or(u64::MAX, |&it| it);
+    let refused = match read {
+        Ok(_) => refuse_cameras(&target, opened_ms).await,
+        Err(error) => Err(error),
+    };
+    if target.site.directory.cached(&target.name).is_some_and(|it| target.has_changed(&it)) {
+        return Ok(StatusCode::NO_CONTENT);
+    }
     // Also if the record could not be changed, since the picture must stop.
-    target.order(Order::End).await?;
+    target.order(Order::Close { by_guide: target.asker == ClosedBy::Guide, opened_ms }).await?;
     refused?;
     target.commit(|_| ()).await
 }
 
-async fn refuse_cameras(Target { site, name, asker, .. }: &Target) -> io::Result<()> {
-    let opened_ms = rooms::reconcile(&site.directory, name).await?;
+async fn refuse_cameras(target: &Target, opened_ms: u64) -> io::Result<()> {
     let close = |call: &mut Call| {
-        let by = call.closed_by().map_or(*asker, |it| it.max(*asker));
-        call.closure = Some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) });
+        if !target.has_changed(call) {
+            let by = call.closed_by().map_or(target.asker, |it| it.max(target.asker));
+            call.closure = Some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) });
+        }
         Ok(())
     };
-    site.directory.update(name, close).await
+    target.site.directory.update(&target.name, close).await
 }
 
 /// Opens a closed call again, with no lock, mute or removal left.

@@ -27,7 +27,9 @@ impl DecisionKeeper {
                 || self.stored.has_answered.is_some()
                 || call.homes.is_some());
         let now_ms = self.clock.filter(|_| has_asked_all)?.ms(cx.now);
-        if order == Some(Order::Open) && !self.may_open(call, cx) {
+        if let Some(order @ (Order::Open | Order::Close { .. })) = order
+            && !self.is_current(call, order, cx)
+        {
             return None;
         }
         let known = &self.decisions;
@@ -36,6 +38,11 @@ impl DecisionKeeper {
             Some(Order::Lock) => decide(Decision::Lock),
             Some(Order::Unlock) => decide(Decision::Unlock),
             Some(Order::End) => decide(Decision::End),
+            Some(Order::Close { by_guide, opened_ms }) if opened_ms >= known.run().opened_ms() => {
+                // Which seat the guide has is not known.
+                let author = if by_guide { ParticipantId::MAX } else { ParticipantId::OWNER };
+                known.deciding(Decision::End, (author, None), now_ms)
+            }
             Some(Order::Open) if known.is_ended() => {
                 known.reopening(call.homes.as_ref().map(|homes| homes.take.id), now_ms)
             }
@@ -44,18 +51,22 @@ impl DecisionKeeper {
         })
     }
 
-    /// Whether it has heard, since the order to open came, if the call is ended. That order cannot be written
-    /// regardless, as it would end a run that is under way.
-    fn may_open(&mut self, call: &Call, cx: &Context<'_>) -> bool {
+    /// Whether it has heard how the call stands since an order came that depends on that. Written
+    /// regardless, such an order would end a run that is under way.
+    fn is_current(&mut self, call: &Call, order: Order, cx: &Context<'_>) -> bool {
         let waiting =
-            self.runs.opening.filter(|&(_, last)| cx.now - last < params().briefing_timeout);
+            self.runs.unanswered.filter(|&(_, last)| cx.now - last < params().briefing_timeout);
         let since = waiting.map_or(cx.now, |(since, _)| since);
         let is_evident = self.decisions.is_ended() || call.advanced > since;
         let knows = match cx.shard.catalog {
+            // The picture must stop even if the catalog is silent.
+            Some(_) if order != Order::Open => {
+                self.stored.answers >= Some(since) || cx.now - since >= params().briefing_timeout
+            }
             Some(_) => self.stored.answers >= Some(since) && (self.hears_catalog() || is_evident),
-            None => is_evident || call.links.hears_all_sought(cx.now),
+            None => order != Order::Open || is_evident || call.links.hears_all_sought(cx.now),
         };
-        self.runs.opening = (!knows).then_some((since, cx.now));
+        self.runs.unanswered = (!knows).then_some((since, cx.now));
         knows
     }
 

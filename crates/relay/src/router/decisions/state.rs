@@ -44,8 +44,8 @@ pub(super) struct Runs {
     pub disputed: Option<(Decisions, TakeId, Time)>,
     /// When the owner last asked about the call here.
     pub ordered_at: Option<Time>,
-    /// When an order to open, which has yet to be answered, was first and last given.
-    pub opening: Option<(Time, Time)>,
+    /// When an order to open or close, which has yet to be answered, was first and last given.
+    pub unanswered: Option<(Time, Time)>,
 }
 
 /// How the router stands with the catalog.

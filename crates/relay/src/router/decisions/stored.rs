@@ -39,7 +39,7 @@ impl DecisionKeeper {
             || (!self.decisions.is_empty()
                 && self.is_active(call, newcomers, cx.now)
                 && is_due(self.stored.marked_at, params().save_interval));
-        let is_awaited = self.stored.asked_at < self.runs.opening.map(|(since, _)| since);
+        let is_awaited = self.stored.asked_at < self.runs.unanswered.map(|(since, _)| since);
         if is_awaited || is_due(self.stored.asked_at, interval) || (marks && self.hears_catalog()) {
             let writes = self.stored.is_behind.then(|| self.decisions.clone());
             self.ask_catalog(call, Exchange { writes, marks }, cx);

@@ -1,0 +1,128 @@
+//! What the API has confirmed about who may be in a call holds at every relay, and lasts.
+
+use rustix::process::Signal;
+
+use super::*;
+
+impl Service {
+    /// Has `panorelay call` give an order, until that is confirmed.
+    fn command(&self, order: &str) {
+        let arguments =
+            format!("call site {order} --http {} --token={}", self.cluster.http(0), self.token);
+        eventually(order, || {
+            let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+            serde_json::from_slice::<Value>(&output.stdout).is_ok_and(|it| it["pending"] == false)
+        });
+    }
+}
+
+#[test]
+fn the_owners_lock_outlasts_the_loss_of_etcd() {
+    let mut service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    service.ask(0, "POST calls/site/lock", NONE);
+    (0..3).for_each(|relay| _ = service.ask(relay, "GET calls", NONE));
+    service.etcd.signal(Signal::KILL);
+    // Its router would write the lock again.
+    service.cluster.kill(0).unwrap();
+    service.etcd.start("empty");
+    service.cluster.restart(0).unwrap();
+    assert_eq!(service.ask(1, "GET calls/site", NONE)["locked"], true);
+}
+
+#[test]
+fn a_relay_that_cannot_read_the_catalog_takes_the_newest_records_from_the_others() {
+    let mut service = Service::new();
+    service.ask(2, "POST calls", json!({ "name": "site" }));
+    eventually("it knows the others", || {
+        let list = Command::new(PROGRAM)
+            .args(["status", "--http"])
+            .arg(service.cluster.http(2).to_string())
+            .arg(format!("--token={}", service.token))
+            .output();
+        list.unwrap().status.success()
+    });
+    service.cluster.kill(2).unwrap();
+    service.ask(0, "DELETE calls/site", NONE);
+    service.etcd.signal(Signal::KILL);
+    service.cluster.restart(2).unwrap();
+    eventually("it knows of the deletion", || {
+        service.request(2, "GET viewer/site", &NONE).0 == 401
+    });
+}
+
+#[test]
+fn a_guide_opens_what_it_has_closed_unless_the_owners_command_has_ended_it_too() {
+    let mut service = Service::new();
+    let call = service.ask(0, "POST calls", json!({ "name": "site" }));
+    for status in [204, 403] {
+        let guide = crate::serve::token_of(&call, "guide_link");
+        service.token = guide.into();
+        service.ask(0, "POST guide/close", NONE);
+        if status == 403 {
+            service.act_for("*");
+            service.command("end");
+            service.token = guide.into();
+        }
+        assert_eq!(service.retry(0, "POST guide/open", &NONE).0, status);
+    }
+}
+
+#[test]
+fn a_call_that_the_command_has_opened_takes_its_camera() {
+    let service = Service::new();
+    let call = service.ask(0, "POST calls", json!({ "name": "site" }));
+    service.ask(0, "POST calls/site/close", NONE);
+    service.command("open");
+    let ingest = service.ingest_with("spool", "--cores 2");
+    let dial = || camera(PATTERN, &ingest.url("rtmp", text(&call["stream_key"])));
+    let mut pushing = dial();
+    eventually("the camera is in", || {
+        if !pushing.is_running() {
+            pushing = dial();
+        }
+        ingest.status()["calls"]["site"]["state"] == "live"
+    });
+}
+
+#[test]
+fn a_silent_camera_is_cut_off_when_its_key_is_replaced() {
+    let service = Service::new();
+    let call = service.ask(0, "POST calls", json!({ "name": "site", "record": true }));
+    let ingest = service.ingest_with("spool", "--cores 2 --set ingest.reconnect_timeout=5000ms");
+    let pushing = camera(PATTERN, &ingest.url("rtmp", text(&call["stream_key"])));
+    ingest.saves_more("site");
+    rustix::process::kill_process(rustix::process::Pid::from_child(&pushing.0), Signal::STOP)
+        .unwrap();
+    eventually("the call ends", || ingest.status()["calls"]["site"]["state"] == "ended");
+    service.ask(0, "POST calls/site/replace-key", NONE);
+    ingest.finds_problem("site", "key");
+}
+
+#[test]
+fn a_share_link_lasts_as_asked_can_be_revoked_once_expired_and_stays_revoked() {
+    let service = Service::new();
+    assert!(service.publish("site", "--record --duration-s 1").succeeds());
+    let id = service.ask(0, "GET recordings", NONE)["recordings"][0]["id"].clone();
+    let path = format!("recordings/site/{id}/shares");
+    let mut curl = Command::new("curl");
+    curl.args(["-s", "--noproxy", "*", "--oauth2-bearer", &service.token, "-HContent-Type:"]);
+    curl.args([
+        "-d",
+        r#"{"valid_s": 1}"#,
+        &format!("http://{}/api/{path}", service.cluster.http(0)),
+    ]);
+    let mut brief = NONE;
+    eventually("it is shared", || {
+        brief = serde_json::from_slice(&curl.output().unwrap().stdout).unwrap();
+        brief["id"].is_string()
+    });
+    let now_s = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    eventually("it has expired", || brief["expires_s"].as_u64().unwrap() < now_s());
+
+    let request = format!("POST {path} once");
+    let link = service.ask(0, &request, NONE);
+    let revoke = |id| service.retry(0, &format!("DELETE {path}/{id}"), &NONE).0;
+    assert_eq!([text(&brief["id"]), text(&link["id"]), "unknown"].map(revoke), [204, 204, 404]);
+    assert_eq!(service.retry(1, &request, &NONE).0, 409);
+}
