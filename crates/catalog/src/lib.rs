@@ -12,6 +12,7 @@ mod adoption;
 mod ages;
 mod audit;
 mod catalog;
+pub mod cluster_id;
 mod encoding;
 mod handover;
 mod interface;

@@ -38,6 +38,8 @@ pub struct Update<'a> {
     pub may_have_more: bool,
     /// Whether that is its report to a rebuild.
     pub is_recovery: bool,
+    /// Whether a scan has come upon the take, so that its log may have been imported.
+    pub is_found: bool,
     /// The take's entry in its progress key.
     pub progress: Option<&'a Progress>,
     pub commit: Option<&'a Commit>,
@@ -128,6 +130,8 @@ impl Update<'_> {
         record.progress.copies.add(own, &stored.frames);
         if self.is_recovery {
             record.recover(&stored.manifest, &stored.frames);
+        } else if self.is_found && record.writers.is_empty() {
+            record.recover(&stored.manifest, &Default::default());
         }
         record.merge_manifest(&stored.manifest);
     }

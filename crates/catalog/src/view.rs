@@ -161,7 +161,9 @@ impl View {
     }
 
     fn remember_relays(&mut self) {
-        if self.is_ready() {
+        // Until its report is stored, this relay may be the only one that knows of the others.
+        let own = self.roster.get(self.relay).filter(|it| it.state != DiskState::Removed);
+        if self.is_ready() && own.map(|it| it.report.epoch) == self.memory.position.epoch {
             self.memory.relays.clear();
         }
         self.memory.relays.append(&mut self.roster.those(RelayRecord::may_be_needed));

@@ -191,12 +191,15 @@ impl Writer {
             return Some(update::read_record(&key));
         };
         let mut demands = job.take_demands(turn.is_ready);
+        let is_found = demands.scan && demands.commit.is_none();
         let update = Update {
             key: &key,
             config: turn.config,
             stored: turn.inventory.stored(&key),
             may_have_more: turn.inventory.hides_takes(),
-            is_recovery: turn.is_recovery,
+            // A take that a scan finds without a record was confirmed by another store, if by any.
+            is_recovery: turn.is_recovery || is_found && old.is_none(),
+            is_found,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),
             rank: if let Rank::Found(rank) = job.rank { Some(rank) } else { None },

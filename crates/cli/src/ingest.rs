@@ -17,6 +17,7 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 use crate::catalog::Location;
+use crate::catalog::folder::{self, Folder};
 use crate::failure::{Outcome, bad_input};
 use crate::logging;
 use crate::options::{self, Roots};
@@ -135,12 +136,17 @@ impl Args {
         keys: &Arc<Keys>,
         saving: &Saving,
     ) -> anyhow::Result<Option<Arc<Directory>>> {
-        let Some(store) = self.store.open(false)? else { return Ok(None) };
+        let Some(mut store) = self.store.open(false)? else { return Ok(None) };
         if self.address().is_unspecified() {
             return Err(bad_input(format!("relays cannot dial {}: give --advertise", self.listen)));
         }
-        let name = format!("calls-{}.jsonl", options::cluster_tag(&self.keys)?);
-        let file = saving.spool.as_ref().map(|spool| spool.folder().join(name));
+        let tag = options::cluster_tag(&self.keys)?;
+        let file = saving.spool.as_ref().map(|it| it.folder().join(format!("calls-{tag}.jsonl")));
+        if let Some(calls) = file.clone() {
+            let stamp = calls.with_file_name(format!("cluster-{tag}.json"));
+            let kept = Folder { stamp, calls, others: Vec::new(), recorder: None };
+            store = folder::admit(kept, &self.store, store)?;
+        }
         Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?.in_cluster(None))))
     }
 

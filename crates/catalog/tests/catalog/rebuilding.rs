@@ -224,3 +224,33 @@ fn takes_that_were_archived_or_erased_since_a_backup_are_not_lost_after_its_rest
     assert!(status.is_clean(), "{status:?}");
     assert_eq!(cluster.find(0, &kept).manifest.archived.frames, (0..30).into());
 }
+
+#[test]
+fn an_imported_log_owes_all_that_its_manifest_calls_saved() {
+    let mut cluster = Cluster::new("aaa");
+    for (relay, saved) in [(0, 60), (1, 90)] {
+        let take = Manifest { saved: (0..saved).into(), ..manifest("tour", 1) };
+        cluster.relays[relay].disk.write(&take, &(0..30).into());
+        cluster.restart(relay);
+        cluster.run(3.0);
+        assert_eq!(cluster.find(2, &take).manifest.saved, take.saved);
+    }
+}
+
+#[test]
+fn a_relay_that_finds_a_new_catalog_ready_still_awaits_the_relays_that_it_remembers() {
+    let mut cluster = Cluster::new("aaaa");
+    cluster.record("hall", [0, 1]);
+    cluster.run(2.0);
+    (0..3).for_each(|relay| cluster.kill(relay));
+    cluster.run(0.1);
+    cluster.store = MemoryStore::default();
+    cluster.wipe(3);
+    cluster.relays[3].catalog.set_members(&cluster.members[3..]);
+    cluster.run(4.0);
+    assert_eq!(cluster.status().state, State::Ready);
+    cluster.restart(2);
+    cluster.relays[2].catalog.set_members(&cluster.members[2..]);
+    cluster.run(4.0);
+    assert_eq!(cluster.status().awaited, [RelayId(0), RelayId(1)].into());
+}

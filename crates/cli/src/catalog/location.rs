@@ -1,15 +1,60 @@
 //! The flags that say where the catalog is: in etcd, or in a folder.
 
+use std::collections::BTreeSet;
+use std::fmt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use panorelay_node::etcd::{self, Tls, Uri};
 use panorelay_node::store::StoreClient;
+use serde::{Deserialize, Serialize};
 
 use super::process;
 use crate::failure::bad_input;
 
-#[derive(clap::Args)]
+/// Where a catalog is, without the means to reach it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Address {
+    Etcd { urls: BTreeSet<String>, cluster: String },
+    Folder(PathBuf),
+}
+
+impl Address {
+    /// Whether both are the same place, although members of etcd may have come or gone.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Etcd { urls, .. }, Self::Etcd { urls: others, .. }) => {
+                self.may_be_alias_of(other) && !urls.is_disjoint(others)
+            }
+            _ => self == other,
+        }
+    }
+
+    /// Whether both may lead to one store: etcd can have several names, and a folder several mounts.
+    pub fn may_be_alias_of(&self, other: &Self) -> bool {
+        let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        match (self, other) {
+            (Self::Etcd { cluster, .. }, Self::Etcd { cluster: other, .. }) => cluster == other,
+            (Self::Folder(path), Self::Folder(other)) => inode(path) == inode(other),
+            _ => false,
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Etcd { urls, cluster } => {
+                write!(out, "{} with --cluster {cluster}", Vec::from_iter(urls.clone()).join(","))
+            }
+            Self::Folder(path) => write!(out, "{}", path.display()),
+        }
+    }
+}
+
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "etcd and the catalog")]
 pub struct Location {
     // Lets relays on several machines record, and join and leave without an edit to each one's list.
@@ -74,6 +119,31 @@ impl Location {
             return Err(bad_input(format!("there is no catalog in {}", folder.display())));
         }
         self.open(false)?.ok_or_else(|| bad_input("give --config, --etcd or --catalog"))
+    }
+
+    /// Where the store is. One must be named and open.
+    pub(super) fn address(&self) -> Address {
+        match &self.catalog {
+            Some(folder) => Address::Folder(folder.canonicalize().unwrap_or(folder.clone())),
+            None => {
+                let urls = self.etcd.iter().map(Uri::to_string).collect();
+                Address::Etcd { urls, cluster: self.cluster.clone() }
+            }
+        }
+    }
+
+    /// Another store, with the same certificates. It makes no folder and starts no process.
+    pub(super) fn open_other(&self, address: &Address) -> Option<StoreClient> {
+        match address {
+            Address::Folder(folder) if !panorelay_node::store::exists(folder) => None,
+            Address::Folder(folder) => StoreClient::local(folder, || ()).ok(),
+            Address::Etcd { urls, cluster } => {
+                let urls = Vec::from_iter(urls.iter().flat_map(|it| url(it)));
+                let config =
+                    etcd::Config { urls, cluster: cluster.clone(), ..self.etcd_config(None) };
+                (!config.urls.is_empty()).then(|| StoreClient::etcd(&config))
+            }
+        }
     }
 
     /// How to reach etcd.

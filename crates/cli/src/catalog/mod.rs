@@ -1,6 +1,7 @@
 //! `panorelay catalog`: looks after the record of what is saved. It works on the store itself, so no
 //! relay need be running.
 
+pub mod folder;
 mod location;
 mod process;
 
@@ -67,6 +68,11 @@ fn change(
     let store = location.open_existing()?;
     for _ in 0..ATTEMPTS {
         let overview = Overview::read(store.transact_blocking(Overview::ops())?)?;
+        if overview.status().epoch.is_none() {
+            return Err(bad_input(
+                "no relay has used this catalog: give the relays' own --cluster, or their --config",
+            ));
+        }
         if took_effect(&store.transact_blocking(plan(&overview)?)?) {
             return Ok(());
         }

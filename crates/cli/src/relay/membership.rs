@@ -8,6 +8,7 @@ use panorelay_proto::member::{Member, RelayId};
 use tokio::sync::oneshot;
 
 use crate::catalog::Location;
+use crate::catalog::folder::MEMBERS;
 use crate::failure::bad_input;
 
 #[derive(clap::Args)]
@@ -42,7 +43,7 @@ impl Args {
         let (leave, leaving) = oneshot::channel::<()>();
         let mut in_etcd = None;
         if self.store.is_etcd() {
-            let last_known = self.members.clone().or(recordings.map(|it| it.join("members.jsonl")));
+            let last_known = self.members.clone().or(recordings.map(|it| it.join(MEMBERS)));
             let membership = Membership::new(self.store.etcd_config(last_known), control);
             in_etcd = Some(runtime.spawn(membership.map_err(bad_input)?.run(leaving)));
         } else if let Some(path) = self.members.clone() {

@@ -18,6 +18,7 @@ use panorelay_media::test_clip;
 use panorelay_node::http::Page;
 use panorelay_node::recording::{Archive, ArchiveError, ArchiveUser, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
+use panorelay_node::store::StoreClient;
 use panorelay_node::{clock, local, socket};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::{Rate, TimeDelta};
@@ -25,6 +26,7 @@ use panorelay_recorder::Redundancy;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
+use crate::catalog::folder::{self, Folder};
 use crate::failure::{Outcome, bad_input};
 use crate::signals::{ASK_EVERY, Stop};
 use crate::{logging, options};
@@ -209,6 +211,7 @@ impl Args {
             Archive::ensure_not_needed(folder).map_err(bad_input)?;
         }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
+        let catalog = catalog.map(|catalog| self.admit_folder(catalog)).transpose()?;
         Ok(Settings {
             member: Member {
                 zone: self.zone.clone(),
@@ -235,6 +238,20 @@ impl Args {
             decisions: self.decisions_file()?,
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
         })
+    }
+
+    /// Makes sure that what the relay has kept is of the catalog's cluster.
+    fn admit_folder(&self, catalog: StoreClient) -> anyhow::Result<StoreClient> {
+        let stamp = self.lasting_path("cluster", ".json")?;
+        let Some((stamp, calls)) = stamp.zip(self.lasting_path("calls", ".jsonl")?) else {
+            return Ok(catalog);
+        };
+        let mut others = Vec::new();
+        for (stem, extension) in [("decisions", ".json"), ("usage", ".d"), ("mp4-exports", "")] {
+            others.extend(self.lasting_path(stem, extension)?);
+        }
+        let recorder = self.recordings.as_ref().map(|_| RelayId(self.id));
+        folder::admit(Folder { stamp, calls, others, recorder }, &self.membership.store, catalog)
     }
 
     /// Where a self-signed certificate is kept. On loopback it is needed only beside recordings,

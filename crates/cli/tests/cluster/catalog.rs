@@ -448,3 +448,12 @@ fn the_catalog_is_found_by_a_relays_settings_file() {
     eventually("it is known", || remove(7).status.success());
     assert!(String::from_utf8(remove(8).stderr).unwrap().contains("knows no relay 8"));
 }
+
+#[test]
+fn a_cluster_that_does_not_exist_is_not_rebuilt() {
+    let site = Site::new(2);
+    let (url, arguments) = (site.etcd.url(), site.etcd.arguments());
+    let output = site.run(&format!("catalog rebuild --cluster misspelt --etcd {url} {arguments}"));
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no relay has used"), "{output:?}");
+}

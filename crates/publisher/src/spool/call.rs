@@ -22,6 +22,10 @@ pub(crate) struct CallSpool {
     folder: PathBuf,
     destination: Destination,
     takes: BTreeMap<Key, TakeFolder>,
+    /// The last take that it has begun, and not resumed.
+    begun: Option<Key>,
+    /// If its takes are made of a stream's backlog: the numbers of that stream's cluster.
+    backlog_cluster: Option<Vec<u64>>,
     /// What has gone wrong since these were last taken.
     pub problems: Vec<String>,
     /// What the user should know of takes that stay in the spool.
@@ -32,7 +36,22 @@ impl CallSpool {
     pub fn new(spool: Spool, call: &CallName, destination: Destination) -> Self {
         let folder = spool.folder().join(call.as_str());
         let (takes, problems, notices) = Default::default();
-        Self { spool, folder, destination, takes, problems, notices }
+        Self {
+            spool,
+            folder,
+            destination,
+            takes,
+            begun: None,
+            backlog_cluster: None,
+            problems,
+            notices,
+        }
+    }
+
+    /// Makes its takes those of the cluster with these numbers, which they have never met themselves.
+    pub fn for_backlog(mut self, cluster: Vec<u64>) -> Self {
+        self.backlog_cluster = Some(cluster);
+        self
     }
 
     /// Takes over the takes that no publisher is saving, oldest first.
@@ -114,17 +133,23 @@ impl CallSpool {
     fn checkpoint(
         &mut self,
         key: &Key,
-        state: Box<TakeState>,
+        mut state: Box<TakeState>,
         needed: &FrameSet,
         sync: bool,
     ) -> io::Result<()> {
         let take = match self.takes.entry(key.clone()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
+                self.begun = Some(key.clone());
                 let name = format!("{}-{}", key.take.0, key.camera.unwrap_or_default());
                 entry.insert(TakeFolder::create(self.folder.join(name))?)
             }
         };
+        if let Some(cluster) = &self.backlog_cluster {
+            state.cluster.clone_from(cluster);
+        } else if self.begun.as_ref() == Some(key) && !state.cluster.is_empty() {
+            self.spool.cluster.lock().clone_from(&state.cluster);
+        }
         let destination = self.destination.clone();
         let written = take.write_state(&StateFile::First { destination, state });
         // On a full disk, only this makes room for the next state.

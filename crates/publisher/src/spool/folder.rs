@@ -27,6 +27,8 @@ pub struct Spool {
     pub(super) is_shared: bool,
     /// The takes that this process has found it cannot resume.
     pub(super) set_aside: Arc<Mutex<BTreeSet<PathBuf>>>,
+    /// The random numbers of the cluster that this process's own takes have last met.
+    pub(super) cluster: Arc<Mutex<Vec<u64>>>,
 }
 
 impl Spool {
@@ -37,7 +39,13 @@ impl Spool {
             let why = format!("cannot write the spool {}: {error}", folder.display());
             io::Error::new(error.kind(), why)
         })?;
-        Ok(Self { folder, limit_bytes, is_shared: false, set_aside: Arc::default() })
+        Ok(Self {
+            folder,
+            limit_bytes,
+            is_shared: false,
+            set_aside: Arc::default(),
+            cluster: Arc::default(),
+        })
     }
 
     /// The spool of this service or user, whatever clusters it publishes to.
@@ -46,7 +54,13 @@ impl Spool {
         let in_home = || env::home_dir().unwrap_or_default().join(".local/state");
         let of_user = || path_in("XDG_STATE_HOME").unwrap_or_else(in_home).join("panorelay");
         let folder = path_in("STATE_DIRECTORY").unwrap_or_else(of_user).join("spool");
-        Self { folder, limit_bytes, is_shared: true, set_aside: Arc::default() }
+        Self {
+            folder,
+            limit_bytes,
+            is_shared: true,
+            set_aside: Arc::default(),
+            cluster: Arc::default(),
+        }
     }
 
     /// Where it is.

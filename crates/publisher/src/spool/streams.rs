@@ -20,6 +20,7 @@ use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;
 use panorelay_proto::units::Time;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::call::CallSpool;
@@ -31,6 +32,8 @@ use crate::new_take_id;
 use crate::report::Report;
 
 const EXTENSION: &str = "stream";
+/// In a log's folder: the random numbers of its cluster, once a take has met that.
+const CLUSTER_FILE: &str = "cluster.json";
 
 /// What `stream.json` holds.
 #[derive(Serialize, Deserialize)]
@@ -52,7 +55,13 @@ impl Spool {
         let name =
             format!("{:.16}.{EXTENSION}", blake3::hash(Keys::generate().as_bytes()).to_hex());
         let path = self.folder().join(call.as_str()).join(name);
-        let folder = NewLog { spool: self.clone(), path, destination, lock: OnceLock::new() };
+        let folder = NewLog {
+            spool: self.clone(),
+            path,
+            destination,
+            lock: OnceLock::new(),
+            cluster: Mutex::default(),
+        };
         let setup =
             LogSetup { fisheye_fov_deg, first_take: new_take_id(), max_width, provenance: None };
         StreamLog::start(folder, setup)
@@ -66,9 +75,23 @@ struct NewLog {
     destination: Destination,
     /// Its `stream.json`, once that has been made.
     lock: OnceLock<File>,
+    /// What its [`CLUSTER_FILE`] has.
+    cluster: Mutex<Vec<u64>>,
 }
 
 impl NewLog {
+    fn note_cluster(&self) -> io::Result<()> {
+        let (met, mut noted) = (self.spool.cluster.lock().clone(), self.cluster.lock());
+        if *noted != met {
+            let mut file = File::create(self.path.join("cluster.new"))?;
+            file.write_all(&serde_json::to_vec(&met)?)?;
+            file.sync_data()?;
+            fs::rename(self.path.join("cluster.new"), self.path.join(CLUSTER_FILE))?;
+            *noted = met;
+        }
+        Ok(())
+    }
+
     fn create(&self) -> io::Result<()> {
         if self.lock.get().is_none() {
             create_private(&self.path)?;
@@ -90,6 +113,8 @@ impl LogFolder for NewLog {
 
     fn prepare(&self, bytes: u64) -> io::Result<()> {
         let prepared = self.create().and_then(|()| self.spool.check_room(bytes, 1));
+        // The next write tries again, and the stream matters more.
+        self.note_cluster().ok();
         prepared.map_err(|error| io::Error::other(self.spool.describe(&error)))
     }
 
@@ -139,14 +164,25 @@ fn encode_log(config: &Config, spool: &Spool, folder: &Path) -> anyhow::Result<b
         (config.report)(Report::Notice(spool.leave_to_other_cluster(folder.into())));
         return Ok(false);
     }
+    let cluster = cluster_of(spool, folder)?;
     let backlogs = Backlog::find(folder)?;
     for backlog in &backlogs {
-        let takes = CallSpool::new(spool.clone(), &config.call, destination.clone());
+        let takes = CallSpool::new(spool.clone(), &config.call, destination.clone())
+            .for_backlog(cluster.clone());
         encode_backlog(config, backlog, folder, takes)?;
     }
     StreamLog::await_closing();
     remove(folder)?;
     Ok(!backlogs.is_empty())
+}
+
+/// The numbers of the cluster that a log is meant for. A spool that was named is meant for any.
+fn cluster_of(spool: &Spool, log: &Path) -> io::Result<Vec<u64>> {
+    match fs::read(log.join(CLUSTER_FILE)) {
+        Ok(json) if spool.is_shared => Ok(serde_json::from_slice(&json)?),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(Vec::new()),
+    }
 }
 
 fn encode_backlog(
@@ -261,4 +297,52 @@ fn write(now: Time, uploader: &mut Uploader, spool: &mut CallSpool) -> anyhow::R
     }
     ensure!(spool.problems.is_empty(), spool.problems.join("; "));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_client::camera::{SpoolRequest, TakeState};
+    use panorelay_proto::recording::Manifest;
+
+    use super::*;
+
+    fn publisher(spool: &Spool, port: u16, token: &str) -> CallSpool {
+        let destination = Destination::new(&[([127, 0, 0, 1], port).into()], token);
+        CallSpool::new(spool.clone(), &"hall".parse().unwrap(), destination)
+    }
+
+    fn begin_take(takes: &mut CallSpool, cluster: Vec<u64>) {
+        let manifest = Manifest::new("hall".parse().unwrap(), panorelay_proto::sample::take());
+        let (secret, ticket, end, unsaved, unconfirmed, unconfirmed_by_level, needed) =
+            Default::default();
+        let key = manifest.key();
+        let state = TakeState {
+            manifest,
+            secret,
+            ticket,
+            cluster,
+            end,
+            unsaved,
+            unconfirmed,
+            unconfirmed_by_level,
+        };
+        takes.serve(&key, SpoolRequest::Checkpoint { state: state.into(), needed, sync: false });
+    }
+
+    #[test]
+    fn a_take_that_is_made_of_a_backlog_belongs_to_the_cluster_that_its_stream_was_sent_to() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let [live, mut later] =
+            ["live", "later"].map(|it| Spool::open(folder.path().join(it), u64::MAX).unwrap());
+        later.is_shared = true;
+        let (path, destination) = (live.folder().join("log"), Destination::new(&[], ""));
+        let (lock, cluster) = Default::default();
+        let log = NewLog { spool: live.clone(), path, destination, lock, cluster };
+        begin_take(&mut publisher(&live, 1, ""), vec![7]);
+        log.prepare(0).unwrap();
+
+        let cluster = cluster_of(&later, &log.path).unwrap();
+        begin_take(&mut publisher(&later, 1, "").for_backlog(cluster), Vec::new());
+        assert_eq!(publisher(&later, 1, "").adopt()[0].state.cluster, [7]);
+    }
 }

@@ -11,8 +11,10 @@ use panorelay_recorder::DiskEvent;
 
 use super::log;
 
-const DISK: &str = "disk";
-const CATALOG_MEMORY: &str = "catalog-memory";
+/// The file that names the disk and its relay.
+pub const DISK: &str = "disk";
+/// The file of what the catalog has asked it to remember.
+pub const CATALOG_MEMORY: &str = "catalog-memory";
 
 /// What a folder says of itself at the start. Call it before anything else is written there.
 pub(super) fn identify(folder: &Path, relay: RelayId) -> io::Result<DiskEvent> {
@@ -25,13 +27,18 @@ pub(super) fn identify(folder: &Path, relay: RelayId) -> io::Result<DiskEvent> {
 /// Reads the folder's id, or else makes and syncs one. A folder that was another relay's gets a new
 /// id too, so that a copy and its original cannot pass for one disk.
 fn disk_id(folder: &Path, relay: RelayId) -> io::Result<DiskId> {
-    let (path, suffix) = (folder.join(DISK), format!(" of relay {relay}\n"));
-    let stored = String::from_utf8(read_if_there(&path)?).unwrap_or_default();
-    if let Some(id) = stored.strip_suffix(&suffix).and_then(|id| id.parse().ok()) {
+    if let Some((id, _)) = stored_disk(folder)?.filter(|&(_, owner)| owner == relay) {
         return Ok(id);
     }
     let id = DiskId(u64::from_be_bytes(random()?));
-    replace_durably(&path, format!("{id}{suffix}").as_bytes()).map(|()| id)
+    replace_durably(&folder.join(DISK), format!("{id} of relay {relay}\n").as_bytes()).map(|()| id)
+}
+
+/// A folder's id and the relay that it was made for, unless it has none or that is damaged.
+pub fn stored_disk(folder: &Path) -> io::Result<Option<(DiskId, RelayId)>> {
+    let stored = String::from_utf8(read_if_there(&folder.join(DISK))?).unwrap_or_default();
+    let parts = stored.strip_suffix('\n').and_then(|line| line.split_once(" of relay "));
+    Ok(parts.and_then(|(id, relay)| Some((id.parse().ok()?, RelayId(relay.parse().ok()?)))))
 }
 
 /// Keeps `memory` for the next start.
@@ -47,7 +54,7 @@ fn read_if_there(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// Whenever the power fails, the file is as it was, or has all of `bytes`.
-pub(super) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let fresh = path.with_extension("new");
     let mut file = File::create(&fresh)?;
     file.write_all(bytes)?;
@@ -57,7 +64,7 @@ pub(super) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Bytes that nobody can foresee.
-pub(super) fn random<const N: usize>() -> io::Result<[u8; N]> {
+pub fn random<const N: usize>() -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     let filled = ring::rand::SecureRandom::fill(&ring::rand::SystemRandom::new(), &mut bytes);
     filled.map(|()| bytes).map_err(|_| io::Error::other("the system has no random numbers"))

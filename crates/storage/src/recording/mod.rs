@@ -5,7 +5,7 @@ mod client;
 mod crc;
 mod disk;
 mod fetched;
-mod identity;
+pub mod identity;
 mod index;
 mod log;
 mod record;

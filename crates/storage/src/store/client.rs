@@ -3,20 +3,27 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use panorelay_store::{Applied, Op, Reply, Request, StoreError, check_limits};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::RUNTIME;
 use super::etcd::EtcdStore;
 use super::local::LocalStore;
 use panorelay_membership::etcd::Config;
 
+/// How long a transaction waits for a client that is held back.
+const RELEASE_WAIT: Duration = Duration::from_millis(500);
+
 /// A handle on the store. It connects by itself, and never repeats a transaction.
 #[derive(Clone)]
 pub struct StoreClient {
     backend: Arc<Backend>,
     trouble: watch::Sender<Option<String>>,
+    /// Whether it may run transactions, if it was [held back](Self::held_back).
+    is_released: Option<watch::Receiver<bool>>,
 }
 
 enum Backend {
@@ -40,7 +47,25 @@ impl StoreClient {
     }
 
     fn new(backend: Backend) -> Self {
-        Self { backend: Arc::new(backend), trouble: watch::Sender::new(None) }
+        Self { backend: Arc::new(backend), trouble: watch::Sender::new(None), is_released: None }
+    }
+
+    /// A handle on the same store, for which that is out of reach until the function is called.
+    pub fn held_back(&self) -> (Self, impl FnOnce() + Send + use<>) {
+        let (release, is_released) = watch::channel(false);
+        let held = Self { is_released: Some(is_released), ..self.clone() };
+        (held, move || _ = release.send_replace(true))
+    }
+
+    async fn await_release(&self) -> Result<(), StoreError> {
+        let is_held = |it: &&watch::Receiver<bool>| !*it.borrow();
+        let Some(mut released) = self.is_released.as_ref().filter(is_held).cloned() else {
+            return Ok(());
+        };
+        if let Ok(Ok(_)) = timeout(RELEASE_WAIT, released.wait_for(|&it| it)).await {
+            return Ok(());
+        }
+        Err(StoreError::Unavailable(self.trouble().unwrap_or("it has yet to answer".into())))
     }
 
     /// Returns at once. `tell` is called later, exactly once, on a thread that it must not block.
@@ -54,6 +79,7 @@ impl StoreClient {
     /// Runs a transaction, or gives up on it within a few seconds.
     pub async fn transact(&self, ops: Vec<Op>) -> Result<Applied, StoreError> {
         check_limits(&ops)?;
+        self.await_release().await?;
         let result = match &*self.backend {
             Backend::Etcd(store) => store.transact(ops).await,
             Backend::Local(store) => store.transact(ops).await,

@@ -37,6 +37,14 @@ impl FoundLog {
     }
 }
 
+/// What a log with a manifest turned out to be.
+enum Loaded {
+    /// A take, with the frames that the log adds.
+    Take(Manifest, FrameSet),
+    /// An earlier release's log of a take that has another, as after an import.
+    SecondLog(Manifest),
+}
+
 /// What stands for a take whose log is named by its number, until a manifest says whose it is.
 fn unnamed(key: &Key) -> Key {
     Key { camera: Some(CameraId::default()), ..key.clone() }
@@ -71,7 +79,60 @@ impl Store {
         }
         let mut unread = Vec::from_iter(std::mem::take(&mut self.unread));
         unread.sort_by_key(|(key, _)| key.camera == Some(CameraId::default()));
-        unread.into_iter().filter_map(|(key, take)| self.load_take(key, take)).collect()
+        let mut takes = Vec::new();
+        for (key, take) in unread {
+            match self.load_take(key.clone(), take) {
+                Some(Loaded::Take(manifest, frames)) => takes.push((manifest, frames)),
+                Some(Loaded::SecondLog(manifest)) => self.join_logs(&key, manifest, &mut takes),
+                None => {}
+            }
+        }
+        takes
+    }
+
+    /// Makes the log that is named by a take's number a part of its other log, and adds what it holds
+    /// to `takes`. What cannot be renamed counts as unread.
+    fn join_logs(&mut self, old: &Key, manifest: Manifest, takes: &mut Vec<(Manifest, FrameSet)>) {
+        let key = manifest.key();
+        let segments = self.rename_segments(old, &key);
+        let mut take = self.unread.remove(&key).unwrap_or_default();
+        take.segments.extend(segments);
+        let Some(Loaded::Take(mut manifest, mut frames)) = self.load_take(key.clone(), take) else {
+            return;
+        };
+        let is_same = |it: &Manifest| it.take.id == key.take && it.key() == key;
+        if let Some(at) = takes.iter().position(|(other, _)| is_same(other)) {
+            let (other, held) = takes.swap_remove(at);
+            manifest.merge(&other);
+            frames.add(&held);
+        }
+        if manifest.deleted {
+            self.write_manifest(Box::new(manifest.clone()));
+            frames = FrameSet::default();
+        }
+        takes.push((manifest, frames));
+    }
+
+    /// Puts one log's segments after another's, and returns their new numbers.
+    fn rename_segments(&mut self, old: &Key, key: &Key) -> Vec<u32> {
+        let sizes = self.segments.remove(old).unwrap_or_default();
+        self.marks.remove(old);
+        self.unread.remove(old);
+        self.unproven.remove(old);
+        self.doubtful.remove(old);
+        let last = self.segments.get(key).and_then(|it| it.entries().last());
+        let (first, mut renamed) = (last.map_or(0, |(last, _)| last + 1), Vec::new());
+        for (new, &(segment, bytes)) in (first..).zip(sizes.entries()) {
+            self.used_bytes -= bytes;
+            let path = self.index.path(old, segment);
+            if let Err(error) = fs::rename(&path, self.index.path(key, new)) {
+                tracing::error!("cannot rename {}, and will try again: {error}", path.display());
+                self.unread.entry(old.clone()).or_default().segments.insert(segment);
+            } else {
+                renamed.push(new);
+            }
+        }
+        renamed
     }
 
     /// Reads or makes the disk's id.
@@ -134,7 +195,7 @@ impl Store {
     }
 
     /// Without a manifest, a take's frames cannot be spoken of.
-    fn load_take(&mut self, mut key: Key, take: UnreadTake) -> Option<(Manifest, FrameSet)> {
+    fn load_take(&mut self, mut key: Key, take: UnreadTake) -> Option<Loaded> {
         let mut found = self.read_segments(&key, &take);
         self.weigh_doubtful(&key, &mut found);
         let FoundLog { manifest, frames, unconfirmed, failed, .. } = found;
@@ -154,20 +215,16 @@ impl Store {
         let manifest = Manifest { call: key.call.clone(), ..manifest? };
         if manifest.key() != key {
             if !self.adopt_old_log(&manifest.key()) {
-                tracing::error!(
-                    "{} is left out, since its take has another log",
-                    self.index.path(&key, 0).display()
-                );
-                return None;
+                return Some(Loaded::SecondLog(manifest));
             }
             key = manifest.key();
         }
         if manifest.deleted && !(frames.is_empty() && unconfirmed.is_empty()) {
             // The power failed in the middle of erasing it.
             self.write_manifest(Box::new(manifest.clone()));
-            return Some((manifest, FrameSet::default()));
+            return Some(Loaded::Take(manifest, FrameSet::default()));
         }
-        Some((manifest, self.add_to_index(&key, frames, unconfirmed)))
+        Some(Loaded::Take(manifest, self.add_to_index(&key, frames, unconfirmed)))
     }
 
     fn read_segments(&mut self, key: &Key, take: &UnreadTake) -> FoundLog {

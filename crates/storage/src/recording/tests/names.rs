@@ -73,6 +73,27 @@ fn an_old_log_without_an_intact_manifest_is_erased_with_its_take() {
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
 }
 
+#[test]
+fn an_old_log_that_is_put_beside_its_takes_new_one_is_read_and_erased_with_it() {
+    let folder = TempDir::new().unwrap();
+    add(&mut load(&folder).0, of_camera("old"), 2);
+    let imported = Manifest { saved: (0..3).into(), ..*of_camera("old") };
+    write_old_log(&folder, std::slice::from_ref(&imported));
+    let (mut store, takes) = load(&folder);
+    assert_eq!(takes, [(imported.clone(), (0..3).into())]);
+    add(&mut store, of_camera("old"), 3);
+    drop(store);
+    let (mut store, takes) = load(&folder);
+    assert_eq!(takes, [(imported.clone(), (0..4).into())]);
+    store.write_manifest(Manifest { deleted: true, ..imported.clone() }.into());
+    drop(store);
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+
+    write_old_log(&folder, &[imported]);
+    assert!(matches!(&load(&folder).1[..], [(take, held)] if take.deleted && held.is_empty()));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+}
+
 fn identify(folder: &TempDir, relay: u32) -> (DiskId, bool, Vec<u8>) {
     match identity::identify(folder.path(), RelayId(relay)).unwrap() {
         DiskEvent::Named { id, is_new, memory } => (id, is_new, memory),

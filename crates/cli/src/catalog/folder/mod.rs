@@ -1,0 +1,200 @@
+//! Keeps a folder of one cluster from giving orders to another.
+//!
+//! A node compares its folder with the catalog before it reads the one or writes to the other. Of
+//! another cluster's folder it uses only the recordings.
+
+mod files;
+mod verdict;
+
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use panorelay_catalog::admin::took_effect;
+use panorelay_catalog::cluster_id::{self, Cluster};
+use panorelay_node::store::StoreClient;
+use panorelay_store::Outcome;
+
+use self::files::Stamp;
+pub use self::files::{Folder, MEMBERS};
+use self::verdict::{Evidence, Verdict};
+use super::location::Location;
+use crate::failure::{bad_input, report};
+
+/// How long a start waits for the catalog that the folder has used before, and for any other.
+const USUAL_WAIT: Duration = Duration::from_millis(500);
+const WAIT_AFTER_MOVE: Duration = Duration::from_secs(4);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// How often a node makes sure that the catalog still has the cluster's ids.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// Every running relay has a heartbeat within this time.
+const HEARTBEAT_WAIT: Duration = Duration::from_millis(2500);
+
+/// One node's comparison of its folder with its catalog.
+struct Check {
+    folder: Folder,
+    stamp: Option<Stamp>,
+    evidence: Evidence,
+    location: Location,
+    store: StoreClient,
+}
+
+/// Sets aside what another cluster has left in a folder, and keeps that stamped from then on. Returns
+/// the client that the node must use.
+///
+/// Live calls never wait for the catalog, so a node that cannot reach it starts on its folder as it is.
+/// Its client then runs nothing until the comparison is made, and a foreign folder ends the process.
+pub fn admit(
+    folder: Folder,
+    location: &Location,
+    store: StoreClient,
+) -> anyhow::Result<StoreClient> {
+    let stamp = folder.read_stamp();
+    let evidence = folder.evidence(stamp.as_ref(), &location.address());
+    let has_moved = evidence.is_renumbered || evidence.has_records && !evidence.has_same_address;
+    let answer = read_cluster(store.clone())?;
+    let early = answer.recv_timeout(if has_moved { WAIT_AFTER_MOVE } else { USUAL_WAIT }).ok();
+    let (held, release) = store.held_back();
+    let mut check = Check { folder, stamp, evidence, location: location.clone(), store };
+    let ids = early.map(|cluster| check.settle(&cluster)).transpose()?;
+    if check.evidence.is_renumbered {
+        check.folder.renumber().context("cannot give the recordings' folder to this relay")?;
+    }
+    thread::Builder::new().name("cluster-id".into()).spawn(move || {
+        let ids = ids.unwrap_or_else(|| {
+            check.settle_late(&answer.recv().expect("its reader ends only with an answer"))
+        });
+        check.keep_stamped(ids, release);
+    })?;
+    Ok(held)
+}
+
+/// Reads the catalog on another thread, until it answers.
+fn read_cluster(store: StoreClient) -> std::io::Result<mpsc::Receiver<Cluster>> {
+    let (sender, answer) = mpsc::channel();
+    thread::Builder::new().name("cluster-id".into()).spawn(move || {
+        loop {
+            match store.transact_blocking(Cluster::ops()).map(Cluster::read) {
+                Ok(Ok(cluster)) => return sender.send(cluster).ok(),
+                Ok(Err(error)) => {
+                    tracing::error!(%error, "cannot tell which cluster the catalog belongs to");
+                    thread::sleep(CHECK_EVERY);
+                }
+                // The store's client logs its outages.
+                Err(_) => thread::sleep(RETRY_AFTER),
+            }
+        }
+    })?;
+    Ok(answer)
+}
+
+impl Check {
+    /// Acts on the verdict, and returns the ids that the cluster is known by.
+    fn settle(&mut self, cluster: &Cluster) -> anyhow::Result<BTreeSet<u64>> {
+        let path = self.folder.path().display();
+        match self.evidence.verdict(cluster) {
+            Verdict::Own => {
+                self.ensure_former_catalog_is_unused(cluster)?;
+                Ok(&cluster.ids | &self.evidence.known_ids())
+            }
+            Verdict::Foreign => {
+                let blame = || format!("cannot set another cluster's records aside in {path}");
+                let aside = self.folder.set_aside().with_context(blame)?;
+                tracing::warn!(
+                    "{path} was another cluster's, so only its recordings are used. Its calls, \
+                     revocations and members are set aside in {}",
+                    aside.display()
+                );
+                self.stamp = None;
+                Ok(cluster.ids.clone())
+            }
+            Verdict::Conflict => Err(bad_input(format!(
+                "the catalog was replaced since {path} was last used, and both have calls. To \
+                 import only this folder's recordings, give the relay a new id. To bring back its \
+                 calls and revocations, stop all relays, empty the catalog, and start this one first"
+            ))),
+        }
+    }
+
+    /// The same for a node that already goes by its folder, and so cannot do without it.
+    fn settle_late(&mut self, cluster: &Cluster) -> BTreeSet<u64> {
+        match self.settle(cluster) {
+            Ok(ids) if self.evidence.verdict(cluster) == Verdict::Own => return ids,
+            Ok(_) => tracing::error!("it had started on those records: start it again"),
+            Err(error) => _ = report(&error),
+        }
+        std::process::exit(1)
+    }
+
+    /// A cluster with two catalogs would confirm frames in one that reads of the other leave out.
+    fn ensure_former_catalog_is_unused(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let has_moved = !self.evidence.has_same_address && self.folder.recorder.is_some();
+        let Some(stamp) = self.stamp.as_ref().filter(|_| has_moved) else { return Ok(()) };
+        let may_be_same = stamp.catalog.may_be_alias_of(&self.location.address());
+        if may_be_same && self.evidence.is_known_to(cluster) {
+            return Ok(());
+        }
+        let former = self.location.open_other(&stamp.catalog);
+        if former.is_some_and(|store| is_in_use(&store, &stamp.ids).unwrap_or(false)) {
+            return Err(bad_input(format!(
+                "{} belongs to a cluster whose other relays still use the catalog in {}. Give all \
+                 relays the same catalog, and stop them all to move it. To import the folder's \
+                 recordings into a cluster that runs, give the relay a new id",
+                self.folder.path().display(),
+                stamp.catalog
+            )));
+        }
+        Ok(())
+    }
+
+    /// Keeps the same ids in the catalog and the stamp, for ever. The catalog gets them before the
+    /// node may `release` anything else to it, unless it takes no writes.
+    fn keep_stamped(mut self, mut ids: BTreeSet<u64>, release: impl FnOnce()) {
+        self.share_ids(&mut ids).ok();
+        release();
+        let (catalog, mut has_warned) = (self.location.address(), false);
+        loop {
+            let stamp = Stamp { ids: ids.clone(), catalog: catalog.clone() };
+            if !ids.is_empty() && self.stamp.as_ref() != Some(&stamp) {
+                match self.folder.write_stamp(&stamp) {
+                    Ok(()) => self.stamp = Some(stamp),
+                    Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                    Err(error) => tracing::warn!(%error, "cannot keep the cluster's id on disk"),
+                }
+            }
+            thread::sleep(CHECK_EVERY);
+            self.share_ids(&mut ids).ok();
+        }
+    }
+
+    /// Gives the catalog the ids that it lacks, and takes those that it has.
+    fn share_ids(&self, ids: &mut BTreeSet<u64>) -> anyhow::Result<()> {
+        loop {
+            let read = self.store.transact_blocking(cluster_id::get_ids())?;
+            let (stored, revision) = cluster_id::read_ids(read)?;
+            let mut all = &stored | ids;
+            if all.is_empty() {
+                all.insert(u64::from_be_bytes(panorelay_node::recording::identity::random()?));
+            }
+            let put = || self.store.transact_blocking(cluster_id::put_ids(&all, revision));
+            if all == stored || took_effect(&put()?) {
+                *ids = all;
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Whether a catalog has one of these ids, and a relay that runs.
+fn is_in_use(store: &StoreClient, ids: &BTreeSet<u64>) -> anyhow::Result<bool> {
+    let read = store.transact_blocking(cluster_id::get_ids())?;
+    let now = read.revision;
+    if cluster_id::read_ids(read)?.0.is_disjoint(ids) {
+        return Ok(false);
+    }
+    thread::sleep(HEARTBEAT_WAIT);
+    let has_any = |it: &Outcome| matches!(it, Outcome::Listed(page) if !page.entries.is_empty());
+    Ok(store.transact_blocking(cluster_id::list_heartbeats(now))?.outcomes.iter().any(has_any))
+}

@@ -1,0 +1,133 @@
+//! Decides whether a node's folder was written by the cluster whose catalog the node now uses.
+
+use std::collections::BTreeSet;
+
+use panorelay_catalog::cluster_id::Cluster;
+use panorelay_proto::member::RelayId;
+
+/// What a folder showed of its past when the node started.
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    /// The ids of its cluster. A folder of an earlier release has none.
+    pub ids: BTreeSet<u64>,
+    /// The last epoch that it saw.
+    pub epoch: Option<u64>,
+    pub disk: Option<u64>,
+    /// The relay that is to record there, if one is.
+    pub recorder: Option<RelayId>,
+    /// Whether it was another relay's.
+    pub is_renumbered: bool,
+    /// Whether the catalog is where the folder last found it.
+    pub has_same_address: bool,
+    /// Whether it has any of a cluster's records besides recordings.
+    pub has_records: bool,
+    pub has_calls: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Own,
+    /// Only its recordings may be used.
+    Foreign,
+    /// Its catalog was replaced, and both have calls. Only the operator knows which are to stand.
+    Conflict,
+}
+
+impl Evidence {
+    /// The ids that it brings. Folders without any share their last epoch, which then serves as one.
+    pub fn known_ids(&self) -> BTreeSet<u64> {
+        if self.ids.is_empty() { self.epoch.into_iter().collect() } else { self.ids.clone() }
+    }
+
+    /// Whether the catalog has a random number that the folder has too.
+    pub fn is_known_to(&self, cluster: &Cluster) -> bool {
+        !self.known_ids().is_disjoint(&cluster.ids)
+            || self.epoch.is_some() && self.epoch == cluster.epoch
+            || self.disk.is_some_and(|disk| cluster.disks.contains(&disk))
+    }
+
+    pub fn verdict(&self, cluster: &Cluster) -> Verdict {
+        let is_unstamped = self.ids.is_empty();
+        // Earlier releases left nothing to go by in a folder without recordings.
+        let says_nothing = is_unstamped && (!self.has_records || self.recorder.is_none());
+        let is_first = cluster.ids.is_empty() && cluster.disks.is_empty();
+        if says_nothing || is_first || self.is_known_to(cluster) {
+            return Verdict::Own;
+        }
+        if self.is_renumbered {
+            return Verdict::Foreign;
+        }
+        // Relays that run may refill a lost catalog before one of them gives it the id.
+        let is_awaited = self.recorder.is_some_and(|relay| cluster.awaited.contains(&relay));
+        let is_expected = self.has_same_address && cluster.ids.is_empty()
+            || is_awaited && (self.has_same_address || is_unstamped);
+        let is_provisional = !cluster.has_takes && !cluster.has_calls;
+        let both_have_calls = self.has_calls && cluster.has_calls;
+        if is_expected || is_provisional || self.has_same_address && !both_have_calls {
+            Verdict::Own
+        } else if self.has_same_address && self.recorder.is_some() {
+            Verdict::Conflict
+        } else {
+            Verdict::Foreign
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Verdict::{Conflict, Foreign, Own};
+    use super::*;
+
+    /// The folder of relay 4 of cluster 1.
+    fn folder() -> Evidence {
+        Evidence {
+            ids: [1].into(),
+            epoch: Some(10),
+            disk: Some(100),
+            recorder: Some(RelayId(4)),
+            has_records: true,
+            has_calls: true,
+            ..Evidence::default()
+        }
+    }
+
+    fn unused(id: u64) -> Cluster {
+        Cluster { ids: [id].into(), epoch: Some(20), disks: [200].into(), ..Cluster::default() }
+    }
+
+    fn used(id: u64) -> Cluster {
+        Cluster { has_takes: true, has_calls: true, ..unused(id) }
+    }
+
+    #[test]
+    fn a_folder_is_known_by_its_id_whatever_else_has_changed() {
+        let folder = Evidence { is_renumbered: true, ..folder() };
+        assert_eq!([1, 2].map(|id| folder.verdict(&used(id))), [Own, Foreign]);
+        assert_eq!(folder.verdict(&Cluster::default()), Own);
+    }
+
+    #[test]
+    fn an_id_that_was_made_on_an_empty_catalog_yields_to_a_relay_that_returns() {
+        assert_eq!(folder().verdict(&unused(2)), Own);
+        assert_eq!(Evidence { is_renumbered: true, ..folder() }.verdict(&unused(2)), Foreign);
+        assert_eq!(folder().verdict(&used(2)), Foreign);
+    }
+
+    #[test]
+    fn a_relay_whose_catalog_was_replaced_is_never_taken_for_foreign() {
+        let folder = Evidence { has_same_address: true, ..folder() };
+        assert_eq!(folder.verdict(&Cluster { has_calls: false, ..used(2) }), Own);
+        assert_eq!(folder.verdict(&Cluster { awaited: [RelayId(4)].into(), ..used(2) }), Own);
+        assert_eq!(folder.verdict(&Cluster { ids: [].into(), ..used(2) }), Own);
+        assert_eq!(folder.verdict(&used(2)), Conflict);
+    }
+
+    #[test]
+    fn a_folder_of_an_earlier_release_is_known_by_its_epoch_or_its_disk() {
+        let folder = Evidence { ids: [].into(), ..folder() };
+        assert_eq!(folder.verdict(&Cluster { epoch: Some(10), ..used(2) }), Own);
+        assert_eq!(folder.verdict(&Cluster { disks: [100].into(), ..used(2) }), Own);
+        assert_eq!(folder.verdict(&used(10)), Own);
+        assert_eq!(folder.verdict(&used(2)), Foreign);
+    }
+}

@@ -1,0 +1,7 @@
+# A renumbered folder stopped all reads
+
+- **Found by** an independent test of the operator's tools (operator-5).
+- **How it showed.** A rebuild waited for a relay that was gone.
+- **Cause.** The new relay took the absence of its progress key for a store that had gone back.
+- **Fix.** The folder forgets that key's revision when it changes its relay. A backup from before the last rebuild still begins another.
+- **Test.** `a_folder_that_is_given_to_a_new_relay_of_its_cluster_begins_no_rebuild`.
