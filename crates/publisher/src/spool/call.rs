@@ -148,7 +148,9 @@ impl CallSpool {
         if let Some(cluster) = &self.backlog_cluster {
             state.cluster.clone_from(cluster);
         } else if self.begun.as_ref() == Some(key) && !state.cluster.is_empty() {
-            self.spool.cluster.lock().clone_from(&state.cluster);
+            let mut met = self.spool.cluster.lock();
+            met.ids.clone_from(&state.cluster);
+            met.stamp_logs();
         }
         let destination = self.destination.clone();
         let written = take.write_state(&StateFile::First { destination, state });

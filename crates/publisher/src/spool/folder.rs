@@ -27,8 +27,36 @@ pub struct Spool {
     pub(super) is_shared: bool,
     /// The takes that this process has found it cannot resume.
     pub(super) set_aside: Arc<Mutex<BTreeSet<PathBuf>>>,
-    /// The random numbers of the cluster that this process's own takes have last met.
-    pub(super) cluster: Arc<Mutex<Vec<u64>>>,
+    pub(super) cluster: Arc<Mutex<MetCluster>>,
+}
+
+/// The cluster that this process's own takes have last met.
+#[derive(Debug, Default)]
+pub(super) struct MetCluster {
+    /// Its random numbers.
+    pub ids: Vec<u64>,
+    /// The folder of each log that this process writes, and the numbers that it has been given.
+    pub logs: std::collections::BTreeMap<PathBuf, Vec<u64>>,
+}
+
+/// In a log's folder: the random numbers of its cluster, once a take has met that.
+pub(super) const CLUSTER_FILE: &str = "cluster.json";
+
+impl MetCluster {
+    /// Gives each log the numbers, unless it has one of them. After a failure the next call tries again.
+    pub fn stamp_logs(&mut self) {
+        let stamp = |log: &Path| {
+            let new = log.join("cluster.new");
+            std::fs::write(&new, serde_json::to_vec(&self.ids)?)?;
+            std::fs::File::open(&new)?.sync_data()?;
+            std::fs::rename(new, log.join(CLUSTER_FILE))
+        };
+        for (log, given) in &mut self.logs {
+            if !given.iter().any(|id| self.ids.contains(id)) && stamp(log).is_ok() {
+                given.clone_from(&self.ids);
+            }
+        }
+    }
 }
 
 impl Spool {

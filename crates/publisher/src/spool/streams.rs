@@ -20,20 +20,17 @@ use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;
 use panorelay_proto::units::Time;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::call::CallSpool;
 use super::claims::Claims;
-use super::folder::{STREAM_STATE_FILE, Spool, create_private, list};
+use super::folder::{CLUSTER_FILE, STREAM_STATE_FILE, Spool, create_private, list};
 use super::take::Destination;
 use crate::config::Config;
 use crate::new_take_id;
 use crate::report::Report;
 
 const EXTENSION: &str = "stream";
-/// In a log's folder: the random numbers of its cluster, once a take has met that.
-const CLUSTER_FILE: &str = "cluster.json";
 
 /// What `stream.json` holds.
 #[derive(Serialize, Deserialize)]
@@ -55,13 +52,7 @@ impl Spool {
         let name =
             format!("{:.16}.{EXTENSION}", blake3::hash(Keys::generate().as_bytes()).to_hex());
         let path = self.folder().join(call.as_str()).join(name);
-        let folder = NewLog {
-            spool: self.clone(),
-            path,
-            destination,
-            lock: OnceLock::new(),
-            cluster: Mutex::default(),
-        };
+        let folder = NewLog { spool: self.clone(), path, destination, lock: OnceLock::new() };
         let setup =
             LogSetup { fisheye_fov_deg, first_take: new_take_id(), max_width, provenance: None };
         StreamLog::start(folder, setup)
@@ -75,23 +66,9 @@ struct NewLog {
     destination: Destination,
     /// Its `stream.json`, once that has been made.
     lock: OnceLock<File>,
-    /// What its [`CLUSTER_FILE`] has.
-    cluster: Mutex<Vec<u64>>,
 }
 
 impl NewLog {
-    fn note_cluster(&self) -> io::Result<()> {
-        let (met, mut noted) = (self.spool.cluster.lock().clone(), self.cluster.lock());
-        if *noted != met {
-            let mut file = File::create(self.path.join("cluster.new"))?;
-            file.write_all(&serde_json::to_vec(&met)?)?;
-            file.sync_data()?;
-            fs::rename(self.path.join("cluster.new"), self.path.join(CLUSTER_FILE))?;
-            *noted = met;
-        }
-        Ok(())
-    }
-
     fn create(&self) -> io::Result<()> {
         if self.lock.get().is_none() {
             create_private(&self.path)?;
@@ -101,6 +78,7 @@ impl NewLog {
             lock.write_all(&serde_json::to_vec(&StateFile::First { destination })?)?;
             fs::rename(self.path.join("new"), self.path.join(STREAM_STATE_FILE))?;
             _ = self.lock.set(lock);
+            self.spool.cluster.lock().logs.insert(self.path.clone(), Vec::new());
         }
         Ok(())
     }
@@ -113,12 +91,11 @@ impl LogFolder for NewLog {
 
     fn prepare(&self, bytes: u64) -> io::Result<()> {
         let prepared = self.create().and_then(|()| self.spool.check_room(bytes, 1));
-        // The next write tries again, and the stream matters more.
-        self.note_cluster().ok();
         prepared.map_err(|error| io::Error::other(self.spool.describe(&error)))
     }
 
     fn close(&self) {
+        self.spool.cluster.lock().logs.remove(&self.path);
         _ = remove(&self.path);
     }
 }
@@ -336,10 +313,9 @@ mod tests {
             ["live", "later"].map(|it| Spool::open(folder.path().join(it), u64::MAX).unwrap());
         later.is_shared = true;
         let (path, destination) = (live.folder().join("log"), Destination::new(&[], ""));
-        let (lock, cluster) = Default::default();
-        let log = NewLog { spool: live.clone(), path, destination, lock, cluster };
-        begin_take(&mut publisher(&live, 1, ""), vec![7]);
+        let log = NewLog { spool: live.clone(), path, destination, lock: OnceLock::new() };
         log.prepare(0).unwrap();
+        begin_take(&mut publisher(&live, 1, ""), vec![7]);
 
         let cluster = cluster_of(&later, &log.path).unwrap();
         begin_take(&mut publisher(&later, 1, "").for_backlog(cluster), Vec::new());

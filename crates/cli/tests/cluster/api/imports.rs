@@ -67,9 +67,11 @@ fn a_relay_is_refused_another_catalog_while_its_cluster_uses_the_first() {
     service.cluster.kill(2).unwrap();
     let (plan, log) = (service.cluster.plan(), service.etcd.folder.path().join("said"));
     let arguments = format!(
-        "relay --id 2 --port 0 --http-port 0 --threads 1 --recordings {} --catalog {}",
+        "relay --id 2 --port 0 --http-port 0 --threads 1 --recordings {} --cluster other \
+         --etcd {} {}",
         plan.recordings(2).display(),
-        plan.folder.join("other").display()
+        service.etcd.url(),
+        service.etcd.arguments()
     );
     let mut command = Command::new(PROGRAM);
     assert!(
