@@ -30,6 +30,8 @@ pub struct Context<'a> {
     pub config: &'a Config,
     pub roster: &'a Roster,
     pub ages: &'a Ages,
+    /// The revision since which this relay has been following the store.
+    pub followed_since: Revision,
 }
 
 /// What the auditor has asked the store for.
@@ -57,6 +59,8 @@ pub struct Auditor {
     /// The outcome of the last whole pass.
     pub finished: Option<AuditRecord>,
     pub adoption: Adoption,
+    /// Whether the store has gone on without this relay, which then vouches only for what it has followed.
+    pub was_absent: bool,
     had_work: bool,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
@@ -72,6 +76,7 @@ impl Auditor {
             pass: None,
             finished: None,
             adoption: Adoption::default(),
+            was_absent: false,
             had_work: false,
             writes,
             heartbeats_due: now,
@@ -141,14 +146,19 @@ impl Auditor {
     }
 
     fn mark_down(&mut self, now: Time, results: &Results, context: &Context<'_>) {
+        let last_sign = |relay| {
+            results.revision_of(&keys::progress(relay)).max(context.roster.revision_of(relay))
+        };
         let has_stopped = |&(relay, record): &(RelayId, &RelayRecord)| {
-            let last_sign = results.revision_of(&keys::progress(relay));
-            let last_sign = last_sign.max(context.roster.revision_of(relay));
-            !record.is_down && context.ages.has_stopped(context.sent_at, last_sign)
+            !record.is_down && context.ages.has_stopped(context.sent_at, last_sign(relay))
         };
         let stopped = context.roster.iter().filter(has_stopped).take(MAX_BATCH);
         let marked: Vec<_> = stopped
-            .map(|(id, record)| (id, RelayRecord { is_down: true, ..record.clone() }))
+            .map(|(id, record)| {
+                let unwitnessed = Some(last_sign(id))
+                    .filter(|&it| self.was_absent && it <= context.followed_since);
+                (id, RelayRecord { is_down: true, unwitnessed, ..record.clone() })
+            })
             .collect();
         if !marked.is_empty() {
             self.writes.push_front((context.roster.write(marked), 0));

@@ -217,6 +217,11 @@ impl Catalog {
         self.view.roster.get(relay).is_some_and(RelayRecord::accepts_copies)
     }
 
+    /// Whether any relay had an archive when the store last answered.
+    pub fn has_archive(&self) -> bool {
+        self.view.roster.has_archive()
+    }
+
     /// The state of the cluster's catalog, as of the relay's last heartbeat.
     pub fn status(&self) -> Status {
         let status = || Status::new(self.view.epoch(), &self.view.roster, &self.lease.record);
@@ -272,7 +277,9 @@ impl Catalog {
             Asker::Auditor => {
                 let results = results.and_then(|it| self.continuous(now, &sent, it));
                 let (config, roster, ages) = (&self.config, &self.view.roster, &self.ages);
-                let context = audit::Context { sent_at: sent.at, config, roster, ages };
+                let followed_since = self.queries.outage.followed_since;
+                let context =
+                    audit::Context { sent_at: sent.at, config, roster, ages, followed_since };
                 if let Some(auditor) = &mut self.auditor {
                     auditor.absorb(now, results, &context, &mut self.events);
                 }

@@ -36,6 +36,8 @@ pub struct Stored {
     pub manifest: Manifest,
     /// The frames that are synced.
     pub frames: FrameSet,
+    /// Those of them that it cannot read at present.
+    pub unreadable: FrameSet,
 }
 
 /// The takes on a relay's disk.
@@ -76,6 +78,8 @@ pub struct Listing {
     pub with_archive: BTreeSet<RelayId>,
     /// Why takes or frames may be missing, if they may.
     pub warning: Option<String>,
+    /// The same, if no witness has ruled that out and no operator has accepted it. Reads then fail.
+    pub doubt: Option<String>,
 }
 
 /// What the catalog has to tell its recorder.

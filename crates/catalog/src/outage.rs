@@ -6,12 +6,17 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_store::Revision;
+use panorelay_store::{Op, Revision};
 
 use crate::keys;
 use crate::params::params;
 use crate::results::Results;
 use crate::roster::{RelayRecord, Roster};
+use crate::update::MAX_BATCH;
+
+/// A relay still counts as following the store after a break of this length. That outlasts an election,
+/// and is too short for the store to be stopped, copied, used, stopped again and put back.
+const LONGEST_BREAK: TimeDelta = TimeDelta::ms(10_000);
 
 /// The longest that listings wait for other relays. One that is dead is marked as down sooner.
 pub fn longest_wait() -> TimeDelta {
@@ -24,6 +29,14 @@ pub struct Outage {
     answered_at: Option<Time>,
     /// The store's revision when the contact began.
     since: Revision,
+    /// The same, but unmoved by short breaks. This relay is a witness of every later write.
+    pub followed_since: Revision,
+    /// Whether the store went on without this relay before that, as it was stopped or could not reach it.
+    pub was_absent: bool,
+    /// Whether it has seen its own record since its start, and since its last failed request.
+    has_seen_own: bool,
+    /// Whether the contact began with the relay's start.
+    is_first_contact: bool,
     /// Listings wait until then for the relays that are up.
     wait_until: Option<Time>,
     /// By then any relay that has not been heard is marked as down.
@@ -35,14 +48,19 @@ pub struct Outage {
 impl Outage {
     /// A relay that starts during an outage cannot know how long that has been.
     pub fn note_failure(&mut self, now: Time) {
+        self.has_seen_own = false;
         self.answered_at.get_or_insert(now - longest_wait());
     }
 
     pub fn note_answer(&mut self, now: Time, revision: Revision, roster: &Roster) {
         let last = self.answered_at.replace(now);
+        let is_first = self.followed_since == Revision::ABSENT;
+        if is_first || last.is_none_or(|last| now - last > LONGEST_BREAK) {
+            (self.followed_since, self.was_absent) = (revision, false);
+        }
         if last.is_none_or(|last| now - last > params().heartbeat * 1.5) {
             (self.since, self.unheard) = (revision, None);
-            self.wait_until = last.map(|_| now + longest_wait());
+            (self.wait_until, self.is_first_contact) = (Some(now + longest_wait()), last.is_none());
             self.settles_at = Some(now + longest_wait() * 2.0);
         } else if self.settles_at.take_if(|at| now >= *at).is_some() {
             self.unheard.get_or_insert_with(|| roster.those(|it| it.is_down && it.may_be_needed()));
@@ -52,6 +70,22 @@ impl Outage {
     /// Notes that the store has been replaced by one whose revisions may be lower.
     pub fn note_other_store(&mut self, revision: Revision) {
         self.since = self.since.min(revision);
+        self.followed_since = self.followed_since.min(revision);
+    }
+
+    /// Takes in the relay's own record, as a reply has left it.
+    pub fn note_own_record(&mut self, own: &RelayRecord) {
+        if !std::mem::replace(&mut self.has_seen_own, true) && own.is_down {
+            (self.followed_since, self.was_absent) = (self.since, true);
+        }
+    }
+
+    /// Vouches for the last heartbeats that this relay has witnessed, and the auditor has not.
+    pub fn testimony(&self, roster: &Roster) -> Vec<Op> {
+        let seen = roster.iter().filter(|(_, it)| it.unwitnessed > Some(self.followed_since));
+        let cleared = seen.map(|(id, it)| (id, RelayRecord { unwitnessed: None, ..it.clone() }));
+        let cleared = Vec::from_iter(cleared.take(MAX_BATCH));
+        if cleared.is_empty() { Vec::new() } else { roster.write(cleared) }
     }
 
     /// Whether any relay that is up may have yet to be heard.
@@ -62,7 +96,9 @@ impl Outage {
 
     /// Whether a listing must wait for more heartbeats.
     pub fn is_unchecked(&self, now: Time, roster: &Roster) -> bool {
-        self.wait_until.is_some_and(|until| now < until) && self.awaits_any(roster)
+        let may_hide =
+            !self.is_first_contact || self.unheard.as_ref().is_none_or(|it| it.len() > 1);
+        self.wait_until.is_some_and(|until| now < until) && self.awaits_any(roster) && may_hide
     }
 
     /// Whether a listing must read every relay's heartbeat, to end its wait or for its warning.

@@ -172,6 +172,7 @@ fn listing(
         takes,
         next,
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
+        doubt: roster.doubt(),
         warning: epoch.warning().filter(|_| !is_later_call),
     })
 }

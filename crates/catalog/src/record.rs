@@ -11,7 +11,7 @@ use panorelay_proto::unit::Frame;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{json, runs};
-use crate::progress::{Holder, Progress};
+use crate::progress::{Copies, Holder, Progress};
 
 /// All that the catalog knows of a take. Fields without a comment are those of a [`Manifest`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub struct Record {
     ends: Ends,
     archive: InArchive,
     pub deleted: bool,
+    /// The listed copies that their holders cannot read at present.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub unreadable: Copies,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -80,6 +83,7 @@ impl Record {
             ends: Ends::default(),
             archive: InArchive::default(),
             deleted: false,
+            unreadable: Copies::default(),
             is_retired: false,
         }
     }

@@ -66,9 +66,19 @@ pub struct RelayRecord {
     pub report: Report,
     #[serde(deserialize_with = "encoding::or_default")]
     pub unchecked: Unchecked,
+    /// If it is down, and no relay that was following the store has vouched for its last heartbeat: the
+    /// revision of that. The store may then be an old copy, which lacks what the relay wrote later.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub unwitnessed: Option<Revision>,
 }
 
 impl RelayRecord {
+    /// Whether the cluster has room for copies on it when all is well. A relay that has drained is
+    /// expected back, since it cannot tell a restart from a removal.
+    pub fn is_expected(&self) -> bool {
+        self.disk.is_some() && self.state != DiskState::Removed
+    }
+
     /// Whether it may have frames that no other disk has.
     pub fn may_be_needed(&self) -> bool {
         self.disk.is_some() && matches!(self.state, DiskState::Open | DiskState::Closed)
@@ -108,6 +118,25 @@ impl Roster {
     /// The relays whose records meet a condition.
     pub fn those(&self, condition: impl Fn(&RelayRecord) -> bool) -> BTreeSet<RelayId> {
         self.iter().filter(|(_, record)| condition(record)).map(|(relay, _)| relay).collect()
+    }
+
+    /// Whether any relay has an archive.
+    pub fn has_archive(&self) -> bool {
+        self.iter().any(|(_, it)| it.has_archive && it.state != DiskState::Removed)
+    }
+
+    /// Why the store may be an old copy, if it may. Every saved frame was on two relays, so one cannot
+    /// hide any.
+    pub fn doubt(&self) -> Option<String> {
+        let relays = self.those(|it| it.unwitnessed.is_some() && it.may_be_needed());
+        let names = Vec::from_iter(relays.iter().map(RelayId::to_string)).join(", ");
+        (relays.len() > 1).then(|| {
+            format!(
+                "relays {names} went down while no other was following the catalog, which may \
+                 therefore be an old copy that lacks what they saved: start them, or give them up \
+                 with `panorelay catalog remove-relay`"
+            )
+        })
     }
 
     /// The relays that are up and have yet to check this much of their disks.

@@ -5,11 +5,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::recording::FrameSet;
 
 use crate::interface::Config;
+use crate::progress::Copies;
 use crate::record::Record;
 use crate::roster::{RelayRecord, Roster};
 
 /// While a camera saves, its homes make the third copy, whose holder reports it within this time.
 const REPORT_LAG_SECONDS: f64 = 60.0;
+
+/// What protects the frames of one take at present. The audit, repair and drains count nothing else.
+struct Protection {
+    /// The copies that relays which are up can read.
+    copies: Copies,
+    /// The frames that were uploaded, as long as the cluster has an archive.
+    archived: FrameSet,
+}
+
+impl Protection {
+    fn of(record: &Record, roster: &Roster) -> Self {
+        let mut copies = Copies::default();
+        for (holder, listed) in record.progress.copies.iter().filter(|it| roster.is_up(it.0)) {
+            copies.add(holder, &listed.without(&record.unreadable.on(|it| it == holder)));
+        }
+        let archived = if roster.has_archive() { record.archived() } else { &FrameSet::default() };
+        Self { copies, archived: archived.clone() }
+    }
+}
 
 /// The frames of one take that are neither archived nor as safe as the cluster allows.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -27,16 +47,12 @@ pub struct Shortfall {
 impl Shortfall {
     /// What the relays that are up and open could mend now.
     pub fn to_repair(record: &Record, roster: &Roster, replicas: usize) -> Self {
-        Self::of(
-            record,
-            roster,
-            wanted(roster, RelayRecord::accepts_copies, &record.region, replicas),
-        )
+        Self::of(record, roster, wanted(roster, RelayRecord::accepts_copies, record, replicas))
     }
 
     /// What is short of all that the cluster could hold if every relay were up. One copy is always too few.
     pub fn to_report(record: &Record, roster: &Roster, replicas: usize) -> Self {
-        let (copies, zones) = wanted(roster, RelayRecord::may_be_needed, &record.region, replicas);
+        let (copies, zones) = wanted(roster, RelayRecord::is_expected, record, replicas);
         Self::of(record, roster, (copies.max(2), zones))
     }
 
@@ -45,14 +61,15 @@ impl Shortfall {
             return Self::default();
         }
         let copies = &record.progress.copies;
-        let up = copies.iter().filter(|&(holder, _)| roster.is_up(holder));
-        let present = copies.on(|holder| roster.is_up(holder)).without(record.archived());
+        let Protection { copies: sound, archived } = Protection::of(record, roster);
+        let (up, present) = (sound.iter(), sound.on(|_| true).without(&archived));
         let fewer_than = |count| present.without(&in_at_least(count, up.clone().map(|it| it.1)));
 
         let mut few_copies = fewer_than(wanted_copies);
         if !record.writers.is_empty() {
             let recent = present.end().saturating_sub(record.frames_in(REPORT_LAG_SECONDS));
-            few_copies = (few_copies.common(&copies.on(|holder| !roster.is_up(holder))))
+            let failed = copies.on(|it| !roster.is_up(it)).union(&record.unreadable.on(|_| true));
+            few_copies = (few_copies.common(&failed))
                 .union(&few_copies.before(recent))
                 .union(&fewer_than(wanted_copies.min(2)));
         }
@@ -60,9 +77,11 @@ impl Shortfall {
         for (holder, frames) in up.clone() {
             by_zone.entry(roster.of_holder(holder).map(|it| &it.zone)).or_default().add(frames);
         }
-        let unreachable = record.owed().without(record.archived()).without(&present);
+        let unreachable = record.owed().without(&archived).without(&present);
         Self {
-            lost: unreachable.without(&copies.on(|holder| roster.may_exist(holder))),
+            lost: unreachable
+                .without(record.archived())
+                .without(&copies.on(|holder| roster.may_exist(holder))),
             unreachable,
             few_copies,
             one_zone: present.without(&in_at_least(wanted_zones, by_zone.values())),
@@ -75,18 +94,28 @@ impl Shortfall {
     }
 }
 
-/// How many copies, and in how many zones, the chosen relays can give a frame of a region.
-/// Copies leave the region only if it cannot hold two.
+/// How many copies, and in how many zones, the chosen relays can give a frame of a take.
+/// Copies leave its region only if it cannot hold two.
 fn wanted(
     roster: &Roster,
     is_chosen: fn(&RelayRecord) -> bool,
-    region: &str,
+    take: &Record,
     replicas: usize,
 ) -> (usize, usize) {
+    let region = region_of(take, roster);
     let chosen = roster.iter().map(|(_, record)| record).filter(|it| is_chosen(it));
     let near = chosen.clone().filter(|record| record.region == region);
     let zones: BTreeSet<_> = near.clone().map(|record| &record.zone).collect();
     (replicas.min(near.count()).max(chosen.take(2).count()), zones.len().min(2))
+}
+
+/// Where a take's copies belong. Once its region has been renamed or closed, that is where they are.
+fn region_of<'a>(take: &'a Record, roster: &'a Roster) -> &'a str {
+    if roster.iter().any(|(_, it)| it.is_expected() && it.region == take.region) {
+        return &take.region;
+    }
+    let holder = take.progress.copies.iter().find_map(|(holder, _)| roster.of_holder(holder));
+    holder.map_or(&take.region, |it| &it.region)
 }
 
 /// How many other open disks must have each frame before a closed one may go. The last copy is left to
@@ -101,9 +130,10 @@ pub fn not_handed_over(record: &Record, roster: &Roster, config: &Config) -> Fra
         return FrameSet::default();
     }
     let copies = &record.progress.copies;
-    let open = copies.iter().filter(|&(holder, _)| roster.is_open(holder)).map(|it| it.1);
+    let Protection { copies: sound, archived } = Protection::of(record, roster);
+    let open = sound.iter().filter(|&(holder, _)| roster.is_open(holder)).map(|it| it.1);
     let safe = in_at_least(handover_copies(roster, config.replicas), open);
-    copies.on(|holder| holder.relay == config.relay).without(record.archived()).without(&safe)
+    copies.on(|holder| holder.relay == config.relay).without(&archived).without(&safe)
 }
 
 /// The frames that are in at least `count` of the sets.

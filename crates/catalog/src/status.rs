@@ -80,6 +80,12 @@ pub struct Status {
     pub up: BTreeSet<RelayId>,
     /// The relays that may have frames, and whose heartbeats have stopped.
     pub down: BTreeSet<RelayId>,
+    /// The relays that have drained, and have neither come back nor been given up.
+    #[serde(default)]
+    pub drained: BTreeSet<RelayId>,
+    /// Why reads fail although it is ready, if they do.
+    #[serde(default)]
+    pub doubt: Option<String>,
     /// The last audit's counts.
     pub counts: Counts,
     /// Whether those were made since a relay last came or went, and since each went through its disk.
@@ -103,6 +109,8 @@ impl Status {
             up: roster
                 .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
+            drained: roster.those(|record| record.state == DiskState::Drained),
+            doubt: roster.doubt(),
             counts: audit.counts,
             is_audited: audit.counted_for == Some((epoch.number, roster.version()))
                 && roster.checking(Unchecked::Copies).is_empty(),
@@ -116,6 +124,7 @@ impl Status {
         self.state == State::Ready
             && self.is_audited
             && !self.may_be_lost
+            && self.doubt.is_none()
             && self.counts.short_takes == 0
     }
 }

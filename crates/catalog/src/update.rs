@@ -105,7 +105,7 @@ impl Update<'_> {
     /// An empty record, if the take needs one. A manifest that outlives its frames needs one only in a
     /// rebuild, so that a read fails if the archive no longer has them.
     fn new_record(&self) -> Option<Record> {
-        let needs_record = |Stored { manifest, frames }: &&Stored| {
+        let needs_record = |Stored { manifest, frames, .. }: &&Stored| {
             !frames.is_empty()
                 || if manifest.deleted { !manifest.archived.erased } else { self.is_recovery }
         };
@@ -122,12 +122,16 @@ impl Update<'_> {
         let own = Holder { relay: self.config.relay, disk: self.config.disk.unwrap_or_default().0 };
         let listed = record.progress.copies.on(|holder| holder == own).without(record.archived());
         record.progress.copies.remove(own.relay);
+        record.unreadable.remove(own.relay);
         let has_erased = self.stored.as_ref().is_some_and(|stored| stored.manifest.deleted);
         if self.may_have_more && !has_erased {
             record.progress.copies.add(own, &listed);
+            let found = self.stored.as_ref().map(|stored| stored.frames.clone());
+            record.unreadable.add(own, &listed.without(&found.unwrap_or_default()));
         }
         let Some(stored) = &self.stored else { return };
         record.progress.copies.add(own, &stored.frames);
+        record.unreadable.add(own, &stored.unreadable);
         if self.is_recovery {
             record.recover(&stored.manifest, &stored.frames);
         } else if self.is_found && record.writers.is_empty() {

@@ -24,6 +24,7 @@ pub(crate) struct CatalogPage {
     /// The relays that have an archive.
     pub with_archive: BTreeSet<RelayId>,
     pub warning: Option<String>,
+    pub doubt: Option<String>,
 }
 
 /// Reads the catalog until it has all takes of at least one call.
@@ -90,6 +91,7 @@ impl CatalogRead {
                         through: through.flatten(),
                         with_archive,
                         warning,
+                        doubt: listed.doubt,
                     }));
                 }
                 (self.request.after, self.progressed) = (listed.next, Some(now));

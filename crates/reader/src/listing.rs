@@ -25,6 +25,8 @@ pub struct Listing {
     pub catalog_error: Option<String>,
     /// Why the catalog may lack takes from before it was last rebuilt.
     pub catalog_warning: Option<String>,
+    /// Why the catalog may lack saved frames of any call, so that reads must fail.
+    pub catalog_doubt: Option<String>,
     /// Whether the archive was listed.
     pub archive: ArchiveAnswer,
     /// Takes that only the archive has, and whose manifests there are all damaged.
@@ -134,6 +136,8 @@ impl Listing {
         let damaged = Vec::from_iter(damaged.map(ToString::to_string)).join(", ");
         if let Some(why) = &self.catalog_error {
             Some(format!("cannot read the catalog: {why}"))
+        } else if self.catalog_doubt.is_some() {
+            self.catalog_doubt.clone()
         } else if self.archive == ArchiveAnswer::Silent {
             Some("the archive did not answer".into())
         } else if !damaged.is_empty() {
@@ -213,8 +217,24 @@ impl Listing {
             if is_mirror {
                 manifest.archived.frames = FrameSet::default();
             }
-            let copies = self.merge(&manifest);
+            let copies = self.merge(&self.as_of_catalog(manifest, &frames));
             (copies.archived, copies.is_in_archive, copies.is_mirrored) = (frames, true, is_mirror);
+        }
+    }
+
+    /// The archive is listed last, so its manifest of a take that was still open in the catalog may name
+    /// frames that were saved after the holders had answered. Those are not owed, and the take stays open.
+    fn as_of_catalog(&self, manifest: Manifest, archived: &FrameSet) -> Manifest {
+        let known = self.takes.get(&manifest.key());
+        let is_overtaken = |it: &&Copies| {
+            let found = it.once_and_twice().0.union(archived).union(&it.manifest.saved);
+            it.is_in_catalog && !it.manifest.is_closed() && !found.covers(&manifest.saved)
+        };
+        let Some(known) = known.filter(is_overtaken) else { return manifest };
+        Manifest {
+            archived: manifest.archived,
+            deleted: manifest.deleted,
+            ..known.manifest.clone()
         }
     }
 
@@ -225,6 +245,11 @@ impl Listing {
                 && camera.is_none_or(|camera| camera == key.camera.unwrap_or_default())
         };
         self.takes.retain(|key, _| is_wanted(key));
+        // No later state of the catalog has more of a take that its camera has ended.
+        let is_final = |it: &Copies| it.manifest.is_closed() && !it.manifest.is_end_presumed();
+        if take.is_some() && !self.takes.is_empty() && self.takes.values().all(is_final) {
+            self.catalog_doubt = None;
+        }
         // Where a damaged take's path names no camera, it may be any.
         self.damaged.retain(|key| is_wanted(&Key { camera: key.camera.or(camera), ..key.clone() }));
     }
@@ -238,5 +263,23 @@ impl Listing {
         if self.damaged.len() < ArchiveReport::MAX_DAMAGED {
             self.damaged.clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_that_were_saved_during_a_listing_are_not_called_lost() {
+        let mut manifest = Manifest::new("hall".parse().unwrap(), panorelay_proto::sample::take());
+        (manifest.saved, manifest.archived.frames) = ((0..120).into(), (0..120).into());
+        let mut listing = Listing::default();
+        listing.merge(&manifest).is_in_catalog = true;
+        manifest.saved = (0..125).into();
+        manifest.close(125);
+        listing.add_from_archive([manifest.clone()], ArchiveReport::default());
+        let account = listing.expected(&listing.takes[&manifest.key()]);
+        assert!(account.is_whole() && !account.manifest.is_closed(), "{account:?}");
     }
 }

@@ -16,6 +16,9 @@ use crate::listing::{ArchiveAnswer, Copies, Listing};
 use crate::request::{AdminError, Request, Task};
 use crate::round::{AnyLister, Round};
 
+/// The archive counts as down once so many relays have failed to list it.
+const ARCHIVE_TRIES: usize = 3;
+
 #[derive(Debug)]
 enum Stage {
     Catalog(Box<CatalogRead>),
@@ -30,6 +33,8 @@ pub(crate) struct Lookup {
     listing: Listing,
     /// The relays that have an archive.
     with_archive: BTreeSet<RelayId>,
+    /// Those of them that have failed to list it.
+    without_answer: BTreeSet<RelayId>,
     /// Holders whose addresses no relay has given yet.
     unplaced: BTreeSet<RelayId>,
     /// Whether every member is asked, and not only the listed holders.
@@ -41,9 +46,9 @@ pub(crate) struct Lookup {
 impl Lookup {
     pub fn new(now: Time, request: Request, links: &mut Links) -> Self {
         let stage = Stage::Catalog(Box::new(CatalogRead::new(now, &request, links)));
-        let (listing, with_archive, unplaced, unlisted) = Default::default();
+        let (listing, with_archive, without_answer, unplaced, unlisted) = Default::default();
         let asks_all = request.task.is_partial();
-        Self { request, stage, listing, with_archive, unplaced, asks_all, unlisted }
+        Self { request, stage, listing, with_archive, without_answer, unplaced, asks_all, unlisted }
     }
 
     /// A second look, for frames that the first did not find. The catalog lists some copies late, so
@@ -74,19 +79,18 @@ impl Lookup {
         }
         if let Stage::Holders(_) = self.stage {
             self.poll_holders(now, links, net)?;
-            self.stage = Stage::Archive(Box::new(AnyLister::new(
-                ListRequest {
-                    limit: Some(self.request.page_takes),
-                    ..self.page_of(ListSource::Archive)
-                },
-                links,
-            )));
+            self.ask_archive(links);
         }
-        if let (Stage::Archive(lister), false) = (&mut self.stage, self.with_archive.is_empty()) {
+        while let Stage::Archive(lister) = &mut self.stage
+            && self.without_answer.len() < self.with_archive.len().min(ARCHIVE_TRIES)
+            && self.listing.archive != ArchiveAnswer::Listed
+        {
             self.listing.archive = ArchiveAnswer::Silent;
-            match lister.poll(now, links, |relay| self.with_archive.contains(&relay), net) {
+            let will_do =
+                |it| self.with_archive.contains(&it) && !self.without_answer.contains(&it);
+            match lister.poll(now, links, will_do, net) {
                 Reply::Waiting => return None,
-                Reply::Down => {}
+                Reply::Down => break,
                 Reply::Done((found, listed)) => self.on_archive(found, *listed, links),
             }
         }
@@ -100,7 +104,11 @@ impl Lookup {
         Some(Ok(listing))
     }
 
-    fn on_catalog(&mut self, CatalogPage { takes, through, with_archive, warning }: CatalogPage) {
+    fn on_catalog(
+        &mut self,
+        CatalogPage { takes, through, with_archive, warning, doubt }: CatalogPage,
+    ) {
+        self.listing.catalog_doubt = doubt;
         takes.into_iter().for_each(|found| self.listing.add_from_catalog(found));
         self.listing.narrow(self.request.take, self.request.camera);
         (self.listing.next, self.listing.catalog_warning) = (through, warning);
@@ -174,8 +182,17 @@ impl Lookup {
         }
     }
 
-    fn on_archive(&mut self, found: Vec<Found>, listed: Listed, links: &Links) {
-        let Some(report) = listed.archive.filter(|_| listed.error.is_none()) else { return };
+    fn ask_archive(&mut self, links: &mut Links) {
+        let limit = Some(self.request.page_takes);
+        let request = ListRequest { limit, ..self.page_of(ListSource::Archive) };
+        self.stage = Stage::Archive(Box::new(AnyLister::new(request, links)));
+    }
+
+    fn on_archive(&mut self, found: Vec<Found>, listed: Listed, links: &mut Links) {
+        let Some(report) = listed.archive.filter(|_| listed.error.is_none()) else {
+            self.without_answer.insert(listed.relay);
+            return self.ask_archive(links);
+        };
         let listing = &mut self.listing;
         listing.has_other_archives = report.is_unshared && self.with_archive.len() > 1;
         listing.add_from_archive(found.into_iter().map(|found| found.manifest), report);
@@ -184,7 +201,11 @@ impl Lookup {
             listing.takes.retain(|key, _| key.call <= last.call);
             listing.next = Some(last.call);
         }
-        let mut others = self.with_archive.iter().copied().filter(|&relay| relay != listed.relay);
+        let mut others = self
+            .with_archive
+            .difference(&self.without_answer)
+            .copied()
+            .filter(|&relay| relay != listed.relay);
         let spare = others.find(|&relay| links.conn_of(relay).is_some());
         listing.gateways = spare.into_iter().chain([listed.relay]).collect();
     }

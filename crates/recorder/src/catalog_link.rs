@@ -77,7 +77,8 @@ impl Inventory for Takes {
         if let Some(unproven) = self.unread.unproven.get(key).filter(|_| !take.manifest().deleted) {
             frames.add(&unproven.common(&take.manifest().saved));
         }
-        Some(Stored { manifest: take.manifest().clone(), frames })
+        let unreadable = frames.without(&take.held);
+        Some(Stored { manifest: take.manifest().clone(), frames, unreadable })
     }
 
     fn key_after(&self, after: Option<&Key>) -> Option<Key> {

@@ -257,6 +257,19 @@ impl Recorder {
         }
     }
 
+    /// Settles whether archived frames need replicas. They do once no relay has an archive. A relay that
+    /// drains also hands over what it has not read back, if its archive fails.
+    fn review_archive(&mut self, now: Time) {
+        let has_archive = self.archiver.mode != ArchiveMode::Off
+            || self.catalog.get().is_some_and(Catalog::has_archive);
+        let counts =
+            has_archive && !(self.policy.is_draining && self.archiver.trouble(now).is_some());
+        if std::mem::replace(&mut self.policy.counts_archive, counts) != counts {
+            let held = self.takes.all.iter().filter(|(_, take)| take.has_frames());
+            self.takes.stale.extend(held.map(|(key, _)| key.clone()));
+        }
+    }
+
     fn wall_clock_ms(&self, now: Time) -> u64 {
         self.clocks.wall_offset_ms.saturating_add(now.0 / 1000).max(0) as u64
     }

@@ -90,7 +90,10 @@ impl Catalog {
             self.schedule.hurry(now);
         }
         self.deliver(output);
-        ops.extend(self.registration.next_write(now, wall_clock_ms, &self.view));
+        match self.registration.next_write(now, wall_clock_ms, &self.view) {
+            Some(write) => ops.push(write),
+            None => ops.extend(self.queries.outage.testimony(&self.view.roster)),
+        }
         if self.view.is_ready() && self.config.disk.is_some() {
             let counts = self.auditor.as_ref().and_then(|auditor| auditor.finished.as_ref());
             ops.extend(self.lease.renew(now, self.config.relay, counts));
@@ -175,6 +178,7 @@ impl Catalog {
         } else if self.auditor.is_none() {
             self.auditor = Some(Auditor::new(now));
         }
+        self.auditor.iter_mut().for_each(|it| it.was_absent = self.queries.outage.was_absent);
     }
 
     fn absorb_results(
@@ -186,6 +190,9 @@ impl Catalog {
         let mut output = Output::default();
         self.writer.absorb(now, &self.config, results, &mut output)?;
         self.schedule.answered_at = Some(now);
+        if let Some(own) = self.view.roster.get(self.config.relay) {
+            self.queries.outage.note_own_record(own);
+        }
         self.ages.note(now, results.revision);
         self.lease.absorb(sent.at, results, &self.ages);
         self.scan.absorb(self.config.relay, results);

@@ -34,7 +34,11 @@ impl Disk {
     }
 
     pub fn write(&mut self, manifest: &Manifest, frames: &FrameSet) {
-        let new = || Stored { manifest: manifest.clone(), frames: FrameSet::default() };
+        let new = || Stored {
+            manifest: manifest.clone(),
+            frames: FrameSet::default(),
+            unreadable: FrameSet::default(),
+        };
         let stored = self.takes.entry(manifest.key()).or_insert_with(new);
         stored.manifest.merge(manifest);
         stored.frames.add(frames);

@@ -47,7 +47,14 @@ fn troubles(catalog: &Status) -> Vec<String> {
     ] {
         lines.extend((frames > 0).then(|| format!("Saved frames that are {what}: {frames}.")));
     }
-    lines.extend(catalog.warning.clone());
+    if counts.short_takes > 0 && !catalog.drained.is_empty() {
+        lines.push(format!(
+            "The cluster expects {} back after draining. If one has left for good, run `panorelay \
+             catalog remove-relay`.",
+            relays(&catalog.drained)
+        ));
+    }
+    lines.extend(catalog.doubt.iter().chain(&catalog.warning).cloned());
     lines
 }
 

@@ -114,6 +114,9 @@ pub struct Listed {
     pub with_archive: BTreeSet<RelayId>,
     /// Of the catalog: why takes from before its last rebuild may be missing, if they may.
     pub warning: Option<String>,
+    /// Why the catalog may lack saved frames, if reads must fail for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     /// Of the archive: what was found besides takes. None if the relay has no archive.
     pub archive: Option<ArchiveReport>,
     /// Of the disk: whether it may have takes that it cannot read at present.

@@ -1,8 +1,8 @@
 //! When archived frames are read back, and dropped from the disk.
 //!
 //! In a folder each holder reads each stretch back as soon as it could drop it. In a bucket, where requests
-//! have a price, holders wait for a batch of stretches and then take turns: the first leaves a receipt for
-//! what it has read, which spares the others the download.
+//! have a price, holders wait for a batch of stretches. They also take turns, so that the last copy outlives
+//! the upload by some seconds.
 
 use panorelay_proto::recording::{FrameSet, Key};
 use panorelay_proto::unit::Frame;

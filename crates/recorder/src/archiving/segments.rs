@@ -20,15 +20,22 @@ pub(crate) fn next_stretch(
 ) -> Range<Frame> {
     let manifest = take.manifest();
     let stretch = stretch_frames(manifest);
-    let Some(run) = lacking.runs().next() else { return 0..0 };
-    let end = (run.start / stretch + 1).saturating_mul(stretch);
     // A take that has long stood still is archived to its end, closed or not.
-    let is_over = manifest.is_closed() || now - take.changed >= params().archive_takeover * 2.0;
-    if is_over || is_flushing || end <= manifest.settled {
-        run.start..run.end.min(end)
+    let is_still = take.is_over() || now - take.changed >= params().archive_takeover * 2.0;
+    let whole_stretches = |run: Range<Frame>| {
+        let end = run.end - run.end % stretch;
+        FrameSet::from(run.start.div_ceil(stretch).saturating_mul(stretch).min(end)..end)
+    };
+    let due = if is_still || is_flushing {
+        lacking.clone()
     } else {
-        0..0
-    }
+        // Live frames are saved ahead of a backlog.
+        let ahead = manifest.saved.runs().filter(|run| run.start > manifest.settled);
+        let finished = std::iter::once(0..manifest.settled).chain(ahead).map(whole_stretches);
+        finished.map(|it| it.common(lacking)).find(|it| !it.is_empty()).unwrap_or_default()
+    };
+    let Some(run) = due.runs().next() else { return 0..0 };
+    run.start..run.end.min((run.start / stretch + 1).saturating_mul(stretch))
 }
 
 /// How many frames of a take go into one object of the archive, unless that would be too large.
@@ -49,8 +56,9 @@ pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
     let archived = manifest.archived.frames.without(&refuted.common(&take.held));
     let mut frames = take.held.common(&archived);
     // Unsaved frames need their ancestors on the homes, and only a holder can say where a take ends.
-    if !manifest.is_closed() || manifest.archived.ended != manifest.ended {
+    if !take.is_over() || manifest.archived.ended != manifest.ended {
         let end = manifest.settled.saturating_sub(manifest.take.chain_frames() + 1);
+        let end = take.session.as_ref().map_or(end, |session| end.min(session.from));
         // Whole stretches, so that each object is read back once.
         frames = frames.before(end - end % stretch_frames(manifest));
     }
@@ -61,4 +69,19 @@ pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
             .without(&(gap.start..gap.end.saturating_add(manifest.take.chain_frames())).into());
     }
     frames
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_stretch_beyond_a_backlog_is_uploaded() {
+        let mut manifest = Manifest::new("hall".parse().unwrap(), panorelay_proto::sample::take());
+        let stretch = stretch_frames(&manifest);
+        let saved = FrameSet::from(2 * stretch + 1..4 * stretch + 1);
+        manifest.saved = saved.clone();
+        let take = TakeState::new(Time(0), manifest);
+        assert_eq!(next_stretch(Time(0), &take, &saved, false), 3 * stretch..4 * stretch);
+    }
 }

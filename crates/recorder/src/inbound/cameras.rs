@@ -8,6 +8,8 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Refusal, misbehaved};
 
 use crate::catalog_link::CatalogLink;
+use crate::peers::Peers;
+use crate::replication::confirmable;
 use crate::takes::{Session, TakeState, Takes};
 
 /// A camera that has no news renews its take's `heard_ms` this often.
@@ -20,6 +22,7 @@ pub(crate) struct Camera<'a> {
     pub conn: ConnId,
     pub key: Key,
     pub takes: &'a mut Takes,
+    pub peers: &'a Peers,
     pub catalog: &'a mut CatalogLink,
 }
 
@@ -74,7 +77,8 @@ impl Camera<'_> {
         Manifest { heard_ms: is_due.then_some(self.wall_clock_ms), ..manifest }
     }
 
-    /// Counts the frames as held twice that the receipts prove, and has them entered in the catalog.
+    /// Counts the frames as held twice that the receipts prove, and has them entered in the catalog. The
+    /// camera asks again for those that have yet to reach a second zone.
     pub fn on_commit(
         &mut self,
         keys: &dyn Authority,
@@ -83,9 +87,11 @@ impl Camera<'_> {
         if held.len() > HeldTwice::MAX_PER_COMMIT {
             return Err(misbehaved("that commit has too many parts"));
         }
+        let Some(take) = self.takes.get(&self.key) else { return Ok(()) };
         let mut proven = FrameSet::default();
         held.retain_mut(|part| {
             part.frames = part.proven(keys, &self.key);
+            part.frames = confirmable(part, take, self.takes, self.peers);
             proven.add(&part.frames);
             !part.frames.is_empty()
         });

@@ -52,13 +52,13 @@ impl Reporter<'_> {
     }
 
     fn status(&self, take: &TakeState, conn: ConnId, confirmed: u32) -> ReplicaStatus {
-        let (manifest, key) = (take.manifest(), take.manifest().key());
+        let key = take.manifest().key();
         let camera = take.session.as_ref().filter(|session| session.conn == conn);
         let held = take.held.since(camera.map_or(0, |session| session.from));
         let receipt = camera.zip(self.disk).filter(|_| !held.is_empty()).map(|(session, disk)| {
             Receipt::issue(self.authority, &key, (self.me, disk), &take.held, session.from)
         });
-        let chains_from = take.chains_from().filter(|_| camera.is_none() && !manifest.is_closed());
+        let chains_from = take.chains_from().filter(|_| camera.is_none() && !take.is_over());
         let chains = chains_from.map(|from| take.claimed().since(from)).unwrap_or_default();
         let coming = if self.is_hung { FrameSet::default() } else { take.coming.clone() };
         ReplicaStatus {

@@ -182,8 +182,9 @@ impl Server<'_> {
             return Ok(());
         };
         let (now, wall_clock_ms) = (self.now, self.wall_clock_ms);
-        let (takes, catalog) = (&mut *self.takes, &mut *self.catalog);
-        let mut camera = Camera { now, wall_clock_ms, conn, key: key.clone(), takes, catalog };
+        let (takes, peers, catalog) = (&mut *self.takes, self.peers, &mut *self.catalog);
+        let mut camera =
+            Camera { now, wall_clock_ms, conn, key: key.clone(), takes, peers, catalog };
         match message {
             RecorderMessage::Save { manifest, from, levels, age_ms } => {
                 camera.on_save(manifest, from, age_ms);

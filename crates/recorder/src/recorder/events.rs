@@ -208,6 +208,7 @@ impl Recorder {
             self.server(now, net).send_heartbeats();
             self.peers.send_heartbeats(net);
         }
+        self.review_archive(now);
         replication::revisit_changed_peers(&mut self.takes, &mut self.peers);
         let mut queue = ReplicationQueue::default();
         for key in self.takes.begin_tick(now) {

@@ -14,7 +14,7 @@ use crate::takes::{HandoverStage, Shortfall};
 /// Sends the frames that staying relays have too seldom, and notes what is left.
 pub(crate) fn plan(planner: &mut Planner<'_>, shortfall: &mut Shortfall) {
     let (take, me) = (planner.take, planner.me);
-    let archived = &take.manifest().archived.frames;
+    let archived = &planner.policy.archived(take);
     let staying = planner.replicas.iter().filter(|it| !it.is_leaving);
     let holdings = staying.map(|it| (it.relay, &it.held));
     let unreadable = take.unreadable.without(archived);

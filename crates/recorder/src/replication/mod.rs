@@ -10,9 +10,11 @@ mod handover;
 mod queue;
 mod repair;
 mod replicas;
+mod zones;
 
 pub(crate) use self::claim::Claim;
 pub use self::claim::Need;
 pub(crate) use self::compare::{on_peer_event, replicate, revisit_changed_peers};
 pub(crate) use self::queue::ReplicationQueue;
 pub(crate) use self::repair::Policy;
+pub(crate) use self::zones::confirmable;

@@ -23,6 +23,15 @@ pub(crate) struct Policy {
     pub redundancy: Redundancy,
     /// Whether it is handing them over to relays that stay.
     pub is_draining: bool,
+    /// Whether a frame that was once uploaded can still be taken to be in an archive.
+    pub counts_archive: bool,
+}
+
+impl Policy {
+    /// The frames of a take that need no replicas.
+    pub fn archived(self, take: &TakeState) -> FrameSet {
+        if self.counts_archive { take.manifest().archived.frames.clone() } else { <_>::default() }
+    }
 }
 
 /// What frames need of one more replica.
@@ -69,7 +78,7 @@ impl<'a> Planner<'a> {
             return Wanted::default();
         }
         let mut lost = take.claimed().without(&take.held).without(&take.coming);
-        lost = lost.without(&take.manifest().archived.frames);
+        lost = lost.without(&self.policy.archived(take));
         let mut single = FrameSet::default();
         for Replica { has, .. } in self.replicas {
             single = single.without(has).union(&lost.common(has));
@@ -98,7 +107,7 @@ impl<'a> Planner<'a> {
 
     /// The frames that this relay has to see replicated.
     fn own_frames(&self) -> FrameSet {
-        self.take.copyable(self.now).without(&self.take.manifest().archived.frames)
+        self.take.copyable(self.now).without(&self.policy.archived(self.take))
     }
 
     /// Sends the camera's other home what it lacks, though the live path should have brought it:
@@ -107,7 +116,7 @@ impl<'a> Planner<'a> {
         let (from, pair) = (self.take.chains_from()?, self.pair());
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
         let mut frames = self.take.copyable(self.now).since(from).without(&self.replica(to)?.has);
-        if self.take.manifest().is_closed() {
+        if self.take.is_over() {
             // No frame is waiting for its chains, so the peer may have dropped these.
             frames = frames.without(&self.take.manifest().archived.frames);
         }
@@ -197,7 +206,7 @@ impl<'a> Planner<'a> {
 
     /// What is short of replicas that have been synced. A holder that has yet to answer has none.
     fn shortfall(&mut self) -> Shortfall {
-        let unreadable = self.take.unreadable.without(&self.take.manifest().archived.frames);
+        let unreadable = self.take.unreadable.without(&self.policy.archived(self.take));
         let staying = self.replicas.iter().filter(|it| !it.is_leaving || it.is_back);
         let lone =
             staying.fold(self.own_frames().union(&unreadable), |left, it| left.without(&it.held));

@@ -3,6 +3,7 @@
 mod comparison;
 mod confirmation;
 mod group_commit;
+mod probe;
 mod rereads;
 mod rescue;
 mod session;
@@ -19,6 +20,7 @@ use panorelay_proto::units::Time;
 
 pub(crate) use self::comparison::{Comparison, HandoverStage, Question, Shortfall};
 use self::group_commit::GroupCommit;
+use self::probe::Probe;
 use self::rereads::Rereads;
 pub(crate) use self::session::Session;
 pub(crate) use self::take::TakeState;
@@ -49,6 +51,7 @@ pub(crate) struct Takes {
     pub requests: Vec<DiskRequest>,
     pub damaged_frames: u64,
     rereads: Rereads,
+    probe: Probe,
     pub unread: Unread,
 }
 
@@ -144,6 +147,7 @@ impl Takes {
         self.unread.takes.contains(key)
             || self.unread.unproven.get(key).zip(self.get(key)).is_some_and(lacks)
             || self.rereads.has_any(key)
+            || self.probe.suspended.contains_key(key)
             || self.unread.doubtful.contains(key) && is_open()
     }
 
@@ -178,7 +182,7 @@ impl Takes {
 
     /// Whether the disk has read all that it has.
     pub fn has_read_all(&self) -> bool {
-        self.rereads.is_empty() && self.unread.is_empty()
+        self.rereads.is_empty() && self.probe.suspended.is_empty() && self.unread.is_empty()
     }
 
     /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
@@ -209,6 +213,7 @@ impl Takes {
     pub fn trim(&mut self, key: &Key, frames: FrameSet) {
         let Some(manifest) = self.activate(key).map(|it| it.manifest().clone()) else { return };
         self.change_held(key, |held| *held = held.without(&frames));
+        self.probe.suspended.get_mut(key).into_iter().for_each(|it| *it = it.without(&frames));
         self.requests.push(DiskRequest::Trim(Box::new(manifest), frames));
         self.syncs.add_manifest(key, false);
     }
@@ -235,6 +240,7 @@ impl Takes {
 
     /// Forgets a frame that the disk would not write.
     pub fn on_refused(&mut self, key: &Key, frame: Frame) {
+        self.probe.is_wanted = true;
         self.syncs.withdraw(key, frame);
         if let Some(take) = self.all.get_mut(key) {
             take.coming.remove(frame);
@@ -243,6 +249,8 @@ impl Takes {
 
     /// Stops claiming a frame that has failed its checks.
     pub fn on_damaged(&mut self, now: Time, key: &Key, frame: Frame) {
+        self.on_probed(key, frame, false);
+        self.probe.suspended.get_mut(key).into_iter().for_each(|it| it.remove(frame));
         if self.disclaim(key, frame) | self.rereads.remove(key, frame) {
             self.damaged_frames += 1;
             self.stale.insert(key.clone());
@@ -255,17 +263,49 @@ impl Takes {
     pub fn on_read_failed(&mut self, now: Time, key: &Key, frame: Frame) {
         if self.disclaim(key, frame) {
             self.rereads.insert(key, frame);
+            self.probe.is_wanted = true;
         }
+        self.on_probed(key, frame, true);
         self.rereads.on_answer(now, key, frame, true);
     }
 
     /// Claims a frame again, if it could not be read before.
     pub fn on_read(&mut self, now: Time, key: &Key, frame: Frame) {
+        self.on_probed(key, frame, false);
         if self.rereads.remove(key, frame) {
             self.claim(now, key, frame);
         }
         self.rereads.on_answer(now, key, frame, false);
         self.requests.extend(self.rereads.due(now));
+    }
+
+    /// Stops claiming every frame if a read shows that the disk is dead, and resumes if it lives.
+    fn on_probed(&mut self, key: &Key, frame: Frame, has_failed: bool) {
+        match self.probe.on_answer(key, frame, has_failed) {
+            Some(true) => self.suspend_all(),
+            Some(false) => self.resume_all(),
+            None => {}
+        }
+    }
+
+    fn suspend_all(&mut self) {
+        for (key, take) in self.all.iter_mut().filter(|(_, it)| !it.held.is_empty()) {
+            let held = std::mem::take(&mut take.held);
+            self.probe.suspended.entry(key.clone()).or_default().add(&held);
+            take.ask_for_repair();
+            self.stale.insert(key.clone());
+            self.unreported.insert(key.clone());
+        }
+        self.held_count = 0;
+    }
+
+    fn resume_all(&mut self) {
+        for (key, frames) in std::mem::take(&mut self.probe.suspended) {
+            if self.get(&key).is_some_and(|take| !take.manifest().deleted) {
+                self.change_held(&key, |held| held.add(&frames));
+                self.stale.insert(key);
+            }
+        }
     }
 
     /// Counts a frame as held, unless its take has been deleted meanwhile.
@@ -292,6 +332,7 @@ impl Takes {
     /// Ends a sync, and returns the takes that it covered. Only here does a new frame come to be held.
     pub fn on_synced(&mut self, now: Time, has_succeeded: bool) -> BTreeSet<Key> {
         let (batch, mut covered) = (self.syncs.end_sync(), BTreeSet::new());
+        self.probe.is_wanted |= !has_succeeded;
         for (key, frame, bytes) in batch.frames {
             let Some(take) = self.activate(&key) else { continue };
             take.coming.remove(frame);
@@ -320,7 +361,10 @@ impl Takes {
         match (take.manifest().deleted, self.unread.takes.contains(key)) {
             (true, _) => FrameSet::default(),
             (false, true) => take.manifest().saved.without(&take.held),
-            (false, false) => self.rereads.of(key),
+            (false, false) => {
+                let suspended = self.probe.suspended.get(key).map(|it| it.without(&take.held));
+                self.rereads.of(key).union(&suspended.unwrap_or_default())
+            }
         }
     }
 
@@ -351,6 +395,10 @@ impl Takes {
     /// Syncs what has been written, and lets the takes rest that have nothing to do.
     pub fn end_tick(&mut self, now: Time) {
         self.requests.extend(self.rereads.due(now));
+        if self.probe.is_due(now) {
+            let held = self.all.iter().map(|(key, take)| (key, &take.held));
+            self.requests.extend(self.probe.begin(now, held));
+        }
         if self.syncs.begin_sync(now) {
             self.requests.push(DiskRequest::Sync);
         }

@@ -169,6 +169,13 @@ impl TakeState {
         self.session.as_ref().filter(|session| session.is_heard()).map(|session| session.from)
     }
 
+    /// Whether it has ended, and no camera is here to add to it. A camera that is back can save nothing,
+    /// and so cannot reopen its take, until whole chains are on both its homes.
+    pub fn is_over(&self) -> bool {
+        self.manifest.is_closed()
+            && self.session.as_ref().is_none_or(|session| session.confirmation.awaits_end)
+    }
+
     /// The bitrate at which it grows; zero without its camera.
     pub fn bitrate(&self) -> Rate {
         let rate = Rate::of(self.frame_bytes, self.manifest.take.frame_interval());

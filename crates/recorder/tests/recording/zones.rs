@@ -8,7 +8,7 @@ use panorelay_recorder::Redundancy;
 use crate::checks::assert_whole;
 use crate::site::Site;
 
-fn placed(relays: usize, redundancy: Redundancy, place: impl Fn(&mut Member)) -> Site {
+pub fn placed(relays: usize, redundancy: Redundancy, place: impl Fn(&mut Member)) -> Site {
     Site::prepared(relays, |site| {
         let mut members = site.members.to_vec();
         members.iter_mut().for_each(place);

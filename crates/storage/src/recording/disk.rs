@@ -196,6 +196,9 @@ fn serve(store: &mut Store, request: DiskRequest, tell: impl Fn(DiskEvent)) {
         DiskRequest::Remember(memory) => {
             if let Err(error) = identity::remember(store.folder(), &memory) {
                 tracing::debug!("cannot note how far the catalog has come: {error}");
+                // On an idle relay, nothing else would show that the disk has died.
+                let index = store.index();
+                index.next(None).into_iter().for_each(|(key, frame)| tell(index.read(key, frame)));
             }
         }
         DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),

@@ -66,6 +66,8 @@ pub struct Store {
     segments: BTreeMap<Key, SortedMap<u64>>,
     /// The segment of each take that may be added to, if one may, and its mark.
     marks: BTreeMap<Key, (u32, Mark)>,
+    /// The last segments from which frames have been dropped. They are not added to, so that they can go.
+    spent: BTreeMap<Key, u32>,
     secret: Option<Secret>,
     /// What could not be read. Nothing but a tombstone changes or removes it.
     unread: BTreeMap<Key, UnreadTake>,
@@ -109,6 +111,7 @@ impl Store {
             free_bytes: None,
             segments: BTreeMap::new(),
             marks: BTreeMap::new(),
+            spent: BTreeMap::new(),
             secret: None,
             unread: BTreeMap::new(),
             doubtful: BTreeSet::new(),
@@ -182,6 +185,11 @@ impl Store {
         let offsets = index.entry(key.clone()).or_default();
         let unconfirmed = self.unconfirmed.get(&key).map(|it| it.common(&manifest.archived.frames));
         let trimmed = frames.union(&unconfirmed.unwrap_or_default());
+        let dropped = offsets.entries().iter().filter(|(frame, _)| trimmed.contains(*frame));
+        if let Some(segment) = dropped.map(|(_, at)| at.segment).max() {
+            let spent = self.spent.entry(key.clone()).or_default();
+            *spent = segment.max(*spent);
+        }
         offsets.retain(|frame, _| !trimmed.contains(frame));
         let is_empty = offsets.entries().is_empty()
             && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
@@ -300,6 +308,7 @@ impl Store {
     fn open_log(&mut self, key: &Key) -> io::Result<&mut Dirty> {
         if !self.dirty.contains_key(key) {
             let (segment, file, mark, bytes) = self.open_segment(key)?;
+            self.spent.remove(key);
             self.marks.insert(key.clone(), (segment, mark));
             self.set_size(key, segment, bytes);
             let mut log = Dirty::new(segment, file, mark, bytes);
@@ -320,7 +329,8 @@ impl Store {
         let mut segment = 0;
         if let Some(&(last, bytes)) = self.segments.get(key).and_then(|it| it.entries().last()) {
             let mark = self.marks.get(key).filter(|(marked, _)| *marked == last);
-            if let Some(&(_, mark)) = mark.filter(|_| bytes < SEGMENT_BYTES) {
+            let goes_on = bytes < SEGMENT_BYTES && self.spent.get(key) != Some(&last);
+            if let Some(&(_, mark)) = mark.filter(|_| goes_on) {
                 return Ok((last, options.open(self.index.path(key, last))?, mark, bytes));
             }
             segment = last + u32::from(bytes > 0 || self.unread.contains_key(key));
@@ -347,6 +357,7 @@ impl Store {
         fs::rename(fresh, self.index.path(&key, 0))?;
         self.index.lock().remove(&key);
         self.unread.remove(&key);
+        self.spent.remove(&key);
         self.tails.iter_mut().for_each(BTreeMap::clear);
         self.marks.insert(key.clone(), (0, mark));
         if let Some(log) = self.dirty.remove(&key) {

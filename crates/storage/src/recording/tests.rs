@@ -85,6 +85,23 @@ fn frames_where(extents: &[[usize; 2]], keep: impl Fn([usize; 2]) -> bool) -> Fr
 }
 
 #[test]
+fn a_running_take_whose_frames_are_archived_never_fills_a_small_disk() {
+    let folder = TempDir::new().unwrap();
+    let config = StoreConfig { limit_bytes: Some(20_000), ..config(&folder) };
+    let (mut store, mut manifest) = (reopen(&config).0, manifest());
+    store.write_manifest(manifest.clone());
+    for first in (0..500).step_by(10) {
+        (first..first + 10).for_each(|number| store.write(&key(), frame(number)).unwrap());
+        store.sync().unwrap();
+        manifest.archived.frames = (0..first).into();
+        store.trim(manifest.clone(), &manifest.archived.frames);
+        store.sync().unwrap();
+    }
+    drop(store);
+    assert!(reopen(&config).1.covers(&(490..500).into()));
+}
+
+#[test]
 fn a_log_torn_anywhere_keeps_its_whole_frames_and_can_be_added_to() {
     let folder = TempDir::new().unwrap();
     let (bytes, extents) = written(&folder);

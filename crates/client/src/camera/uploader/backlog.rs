@@ -68,6 +68,12 @@ impl Uploader {
         self.buffer.storage.read_ahead(now, &lacking, &mut self.requests);
     }
 
+    /// The oldest frame that it keeps and a home wants, whether or not its level has been told.
+    pub(super) fn oldest_wanted(&self) -> Option<Frame> {
+        let statuses = self.replicas.iter().filter_map(Replica::accepting);
+        statuses.filter_map(|status| self.buffer.among(&status.wanted.all()).first()).min()
+    }
+
     /// About how much it keeps of saved frames that a home wants.
     pub fn rescue_bytes(&self) -> usize {
         let mut wanted = FrameSet::default();

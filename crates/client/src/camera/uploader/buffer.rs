@@ -104,14 +104,18 @@ impl Buffer {
         self.intake.levels()
     }
 
-    /// The levels of the frames that are to be sent now: the oldest that are needed, and the newest.
+    /// The levels of the frames that are to be sent now: the oldest that are needed or `wanted`, and the newest.
     /// A backlog of any length thus fits a message, and a recorder's memory.
-    pub fn levels_to_tell(&self) -> Levels {
+    pub fn levels_to_tell(&self, wanted: Option<Frame>) -> Levels {
         let window = (Levels::MAX_RUNS - RECENT_RUNS) as Frame;
         let mut levels = self.levels().clone();
         let recent = levels.runs().iter().nth_back(RECENT_RUNS - 1).map_or(0, |run| run.start);
-        levels.forget_before(recent.min(self.oldest_needed()));
-        levels.skip(self.oldest_needed() + window..recent.max(self.end().saturating_sub(window)));
+        let needed = self.oldest_needed();
+        let oldest = wanted.map_or(needed, |wanted| wanted.min(needed));
+        levels.forget_before(recent.min(oldest));
+        let fits_before = levels.runs().get(window as usize).map_or(Frame::MAX, |run| run.start);
+        let newest = if fits_before < needed { recent } else { self.end().saturating_sub(window) };
+        levels.skip((needed + window).min(fits_before)..recent.max(newest));
         levels
     }
 
@@ -357,6 +361,18 @@ mod tests {
         assert_eq!((buffer.among(&all), buffer.take_lost().len()), ((70..170).into(), 0));
         (170..190).for_each(|frame| push(&mut buffer, &take, frame));
         assert_eq!(buffer.take_lost(), (80..130).into());
+    }
+
+    #[test]
+    fn the_levels_of_wanted_frames_are_told_however_old_they_are() {
+        for frames in [100, 5000] {
+            let mut levels = Levels::new(RecordMode::Fit);
+            (0..frames).for_each(|it| levels.decide(it, Some(Level::ALL[it as usize % 2])));
+            let mut buffer = Buffer::with_levels(&sample::take(), levels);
+            buffer.captured = (0..frames).into();
+            let told = buffer.levels_to_tell(Some(3));
+            assert!(told.is_valid() && told.run_of(3).and(told.run_of(frames - 1)).is_some());
+        }
     }
 
     /// Films 8K with staggered chains of 512 frames, and changes level at frame 400. Both homes sync

@@ -1,7 +1,7 @@
 //! What an uploader tells its homes' recorders, and what it concludes from their answers.
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::recording::{FrameSet, HeldTwice, LevelRun, RecorderMessage};
+use panorelay_proto::recording::{FrameSet, LevelRun, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -55,11 +55,11 @@ impl Uploader {
 
     /// Asks the homes from this one on to enter the frames that are held twice in the catalog.
     fn send_receipts(&mut self, now: Time, first_home: usize, net: &mut dyn Net) {
-        let held = &self.receipts.held[..self.receipts.held.len().min(HeldTwice::MAX_PER_COMMIT)];
+        let held = self.receipts.to_commit();
         let conns = self.replicas.iter().skip(first_home).filter_map(|replica| replica.conn);
         for conn in conns.filter(|_| !held.is_empty()) {
             (self.commit_sent_at, self.has_new_receipts) = (now, false);
-            RecorderMessage::Commit { held: held.to_vec() }.send(conn, net);
+            RecorderMessage::Commit { held: held.clone() }.send(conn, net);
         }
     }
 
@@ -76,7 +76,8 @@ impl Uploader {
         if may_go && self.buffer.unsaved_count() == 0 && self.receipts.held.is_empty() {
             self.manifest.close(self.buffer.end());
         }
-        let (from, levels) = (self.buffer.oldest_needed(), self.buffer.levels_to_tell());
+        let (from, levels) =
+            (self.buffer.oldest_needed(), self.buffer.levels_to_tell(self.oldest_wanted()));
         (self.levels_sent, self.told) = ((now, levels.end()), levels.frames());
         let age_ms = self.began.map(|began| (now - began).as_ms() as u64);
         for replica in &mut self.replicas {

@@ -19,6 +19,14 @@ impl Receipts {
         self.held.iter().map(|held| held.frames.len()).sum()
     }
 
+    /// As many parts as one message takes: the oldest, and the newest. Relays note the frames of each
+    /// part as saved, so they know of all even if the camera has left before the catalog returns.
+    pub fn to_commit(&self) -> Vec<HeldTwice> {
+        let half = HeldTwice::MAX_PER_COMMIT / 2;
+        let (oldest, rest) = self.held.split_at(half.min(self.held.len()));
+        [oldest, &rest[rest.len().saturating_sub(half)..]].concat()
+    }
+
     /// Adds frames that both `receipts` cover. Earlier receipts go, as far as these cover their frames.
     pub fn add(
         &mut self,

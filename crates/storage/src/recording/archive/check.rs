@@ -8,8 +8,15 @@ use panorelay_proto::unit::Frame;
 
 use super::layout::{DIFFERS, Folders, Object};
 use super::reader::intact_frames;
-use super::receipt::OwnFrames;
 use super::{Archive, requests};
+
+/// Reads a frame from the relay's own disk, which may block.
+pub(super) trait OwnFrames:
+    Fn(Frame) -> Option<RecordedFrame> + Clone + Send + 'static
+{
+}
+
+impl<F: Fn(Frame) -> Option<RecordedFrame> + Clone + Send + 'static> OwnFrames for F {}
 
 impl Archive {
     /// Those of `sought` that a reader would find now, and only just as `own` gives them. They may
@@ -20,10 +27,7 @@ impl Archive {
         sought: &FrameSet,
         own: impl OwnFrames,
     ) -> Result<FrameSet> {
-        let mut same = self.receipted(key, sought, own.clone()).await?;
-        if same != *sought {
-            same.add(&self.read_back(key, &sought.without(&same), own).await?);
-        }
+        let same = self.read_back(key, sought, own).await?;
         if !same.is_empty() {
             self.pin().await;
         }
@@ -36,20 +40,16 @@ impl Archive {
         sought: &FrameSet,
         own: impl OwnFrames,
     ) -> Result<FrameSet> {
-        let mut receipt = self.new_receipt();
         let (mut same, mut differing) = (FrameSet::default(), FrameSet::default());
         for object in &self.findable(key, sought).await? {
             let (mut stored, own) = (self.read_object(key, object).await?, own.clone());
             stored.retain(|&frame, _| sought.contains(frame));
             let compare = move || {
-                receipt.iter_mut().for_each(|receipt| receipt.add(&stored));
                 let compared =
                     stored.into_iter().filter_map(|(it, whole)| Some((it, own(it)? == whole)));
-                (Vec::from_iter(compared), receipt)
+                Vec::from_iter(compared)
             };
-            let compared;
-            (compared, receipt) = tokio::task::spawn_blocking(compare).await?;
-            for (frame, is_same) in compared {
+            for (frame, is_same) in tokio::task::spawn_blocking(compare).await? {
                 if is_same { &mut same } else { &mut differing }.insert(frame);
             }
         }
@@ -58,8 +58,6 @@ impl Archive {
         if let Some(first) = differing.first() {
             let name = format!("{first:010}-{:010}.{DIFFERS}", differing.end());
             self.create(&Folders::of(key).manifests().join(name), "".into()).await?;
-        } else if let Some(receipt) = receipt.filter(|_| !same.is_empty()) {
-            self.leave_receipt(key, &receipt).await;
         }
         Ok(same.without(&differing))
     }

@@ -6,9 +6,9 @@ use panorelay_proto::recording::{FrameSet, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use tempfile::TempDir;
 
-use super::layout::{FRAMES, MANIFESTS};
+use super::layout::{FRAMES, Folders, MANIFESTS};
 use super::tests::{check, every_call, files, filler, frame_of, open, upload, upload_as};
-use super::{Archive, ArchiveReader};
+use super::{Archive, ArchiveReader, ArchiveUser};
 use crate::recording::Record;
 use crate::recording::tests::{frame, key, manifest};
 
@@ -22,6 +22,24 @@ async fn with_object(folder: &TempDir, bytes: &[u8]) -> Archive {
     upload(&archive, 0..6).await;
     fs::write(&files(folder, FRAMES)[0], bytes).unwrap();
     archive
+}
+
+#[tokio::test]
+async fn a_holder_keeps_the_frames_of_an_object_that_was_damaged_after_another_read_it_back() {
+    let bucket = Archive::new(object_store::memory::InMemory::new(), None);
+    let [first, second] = [0, 1].map(panorelay_proto::member::RelayId).map(|relay| {
+        let user = ArchiveUser { relay, recordings: None, trusts_folder: false, says_apart: true };
+        bucket.clone().used_by(user).unwrap()
+    });
+    let droppable = async |archive: &Archive| {
+        archive.check(&key(), &(0..6).into(), |number| Some(frame(number))).await.unwrap()
+    };
+    upload(&first, 0..3).await;
+    upload(&first, 3..6).await;
+    assert_eq!(droppable(&first).await, (0..6).into());
+    second.survey().await.unwrap();
+    first.put(&Folders::of(&key()).object(&(0..3)).path, "torn".into()).await.unwrap();
+    assert_eq!(droppable(&second).await, (3..6).into());
 }
 
 #[tokio::test]

@@ -51,11 +51,6 @@ impl Archive {
         self.binding.as_ref().is_some_and(|binding| binding.known().is_pinned)
     }
 
-    /// The identity that its relay knows it by.
-    pub(super) fn known_identity(&self) -> Option<String> {
-        self.binding.as_ref()?.known().identity.clone()
-    }
-
     async fn read_identity(&self) -> Result<Option<String>> {
         let bytes = self.get(&IDENTITY.into()).await?;
         Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned()))

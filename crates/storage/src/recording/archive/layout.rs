@@ -4,7 +4,7 @@
 //! manifests/CALL/TAKE/SETTLED-CHECKSUM.json   a manifest as it once was; readers merge them all
 //! manifests/CALL/TAKE/deleted.json            the tombstone
 //! manifests/CALL/TAKE/FIRST-END.differs       a relay has other frames there than the archive
-//! manifests/CALL/TAKE/read-back               what a relay has last read back, in a bucket
+//! manifests/CALL/TAKE/read-back               left in a bucket by an earlier release, and unused
 //! frames/CALL/TAKE/FIRST-END.panorec          the records of exactly these frames
 //! ```
 //!
@@ -79,10 +79,6 @@ impl Folders {
 
     pub fn tombstone(&self) -> Path {
         self.manifests().join(TOMBSTONE)
-    }
-
-    pub fn receipt(&self) -> Path {
-        self.manifests().join("read-back")
     }
 
     pub fn object(&self, frames: &Range<Frame>) -> Object {

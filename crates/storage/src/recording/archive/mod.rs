@@ -26,9 +26,6 @@ mod mount;
 #[cfg(test)]
 mod old_layout_tests;
 mod reader;
-mod receipt;
-#[cfg(test)]
-mod receipt_tests;
 mod requests;
 mod service;
 mod stretch;

@@ -84,11 +84,6 @@ impl Archive {
         }
     }
 
-    /// As [`Self::put`] in one request, which takes the store's word.
-    pub(super) async fn put_unchecked(&self, path: &Path, payload: PutPayload) -> Result<()> {
-        self.send(path, payload, PutMode::Overwrite).await
-    }
-
     /// As [`Self::create`] in one request, which takes the store's word. It does nothing if one is not enough.
     pub(super) async fn create_unchecked(&self, path: &Path, payload: PutPayload) -> Result<bool> {
         match self.send(path, payload, PutMode::Create).await {

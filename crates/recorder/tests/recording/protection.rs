@@ -1,0 +1,207 @@
+//! Only what protects a frame at present counts as a copy of it, and doubt fails a read.
+
+use panorelay_proto::member::Member;
+use panorelay_proto::recording::FrameSet;
+use panorelay_recorder::{ArchiveMode, DiskEvent, MemoryArchive, Redundancy, Unread};
+
+use crate::checks::assert_whole;
+use crate::repair::recorded;
+use crate::site::{FPS, Site};
+use crate::zones::placed;
+
+/// Relays 0 and 1, the camera's homes, are in one zone, and relay 2 is in another.
+fn in_two_zones() -> Site {
+    placed(3, Redundancy::Three, |member| member.zone = (member.id.0 / 2).to_string())
+}
+
+fn is_catalog_clean(site: &mut Site) -> bool {
+    site.overview().status().is_clean()
+}
+
+#[test]
+fn homes_in_one_zone_confirm_only_what_a_second_zone_has() {
+    let mut site = in_two_zones();
+    for _ in 0..800 {
+        site.run(0.01);
+        assert!(site.on_disk(2).covers(&site.saved()));
+    }
+    assert!(site.saved().len() + FPS > site.frames as usize, "saving lags by over a second");
+}
+
+#[test]
+fn saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe() {
+    let mut site = in_two_zones();
+    site.relays[2].disk.full = true;
+    site.run(10.0);
+    assert!(site.saved().len() > 8 * FPS && site.on_disk(2).is_empty());
+    assert!(!is_catalog_clean(&mut site));
+}
+
+#[test]
+fn copies_that_cannot_be_read_do_not_count_until_they_can() {
+    let (mut site, _) = recorded(2);
+    site.relays[0].disk.failing = true;
+    site.verify();
+    site.run(5.0);
+    assert_eq!(site.overview().status().counts.short_takes, 1);
+    site.relays[0].disk.failing = false;
+    site.run(10.0);
+    assert!(site.is_status_clean());
+}
+
+#[test]
+fn copies_that_could_not_be_read_at_the_start_do_not_count() {
+    let (mut site, _) = recorded(2);
+    site.relays[0].disk.full = true;
+    site.start_unread(0, Unread { hides_takes: true, ..Unread::default() });
+    site.run(10.0);
+    assert_eq!(site.overview().status().counts.short_takes, 1);
+}
+
+#[test]
+fn a_failed_sync_has_the_stored_takes_copied_anew_only_if_the_disk_is_dead() {
+    for is_dead in [true, false] {
+        let mut site = Site::with_two_copies(3);
+        let saved = site.record(5.0);
+        site.run(30.0);
+        (site.relays[0].disk.failing, site.relays[0].disk.full) = (is_dead, true);
+        site.tell(0, DiskEvent::Synced(Err("input/output error".into())));
+        site.run(10.0);
+        assert_eq!(site.on_disk(2), if is_dead { saved } else { FrameSet::default() });
+    }
+}
+
+#[test]
+fn frames_that_were_uploaded_to_a_former_archive_survive_the_replacement_of_every_disk() {
+    let mut site = Site::with_archive(3);
+    while site.archive.frames(&site.key).is_empty() {
+        site.run(0.01);
+    }
+    site.archive_down = true;
+    site.record(2.0);
+    assert!(!site.manifest_on(0).unwrap().archived.frames.is_empty());
+    (site.archive, site.archive_mode) = (MemoryArchive::default(), ArchiveMode::Off);
+    site.start_all();
+    for relay in 0..3 {
+        site.run(10.0);
+        site.replace_disks(&[relay]);
+    }
+    site.run(10.0);
+    assert_whole(&mut site);
+}
+
+#[test]
+fn a_relay_that_has_drained_is_missed_until_it_is_given_up() {
+    let mut site = Site::new(3);
+    site.record(3.0);
+    while !site.hand_over(2).is_over {
+        site.run(0.1);
+    }
+    site.run(1.0);
+    site.exit(2);
+    site.run(10.0);
+    assert!(!is_catalog_clean(&mut site));
+    site.remove_from_catalog(2);
+    site.run(5.0);
+    assert!(is_catalog_clean(&mut site));
+}
+
+#[test]
+fn takes_of_a_renamed_region_still_need_all_their_copies() {
+    let mut site = in_two_zones();
+    site.set_homes(&[0, 2]);
+    site.record(3.0);
+    let renamed = |it: &Member| Member { region: "europe".into(), ..it.clone() };
+    site.members = site.members.iter().map(renamed).collect();
+    site.start_all();
+    site.run(10.0);
+    assert!(is_catalog_clean(&mut site));
+    site.kill(2);
+    site.run(10.0);
+    assert!(!is_catalog_clean(&mut site));
+}
+
+#[test]
+fn a_camera_on_a_thin_uplink_reopens_a_take_that_was_ended_and_archived_for_it() {
+    let mut site = Site::with_archive(3);
+    site.run(9.0);
+    site.without_camera(|site| site.run(150.0));
+    assert!(site.on_disk(0).is_empty());
+    site.uplink = false;
+    site.run(1.0);
+    site.filming = false;
+    for _ in 0..40 {
+        site.uplink = true;
+        site.run(0.01);
+        site.uplink = false;
+        site.run(3.0);
+        assert!(site.on_disk(0).covers(&site.archive.frames(&site.key).since(9 * FPS as u32)));
+    }
+    assert!(site.on_disk(0).end() > 9 * FPS as u32, "no new frame has come");
+}
+
+#[test]
+fn all_that_was_held_in_a_long_outage_of_the_catalog_counts_as_saved_after_it() {
+    let mut site = Site::with_archive(3);
+    site.catalog_down = true;
+    site.run(200.0);
+    let held = site.held_twice();
+    site.run(1.0);
+    site.kill_camera();
+    site.catalog_down = false;
+    site.run(20.0);
+    assert!(site.verify().manifest.saved.covers(&held));
+}
+
+#[test]
+fn a_read_goes_on_to_a_relay_that_reaches_the_archive() {
+    let mut site = Site::with_archive(3);
+    site.record(5.0);
+    site.run(30.0);
+    site.relays[0].archive_down = true;
+    assert_whole(&mut site);
+}
+
+/// Relay 2 comes back alone, to a copy of the catalog that was made so long after it had stopped.
+fn with_old_catalog(seconds: f64) -> Site {
+    let mut site = Site::new(3);
+    site.run(3.0);
+    site.kill(2);
+    site.run(seconds);
+    let backup = site.store.clone();
+    site.record(10.0);
+    (0..2).for_each(|home| site.kill(home));
+    site.store = backup;
+    site.start(2);
+    site
+}
+
+#[test]
+#[should_panic(expected = "the read is short, and succeeds")]
+fn known_issue_a_copy_of_the_catalog_from_when_the_survivor_stopped_fails_no_read() {
+    assert!(with_old_catalog(0.0).listing().may_hide_takes(), "the read is short, and succeeds");
+}
+
+#[test]
+fn a_catalog_that_may_be_an_old_copy_fails_reads_until_its_witnesses_are_given_up() {
+    let mut site = with_old_catalog(5.0);
+    let doubt = site.listing().doubt(None).expect("the read is short, and succeeds");
+    assert!(doubt.contains("remove-relay"), "{doubt}");
+    (0..2).for_each(|home| site.remove_from_catalog(home));
+    assert_eq!(site.listing().doubt(None), None);
+}
+
+#[test]
+fn dead_bystanders_fail_no_read_if_any_relay_saw_them_go() {
+    for restarted in 0..3 {
+        let (mut site, _) = recorded(5);
+        site.kill(restarted);
+        site.run(10.0);
+        (3..5).for_each(|relay| site.kill(relay));
+        site.start(restarted);
+        site.run(10.0);
+        (0..3).for_each(|relay| site.start(relay));
+        site.run(10.0);
+        assert_whole(&mut site);
+    }
+}

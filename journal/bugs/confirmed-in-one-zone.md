@@ -1,0 +1,13 @@
+# Frames were confirmed in one zone while two were up
+
+**Found by.** An independent test of the recording core (saved-18).
+
+**How it showed.** A disk in zone b failed for 3 s. Half a minute later six cameras still had both homes in zone a, whose loss took the last saved frames of each take.
+
+**Cause.** Nothing looked at zones when a frame was confirmed. The promise rested on the camera's choice of homes.
+
+**Fix.** A home counts the frames of a pair in one zone only once a relay of another zone has synced them and their chains (`replication/zones.rs`). That holds while another zone of the region has a relay that is up and accepts frames. Otherwise two relays confirm, and `status` is not safe. Making the camera move instead would have stopped all saving for a camera that cannot reach the other zone.
+
+**Test.** `homes_in_one_zone_confirm_only_what_a_second_zone_has`, `saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe`.
+
+**Cost.** With both homes in one zone, confirmation waits for the third copy. When one of only two zones fails, it waits until that zone's relays have timed out.
