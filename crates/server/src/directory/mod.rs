@@ -11,6 +11,7 @@
 //! | `call-log/relays` | Some relays that an ingest can ask while the catalog is out of its reach |
 //! | `call-log/whole` | The last epoch in which all relays have |
 
+mod changes;
 mod file;
 mod follow;
 mod lost_rooms;
@@ -74,7 +75,7 @@ pub struct Directory {
     role: Role,
     position: tokio::sync::Mutex<Option<Position>>,
     listener: OnceLock<Listener>,
-    changes: Mutex<peers::Changes>,
+    changes: Mutex<changes::Changes>,
     shortest_keep_s: Mutex<Option<u64>>,
 }
 

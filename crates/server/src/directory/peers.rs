@@ -35,28 +35,6 @@ const ASKED_AT_ONCE: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(1);
 const PAGE: usize = 128;
 
-/// What a node has taken in since it started.
-pub(super) struct Changes {
-    /// Tells this start of the node from the others.
-    start: u64,
-    names: Vec<(Instant, CallName)>,
-    /// It has every change that the catalog had at this time.
-    pub level_at: Option<Instant>,
-    relays: Vec<Member>,
-}
-
-impl Default for Changes {
-    fn default() -> Self {
-        Self { start: fastrand::u64(1..), names: Vec::new(), level_at: None, relays: Vec::new() }
-    }
-}
-
-impl Changes {
-    pub fn note(&mut self, name: &CallName) {
-        self.names.push((Instant::now(), name.clone()));
-    }
-}
-
 /// Which of a relay's changes a node lacks.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Cursor {
