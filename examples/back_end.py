@@ -93,7 +93,7 @@ def main() -> None:
         time.sleep(1)
     own = [event for _, event in sorted(events.items()) if event["call"] == name]
     stays = [stay for it in own if it["type"] == "participants.left" for stay in it["participants"]]
-    # A relay that was out of reach reports late. A real back end puts any later additions on the next bill.
+    # A relay that was out of reach reports late. Later additions belong on the next bill.
     parts = [usage, *(it for it in own if it["type"] == "usage.added")]
     minutes = sum(it["participant_seconds"] for it in parts) / 60
     gigabytes = sum(it["bytes"] for it in parts) / 1e9
