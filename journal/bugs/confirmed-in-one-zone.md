@@ -10,4 +10,4 @@
 
 **Test.** `homes_in_one_zone_confirm_only_what_a_second_zone_has`, `saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe`.
 
-**Cost.** With both homes in one zone, confirmation waits for the third copy. When one of only two zones fails, it waits until that zone's relays have timed out.
+**Cost.** With both homes in one zone, confirmation waits for the third copy. When one of only two zones fails, it waits until one of that zone's relays has timed out and no other is heard. Waiting for all of them paused saving for 3.9 s.

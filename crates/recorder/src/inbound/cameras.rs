@@ -91,7 +91,7 @@ impl Camera<'_> {
         let mut proven = FrameSet::default();
         held.retain_mut(|part| {
             part.frames = part.proven(keys, &self.key);
-            part.frames = confirmable(part, take, self.takes, self.peers);
+            part.frames = confirmable(self.now, part, take, self.takes, self.peers);
             proven.add(&part.frames);
             !part.frames.is_empty()
         });

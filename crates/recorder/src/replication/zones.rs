@@ -2,6 +2,7 @@
 
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::{FrameSet, HeldTwice};
+use panorelay_proto::units::Time;
 
 use super::replicas;
 use crate::peers::Peers;
@@ -10,6 +11,7 @@ use crate::takes::{TakeState, Takes};
 /// Those of a part's frames that a second zone has too, with all that their chains may need. While no other
 /// zone of the region has a relay that is up and accepts frames, two relays are enough.
 pub(crate) fn confirmable(
+    now: Time,
     part: &HeldTwice,
     take: &TakeState,
     takes: &Takes,
@@ -18,12 +20,20 @@ pub(crate) fn confirmable(
     let holders = part.receipts.each_ref().map(|it| peers.members.get(it.relay));
     let [Some(home), Some(other)] = holders else { return part.frames.clone() };
     let is_apart = |it: &Member| it.zone != home.zone || it.region != home.region;
+    if is_apart(other) {
+        return part.frames.clone();
+    }
     let accepts = |&Member { id, .. }: &Member| match id == takes.me {
         true => takes.syncs.refusal().is_none(),
         false => peers.is_willing(id) && !peers.is_leaving(id) && !peers.is_suspect(id),
     };
-    let mut region = peers.members.list.iter().filter(|it| it.region == home.region);
-    if is_apart(other) || !region.any(|it| is_apart(it) && accepts(it)) {
+    let mut apart = peers.members.list.iter().filter(|it| it.region == home.region && is_apart(it));
+    // A relay that has only just timed out may have gone with its whole zone. The catalog takes seconds
+    // more to show that, so until then only a relay that is heard counts as up.
+    let has_just_failed = |it: &Member| peers.is_down(it.id) && !peers.is_suspect(it.id);
+    let is_in_doubt = apart.clone().any(has_just_failed);
+    let is_up = |it: &Member| !is_in_doubt || it.id == takes.me || peers.is_heard(now, it.id);
+    if !apart.any(|it| accepts(it) && is_up(it)) {
         return part.frames.clone();
     }
     let replicas = take.comparison.as_ref().map(|it| replicas::answered(it, peers));

@@ -40,11 +40,12 @@ fn saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe() {
 #[test]
 fn copies_that_cannot_be_read_do_not_count_until_they_can() {
     let (mut site, _) = recorded(2);
-    site.relays[0].disk.failing = true;
+    // A disk that still took writes would be given the frames again.
+    (site.relays[0].disk.failing, site.relays[0].disk.full) = (true, true);
     site.verify();
     site.run(5.0);
     assert_eq!(site.overview().status().counts.short_takes, 1);
-    site.relays[0].disk.failing = false;
+    (site.relays[0].disk.failing, site.relays[0].disk.full) = (false, false);
     site.run(10.0);
     assert!(site.is_status_clean());
 }
