@@ -54,6 +54,18 @@ fn assert_back_within(ms: u32, Outcome { report, .. }: &Outcome) {
     assert_eq!(report.violations.evicted, 0);
 }
 
+#[test]
+fn viewers_are_admitted_in_a_region_that_is_very_far_from_the_cameras() {
+    for rtt_ms in [420, 600] {
+        let cluster = format!("relays = 6, regions = 2, threads = 1, region_rtt_ms = {rtt_ms}");
+        let outcome = run(&format!("duration_s = 12\ncluster = {{ {cluster} }}{}", call(8)), &[]);
+        let first = |viewer| edges(viewer).first().map(|relay| relay % 2);
+        let regions = Vec::from_iter(outcome.viewers.iter().map(first));
+        let count = |region| regions.iter().filter(|&&it| it == Some(region)).count();
+        assert_eq!([count(0), count(1)], [4, 4], "at {rtt_ms} ms: {regions:?}");
+    }
+}
+
 /// Each region has more relays than a camera has candidates.
 const REGIONS: &str = "duration_s = 18
     cluster = { relays = 18, regions = 2, zones = 3, threads = 1, region_rtt_ms = 120 }\n";

@@ -305,7 +305,7 @@ impl Shard {
             }
             Identity::Camera { credentials, insist, records, camera } => {
                 let has_room = has_room && cx.shard.takes_cameras(records);
-                cx.net.send(conn, router::candidates(&call, cx.shard));
+                cx.net.send(conn, router::candidates(&call, &[], cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
                 let is_new = !insist && !is_known;
                 let must_wait = is_new && has_room && cx.shard.has_too_many_new_cameras(records);

@@ -14,6 +14,7 @@ use panorelay_proto::wire::{
 
 use super::context::Context;
 use super::credentials::Credentials;
+use super::fallbacks::Told;
 use super::freshness::Freshness;
 use super::limits::RateLimit;
 use super::meter::Meter;
@@ -53,6 +54,8 @@ pub(super) struct ViewerSession {
     pub started: Option<Time>,
     /// The viewer's edge, if this relay is its standby.
     pub beside: Option<RelayId>,
+    /// The fallbacks that this relay has named as its standby.
+    pub fallbacks: Option<Told>,
     /// The viewer's first edge, if it has come here from another.
     pub first_edge: Option<RelayId>,
     /// When it is next checked that this relay is well placed for the viewer.
@@ -109,6 +112,7 @@ impl ViewerSession {
             feed: None,
             started: None,
             beside: None,
+            fallbacks: None,
             first_edge: None,
             review_placement_at: Time::NEVER,
             relocation: None,

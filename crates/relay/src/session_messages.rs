@@ -96,7 +96,8 @@ impl ViewerSession {
                 (self.beside, self.review_placement_at) = (Some(beside), cx.now);
                 let Subscribers { fallbacks, homes, conns, .. } = subscribers;
                 let call = (&self.call, homes.as_deref());
-                if let Some(message) = fallbacks.choose(call, conns.len(), beside, cx.shard) {
+                let told = fallbacks.choose(call, conns.len(), beside, cx.shard);
+                if let Some(message) = self.fallbacks.insert(told).message() {
                     cx.net.send(conn, message);
                 }
             }

@@ -61,6 +61,7 @@ impl Viewers {
             let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
             subscribers.bases = base * counted.viewers.into();
             subscribers.feeds = counted.viewers;
+            subscribers.fallbacks.renewals = 0;
             subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
             settle_seats(call, subscribers, &mut usage, cx);
             let has_absent = subscribers.room.has_passers(cx.now) || !subscribers.leases.is_empty();
@@ -186,6 +187,12 @@ impl ViewerSession {
         }
         self.expire_snapshot(conn, cx);
         self.review_placement(conn, cx);
+        let call = (&self.call, subscribers.homes.as_deref());
+        if let Some((told, edge)) = self.fallbacks.as_mut().zip(self.beside)
+            && let Some(news) = subscribers.fallbacks.renew(call, told, edge, cx.shard)
+        {
+            cx.net.send(conn, news);
+        }
         if self.active_feed(cx.now).is_some() {
             if subscribers.counted.viewers >= cx.shard.most_viewers(&self.call) {
                 self.started = None;

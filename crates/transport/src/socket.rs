@@ -46,6 +46,7 @@ pub struct Socket {
     state: UdpSocketState,
     /// Only a socket bound to every address must say which one an answer leaves from.
     wildcard: bool,
+    is_ipv6: bool,
     sent_bytes: AtomicU64,
     /// How many packets one system call may send. quinn's own figure falls to 1 for good when any
     /// address is refused, and strangers choose addresses.
@@ -81,15 +82,39 @@ impl Socket {
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
         trim_metadata(&udp, address)?;
         let (wildcard, segments) = (address.ip().is_unspecified(), state.max_gso_segments().into());
-        Ok(Self { udp, state, wildcard, sent_bytes: 0.into(), segments, gate: None })
+        Ok(Self {
+            udp,
+            state,
+            wildcard,
+            is_ipv6: address.is_ipv6(),
+            sent_bytes: 0.into(),
+            segments,
+            gate: None,
+        })
     }
 
-    /// Binds any free port from which `peer` can be reached.
+    /// Binds any free port from which `peer` can be reached, and peers of the other family too if the
+    /// machine has both.
     pub fn towards(peer: SocketAddr) -> io::Result<Self> {
-        Self::bind(match peer {
-            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-        })
+        match Self::dual_stack() {
+            Err(_) if peer.is_ipv4() => Self::bind((Ipv4Addr::UNSPECIFIED, 0).into()),
+            outcome => outcome,
+        }
+    }
+
+    fn dual_stack() -> io::Result<Self> {
+        let socket = socket2::Socket::new(socket2::Domain::IPV6, socket2::Type::DGRAM, None)?;
+        socket.set_only_v6(false)?;
+        socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)).into())?;
+        Self::new(socket.into())
+    }
+
+    /// A peer's address as the kernel takes it. Only this module sees IPv4 addresses mapped into IPv6.
+    fn destination(&self, peer: SocketAddr) -> SocketAddr {
+        match peer {
+            SocketAddr::V4(it) if self.is_ipv6 => (it.ip().to_ipv6_mapped(), it.port()).into(),
+            _ => peer,
+        }
     }
 
     /// Where it is bound.
@@ -129,7 +154,7 @@ impl Socket {
             burst.bytes.chunks(burst.packet_bytes * self.segments.load(Ordering::Relaxed))
         {
             let transmit = Transmit {
-                destination: burst.to,
+                destination: self.destination(burst.to),
                 ecn: None,
                 contents,
                 segment_size: Some(burst.packet_bytes),
@@ -189,8 +214,10 @@ impl Socket {
         {
             let waited = wall.saturating_sub(meta.timestamp.unwrap_or(wall));
             let waited = TimeDelta(waited.as_micros() as i64);
+            let mut from = meta.addr;
+            from.set_ip(from.ip().to_canonical());
             for bytes in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                batch.push((Packet { from: meta.addr, local_ip: meta.dst_ip, bytes }, waited));
+                batch.push((Packet { from, local_ip: meta.dst_ip, bytes }, waited));
             }
         }
         take(&batch);
@@ -246,6 +273,22 @@ mod tests {
             socket.send(Burst { to, local_ip: None, bytes, packet_bytes: 1000 });
         }
         assert_eq!(socket.sent_bytes() as usize, 1040 + 2 * HEADER_BYTES);
+    }
+
+    #[test]
+    fn a_socket_of_both_families_knows_each_peer_by_the_address_that_it_dialled() {
+        let socket = Socket::towards("127.0.0.1:1".parse().unwrap()).unwrap();
+        // A machine may have no IPv6.
+        for peer in ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(UdpSocket::bind) {
+            let to = peer.local_addr().unwrap();
+            socket.send(Burst { to, local_ip: None, bytes: &[1], packet_bytes: 1000 });
+            peer.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+            peer.send_to(&[2], peer.recv_from(&mut [0]).unwrap().1).unwrap();
+            poll(&mut [PollFd::new(&socket, PollFlags::IN)], None).unwrap();
+            let mut senders = Vec::new();
+            socket.receive(&mut RecvBuffer::default(), |it| senders.push(it[0].0.from));
+            assert_eq!(senders, [to]);
+        }
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub(crate) use self::refusals::{Peer, is_brief};
 pub(crate) const DIAL_BYTES: usize = 3 * 1200;
 /// The most attempts under way at once. Each gets nearly a second or more, for a very long path.
 const MAX_ATTEMPTS: usize = 12;
+/// The most by which the time that a relay has to answer a newcomer is multiplied.
+const MAX_PATIENCE: usize = 3;
 /// How many addresses are remembered besides those given.
 const MAX_LEARNED: usize = 2;
 
@@ -272,7 +274,9 @@ impl Dialer {
         let Some(index) = self.attempts.iter().position(|it| it.conn == conn) else { return };
         let attempt = self.attempts.remove(index);
         self.shut(net);
-        self.next_at = now + (now - attempt.dialled) + params().answer_timeout;
+        // If one relay after another is slow, they are all waiting for a distant home.
+        let patience = params().answer_timeout * self.opened.clamp(1, MAX_PATIENCE) as f64;
+        self.next_at = now + (now - attempt.dialled) + patience;
         self.attempts.push(attempt);
         self.opened += 1;
     }

@@ -2,9 +2,11 @@
 //!
 //! An expired lease shows only that a relay and etcd lost touch, and the relay may still be some
 //! call's home. So it fades: first it gets time to come back, then it is given no new work but can
-//! still be dialled, and only long after is it forgotten. Time passes only while etcd answers.
+//! still be dialled, and it is forgotten only long after it last answered a ping. Time passes only while
+//! etcd answers.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::Rate;
@@ -15,6 +17,8 @@ pub(super) const TICKS_PER_LEASE: u32 = 20;
 const GRACE_TICKS: u32 = TICKS_PER_LEASE;
 /// Long enough for a reboot, and for other relays to copy its recordings.
 const FORGET_TICKS: u32 = 60 * TICKS_PER_LEASE;
+/// So a relay is forgotten only after eleven pings in a row have been lost.
+const PING_TICKS: u32 = 5 * TICKS_PER_LEASE;
 /// Ten times the largest cluster that is planned for.
 const MAX_MEMBERS: usize = 10_000;
 
@@ -57,6 +61,25 @@ impl MemberList {
     /// What etcd holds for a relay.
     pub fn present(&self, relay: RelayId) -> Option<&Member> {
         self.entries.get(&relay).filter(|entry| entry.absent.is_none()).map(|entry| &entry.member)
+    }
+
+    /// The absent whose turn it is to be pinged, but for those whose address another relay has taken.
+    pub fn to_ping(&self) -> impl Iterator<Item = (RelayId, SocketAddr)> {
+        let address = |it: &Entry| Some(SocketAddr::new(it.member.host, *it.member.ports.first()?));
+        let is_taken = move |at: SocketAddr| {
+            let mut present = self.entries.values().filter(|it| it.absent.is_none());
+            present.any(|it| it.member.host == at.ip() && it.member.ports.contains(&at.port()))
+        };
+        let is_due = |ticks: u32| ticks > 0 && ticks.is_multiple_of(PING_TICKS);
+        let due = self.entries.values().filter(move |it| it.absent.is_some_and(is_due));
+        due.filter_map(move |it| Some((it.member.id, address(it).filter(|&at| !is_taken(at))?)))
+    }
+
+    /// Notes that an absent relay has answered, so that its time to be forgotten begins anew.
+    pub fn mark_running(&mut self, relay: RelayId) {
+        if let Some(Entry { absent: Some(ticks), .. }) = self.entries.get_mut(&relay) {
+            *ticks = (*ticks).min(GRACE_TICKS + 1);
+        }
     }
 
     /// Ages the absent. Returns whether that changed the list.
@@ -122,6 +145,19 @@ mod tests {
         let mut list = list_missing(&[1]);
         assert_eq!(pass(&mut list, GRACE_TICKS), (0, vec![false; 4]));
         assert_eq!(pass(&mut list, 1), (1, vec![false, true, false, false]));
+        assert_eq!(pass(&mut list, FORGET_TICKS), (1, vec![false; 3]));
+    }
+
+    #[test]
+    fn a_missing_member_is_not_forgotten_while_it_answers_at_an_address_of_its_own() {
+        let mut list = list_missing(&[1]);
+        list.insert(Member { ports: vec![2], ..member(4) });
+        list.mark_absent(RelayId(4));
+        for _ in 0..3 * FORGET_TICKS {
+            Vec::from_iter(list.to_ping()).into_iter().for_each(|(it, _)| list.mark_running(it));
+            list.tick();
+        }
+        assert_eq!(Vec::from_iter(list.members().iter().map(|it| it.id.0)), [0, 2, 3, 4]);
         assert_eq!(pass(&mut list, FORGET_TICKS), (1, vec![false; 3]));
     }
 

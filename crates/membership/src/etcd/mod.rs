@@ -5,6 +5,7 @@
 
 mod client;
 mod member_list;
+mod ping;
 #[allow(missing_docs, reason = "its names are those of etcd's API")]
 pub mod proto;
 
@@ -17,6 +18,7 @@ use std::time::Duration;
 pub use client::{Client, MAX_ANSWER_BYTES, TIMEOUT};
 pub use client::{EtcdError, Tls};
 use panorelay_proto::member::{Member, RelayId};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 pub use tonic::transport::Uri;
 
@@ -66,6 +68,8 @@ pub struct Membership {
     seen: Option<i64>,
     /// The revision at which its own record was last written.
     written: i64,
+    /// Pings of the relays that etcd has lost. Each yields its relay if that has answered.
+    pings: JoinSet<Option<RelayId>>,
 }
 
 impl Membership {
@@ -77,8 +81,8 @@ impl Membership {
         last_known.for_each(|member| list.insert(member));
         relay.set_members(list.members());
         let prefix = format!("/{}/members/", config.cluster);
-        let (changed, client, lease, seen, written) = Default::default();
-        Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written })
+        let (changed, client, lease, seen, written, pings) = Default::default();
+        Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written, pings })
     }
 
     /// Keeps the relay listed and its list current until `stop`, and then takes it out of etcd.
@@ -208,6 +212,12 @@ impl Membership {
 
     /// Changes reach the relay once a tick, because each new list has every call ranked anew.
     async fn tick(&mut self, renewed: &mut Instant) -> Result<(), EtcdError> {
+        while let Some(answered) = self.pings.try_join_next() {
+            answered.into_iter().flatten().for_each(|relay| self.list.mark_running(relay));
+        }
+        for (relay, address) in self.list.to_ping() {
+            self.pings.spawn(async move { ping::answers(address).await.then_some(relay) });
+        }
         if self.list.tick() | std::mem::take(&mut self.changed) {
             let members = self.list.to_remember();
             if let Some(path) = &self.config.last_known

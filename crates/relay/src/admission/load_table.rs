@@ -78,6 +78,11 @@ impl LoadTable {
         self.relays.values().map(|relay| relay.viewers).sum()
     }
 
+    /// The egress that its relays have committed, to any call, and cannot take back.
+    pub fn firm(&self) -> Rate {
+        self.relays.values().map(|relay| relay.load.firm).sum()
+    }
+
     /// How many edges the call should have in a region by now.
     pub fn spread(&self, region: &str) -> usize {
         let density = (f64::from(self.viewers()) / f64::from(params().dense_above)).sqrt().max(1.0);

@@ -123,7 +123,7 @@ impl CallRouter {
     /// Answers a request, passes it on, or leaves it waiting.
     fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
         let timeout = self.standbys.answer_timeout(&request.applicant.constraints);
-        let is_overdue = cx.now - request.since >= timeout;
+        let is_overdue = cx.now - request.since >= timeout + self.travel_time(&request, cx.now);
         if let Some(outcome) = self.bar(&request) {
             // A briefing may yet lift the bar, and a new lock may yet name the seat.
             // A router without clients has had no links, so what it once heard may be out of date.
@@ -162,6 +162,14 @@ impl CallRouter {
         }
         self.admissions.waiting.insert(number, request);
         self.admissions.review_at.get_or_insert(cx.now + params().review_interval);
+    }
+
+    /// How much longer a newcomer waits for homes in another region. Nobody else can admit it, whereas
+    /// any relay can assign a viewer that moves.
+    fn travel_time(&self, request: &Request, now: Time) -> TimeDelta {
+        let homes = self.call.homes.iter().flat_map(|homes| homes.relays());
+        let rtt = homes.filter_map(|home| self.call.links.far_rtt(now, home)).max();
+        rtt.filter(|_| request.newcomer.is_some() && request.is_local()).unwrap_or_default()
     }
 
     /// The answer to a newcomer whom the decisions keep out.

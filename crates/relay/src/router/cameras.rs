@@ -3,10 +3,14 @@
 use panorelay_proto::call::Homes;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::recording::CameraId;
+use panorelay_proto::take::Take;
+use panorelay_proto::units::Rate;
 use panorelay_proto::wire::{Message, Reason, Refusal, misbehaved};
 
 use super::source::{self, Source};
 use super::{CallRouter, MAX_SOURCES, check_take};
+use crate::admission::params::params as admission_params;
+use crate::admission::{base_reservation, surviving_share};
 use crate::context::Context;
 use crate::credentials::{Credentials, ended};
 use crate::excess::afford;
@@ -54,6 +58,32 @@ impl CallRouter {
         }
     }
 
+    /// Refuses a new take whose base the relays could not send to the viewers who were admitted for the last.
+    fn afford_audience(&self, take: &Take, cx: &Context<'_>) -> Result<(), Refusal> {
+        let Some(last) = self.call.cache.as_ref().filter(|it| it.take().id < take.id) else {
+            return Ok(());
+        };
+        let (table, members) = (&self.admissions.load_table, &cx.shard.members);
+        let viewers = table.viewers();
+        let reserved = cx.shard.config.floor.reservation(last) * f64::from(viewers);
+        let growth = take.base_rate / last.take().base_rate.max(Rate(1));
+        let needed = base_reservation(last) * (growth * f64::from(viewers));
+        let lost = self.call.links.lost(cx.now);
+        let living = members.iter().filter(|it| !it.draining && !lost.contains(&it.id));
+        let share = admission_params().overfull_share
+            * surviving_share(members, &cx.shard.config.member.region, &lost);
+        let free = living.map(|it| it.capacity).sum::<Rate>() * share - table.firm();
+        let room = reserved + free.max(Rate::ZERO);
+        if growth <= 1.0 || needed <= room {
+            return Ok(());
+        }
+        let percent = (room / needed * 100.0).floor();
+        let detail = format!(
+            "the relays cannot send this take to the call's {viewers} viewers: lower its bitrate to {percent}%"
+        );
+        Err(Refusal::new(Reason::Full, detail))
+    }
+
     pub(super) fn on_camera_message(
         &mut self,
         conn: ConnId,
@@ -92,7 +122,8 @@ impl CallRouter {
         }
         check_take(&homes.take)?;
         afford(&homes, &cx.shard.members)?;
-        source.homes = Some(homes.clone());
+        self.afford_audience(&homes.take, cx)?;
+        self.call.sources.entry(conn).and_modify(|source| source.homes = Some(homes.clone()));
         self.learn(homes, cx).inspect_err(|_| {
             self.call.sources.entry(conn).and_modify(|source| source.homes = None);
         })?;

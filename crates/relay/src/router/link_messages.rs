@@ -23,6 +23,7 @@ impl CallRouter {
         match message {
             Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
                 link.heard = Some(cx.now);
+                link.first_heard.get_or_insert(cx.now);
                 link.region = Some(load.member.region.clone());
                 link.distance = Distance::between(&cx.shard.config.member, &load.member);
                 self.on_load(load, cx);

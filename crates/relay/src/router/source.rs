@@ -1,12 +1,13 @@
 //! A camera's connection to one of its homes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::TakeId;
@@ -23,6 +24,8 @@ use crate::watched::Watched;
 const CANDIDATES: usize = 8;
 /// How many of them are in other regions at least, if there are any.
 const FAR_CANDIDATES: usize = 2;
+/// How many of those in its region outlive any one zone, if there are so many: two homes and a spare.
+const SURVIVING_CANDIDATES: usize = 3;
 /// More than 20 messages a second, for 2 seconds, end the connection.
 const MESSAGE_COST: TimeDelta = TimeDelta::ms(50);
 const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
@@ -50,6 +53,8 @@ pub(super) struct Source {
     pub credentials: Credentials,
     /// The list from which it was last offered candidates.
     members: Arc<[Member]>,
+    /// The relays that did not answer then.
+    lost: Vec<RelayId>,
     messages: RateLimit,
 }
 
@@ -66,6 +71,7 @@ impl Source {
             partitioned: false,
             credentials,
             members: cx.shard.members.clone(),
+            lost: Vec::new(),
             messages: RateLimit::new(cx.now, MESSAGE_BURST),
         }
     }
@@ -85,6 +91,7 @@ impl Source {
         call: &CallName,
         conn: ConnId,
         decisions: &Decisions,
+        lost: &[RelayId],
         cx: &mut Context<'_>,
     ) {
         if cx.now - self.heard > params().idle_timeout {
@@ -94,21 +101,40 @@ impl Source {
         {
             return cx.refuse(conn, refusal);
         }
-        if !Arc::ptr_eq(&self.members, &cx.shard.members) {
-            self.members = cx.shard.members.clone();
-            cx.net.send(conn, candidates(call, cx.shard));
+        let is_same_list = Arc::ptr_eq(&self.members, &cx.shard.members);
+        if !is_same_list || self.lost != lost {
+            let offer = candidates(call, lost, cx.shard);
+            if !is_same_list || offer != candidates(call, &self.lost, cx.shard) {
+                cx.net.send(conn, offer);
+            }
+            (self.members, self.lost) = (cx.shard.members.clone(), lost.to_vec());
         }
     }
 }
 
+/// The `count` of the `ranked` that are likeliest to include living relays, in the order of their rank.
+fn shortlist<'a>(ranked: &[&'a Member], count: usize, lost: &[RelayId]) -> Vec<&'a Member> {
+    let most_in_zone = count.saturating_sub(SURVIVING_CANDIDATES).max(1);
+    let mut in_zone = BTreeMap::<&str, usize>::new();
+    let mut places = Vec::from_iter(ranked.iter().enumerate().map(|(place, member)| {
+        let (is_lost, seen) = (lost.contains(&member.id), in_zone.entry(&member.zone).or_default());
+        *seen += 1;
+        (is_lost, *seen > most_in_zone, place)
+    }));
+    places.sort_unstable();
+    places.truncate(count);
+    places.sort_unstable_by_key(|&(.., place)| place);
+    places.into_iter().map(|(.., place)| ranked[place]).collect()
+}
+
 /// Where a call's camera should look for homes: first in the region where it has dialled.
-pub(crate) fn candidates(call: &CallName, shard: &ShardState) -> Message {
+/// Those that are `lost` to this relay are named only for want of others.
+pub(crate) fn candidates(call: &CallName, lost: &[RelayId], shard: &ShardState) -> Message {
     let (this, members) = (&shard.config.member, &shard.members);
-    let mut best = placement::rank_from(&this.region, call, members, members.len());
-    let near = best.partition_point(|it| it.shares_region_with(this));
-    let far = FAR_CANDIDATES.min(best.len() - near);
-    best.drain(near.min(CANDIDATES - far)..near);
-    best.truncate(CANDIDATES);
+    let ranked = placement::rank_from(&this.region, call, members, members.len());
+    let (near, far) = ranked.split_at(ranked.partition_point(|it| it.shares_region_with(this)));
+    let mut best = shortlist(near, CANDIDATES - FAR_CANDIDATES.min(far.len()), lost);
+    best.extend(shortlist(far, CANDIDATES - best.len(), lost));
     let near = best.iter().take_while(|it| it.region == shard.config.member.region);
     let zones = near.filter_map(|it| best.iter().position(|first| first.zone == it.zone));
     Message::Candidates {

@@ -26,7 +26,7 @@ impl CallRouter {
         let is_apart = homes.any(|home| call.links.is_missing(cx.now, home));
         for (&conn, source) in &mut call.sources {
             source.credentials.set_pass_on(is_apart && self.keeper.decisions.has_any());
-            source.tick(&call.name, conn, &self.keeper.decisions, cx);
+            source.tick(&call.name, conn, &self.keeper.decisions, &call.links.lost(cx.now), cx);
         }
         for (&conn, link) in &mut call.links.open {
             link.review_token(&call.name, conn, cx);
@@ -59,10 +59,19 @@ impl CallRouter {
         self.call.links.reconcile_at = None;
         self.tree.review(&self.call, cx);
         let wanted = self.wanted(cx);
-        self.call.links.seek(&self.call.name, &wanted, cx);
+        let asks_far = self.asks_other_regions(cx);
+        self.call.links.seek(&self.call.name, &wanted, asks_far, cx);
         self.tend_briefings(cx);
         self.send_loads(cx);
         self.tree.update_flows(&mut self.call, &mut self.forwarder, cx);
+    }
+
+    /// Whether viewers wait for a camera of which the call's best members know nothing.
+    fn asks_other_regions(&self, cx: &Context<'_>) -> bool {
+        let is_awaited = !self.call.shards.is_empty()
+            || self.admissions.is_kept_waiting(cx.now)
+            || (self.call.links.asks_far() && self.admissions.is_busy(cx.now));
+        is_awaited && self.call.homes.as_ref().is_none_or(|homes| homes.ended)
     }
 
     /// The relays to have dialled: its parents, the homes, and as many of the call's best members as it takes

@@ -35,6 +35,7 @@ mod shares;
 mod slow_calendars;
 mod spares;
 mod stale_homes;
+mod stale_lists;
 mod status;
 mod tickets;
 mod tours;

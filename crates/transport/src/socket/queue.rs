@@ -94,7 +94,9 @@ impl SendQueue {
         };
         let mut headers = MultiHeaders::preallocate(self.bursts.len(), Some(space));
         let payloads = Vec::from_iter(self.iter().map(|it| [io::IoSlice::new(it.bytes)]));
-        let addresses = Vec::from_iter(self.iter().map(|it| Some(SockaddrStorage::from(it.to))));
+        let addresses = Vec::from_iter(
+            self.iter().map(|it| Some(SockaddrStorage::from(socket.destination(it.to)))),
+        );
         let udp = socket.udp.as_raw_fd();
         Ok(sendmmsg(udp, &mut headers, &payloads, &addresses, &control, MsgFlags::empty())?.count())
     }

@@ -67,6 +67,8 @@ pub(crate) struct Link {
     pub since: Time,
     /// When its last heartbeat came.
     pub heard: Option<Time>,
+    /// When its first load came.
+    pub first_heard: Option<Time>,
     /// The token of the far end, if that dialled, and the generation of the keys by which it is good.
     pub token: Option<(String, u64)>,
     /// The secret of the key that signed this end's token, if this end dialled.
@@ -133,6 +135,7 @@ impl Link {
             dialled,
             since: now,
             heard: (!dialled).then_some(now),
+            first_heard: None,
             token: None,
             signed_with: None,
             is_briefed: false,

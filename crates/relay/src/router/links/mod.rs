@@ -1,5 +1,6 @@
 //! The relays that a router is linked with, and whom it dials.
 
+mod far;
 mod link;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,8 @@ pub(crate) struct Links {
     met: BTreeMap<RelayId, Member>,
     /// The relays that it wants to have dialled.
     sought: BTreeMap<RelayId, Sought>,
+    /// When other regions were last dialled for the homes, while they are asked. Nothing waits for those.
+    asked_far_at: Option<Time>,
     /// The relays that have been reported as silent, and have not been heard since.
     silent: BTreeSet<RelayId>,
     ranking: Ranking,
@@ -53,6 +56,8 @@ struct Ranking {
     best: Vec<RelayId>,
     /// The call's ranking of relays within each region that has been asked about.
     regional: BTreeMap<String, Vec<RelayId>>,
+    /// Whom to ask in other regions, once that has been needed.
+    far: Option<Vec<RelayId>>,
 }
 
 impl Links {
@@ -234,7 +239,7 @@ impl Links {
             let members = cx.shard.members.clone();
             let best = placement::rank(call, &members, MAX_WIDTH);
             let best = best.into_iter().map(|member| member.id).collect();
-            self.ranking = Ranking { members, best, regional: BTreeMap::new() };
+            self.ranking = Ranking { members, best, ..Ranking::default() };
         }
         self.enough(cx.now, self.ranking.best.iter().copied(), width)
     }
@@ -275,12 +280,23 @@ impl Links {
     }
 
     /// Dials the relays that are `wanted`, and hangs up on the others that it had dialled.
-    pub fn seek(&mut self, call: &CallName, wanted: &[RelayId], cx: &mut Context<'_>) {
+    /// If it `asks_far`, it also dials those of other regions that would know the homes.
+    pub fn seek(
+        &mut self,
+        call: &CallName,
+        wanted: &[RelayId],
+        asks_far: bool,
+        cx: &mut Context<'_>,
+    ) {
+        let Ranking { members, far, .. } = &mut self.ranking;
+        let informants = || far::informants(call, &cx.shard.config.member, members);
+        let far = if asks_far { far.get_or_insert_with(informants).clone() } else { Vec::new() };
         self.sought.retain(|relay, _| wanted.contains(relay));
         let outlived = self.outlived(cx.now);
         self.open.retain(|&conn, link| {
             let is_dead = link.is_dead(cx.now) || outlived.contains(&conn);
-            let keep = !is_dead && (!link.dialled || wanted.contains(&link.relay));
+            let keep = !is_dead
+                && (!link.dialled || wanted.contains(&link.relay) || far.contains(&link.relay));
             if !keep {
                 self.by_relay.remove(&(link.relay, conn));
                 cx.close(conn);
@@ -299,6 +315,28 @@ impl Links {
                 self.dial(call, relay, cx);
             }
         }
+        if !asks_far {
+            self.asked_far_at = None;
+        } else if self.asked_far_at.is_none_or(|at| cx.now - at >= params().suspect_after) {
+            self.asked_far_at = Some(cx.now);
+            for relay in far {
+                if self.to(relay).is_none() {
+                    self.dial(call, relay, cx);
+                }
+            }
+        }
+    }
+
+    pub fn asks_far(&self) -> bool {
+        self.asked_far_at.is_some()
+    }
+
+    /// The round trip to a relay, if that is alive and in another region.
+    pub fn far_rtt(&self, now: Time, relay: RelayId) -> Option<TimeDelta> {
+        let link =
+            self.dialled(relay).filter(|it| it.distance == Distance::Far && it.is_alive(now))?;
+        // The handshake took one, and the greeting another.
+        Some((link.first_heard? - link.since) * 0.5)
     }
 
     /// The silent links to relays that have since linked anew. Those have restarted, and know nothing
