@@ -192,13 +192,16 @@ impl Writer {
         };
         let mut demands = job.take_demands(turn.is_ready);
         let is_found = demands.scan && demands.commit.is_none();
+        let stored = turn.inventory.stored(&key);
+        let has_frames =
+            stored.as_ref().is_some_and(|it| !it.frames.union(&it.manifest.saved).is_empty());
         let update = Update {
             key: &key,
             config: turn.config,
-            stored: turn.inventory.stored(&key),
+            stored,
             may_have_more: turn.inventory.hides_takes(),
-            // A take that a scan finds without a record was confirmed by another store, if by any.
-            is_recovery: turn.is_recovery || is_found && old.is_none(),
+            // Frames that a scan finds without a record were confirmed by another store, if by any.
+            is_recovery: turn.is_recovery || is_found && has_frames && old.is_none(),
             is_found,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),
