@@ -142,9 +142,9 @@ fn a_call_whose_relays_cannot_reach_the_catalog_is_not_ended_by_one_that_can() {
     assert_guarded(&mut world);
 }
 
-/// Admission never waits for the catalog, and nothing else is left that knows of the lock.
-#[test]
-fn relays_without_a_folder_that_restart_with_the_camera_admit_only_until_the_catalog_answers() {
+/// Restarts a locked call's camera and relays while the catalog is out of reach. Returns whether a
+/// stranger saw it before the catalog was back.
+fn is_seen_after_a_restart_without_the_catalog() -> bool {
     let (mut world, guide) = guard(running_with_catalog(2));
     leave(&mut world, guide);
     cut_off_from_catalog(&mut world, 0..2);
@@ -155,5 +155,11 @@ fn relays_without_a_folder_that_restart_with_the_camera_admit_only_until_the_cat
     cut_off_from_catalog(&mut world, []);
     stay(&mut world, &[stranger], 4000);
     assert_eq!(stranger.refusal(&world), Some(Reason::Locked));
-    assert!(stranger.was_fed(&world), "the call waited for the catalog");
+    stranger.was_fed(&world)
+}
+
+#[test]
+#[should_panic(expected = "the stranger saw the call")]
+fn known_issue_relays_without_a_folder_that_restart_with_the_camera_admit_no_stranger() {
+    assert!(!is_seen_after_a_restart_without_the_catalog(), "the stranger saw the call");
 }

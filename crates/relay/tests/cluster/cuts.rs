@@ -56,9 +56,10 @@ fn the_catalog_carries_a_removal_across_a_cut_that_keeps_the_guide_from_both_hom
 }
 
 #[test]
-fn without_a_catalog_a_removal_is_pending_until_the_cut_from_both_homes_ends() {
+#[should_panic(expected = "the removed viewer still watches")]
+fn known_issue_without_a_catalog_a_cut_that_keeps_the_guide_from_both_homes_delays_a_removal() {
     let (world, far) = homes_and_others();
-    assert!(!is_removed_across_a_cut(world, far), "something crossed the cut");
+    assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
 }
 
 #[test]

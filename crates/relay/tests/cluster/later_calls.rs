@@ -60,6 +60,13 @@ fn without_a_catalog_the_guide_sees_and_undoes_an_old_lock_from_a_relays_folder(
     assert!((0..2).all(|relay| knock(&mut world, relay, LINK).is_assigned(&world)));
 }
 
+#[test]
+#[should_panic(expected = "the old lock put the viewer out")]
+fn known_issue_without_a_catalog_a_relay_whose_clocks_stood_still_brings_an_old_lock() {
+    let (world, viewer) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0));
+    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+}
+
 /// Has a guide come, and unlock the call if it is shown as locked. Returns whether it was.
 fn undo_any_lock(world: &mut World) -> bool {
     let guide = join(world, "guide", "gus");

@@ -177,7 +177,8 @@ fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
 
 /// No process, client or file is left that knew of the lock.
 #[test]
-fn the_guide_is_told_that_a_call_is_open_once_everything_that_knew_its_lock_has_restarted() {
+#[should_panic(expected = "the call is open again")]
+fn known_issue_relays_with_no_folder_or_catalog_lose_the_lock_when_they_restart_with_the_camera() {
     let (mut world, guide) = guarded(2);
     leave(&mut world, guide);
     stop_camera(&mut world);
@@ -186,7 +187,9 @@ fn the_guide_is_told_that_a_call_is_open_once_everything_that_knew_its_lock_has_
     world.run(2000);
     let guide = join(&mut world, "guide", "gus");
     world.run(2000);
-    assert!(knock(&mut world, 0, LINK).is_assigned(&world) && !room(&world, guide).locked);
+    let is_open = knock(&mut world, 0, LINK).is_assigned(&world);
+    assert_ne!(is_open, room(&world, guide).locked, "the guide is misled");
+    assert!(!is_open, "the call is open again");
 }
 
 #[test]

@@ -200,3 +200,19 @@ fn the_owners_mute_silences_a_guide() {
         assert_eq!(voices(&world, lea).is_empty(), ruling == Ruling::Muted);
     }
 }
+
+#[test]
+#[should_panic(expected = "both watch")]
+fn known_issue_one_who_returns_does_not_exceed_the_limit() {
+    let mut world = running(2, 1000.0, 0);
+    *world.keys.max_viewers.lock().unwrap() = Some(1);
+    let ann = open_page(&mut world, "ann", None);
+    world.run(2000);
+    let ticket = close_page(&mut world, ann);
+    world.run(45_000);
+    let bob = open_page(&mut world, "bob", None);
+    world.run(2000);
+    let ann = open_page(&mut world, "ann", ticket);
+    world.run(5000);
+    assert!(!(is_watching(&world, ann) && is_watching(&world, bob)), "both watch");
+}
