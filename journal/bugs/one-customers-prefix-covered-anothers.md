@@ -6,8 +6,9 @@ Found by an independent test (known-6).
 
 **Cause.** Any text was a prefix.
 
-**Fix.** A name belongs to the prefix that ends at its first underscore. A prefix with an inner underscore is refused, and one with none covers no name that has one.
+**Fix.** A prefix with an inner underscore is refused, so two that end in one share no call. Nothing in a token shows whether a shorter prefix has been given to someone else, so this break is needed.
+At first a prefix without an underscore also lost the names that have one. A review found that this took `acme-site_1` from `acme-*` for no gain, and it was undone.
 
-**Test.** `no_prefix_covers_another_customers_calls`, in `crates/membership/src/keys/tests.rs`.
+**Test.** `no_prefix_covers_another_customers_calls` and `a_prefix_without_an_underscore_covers_names_that_have_one`, in `crates/membership/src/keys/tests.rs`.
 
 **Cost.** Tokens for such prefixes must be replaced.

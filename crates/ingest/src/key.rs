@@ -73,6 +73,9 @@ impl Admission {
         // Taken first, so that keys which change meanwhile cannot vouch for it.
         let voucher = keys.secrets().first().copied();
         let key = StreamKey::verify(text, keys, terms)?;
+        if is_revoked(text, keys) {
+            return Err("the stream key has been revoked");
+        }
         let CallTerms { is_open, expires_s, .. } = terms(&key.call);
         let is_its_expiry = |at: &u64| at.div_ceil(DAY_S) == u64::from(key.expiry_day);
         if expires_s.filter(is_its_expiry).is_some_and(|at| at < keys.calendar_s()) {
@@ -99,7 +102,7 @@ impl Admission {
     /// Whether it still holds. Like a viewer's ticket it outlasts expiry, and a key that is replaced
     /// in steps, but not one that is removed as its successor comes. Ask often, to see each step.
     pub fn holds(&mut self, keys: &dyn Authority, terms: &TermsOf) -> bool {
-        if !terms(&self.key.call).salts.contains(&self.key.salt) {
+        if !terms(&self.key.call).salts.contains(&self.key.salt) || is_revoked(&self.text, keys) {
             return false;
         }
         let secrets = keys.secrets();
@@ -226,6 +229,10 @@ impl StreamKey {
     }
 }
 
+fn is_revoked(text: &str, keys: &dyn Authority) -> bool {
+    words(text).any(|word| keys.is_stream_key_revoked(word))
+}
+
 fn words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
     text.split(|c: char| !c.is_ascii_alphanumeric() && c != '-' && c != '_')
 }
@@ -299,6 +306,22 @@ mod tests {
         );
         let admission = Admission::new(&key.sign(&keys), &keys, &move |_| terms.clone());
         assert_eq!(admission.err(), Some("the stream key has expired"));
+    }
+
+    #[test]
+    fn a_key_that_the_key_file_revokes_admits_nobody_in_any_spelling_and_puts_its_camera_out() {
+        let secret = Keys::generate();
+        let keys = Keys::parse(&secret).unwrap();
+        let [text, other] = [60, 200_000].map(|valid_s| key(&keys, valid_s).sign(&keys));
+        let mut admission = Admission::new(&text, &keys, UNKNOWN).unwrap();
+        keys.replace(Keys::parse(&format!("{secret}\nrevoked {text}")).unwrap());
+        assert!(!admission.holds(&keys, UNKNOWN));
+        let misread = text.to_uppercase().replace('0', "O").replace('1', "l");
+        for sent in [&text, &misread, &format!("live/{text}?a=b")] {
+            let refusal = Admission::new(sent, &keys, UNKNOWN).err();
+            assert_eq!(refusal, Some("the stream key has been revoked"));
+        }
+        assert!(Admission::new(&other, &keys, UNKNOWN).is_ok());
     }
 
     #[test]

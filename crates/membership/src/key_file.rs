@@ -13,20 +13,23 @@ pub const MIN_KEY_BYTES: usize = 32;
 const SIGNATURE_LEN: usize = 43;
 
 /// A line that is neither empty nor a comment.
-pub enum Line<'a> {
+pub enum Line {
     Key,
-    Withdrawn(&'a str, Withdrawal),
+    /// A token's [`signed_part`], or a stream key's [`plain_spelling`].
+    Withdrawn(String, Withdrawal),
 }
 
 /// Reads a trimmed line. The error follows "line 3", and never quotes it.
-pub fn read_line(line: &str) -> Result<Line<'_>, &'static str> {
+pub fn read_line(line: &str) -> Result<Line, &'static str> {
     for (word, how) in [(REVOKED, Withdrawal::Revoked), (REPLACED, Withdrawal::Replaced)] {
         if let Some(token) = line.strip_prefix(word).map(str::trim) {
-            return match is_token(token) {
-                true => Ok(Line::Withdrawn(token, how)),
-                false => {
-                    Err("must have one whole token after `revoked` or `replaced`, and nothing else")
-                }
+            return if is_token(token) {
+                Ok(Line::Withdrawn(signed_part(token).into(), how))
+            } else if how == Withdrawal::Revoked && is_stream_key(token) && is_base64(token) {
+                Ok(Line::Withdrawn(plain_spelling(token), how))
+            } else {
+                Err("must have one whole token after `revoked` or `replaced`, \
+                     or one stream key after `revoked`, and nothing else")
             };
         }
     }
@@ -45,16 +48,30 @@ pub fn read_line(line: &str) -> Result<Line<'_>, &'static str> {
     }
 }
 
+/// A token without its signature. Unlike that, it cannot be spelt in another way that is valid.
+pub fn signed_part(token: &str) -> &str {
+    token.rsplit_once('.').map_or(token, |(signed, _)| signed)
+}
+
+/// What all spellings of a stream key have in common. Crockford's base 32 has several for a symbol.
+pub fn plain_spelling(stream_key: &str) -> String {
+    stream_key.to_ascii_lowercase().replace('o', "0").replace(['i', 'l'], "1")
+}
+
+fn is_base64(text: &str) -> bool {
+    text.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c))
+}
+
 fn is_token(text: &str) -> bool {
-    let is_base64 = |it: &str| it.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c));
     let is_signed =
         text.rsplit('.').next().is_some_and(|it| it.len() == SIGNATURE_LEN && is_base64(it));
     is_signed && jsonwebtoken::dangerous::insecure_decode::<serde_json::Value>(text).is_ok()
 }
 
-/// Whether it ends in four groups of four, as a stream key does. Those cannot be revoked.
+/// Whether it ends in four groups of four, after a name, as a stream key does.
 fn is_stream_key(line: &str) -> bool {
-    line.rsplit('-').take_while(|group| group.len() == 4).count() >= 4
+    let mut groups = line.rsplit('-');
+    groups.by_ref().take(4).all(|group| group.len() == 4) && groups.next().is_some()
 }
 
 #[cfg(test)]

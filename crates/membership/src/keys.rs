@@ -23,13 +23,16 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::call_rules::CallRules;
 use crate::key_file::{self, Line, MIN_KEY_BYTES};
-pub use crate::key_file::{REPLACED, REVOKED};
+pub use crate::key_file::{REPLACED, REVOKED, signed_part};
 pub use crate::scope::Scope;
 use crate::typed_file;
 
 /// How often the file is polled. Unlike a signal, polling also works where files are swapped under
 /// a container. It leaves time to put a revoked token's bearers out within a second.
 pub const READ_EVERY: Duration = Duration::from_millis(250);
+/// A file that is being written in place lacks its last lines. So a withdrawal stands until this many
+/// reads in a row, which take a minute, have found the file the same and without it.
+const READS_TO_LIFT: u32 = 240;
 /// A bad token costs a shard one hash for each.
 const MAX_KEYS: usize = 8;
 /// How early a token may be used. A fraction in `nbf` is rounded, and its maker's clock may be ahead.
@@ -51,16 +54,19 @@ pub struct Keys {
     generation: AtomicU64,
 }
 
-#[derive(PartialEq)]
 struct KeyFile {
     keys: Vec<Key>,
-    /// The [`signed_part`] of each token that is revoked or replaced.
+    /// The tokens and stream keys that it lists as revoked or replaced.
+    listed: BTreeMap<String, Withdrawal>,
+    /// Those, and any that it has listed lately.
     withdrawn: BTreeMap<String, Withdrawal>,
+    unchanged_reads: u32,
 }
 
-/// A token without its signature. Unlike that, it cannot be spelt in another way that is valid.
-pub fn signed_part(token: &str) -> &str {
-    token.rsplit_once('.').map_or(token, |(signed, _)| signed)
+/// Adds a withdrawal. A revocation is never weakened.
+fn withdraw(all: &mut BTreeMap<String, Withdrawal>, what: String, how: Withdrawal) {
+    let stands = all.entry(what).or_insert(how);
+    *stands = if how == Withdrawal::Revoked { how } else { *stands };
 }
 
 /// The one call that a token claims to be for, if it is not for several. Nothing is verified.
@@ -111,6 +117,10 @@ fn new_jti() -> String {
 }
 
 impl Claims {
+    fn scope(&self) -> Result<Scope, String> {
+        self.call.parse().map_err(|why| format!("the token names no call: {why}"))
+    }
+
     fn of_link(call: &CallName, right: Right, expires_s: u64) -> Self {
         let (call, jti) = (call.as_str().into(), Some(new_jti()));
         let (right, exp) = (Rights::One(right), expires_s.into());
@@ -159,9 +169,8 @@ impl Keys {
         for (number, line) in typed_file::lines(text) {
             let line = typed_file::without_comment(line);
             let read = key_file::read_line(line).map_err(|why| format!("line {number} {why}"))?;
-            if let Line::Withdrawn(token, how) = read {
-                let stands = withdrawn.entry(signed_part(token).to_owned()).or_insert(how);
-                *stands = if how == Withdrawal::Revoked { how } else { *stands };
+            if let Line::Withdrawn(what, how) = read {
+                withdraw(&mut withdrawn, what, how);
                 continue;
             }
             let peers = blake3::derive_key("panorelay 1 peer tokens", line.as_bytes());
@@ -170,7 +179,12 @@ impl Keys {
         }
         match keys.len() {
             1..=MAX_KEYS => Ok(Self {
-                file: RwLock::new(KeyFile { keys, withdrawn }),
+                file: RwLock::new(KeyFile {
+                    keys,
+                    listed: withdrawn.clone(),
+                    withdrawn,
+                    unchanged_reads: 0,
+                }),
                 rules: RwLock::default(),
                 generation: 0.into(),
             }),
@@ -203,11 +217,21 @@ impl Keys {
         Ok(())
     }
 
-    /// Uses other keys from now on. Returns whether they differ.
+    /// Uses other keys from now on. Returns whether they differ. A withdrawal that they lack
+    /// is lifted only by a minute of such calls.
     pub fn replace(&self, other: Self) -> bool {
-        let other = other.file.into_inner().unwrap_or_else(PoisonError::into_inner);
-        let mut keys = self.file.write().unwrap_or_else(PoisonError::into_inner);
-        let differs = std::mem::replace(&mut *keys, other) != *keys;
+        let mut new = other.file.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let mut file = self.file.write().unwrap_or_else(PoisonError::into_inner);
+        if new.listed == file.listed {
+            new.unchanged_reads = file.unchanged_reads.saturating_add(1);
+        }
+        if new.unchanged_reads < READS_TO_LIFT {
+            for (what, &how) in &file.withdrawn {
+                withdraw(&mut new.withdrawn, what.clone(), how);
+            }
+        }
+        let differs = new.keys != file.keys || new.withdrawn != file.withdrawn;
+        *file = new;
         self.generation.fetch_add(differs.into(), Ordering::SeqCst);
         differs
     }
@@ -288,7 +312,7 @@ impl Keys {
     /// Whether a token gives a right in one call, or in every call. If not, says why.
     pub fn verify(&self, token: &str, call: Option<&CallName>, right: Right) -> Result<(), String> {
         let claims = self.claims(token, call, right)?;
-        if !claims.call.parse().is_ok_and(|scope: Scope| scope.covers(call)) {
+        if !claims.scope()?.covers(call) {
             let wanted = call.map_or("every call", |_| "this call");
             return Err(format!("the token is not for {wanted}"));
         }
@@ -300,7 +324,7 @@ impl Keys {
     pub fn owned(&self, token: &str, rights: &[Right]) -> Result<Scope, String> {
         let claims = self.claims(token, None, Right::Administer)?;
         rights.iter().try_for_each(|&right| claims.right.require(right))?;
-        claims.call.parse().map_err(|why| format!("the token names no call: {why}"))
+        claims.scope()
     }
 
     /// Whether a key has signed a token for watching, though it may have expired or been withdrawn.
@@ -404,6 +428,10 @@ impl Authority for Keys {
         let by_rules =
             claims.and_then(|it| self.withdrawal_by_rules(call.as_str(), token, &it, right));
         by_rules.filter(|&it| it == Withdrawal::Revoked).or(by_file).or(by_rules).or(by_key)
+    }
+
+    fn is_stream_key_revoked(&self, key: &str) -> bool {
+        self.file().withdrawn.contains_key(&key_file::plain_spelling(key))
     }
 
     fn is_deleted(&self, call: &CallName) -> bool {

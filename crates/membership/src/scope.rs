@@ -10,8 +10,8 @@ use panorelay_proto::call::{BadCallName, CallName};
 pub enum Scope {
     /// One call.
     Call(CallName),
-    /// The calls whose names start with this, written as in `acme_*`. A name belongs to the
-    /// customer whose prefix ends at its first underscore, and no other prefix covers it.
+    /// The calls whose names start with this, written as in `acme_*`. It has an underscore only
+    /// at its end, so two prefixes that both end in one share no call.
     Prefix(CallName),
     /// Every call, and the cluster itself, written as `*`.
     Every,
@@ -22,9 +22,7 @@ impl Scope {
     pub fn covers(&self, call: Option<&CallName>) -> bool {
         match self {
             Self::Call(own) => call == Some(own),
-            Self::Prefix(start) => call
-                .and_then(|it| it.as_str().strip_prefix(start.as_str()))
-                .is_some_and(|rest| start.as_str().ends_with('_') || !rest.contains('_')),
+            Self::Prefix(start) => call.is_some_and(|it| it.as_str().starts_with(start.as_str())),
             Self::Every => true,
         }
     }

@@ -92,6 +92,10 @@ pub trait Authority: Send + Sync {
     fn withdrawal(&self, _token: &str, _call: &CallName, _right: Right) -> Option<Withdrawal> {
         None
     }
+    /// Whether a camera's stream key has been revoked.
+    fn is_stream_key_revoked(&self, _key: &str) -> bool {
+        false
+    }
     /// Whether a call's owner has deleted it. Its cameras may then only save what they have captured.
     fn is_deleted(&self, _call: &CallName) -> bool {
         false

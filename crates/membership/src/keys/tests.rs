@@ -180,7 +180,29 @@ fn no_prefix_covers_another_customers_calls() {
     assert!("acme_eu_*".parse::<Scope>().is_err());
     let call = "acme-eu_board_1".parse().ok();
     let covers = |prefix: &str| prefix.parse::<Scope>().unwrap().covers(call.as_ref());
-    assert_eq!(["acme-eu_*", "acme_*", "acme-*", "acme*"].map(covers), [true, false, false, false]);
+    assert_eq!(["acme-eu_*", "acme_*", "acme-e_*"].map(covers), [true, false, false]);
+}
+
+#[test]
+fn a_prefix_without_an_underscore_covers_names_that_have_one() {
+    assert!("acme-*".parse::<Scope>().unwrap().covers("acme-site_1".parse().ok().as_ref()));
+}
+
+#[test]
+fn a_half_written_file_lifts_no_revocation_and_one_that_stays_so_does() {
+    let token = Keys::parse(KEY).unwrap().issue(Some(&hall()), &[Right::Watch], HOUR);
+    let whole = format!("{KEY}\n{REVOKED}{token}");
+    let keys = Keys::parse(&whole).unwrap();
+    let admits_after = |text: &str| {
+        keys.replace(Keys::parse(text).unwrap());
+        keys.check(&token, &hall(), Right::Watch).is_ok()
+    };
+    for _ in 0..2 {
+        assert!(!admits_after(&whole));
+        assert!((0..READS_TO_LIFT).all(|_| !admits_after(KEY)));
+    }
+    assert_eq!(keys.generation(), 0);
+    assert!(admits_after(KEY));
 }
 
 #[test]
