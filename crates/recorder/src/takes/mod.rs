@@ -20,7 +20,7 @@ use panorelay_proto::units::Time;
 
 pub(crate) use self::comparison::{Comparison, HandoverStage, Question, Shortfall};
 use self::group_commit::GroupCommit;
-use self::probe::Probe;
+use self::probe::{Probe, Reading};
 use self::rereads::Rereads;
 pub(crate) use self::session::Session;
 pub(crate) use self::take::TakeState;
@@ -249,12 +249,13 @@ impl Takes {
 
     /// Stops claiming a frame that has failed its checks.
     pub fn on_damaged(&mut self, now: Time, key: &Key, frame: Frame) {
-        self.on_probed(key, frame, false);
-        self.probe.suspended.get_mut(key).into_iter().for_each(|it| it.remove(frame));
         if self.disclaim(key, frame) | self.rereads.remove(key, frame) {
             self.damaged_frames += 1;
             self.stale.insert(key.clone());
+            self.probe.is_wanted = true;
         }
+        self.on_probed(key, frame, Reading::Damaged);
+        self.probe.settle(key, frame);
         self.rereads.on_answer(now, key, frame, false);
         self.requests.extend(self.rereads.due(now));
     }
@@ -265,13 +266,13 @@ impl Takes {
             self.rereads.insert(key, frame);
             self.probe.is_wanted = true;
         }
-        self.on_probed(key, frame, true);
+        self.on_probed(key, frame, Reading::Failed);
         self.rereads.on_answer(now, key, frame, true);
     }
 
     /// Claims a frame again, if it could not be read before.
     pub fn on_read(&mut self, now: Time, key: &Key, frame: Frame) {
-        self.on_probed(key, frame, false);
+        self.on_probed(key, frame, Reading::Sound);
         if self.rereads.remove(key, frame) {
             self.claim(now, key, frame);
         }
@@ -280,8 +281,8 @@ impl Takes {
     }
 
     /// Stops claiming every frame if a read shows that the disk is dead, and resumes if it lives.
-    fn on_probed(&mut self, key: &Key, frame: Frame, has_failed: bool) {
-        match self.probe.on_answer(key, frame, has_failed) {
+    fn on_probed(&mut self, key: &Key, frame: Frame, reading: Reading) {
+        match self.probe.on_answer(key, frame, reading) {
             Some(true) => self.suspend_all(),
             Some(false) => self.resume_all(),
             None => {}
@@ -310,6 +311,7 @@ impl Takes {
 
     /// Counts a frame as held, unless its take has been deleted meanwhile.
     fn claim(&mut self, now: Time, key: &Key, frame: Frame) {
+        self.probe.settle(key, frame);
         let me = self.me;
         let Some(take) = self.activate(key).filter(|it| !it.manifest().deleted) else { return };
         take.compare();
@@ -395,6 +397,9 @@ impl Takes {
     /// Syncs what has been written, and lets the takes rest that have nothing to do.
     pub fn end_tick(&mut self, now: Time) {
         self.requests.extend(self.rereads.due(now));
+        if self.probe.fails_reads && !self.probe.suspended.is_empty() {
+            self.syncs.refuse(now, "the disk fails to read what it has".into());
+        }
         if self.probe.is_due(now) {
             let held = self.all.iter().map(|(key, take)| (key, &take.held));
             self.requests.extend(self.probe.begin(now, held));

@@ -40,14 +40,40 @@ fn saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe() {
 #[test]
 fn copies_that_cannot_be_read_do_not_count_until_they_can() {
     let (mut site, _) = recorded(2);
-    // A disk that still took writes would be given the frames again.
-    (site.relays[0].disk.failing, site.relays[0].disk.full) = (true, true);
+    site.relays[0].disk.failing = true;
     site.verify();
     site.run(5.0);
     assert_eq!(site.overview().status().counts.short_takes, 1);
-    (site.relays[0].disk.failing, site.relays[0].disk.full) = (false, false);
+    site.relays[0].disk.failing = false;
     site.run(10.0);
     assert!(site.is_status_clean());
+}
+
+#[test]
+fn repair_passes_over_a_disk_that_takes_writes_and_fails_reads() {
+    let mut site = Site::with_two_copies(3);
+    let saved = site.record(20.0);
+    site.relays[0].disk.failing = true;
+    site.tell(0, DiskEvent::Unreadable(site.key.clone(), 0, "input/output error".into()));
+    site.run(10.0);
+    assert_eq!(site.on_disk(2), saved);
+    let written = site.status(0).synced_bytes;
+    site.run(30.0);
+    assert_eq!(site.status(0).synced_bytes, written);
+    site.relays[0].disk.failing = false;
+    site.run(10.0);
+    assert_eq!(site.status(0).refusal, None);
+}
+
+#[test]
+fn one_damaged_frame_shows_that_a_disk_has_lost_them_all() {
+    let mut site = Site::with_two_copies(3);
+    let saved = site.record(20.0);
+    let key = site.key.clone();
+    saved.iter().for_each(|frame| site.relays[0].disk.damage(&key, frame));
+    site.tell(0, DiskEvent::Damaged(key, 0));
+    site.run(10.0);
+    assert_eq!(site.on_disk(0).union(&site.on_disk(2)), saved);
 }
 
 #[test]
