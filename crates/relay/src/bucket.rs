@@ -5,8 +5,8 @@
 //! depth: each kind of traffic is sent only while the queue is shorter than its own depth, so
 //! whatever fills the queue stops all that ranks below it.
 
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, Mutex};
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -67,6 +67,8 @@ struct Shared {
     /// What the recorder asks of the first shard, and the mean bitrate that it is left in return.
     /// Nobody waits for the lock, since both try again at their next turn.
     recorder: Mutex<(Need, Option<Rate>)>,
+    /// Whether the recorder's disk is full, which every shard must know to admit cameras.
+    is_disk_full: AtomicBool,
 }
 
 /// Keeps the recorder's socket from overflowing the network card, which would drop bases too.
@@ -119,6 +121,17 @@ impl EgressBucket {
     pub(super) fn charge_shard(&mut self, now: Time, sent_bytes: u64) -> Time {
         let cost = self.cost(sent_bytes);
         self.lengthen_queue(now, cost)
+    }
+
+    /// Tells the shards whether the recorder's disk is full.
+    pub fn set_disk_full(&self, is_full: bool) {
+        if self.is_disk_full() != is_full {
+            self.shared.is_disk_full.store(is_full, Relaxed);
+        }
+    }
+
+    pub(super) fn is_disk_full(&self) -> bool {
+        self.shared.is_disk_full.load(Relaxed)
     }
 
     /// Leaves the recorder the mean bitrate that it may use, and returns what it takes from tiles.

@@ -57,6 +57,8 @@ pub(super) struct ShardState {
     pub refused_at: Option<Time>,
     /// The calls whose cameras it has refused, and when those will try again.
     pub refused_cameras: BTreeMap<CallName, Time>,
+    /// Whether the recorder has no room for frames.
+    pub is_disk_full: bool,
     /// When another relay last said that it has the CPU to look for a call.
     pub room_elsewhere_at: Option<Time>,
     /// The relays that have lately been heard and were not slow: when, and whether each had CPU to spare.
@@ -120,6 +122,7 @@ impl ShardState {
             kept_newcomers: 0,
             refused_at: None,
             refused_cameras: BTreeMap::new(),
+            is_disk_full: false,
             room_elsewhere_at: None,
             prompt_peers: BTreeMap::new(),
             gaps: Gaps::default(),

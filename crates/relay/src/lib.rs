@@ -175,6 +175,7 @@ impl Shard {
     /// learns how long the queue is. It should be called after every turn.
     pub fn sync_egress(&mut self, now: Time, sent_bytes: u64, bucket: &mut EgressBucket) {
         self.state.pacer.set_drained_at(bucket.charge_shard(now, sent_bytes));
+        self.state.is_disk_full = bucket.is_disk_full();
         if let Some((accounts, _)) = &mut self.accounts
             && let Some(need) = bucket.settle_with_recorder(self.state.summary.for_recorder)
         {
@@ -304,7 +305,8 @@ impl Shard {
                     .for_each(|it| self.viewers.admit(conn, call.clone(), it, cx));
             }
             Identity::Camera { credentials, insist, records, camera } => {
-                let has_room = has_room && cx.shard.takes_cameras(records);
+                let lacks_disk = records && cx.shard.is_disk_full;
+                let has_room = has_room && !lacks_disk && cx.shard.takes_cameras(records);
                 cx.net.send(conn, router::candidates(&call, &[], cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
                 let is_new = !insist && !is_known;
@@ -319,7 +321,7 @@ impl Shard {
                     });
                     self.calls.calls.insert(conn, call);
                 } else {
-                    newcomers::refuse_camera(conn, call, cx);
+                    newcomers::refuse_camera(conn, call, lacks_disk, cx);
                 }
             }
             Identity::Relay(relay, token) if cx.shard.routers(&call) && relay != cx.shard.id() => {

@@ -20,8 +20,12 @@ use crate::params::peers::params as peer_params;
 use crate::params::room::params as room_params;
 
 /// Refuses a new camera. Until it is back, viewers who find no call here are refused too.
-pub(super) fn refuse_camera(conn: ConnId, call: CallName, cx: &mut Context<'_>) {
-    let refusal = full("the relay has no room for another camera", cx);
+pub(super) fn refuse_camera(conn: ConnId, call: CallName, lacks_disk: bool, cx: &mut Context<'_>) {
+    let detail = match lacks_disk {
+        true => "the relay cannot record another call: the disk is full",
+        false => "the relay has no room for another camera",
+    };
+    let refusal = full(detail, cx);
     let until = cx.now + TimeDelta::ms(refusal.retry_ms.unwrap_or_default().into());
     cx.shard.refused_cameras.insert(call, until);
     cx.refuse(conn, refusal);

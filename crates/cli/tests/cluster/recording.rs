@@ -342,6 +342,26 @@ fn a_full_disk_is_refused_aloud_and_the_call_goes_on() {
 }
 
 #[test]
+fn full_disks_refuse_a_new_recorded_call_until_they_have_room_and_it_loses_no_frame() {
+    let mut recorded = RecordedCall::new(2, &["--recordings-gb", "0.01"]);
+    let is_full = |relay| recorded.cluster.log(relay).contains("the disk is full");
+    eventually("both disks are full", || (0..2).all(is_full));
+    let (folder, relays) = (recorded.folder.path().display(), entries(&recorded.cluster));
+    let source = "--synthetic walk --grid 2x1 --top-mbps 0.5 --record";
+    let mut command = Command::new(PROGRAM);
+    let line = format!("publish --call yard {source} --spool {folder}/yard --relay {relays}");
+    let log = recorded.folder.path().join("yard.log");
+    command.stderr(File::create(&log).unwrap());
+    recorded.camera = Process::spawn(&mut command, &line);
+    eventually("it is refused", || fs::read_to_string(&log).unwrap().contains("another call"));
+
+    assert!(recorded.run("delete hall").status.success());
+    eventually("it is admitted", || recorded.listed()["account"]["manifest"]["call"] == "yard");
+    let frames = recorded.finish();
+    assert_eq!(set(&recorded.listed()["account"]["present"]).len(), frames);
+}
+
+#[test]
 fn a_deleted_recording_stays_deleted_although_a_holder_was_down() {
     let (mut recorded, _, [down, _]) = RecordedCall::recorded(3);
     recorded.cluster.kill(down).unwrap();

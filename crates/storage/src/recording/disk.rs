@@ -153,6 +153,7 @@ fn write(
     let (mut wait, mut retried) = (RELOAD_AFTER[0], Instant::now());
     let mut has_unread = !store.unread().is_empty();
     loop {
+        store.review_room();
         match requests.recv_timeout(RELOAD_AFTER[0]) {
             Ok(batch) => {
                 batch.into_iter().for_each(|it| watch.time(|| serve(&mut store, it, &tell)))
@@ -222,14 +223,7 @@ fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
         rest = match last.clone().map(|(key, frame)| index.read(key, frame)) {
             None => SCRUB_EVERY,
             Some(DiskEvent::Read(_, frame)) => clock::duration(SCRUB_RATE.time_for(frame.bytes())),
-            // The frame may have been erased or archived since it was chosen.
-            Some(_)
-                if last
-                    .as_ref()
-                    .is_some_and(|(key, frame)| index.position(key, *frame).is_none()) =>
-            {
-                Duration::ZERO
-            }
+            Some(outcome) if index.was_dropped(&outcome) => Duration::ZERO,
             Some(trouble) => {
                 let has_failed = matches!(trouble, DiskEvent::Unreadable(..));
                 tell(trouble);

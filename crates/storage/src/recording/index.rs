@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -30,6 +31,8 @@ pub(super) type Offsets = SortedMap<Position>;
 #[derive(Clone)]
 pub(super) struct Index {
     pub directory: Arc<Path>,
+    /// Whether the disk has no room for frames.
+    pub is_full: Arc<AtomicBool>,
     offsets: Arc<Mutex<BTreeMap<Key, Offsets>>>,
     numbered: Arc<Mutex<BTreeSet<Key>>>,
     sync_began: Arc<Mutex<Option<Instant>>>,
@@ -39,6 +42,7 @@ impl Index {
     pub fn new(directory: &Path) -> Self {
         Self {
             directory: directory.into(),
+            is_full: Arc::default(),
             offsets: Arc::default(),
             numbered: Arc::default(),
             sync_began: Arc::default(),
@@ -81,6 +85,12 @@ impl Index {
             Ok(_) => DiskEvent::Damaged(key, frame),
             Err(error) => DiskEvent::Unreadable(key, frame, error.to_string()),
         }
+    }
+
+    /// Whether a read has failed only since its frame was erased or archived meanwhile.
+    pub fn was_dropped(&self, outcome: &DiskEvent) -> bool {
+        matches!(outcome, DiskEvent::Damaged(key, frame) | DiskEvent::Unreadable(key, frame, _)
+            if self.position(key, *frame).is_none())
     }
 
     /// The frame that follows `after` in the order of takes and frames; the first, after none.

@@ -91,8 +91,8 @@ pub fn start(
     let (tell_archive_event, archive_answers) = mailbox(&runner);
     let (tell_reply, replies) = mailbox(&runner);
     let index = store.as_ref().map(Store::index);
-    let archive =
-        archive.map(|it| ArchiveService::start(it, index, tell_archive_event)).transpose()?;
+    let archive = archive.map(|it| ArchiveService::start(it, index.clone(), tell_archive_event));
+    let archive = archive.transpose()?;
     // The archive reads each frame back within seconds, which the page cache then serves.
     let store = store.map(|store| if archive.is_some() { store } else { store.uncached() });
     let mut disk = Disk::start(store, tell_disk_event)?;
@@ -101,7 +101,9 @@ pub fn start(
     let running = runner.spawn("recorder", move |now, recorder, net| {
         recorder.set_wall_clock(now, clock::calendar_ms());
         for event in answers.try_iter() {
-            log(now, &event, &mut quiet_until);
+            if !index.as_ref().is_some_and(|it| it.was_dropped(&event)) {
+                log(now, &event, &mut quiet_until);
+            }
             recorder.act(net, |it, net| it.on_disk(now, event, net));
         }
         for event in archive_answers.try_iter() {
@@ -125,6 +127,7 @@ pub fn start(
         recorder.exchange(now, net);
         let sent_bytes = own.stats().sent_bytes() + recorder.workers_sent_bytes();
         egress.sync_recorder(now, sent_bytes, recorder);
+        egress.set_disk_full(index.as_ref().is_some_and(|it| it.is_full.load(Ordering::Relaxed)));
         recorder.disk_requests().for_each(|request| disk.ask(request));
         for request in recorder.store_requests() {
             let tell = tell_reply.clone();

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
@@ -60,6 +61,8 @@ pub struct Store {
     /// The size of all segments as of the last sync, and of the frames that wait for the next.
     used_bytes: u64,
     waiting_bytes: u64,
+    /// The room that a frame last lacked, until the disk has that again.
+    wanted_bytes: Option<u64>,
     /// What the file system had free at the first write since the last sync.
     free_bytes: Option<u64>,
     /// The size of each segment of each take.
@@ -108,6 +111,7 @@ impl Store {
             limit_bytes: config.limit_bytes.unwrap_or(u64::MAX),
             used_bytes: 0,
             waiting_bytes: 0,
+            wanted_bytes: Some(1),
             free_bytes: None,
             segments: BTreeMap::new(),
             marks: BTreeMap::new(),
@@ -177,6 +181,19 @@ impl Store {
         Ok(free)
     }
 
+    fn has_room(&mut self, bytes: u64) -> io::Result<bool> {
+        let has_room = self.free_bytes()? >= RESERVE_BYTES + bytes
+            && self.used_bytes + bytes <= self.limit_bytes;
+        self.free_bytes.take_if(|_| !has_room);
+        Ok(has_room)
+    }
+
+    /// Notes in the index whether the disk is full, which may end without any write.
+    pub(super) fn review_room(&mut self) {
+        self.wanted_bytes = self.wanted_bytes.filter(|&it| self.has_room(it).is_ok_and(|it| !it));
+        self.index.is_full.store(self.wanted_bytes.is_some(), Ordering::Relaxed);
+    }
+
     /// Forgets frames that the archive has, as `manifest` says. Their room is freed by the next sync.
     pub(super) fn trim(&mut self, manifest: Box<Manifest>, frames: &FrameSet) {
         let key = manifest.key();
@@ -224,10 +241,8 @@ impl Store {
     /// Has the next sync write a frame, or says why not.
     pub(super) fn write(&mut self, key: &Key, frame: RecordedFrame) -> io::Result<()> {
         let needed = self.waiting_bytes + frame.bytes() as u64;
-        if self.free_bytes()? < RESERVE_BYTES + needed
-            || self.used_bytes + needed > self.limit_bytes
-        {
-            self.free_bytes = None;
+        if !self.has_room(needed)? {
+            self.wanted_bytes = Some(needed);
             return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
         }
         self.write_deferred(key)?;

@@ -141,6 +141,12 @@ fn damage_while_running_is_found_by_a_read() {
     bytes[extents[2][1] - 1] ^= 1;
     fs::write(path_of(folder.path(), &key(), 0), bytes).unwrap();
     assert!(matches!(store.index().read(key(), 2), DiskEvent::Damaged(_, 2)));
+    let was_dropped = |store: &Store, it| store.index().was_dropped(&store.index().read(key(), it));
+    assert!(!was_dropped(&store, 2));
+    let mut store = store;
+    store.trim(manifest().into(), &(0..1).into());
+    store.sync().unwrap();
+    assert!(was_dropped(&store, 0), "an archived frame is logged as damaged");
 }
 
 #[test]

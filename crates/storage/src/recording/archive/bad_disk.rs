@@ -18,9 +18,9 @@ use super::tests::{check, every_call, upload, upload_as};
 use super::{Archive, ArchiveError, ArchiveReader, ArchiveUser, Threads};
 use crate::recording::tests::{frame, key, manifest};
 
-/// A store in memory, with a fault.
+/// A store with a fault.
 #[derive(Debug)]
-struct Faulty(InMemory, Fault);
+struct Faulty<S>(S, Fault);
 
 #[derive(Debug)]
 enum Fault {
@@ -30,14 +30,14 @@ enum Fault {
     Unreadable(&'static str),
 }
 
-impl std::fmt::Display for Faulty {
+impl<S: ObjectStore> std::fmt::Display for Faulty<S> {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.fmt(out)
+        write!(out, "{}", self.0)
     }
 }
 
 #[async_trait::async_trait]
-impl ObjectStore for Faulty {
+impl<S: ObjectStore> ObjectStore for Faulty<S> {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         let is_frames =
             async |it: Result<ObjectMeta>| it.unwrap().location.as_ref().contains(FRAMES);
@@ -87,7 +87,8 @@ impl ObjectStore for Faulty {
 #[test]
 fn a_relay_starts_with_an_archive_too_full_for_an_identity_and_a_deletion_makes_room() {
     let (folder, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
-    let archive = Archive::new(Faulty(InMemory::new(), Fault::Small), Some(folder.path().into()));
+    let store = local::LocalFileSystem::new_with_prefix(folder.path()).unwrap();
+    let archive = Archive::new(Faulty(store, Fault::Small), Some(folder.path().into()));
     threads.block_on(upload(&archive, 0..6));
     let user =
         ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true, says_apart: false };

@@ -1,7 +1,5 @@
 //! Finding the next few calls in the archive, without going through all that it has.
 
-use std::fs;
-use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use object_store::Result;
@@ -21,16 +19,11 @@ impl Archive {
         most: usize,
     ) -> Result<Vec<CallName>> {
         let after = after.map(String::from).unwrap_or_default();
-        let in_folder = match self.folder.as_ref().map(|folder| folder.join(kind)) {
-            Some(folder) => self.blocking(move || names_in(&folder)).await?,
-            None => Vec::new(),
-        };
         let names = match &self.bucket {
             Some((bucket, root)) => {
                 self.first_names(bucket, root.clone().join(kind), &after, most).await?
             }
-            None if in_folder.is_empty() => names_of(&self.folders(kind.into()).await?).collect(),
-            None => in_folder,
+            None => names_of(&self.folders(kind.into()).await?).collect(),
         };
         let later = names.iter().filter(|&name| *name > after);
         let mut calls = Vec::from_iter(later.filter_map(|name| name.parse().ok()));
@@ -78,14 +71,4 @@ impl Archive {
 
 fn names_of(folders: &[Path]) -> impl Iterator<Item = String> {
     folders.iter().filter_map(Path::filename).map(String::from)
-}
-
-/// The store's own listing would look at every entry, and not just at its name.
-fn names_in(folder: &std::path::Path) -> io::Result<Vec<String>> {
-    match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        entries => {
-            entries?.map(|it| Ok(it?.file_name().into_string().unwrap_or_default())).collect()
-        }
-    }
 }

@@ -120,3 +120,22 @@ async fn a_store_that_damages_all_that_it_is_given_is_not_filled_with_copies() {
     }
     assert_eq!(files(&folder, FRAMES).len(), 4);
 }
+
+#[tokio::test]
+async fn files_that_others_leave_in_a_folder_hide_no_take() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let folder = TempDir::new().unwrap();
+    let archive = with_object(&folder, &object(frame)).await;
+    for file in [FRAMES, MANIFESTS].map(|kind| files(&folder, kind).remove(0)) {
+        for place in file.ancestors().skip(1).take_while(|it| it.starts_with(folder.path())) {
+            fs::write(place.join("Icon\r"), "").unwrap();
+            fs::write(place.join("notes"), "").unwrap();
+            fs::create_dir_all(place.join(std::ffi::OsStr::from_bytes(b"caf\xe9"))).unwrap();
+        }
+    }
+    let listed = archive.list(&every_call()).await.unwrap();
+    assert_eq!((listed.manifests.len(), listed.damaged.len()), (1, 0));
+    assert_eq!(listed.manifests[0].archived.frames, (0..6).into());
+    assert_eq!(check(&archive).await.unwrap(), (0..6).into());
+}

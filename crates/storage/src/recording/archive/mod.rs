@@ -32,6 +32,7 @@ mod stretch;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod walk;
 
 use std::fmt;
 use std::sync::Arc;

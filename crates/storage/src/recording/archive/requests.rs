@@ -181,6 +181,9 @@ impl Archive {
 
     /// The folders that are directly under `prefix`.
     pub(super) async fn folders(&self, prefix: Path) -> Result<Vec<Path>> {
+        if let Some(root) = &self.folder {
+            return Ok(self.entries(root, prefix).await?.folders);
+        }
         let store = self.store.clone();
         let list =
             async move { Ok(store.list_with_delimiter(Some(&prefix)).await?.common_prefixes) };
@@ -193,6 +196,11 @@ impl Archive {
         prefix: &Path,
         offset: Option<&Path>,
     ) -> Result<Vec<Path>> {
+        if let Some(root) = &self.folder {
+            let mut paths = self.walk(root, prefix).await?;
+            paths.retain(|path| Some(path) > offset);
+            return Ok(paths);
+        }
         let objects = match offset {
             Some(offset) => self.store.list_with_offset(Some(prefix), offset),
             None => self.store.list(Some(prefix)),
