@@ -144,7 +144,7 @@ fn damage_while_running_is_found_by_a_read() {
     let was_dropped = |store: &Store, it| store.index().was_dropped(&store.index().read(key(), it));
     assert!(!was_dropped(&store, 2));
     let mut store = store;
-    store.trim(manifest().into(), &(0..1).into());
+    store.trim(manifest(), &(0..1).into());
     store.sync().unwrap();
     assert!(was_dropped(&store, 0), "an archived frame is logged as damaged");
 }
