@@ -31,7 +31,7 @@ pub(super) type Offsets = SortedMap<Position>;
 #[derive(Clone)]
 pub(super) struct Index {
     pub directory: Arc<Path>,
-    /// Whether the disk has no room for frames.
+    /// Whether the disk has no room for another call.
     pub is_full: Arc<AtomicBool>,
     offsets: Arc<Mutex<BTreeMap<Key, Offsets>>>,
     numbered: Arc<Mutex<BTreeSet<Key>>>,

@@ -61,8 +61,6 @@ pub struct Store {
     /// The size of all segments as of the last sync, and of the frames that wait for the next.
     used_bytes: u64,
     waiting_bytes: u64,
-    /// The room that a frame last lacked, until the disk has that again.
-    wanted_bytes: Option<u64>,
     /// What the file system had free at the first write since the last sync.
     free_bytes: Option<u64>,
     /// The size of each segment of each take.
@@ -111,7 +109,6 @@ impl Store {
             limit_bytes: config.limit_bytes.unwrap_or(u64::MAX),
             used_bytes: 0,
             waiting_bytes: 0,
-            wanted_bytes: Some(1),
             free_bytes: None,
             segments: BTreeMap::new(),
             marks: BTreeMap::new(),
@@ -188,10 +185,12 @@ impl Store {
         Ok(has_room)
     }
 
-    /// Notes in the index whether the disk is full, which may end without any write.
+    /// Notes in the index whether the disk is too full for another call. The last of its room is
+    /// for the takes that are running.
     pub(super) fn review_room(&mut self) {
-        self.wanted_bytes = self.wanted_bytes.filter(|&it| self.has_room(it).is_ok_and(|it| !it));
-        self.index.is_full.store(self.wanted_bytes.is_some(), Ordering::Relaxed);
+        let has_room = self.has_room(RESERVE_BYTES.min(self.limit_bytes / 10));
+        self.index.is_full.store(has_room.is_ok_and(|it| !it), Ordering::Relaxed);
+        self.free_bytes = None;
     }
 
     /// Forgets frames that the archive has, as `manifest` says. Their room is freed by the next sync.
@@ -242,7 +241,6 @@ impl Store {
     pub(super) fn write(&mut self, key: &Key, frame: RecordedFrame) -> io::Result<()> {
         let needed = self.waiting_bytes + frame.bytes() as u64;
         if !self.has_room(needed)? {
-            self.wanted_bytes = Some(needed);
             return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
         }
         self.write_deferred(key)?;
