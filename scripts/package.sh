@@ -10,6 +10,8 @@ cd "$(dirname "$0")/.."
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 version=$("$program" --version | cut -d' ' -f2)
+# apt skips a package whose version is installed already, so each build of one release must have a higher.
+built=$(date -u -d "@${SOURCE_DATE_EPOCH:-$(stat -c %Y "$program")}" +%Y%m%d%H%M%S)
 
 name=panorelay-$version-linux-$(uname -m)
 install -D --strip "$program" "$work/$name/panorelay"
@@ -29,7 +31,7 @@ touch "$work/debian/control"
 libraries=$(cd "$work" && dpkg-shlibdeps -O "$root/usr/bin/panorelay")
 cat >"$root/DEBIAN/control" <<END
 Package: panorelay
-Version: $version
+Version: $version+$built
 Architecture: $(dpkg --print-architecture)
 Maintainer: The panorelay authors
 Depends: ${libraries#*=}, ca-certificates, passwd

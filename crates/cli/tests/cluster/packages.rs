@@ -20,6 +20,8 @@ fn each_package_carries_a_call_and_has_the_player_that_npm_installs() {
     let (folder, project) = (folder.path(), concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
     run(folder, &format!("'{project}/scripts/package.sh' '{PROGRAM}' ."));
     run(folder, "dpkg-deb -x *.deb deb; mkdir tar; tar -C tar --strip-components=1 -xf *.tar.gz");
+    let is_later = format!("$(dpkg-deb -f *.deb Version) gt {}", env!("CARGO_PKG_VERSION"));
+    run(folder, &format!("dpkg --compare-versions {is_later}"));
     run(folder, "echo {} >package.json; npm install --offline --no-audit --cache cache ./*.tgz");
     let player = "node_modules/panorelay-viewer/dist";
     let script = run(
