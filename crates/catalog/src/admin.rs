@@ -54,7 +54,7 @@ impl Overview {
 
     /// Begins a rebuild, in which every relay reports all that it has. No record is dropped.
     pub fn rebuild(&self, random: u64) -> Vec<Op> {
-        vec![Epoch::begin(random, self.epoch.as_ref(), self.epoch_revision)]
+        vec![Epoch::begin(random, self.epoch.as_ref(), self.epoch_revision, None)]
     }
 
     /// Gives up a relay's disk: its copies no longer count, and no rebuild waits for it. Its takes stay

@@ -26,6 +26,7 @@ use crate::roster::{DiskState, RelayRecord, Unchecked};
 use crate::scan::Scan;
 use crate::schedule::Schedule;
 use crate::status::Status;
+use crate::unentered::Search;
 use crate::update::Commit;
 use crate::view::{Continuity, Memory, Position, View};
 use crate::writer::Writer;
@@ -36,6 +37,7 @@ enum Asker {
     /// The main sequence, which has one transaction under way at a time.
     Sequence,
     Auditor,
+    Unentered,
     Query(QueryId),
 }
 
@@ -58,6 +60,7 @@ pub struct Catalog {
     registration: Registration,
     writer: Writer,
     scan: Scan,
+    unentered: Search,
     handover: Option<Handover>,
     queries: Queries,
     lease: Lease,
@@ -80,6 +83,7 @@ impl Catalog {
             registration: Registration::new(&config, is_blank),
             writer: Writer::default(),
             scan: Scan::default(),
+            unentered: Search::default(),
             handover: None,
             queries: Queries::default(),
             lease: Lease::default(),
@@ -212,6 +216,12 @@ impl Catalog {
         is_fresh.then_some(record.boot)
     }
 
+    /// The relays that were running when the store last answered, with a disk or without.
+    pub fn running(&self) -> BTreeSet<RelayId> {
+        let is_in_use = |state| matches!(state, DiskState::Open | DiskState::Closed);
+        self.view.roster.those(|it| !it.is_down && is_in_use(it.state))
+    }
+
     /// Whether a relay was open and running when the store last answered.
     pub fn accepts_copies(&self, relay: RelayId) -> bool {
         self.view.roster.get(relay).is_some_and(RelayRecord::accepts_copies)
@@ -236,7 +246,8 @@ impl Catalog {
     /// When [`Self::poll`] is next needed.
     pub fn deadline(&self) -> Time {
         let audit = self.auditor.as_ref().map_or(Time::NEVER, Auditor::deadline);
-        self.sequence_deadline().min(audit).min(self.queries.deadline(self.is_reachable()))
+        let reads = self.queries.deadline(self.is_reachable()).min(self.unentered.deadline());
+        self.sequence_deadline().min(audit).min(reads)
     }
 
     /// The requests that are due. Each needs exactly one [reply](Self::on_reply).
@@ -246,7 +257,11 @@ impl Catalog {
         wall_clock_ms: u64,
         inventory: &dyn Inventory,
     ) -> Vec<Request> {
-        let mut asked = Vec::new();
+        let search = self.unentered.poll(now, inventory);
+        let mut asked = Vec::from_iter(search.map(|ops| (Asker::Unentered, ops)));
+        if self.registration.set_unentered(&self.unentered.found) {
+            self.schedule.hurry(now);
+        }
         if now >= self.sequence_deadline() {
             let ops = self.next_transaction(now, wall_clock_ms, inventory);
             asked.extend(ops.map(|ops| (Asker::Sequence, ops)));
@@ -284,6 +299,7 @@ impl Catalog {
                     auditor.absorb(now, results, &context, &mut self.events);
                 }
             }
+            Asker::Unentered => self.unentered.absorb(now, results.ok()),
             Asker::Query(id) => {
                 let results = results.and_then(|it| self.continuous(now, &sent, it));
                 self.absorb_query(now, id, results);

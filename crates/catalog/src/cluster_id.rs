@@ -18,6 +18,7 @@ use crate::roster::Roster;
 use crate::view::{Memory, Position};
 
 const KEY: &str = "cluster";
+const FOUNDED: &str = "founded";
 /// The prefix of the calls' records.
 pub const CALLS: &str = "calls/";
 
@@ -28,6 +29,8 @@ pub struct Cluster {
     pub ids: BTreeSet<u64>,
     /// The revision of those.
     pub revision: Revision,
+    /// When the store got the first of them, in milliseconds since 1970.
+    pub founded_ms: Option<u64>,
     /// The number of the present epoch.
     pub epoch: Option<u64>,
     /// The disks that its relays have registered.
@@ -44,7 +47,7 @@ impl Cluster {
     /// The transaction that reads one.
     pub fn ops() -> Vec<Op> {
         let lists = [keys::TAKES, keys::RETIRED, CALLS].map(|it| Op::List(List::under(it, 1)));
-        let gets = [KEY, keys::EPOCH].map(|key| Op::Get(key.into()));
+        let gets = [KEY, FOUNDED, keys::EPOCH].map(|key| Op::Get(key.into()));
         gets.into_iter().chain(lists).chain([Roster::default().refresh()]).collect()
     }
 
@@ -58,6 +61,7 @@ impl Cluster {
         Ok(Self {
             ids: results.value(KEY)?.unwrap_or_default(),
             revision: results.revision_of(KEY),
+            founded_ms: results.value(FOUNDED)?,
             epoch: epoch.as_ref().map(|epoch| epoch.number),
             disks: roster.iter().filter_map(|(_, record)| record.disk).collect(),
             awaited: rebuild.flat_map(|epoch| epoch.awaited(&roster)).collect(),
@@ -79,8 +83,12 @@ pub fn read_ids(applied: Applied) -> Result<(BTreeSet<u64>, Revision), CatalogEr
 }
 
 /// The transaction that stores ids in place of those with this revision.
-pub fn put_ids(ids: &BTreeSet<u64>, replaces: Revision) -> Vec<Op> {
-    vec![if_unchanged(KEY.into(), replaces, vec![Op::Put(KEY.into(), encode(ids))])]
+pub fn put_ids(ids: &BTreeSet<u64>, replaces: Revision, wall_clock_ms: u64) -> Vec<Op> {
+    let mut puts = vec![Op::Put(KEY.into(), encode(ids))];
+    if replaces == Revision::ABSENT {
+        puts.push(Op::Put(FOUNDED.into(), encode(&wall_clock_ms)));
+    }
+    vec![if_unchanged(KEY.into(), replaces, puts)]
 }
 
 /// The transaction that reads the heartbeats which were written after a revision.

@@ -48,6 +48,8 @@ pub trait Inventory {
     fn key_after(&self, after: Option<&Key>) -> Option<Key>;
     /// Whether the disk may have takes or frames that it cannot read at present.
     fn hides_takes(&self) -> bool;
+    /// As [`Self::key_after`], among the takes of which it can read nothing but the name.
+    fn unread_after(&self, after: Option<&Key>) -> Option<Key>;
     /// A hash of the keys of all its takes.
     fn fingerprint(&self) -> u64;
 }

@@ -69,7 +69,12 @@ pub fn inbox(relay: RelayId) -> String {
 /// of a call's name, so the store orders takes as [`Key`] does.
 pub fn take(prefix: &str, key: &Key) -> String {
     let camera = key.camera.map_or_else(|| "-".to_owned(), |camera| camera.to_string());
-    format!("{prefix}{},{:020},{camera}", key.call, key.take.0)
+    number(prefix, key) + &camera
+}
+
+/// What those keys begin with for every take of the same call and number.
+pub fn number(prefix: &str, key: &Key) -> String {
+    format!("{prefix}{},{:020},", key.call, key.take.0)
 }
 
 /// The inverse of [`take`].

@@ -34,6 +34,7 @@ mod scan;
 mod schedule;
 mod shortfall;
 mod status;
+mod unentered;
 mod update;
 mod view;
 mod writer;

@@ -20,7 +20,7 @@ use crate::view::View;
 
 #[derive(Clone, Debug)]
 enum Purpose {
-    Listing { is_of_all: bool, fails_at: Time },
+    Listing { scope: Scope, fails_at: Time },
     Rank(Ranking),
 }
 
@@ -47,8 +47,7 @@ pub struct Queries {
 
 impl Queries {
     pub fn list(&mut self, now: Time, id: QueryId, scope: &Scope, lookup: Lookup) {
-        let (is_of_all, fails_at) = (*scope == Scope::All, now + params().patience);
-        let purpose = Purpose::Listing { is_of_all, fails_at };
+        let purpose = Purpose::Listing { scope: scope.clone(), fails_at: now + params().patience };
         self.open.insert(id, Query { purpose, lookup, due: now });
     }
 
@@ -133,10 +132,10 @@ impl Query {
     ) -> Result<Option<Answer>, CatalogError> {
         let page = self.lookup.absorb(results);
         match &mut self.purpose {
-            Purpose::Listing { is_of_all, .. } => {
+            Purpose::Listing { scope, .. } => {
                 let epoch = results.value::<Epoch>(keys::EPOCH)?.filter(|epoch| epoch.is_ready);
                 let epoch = epoch.ok_or_else(|| view.rebuilding())?;
-                Ok(page?.map(|page| Answer::Listed(listing(page, *is_of_all, &epoch, view))))
+                Ok(page?.map(|page| Answer::Listed(listing(page, scope, &epoch, view))))
             }
             Purpose::Rank(ranking) => {
                 let answer =
@@ -156,7 +155,7 @@ impl Query {
 
 fn listing(
     Page { items, mut damaged, next }: Page,
-    is_of_all: bool,
+    scope: &Scope,
     epoch: &Epoch,
     view: &View,
 ) -> Result<Listing, CatalogError> {
@@ -167,12 +166,12 @@ fn listing(
     let takes: Vec<_> =
         items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
     let began_ms = takes.iter().map(|take| take.manifest.began_ms).min().flatten();
-    let is_later_call = !is_of_all && began_ms > Some(epoch.ready_ms);
+    let is_later_call = *scope != Scope::All && began_ms > Some(epoch.ready_ms);
     Ok(Listing {
         takes,
         next,
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
-        doubt: roster.doubt(),
+        doubt: roster.doubt(scope),
         warning: epoch.warning().filter(|_| !is_later_call),
     })
 }

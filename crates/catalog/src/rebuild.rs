@@ -7,10 +7,13 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::{Op, Revision};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode;
+use crate::encoding::{self, encode};
 use crate::keys;
 use crate::results::{if_unchanged, put_empty};
 use crate::roster::{DiskState, RelayRecord, Roster};
+
+/// How many of its predecessors an epoch names.
+const MAX_EARLIER: usize = 16;
 
 /// The value of [`keys::EPOCH`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,12 +26,25 @@ pub struct Epoch {
     pub ready_ms: u64,
     /// The relays whose earlier disks it had to do without.
     pub missing: BTreeSet<RelayId>,
+    /// The epochs that are known to have come before it, the latest first.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub earlier: Vec<u64>,
 }
 
 impl Epoch {
-    /// Begins the epoch `number`, if the present one, or its absence, still has `revision`.
-    pub fn begin(number: u64, present: Option<&Self>, revision: Revision) -> Op {
-        let epoch = Self { number, ..Self::default() };
+    /// Begins the epoch `number`, if the present one, or its absence, still has `revision`. It follows
+    /// that one, and the one that its beginner has `remembered`.
+    pub fn begin(
+        number: u64,
+        present: Option<&Self>,
+        revision: Revision,
+        remembered: Option<u64>,
+    ) -> Op {
+        let remembered =
+            remembered.filter(|&it| present.is_none_or(|present| present.number != it));
+        let stored = present.iter().flat_map(|it| [&it.number].into_iter().chain(&it.earlier));
+        let earlier = remembered.iter().chain(stored).copied().take(MAX_EARLIER).collect();
+        let epoch = Self { number, earlier, ..Self::default() };
         let mut ops = vec![epoch.put(), put_empty(keys::guard(number))];
         ops.extend(present.map(|present| Op::Delete(keys::guard(present.number))));
         if_unchanged(keys::EPOCH.into(), revision, ops)
@@ -72,7 +88,7 @@ impl Epoch {
         let missing: BTreeSet<_> =
             roster.iter().filter(is_missing).map(|(relay, _)| relay).collect();
         let (ready_ms, missing) = (wall_clock_ms.max(1), &missing & &known_before);
-        Self { number: self.number, is_ready: true, ready_ms, missing }
+        Self { is_ready: true, ready_ms, missing, ..self.clone() }
     }
 
     /// Why takes from before the rebuild may be missing, if they may. Every saved frame was on two

@@ -11,6 +11,7 @@ use crate::keys;
 use crate::params::params;
 use crate::rebuild::Epoch;
 use crate::roster::{DiskState, RelayRecord, Report, Unchecked};
+use crate::unentered::Unentered;
 use crate::view::View;
 
 /// What a relay's record should say.
@@ -97,6 +98,15 @@ impl Registration {
     /// Whether the disk may have takes that the catalog has not been told of.
     pub fn may_have_unlisted_takes(&self) -> bool {
         self.joined_at == Time::NEVER || self.wanted.unchecked == Unchecked::Takes
+    }
+
+    /// Returns whether that is news.
+    pub fn set_unentered(&mut self, unentered: &Unentered) -> bool {
+        let has_changed = self.wanted.unentered != *unentered;
+        if has_changed {
+            self.wanted.unentered.clone_from(unentered);
+        }
+        has_changed
     }
 
     pub fn state(&self) -> DiskState {

@@ -7,10 +7,11 @@ use panorelay_store::{Op, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{self, encode};
-use crate::interface::CatalogError;
+use crate::interface::{CatalogError, Scope};
 use crate::keys;
 use crate::progress::Holder;
 use crate::results::{Results, if_unchanged, put_empty};
+use crate::unentered::Unentered;
 
 /// Whether a relay's disk takes frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +71,9 @@ pub struct RelayRecord {
     /// revision of that. The store may then be an old copy, which lacks what the relay wrote later.
     #[serde(deserialize_with = "encoding::or_default")]
     pub unwitnessed: Option<Revision>,
+    /// The calls that listings lack a take of, because it cannot read that.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub unentered: Unentered,
 }
 
 impl RelayRecord {
@@ -125,9 +129,21 @@ impl Roster {
         self.iter().any(|(_, it)| it.has_archive && it.state != DiskState::Removed)
     }
 
+    /// Why a listing may lack takes, if it may.
+    pub fn doubt(&self, scope: &Scope) -> Option<String> {
+        let mut disks = self.iter().filter(|(_, record)| record.is_expected());
+        let unread = disks.find_map(|(relay, it)| Some((relay, it.unentered.within(scope)?)));
+        self.old_copy_doubt().or(unread.map(|(relay, call)| {
+            format!(
+                "relay {relay} cannot read a log of {call} that the catalog lacks: its own log \
+                 names the file, so check its owner and mode, or remove it"
+            )
+        }))
+    }
+
     /// Why the store may be an old copy, if it may. Every saved frame was on two relays, so one cannot
     /// hide any.
-    pub fn doubt(&self) -> Option<String> {
+    fn old_copy_doubt(&self) -> Option<String> {
         let relays = self.those(|it| it.unwitnessed.is_some() && it.may_be_needed());
         let names = Vec::from_iter(relays.iter().map(RelayId::to_string)).join(", ");
         (relays.len() > 1).then(|| {

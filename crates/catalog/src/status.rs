@@ -7,6 +7,7 @@ use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 
+use crate::interface::Scope;
 use crate::rebuild::Epoch;
 use crate::roster::{DiskState, Roster, Unchecked};
 use crate::shortfall::Shortfall;
@@ -110,7 +111,7 @@ impl Status {
                 .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             drained: roster.those(|record| record.state == DiskState::Drained),
-            doubt: roster.doubt(),
+            doubt: roster.doubt(&Scope::All),
             counts: audit.counts,
             is_audited: audit.counted_for == Some((epoch.number, roster.version()))
                 && roster.checking(Unchecked::Copies).is_empty(),

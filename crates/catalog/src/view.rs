@@ -87,7 +87,8 @@ impl View {
 
     /// Begins an epoch, if the store needs one.
     pub fn begin_epoch(&self, number: u64) -> Option<Op> {
-        self.needs_epoch.then(|| Epoch::begin(number, self.epoch.as_ref(), self.epoch_revision))
+        let (present, remembered) = (self.epoch.as_ref(), self.memory.position.epoch);
+        self.needs_epoch.then(|| Epoch::begin(number, present, self.epoch_revision, remembered))
     }
 
     /// A whole transaction: `ops`, between the reads by which its reply is judged.
@@ -152,12 +153,13 @@ impl View {
     }
 
     /// Whether this relay took part in an epoch before the one that it remembers. The store is then a
-    /// backup from before the last rebuild.
+    /// backup from before the last rebuild. If the order is the reverse, the relay's folder is the backup.
     fn has_left(&self, epoch: Option<u64>, results: &Results) -> Result<bool, CatalogError> {
         let own: Option<RelayRecord> = results.value(&keys::relay(self.relay))?;
         let took_part =
             own.is_some_and(|it| Some(it.report.epoch) == epoch && it.state != DiskState::Removed);
-        Ok(took_part && self.memory.position.epoch.is_some())
+        let is_earlier = |number| self.epoch.iter().any(|it| it.earlier.contains(&number));
+        Ok(took_part && self.memory.position.epoch.is_some_and(|it| !is_earlier(it)))
     }
 
     fn remember_relays(&mut self) {

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use clap::error::ErrorKind;
 
+use crate::output::complain;
+
 /// The exit status for a wrong flag, file or scenario.
 const BAD_INPUT: u8 = 2;
 
@@ -23,7 +25,7 @@ pub fn bad_input(why: impl Display) -> anyhow::Error {
 /// Prints an error with its causes, and gives the status to exit with.
 pub fn report(error: &anyhow::Error) -> ExitCode {
     let text = format!("{error:#}");
-    eprintln!("panorelay: {}", text.split_whitespace().collect::<Vec<_>>().join(" "));
+    complain!("panorelay: {}", text.split_whitespace().collect::<Vec<_>>().join(" "));
     if error.is::<BadInput>() { BAD_INPUT.into() } else { ExitCode::FAILURE }
 }
 

@@ -8,9 +8,9 @@ use std::thread;
 use std::time::Instant;
 
 use panorelay_ingest::{Config, Ingest, Ports, Saving, Tiling};
-use panorelay_node::clock;
 use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Fingerprint, Identity};
+use panorelay_node::{clock, pins, vital};
 use panorelay_proto::units::TimeDelta;
 use panorelay_server::{Directory, IngestAddress, IngestLink, StatusAddress, host};
 use tokio::runtime::Builder;
@@ -169,12 +169,14 @@ impl Args {
         let status = move || {
             Some(StatusAddress { address: address?, pin: identity.fingerprint().to_string() })
         };
-        runtime.spawn(directory.clone().learn_relays());
-        runtime.spawn(directory.clone().follow_relays(trust));
-        runtime.spawn(directory.follow());
+        let entered = runtime.enter();
+        vital::task("relay list", directory.clone().learn_relays());
+        vital::task("peers' calls", directory.clone().follow_relays(trust));
+        vital::task("calls", directory.follow());
         let (link, (stop, stopped)) =
             (link.in_pool(self.name.as_deref().unwrap_or_default()), oneshot::channel::<()>());
-        let running = runtime.spawn(link.run(status, async { _ = stopped.await }));
+        let running = vital::task("cameras", link.run(status, async { _ = stopped.await }));
+        drop(entered);
         Ok(move || {
             drop(stop);
             if let Ok(Err(error)) = runtime.block_on(running) {
@@ -193,6 +195,9 @@ pub fn run(args: Args) -> Outcome {
     let saving = args.spool.saving(None)?;
     let directory = args.directory(&keys, &saving)?;
     let (known, trust) = (directory.clone(), args.roots.trust_for(&args.relay, &args.pin)?);
+    if !args.pin.is_empty() {
+        pins::follow(args.relay.clone(), keys.clone(), trust.clone())?;
+    }
     let ingest = Arc::new(Ingest::start(Config {
         listen: args.listen,
         ports: args.cameras.ports(Some(args.http_port)),

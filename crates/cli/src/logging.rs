@@ -44,6 +44,8 @@ impl Args {
         let logs = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(&self.log))
             .with_target(false)
+            // It would report a terminal that has closed by a panic.
+            .log_internal_errors(false)
             .with_writer(std::io::stderr);
         let is_discreet = |event: &tracing::Metadata<'_>| {
             !INDISCREET.iter().any(|library| event.target().starts_with(library))

@@ -12,6 +12,7 @@ mod footage;
 mod ingest;
 mod logging;
 mod options;
+mod output;
 mod params;
 mod publish;
 mod recording;

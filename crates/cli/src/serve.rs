@@ -10,6 +10,7 @@ use console::style;
 use panorelay_server::{Acme, Config, Server};
 
 use crate::failure::{Outcome, bad_input};
+use crate::output::say;
 use crate::publish::SpoolArgs;
 use crate::signals::{ASK_EVERY, Stop};
 use crate::{ingest, logging};
@@ -123,20 +124,20 @@ pub fn run(args: Args) -> Outcome {
             _ => error,
         })?;
 
-    println!("\n{}\n", style("Open this to make a call. Keep it to yourself:").bold());
-    println!("  {}\n", style(server.owner_link()).cyan().underlined());
+    say!("\n{}\n", style("Open this to make a call. Keep it to yourself:").bold());
+    say!("  {}\n", style(server.owner_link()).cyan().underlined());
     if args.name.is_some() {
-        println!("A firewall must let in {}, and TCP {}.", server.ports(), args.acme_port);
+        say!("A firewall must let in {}, and TCP {}.", server.ports(), args.acme_port);
     } else {
         match address.is_loopback() {
-            true => println!("Only this machine is served: give --address for a local network."),
-            false => println!("The local network is served, on {}.", server.ports()),
+            true => say!("Only this machine is served: give --address for a local network."),
+            false => say!("The local network is served, on {}.", server.ports()),
         }
-        println!("Each browser will warn once that the connection is not private, because no");
-        println!("authority vouches for this machine: choose \"Advanced\", then \"Proceed\".");
-        println!("With --name and a name in DNS there is no warning.");
+        say!("Each browser will warn once that the connection is not private, because no");
+        say!("authority vouches for this machine: choose \"Advanced\", then \"Proceed\".");
+        say!("With --name and a name in DNS there is no warning.");
     }
-    println!("Keys and recordings are in {}. Ctrl-C stops.\n", data.display());
+    say!("Keys and recordings are in {}. Ctrl-C stops.\n", data.display());
 
     while !stop.is_asked() {
         server.supervise();

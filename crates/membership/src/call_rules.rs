@@ -22,7 +22,19 @@ pub struct CallRules {
 impl CallRules {
     /// Withdraws the token that has this signed part. A revocation is never weakened.
     pub fn withdraw(&mut self, signed_part: &str, how: Withdrawal) {
-        let stands = self.withdrawn.entry(digest(signed_part)).or_insert(how);
+        self.withdraw_digest(digest(signed_part), how);
+    }
+
+    /// Withdraws each token that `other` has withdrawn by itself or by deleting the call.
+    pub fn add_withdrawals(&mut self, other: &Self) {
+        self.deleted |= other.deleted;
+        for (digest, &how) in &other.withdrawn {
+            self.withdraw_digest(digest.clone(), how);
+        }
+    }
+
+    fn withdraw_digest(&mut self, digest: String, how: Withdrawal) {
+        let stands = self.withdrawn.entry(digest).or_insert(how);
         *stands = if how == Withdrawal::Revoked { how } else { *stands };
     }
 

@@ -4,7 +4,9 @@
 
 pub mod http;
 pub mod local;
+pub mod pins;
 pub mod relay;
+pub mod vital;
 
 use panorelay_membership::members;
 pub use panorelay_membership::{etcd, keys, typed_file};

@@ -24,6 +24,8 @@ pub(crate) struct DiskFacts {
 pub(crate) struct CatalogLink {
     pub disk_facts: Option<DiskFacts>,
     catalog: Option<Catalog>,
+    /// A member that uses another catalog, if any is known to.
+    pub stranger: Option<RelayId>,
     /// Whether it has been given anything since it was last polled.
     has_input: bool,
     /// The work that the store has yet to be given.
@@ -48,6 +50,16 @@ impl CatalogLink {
     /// The boot of a relay, if the catalog shows that it runs.
     pub fn presence(&self, now: Time, relay: RelayId) -> Option<u64> {
         self.catalog.as_ref()?.presence(now, relay)
+    }
+
+    /// Why listings may lack takes that the catalog cannot know of, if they may.
+    pub fn doubt(&self) -> Option<String> {
+        self.stranger.map(|relay| {
+            format!(
+                "relay {relay} uses another catalog, and what it saves is not listed here: give \
+                 all relays the same, or take it off the member list"
+            )
+        })
     }
 
     /// Tells the catalog what has changed on the disk, and returns what it has to say.
@@ -88,6 +100,12 @@ impl Inventory for Takes {
 
     fn hides_takes(&self) -> bool {
         !self.unread.is_empty()
+    }
+
+    fn unread_after(&self, after: Option<&Key>) -> Option<Key> {
+        let first = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut unread = self.unread.takes.range::<Key, _>((first, Bound::Unbounded));
+        unread.find(|key| self.get(key).is_none()).cloned()
     }
 
     fn fingerprint(&self) -> u64 {

@@ -11,12 +11,13 @@ use anyhow::{Context, bail};
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use instant_acme::{
-    Account, AuthorizationStatus, CertificateIdentifier, ChallengeType, Identifier, NewAccount,
-    NewOrder, Order, OrderStatus, RetryPolicy, SuggestedWindow,
+    Account, AccountBuilder, AuthorizationStatus, CertificateIdentifier, ChallengeType, Identifier,
+    NewAccount, NewOrder, Order, OrderStatus, RetryPolicy, SuggestedWindow,
 };
 use panorelay_ingest::bind_tcp;
 use panorelay_node::http::{self, Room, Routers};
 use panorelay_node::tls::Identity;
+use panorelay_node::vital;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -95,7 +96,7 @@ impl Acme {
             })?;
         }
         let identity = Identity::load(&file, &file)?;
-        tokio::spawn(client.renew(identity.clone()));
+        vital::task("renewals", client.renew(identity.clone()));
         Ok((file, identity))
     }
 }
@@ -109,13 +110,16 @@ impl Client {
         let router = redirect_to(origin).route("/.well-known/acme-challenge/{token}", get(answer));
         let listener = bind_tcp(SocketAddr::new(listen, self.acme.http_port))?.try_into()?;
         let routers = Routers { private: router.clone(), exposed: router };
-        tokio::spawn(http::serve(
-            listener,
-            Identity::self_signed(),
-            routers,
-            Room::new(MAX_CLIENTS),
-            MAX_STAY,
-        ));
+        vital::task(
+            "challenges",
+            http::serve(
+                listener,
+                Identity::self_signed(),
+                routers,
+                Room::new(MAX_CLIENTS),
+                MAX_STAY,
+            ),
+        );
         Ok(())
     }
 
@@ -191,7 +195,13 @@ impl Client {
         let order = async {
             let names = [Identifier::Dns(self.acme.name.clone())];
             let request = replaces.into_iter().fold(NewOrder::new(&names), NewOrder::replaces);
-            let mut order = self.account().await?.new_order(&request).await?;
+            let mut order = match self.account().await?.new_order(&request).await {
+                Err(error) if is_about_account(&error) => {
+                    tracing::warn!(%error, "making a new account with the authority");
+                    self.new_account().await?.new_order(&NewOrder::new(&names)).await?
+                }
+                order => order?,
+            };
             self.prove_name(&mut order).await?;
             let key = order.finalize().await?;
             anyhow::Ok(order.poll_certificate(&RetryPolicy::default()).await? + "\n" + &key)
@@ -221,21 +231,35 @@ impl Client {
         Ok(())
     }
 
+    fn builder(&self) -> Result<AccountBuilder, instant_acme::Error> {
+        self.acme.authorities.as_ref().map_or_else(Account::builder, Account::builder_with_root)
+    }
+
+    /// The account in the file. An account holds nothing of worth, so a damaged file is replaced.
     async fn account(&self) -> anyhow::Result<Account> {
-        let builder = match &self.acme.authorities {
-            Some(path) => Account::builder_with_root(path)?,
-            None => Account::builder()?,
-        };
-        if let Ok(json) = fs::read(&self.account_file) {
-            return Ok(builder.from_credentials(serde_json::from_slice(&json)?).await?);
+        let json = fs::read(&self.account_file).unwrap_or_default();
+        match serde_json::from_slice(&json) {
+            Ok(credentials) => Ok(self.builder()?.from_credentials(credentials).await?),
+            Err(_) => self.new_account().await,
         }
+    }
+
+    async fn new_account(&self) -> anyhow::Result<Account> {
         let request =
             NewAccount { contact: &[], terms_of_service_agreed: true, only_return_existing: false };
         let (account, credentials) =
-            builder.create(&request, self.acme.directory.clone(), None).await?;
+            self.builder()?.create(&request, self.acme.directory.clone(), None).await?;
         data::replace(&self.account_file, &serde_json::to_string(&credentials)?)?;
         Ok(account)
     }
+}
+
+/// Whether the authority has forgotten the account, or deactivated it (RFC 8555, 7.3.6).
+fn is_about_account(error: &instant_acme::Error) -> bool {
+    let instant_acme::Error::Api(problem) = error else { return false };
+    let kind =
+        problem.r#type.as_ref().and_then(|it| it.strip_prefix("urn:ietf:params:acme:error:"));
+    matches!(kind, Some("accountDoesNotExist" | "unauthorized"))
 }
 
 /// From when until when the first certificate in a PEM file is valid.

@@ -1,6 +1,6 @@
 //! The record of one call, and how it is named.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use panorelay_node::keys::{CallRules, Keys, signed_part};
@@ -18,8 +18,11 @@ const MAX_STEM_LEN: usize = 12;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Call {
-    /// Of two copies, that with the higher stands. It follows the wall clock, and always grows.
+    /// It follows the wall clock, and grows with each change.
     pub version: u64,
+    /// The version at which each field last changed. Without any, all have changed at the last.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub versions: BTreeMap<String, u64>,
     pub title: String,
     pub record: bool,
     /// Seconds since 1970.

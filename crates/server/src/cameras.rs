@@ -145,21 +145,31 @@ impl IngestLink {
         let running = cameras.iter().filter(|(_, it)| it.state != CallState::Ended);
         let running: Vec<_> = running.map(|(name, _)| name.clone()).collect();
         rooms::read(&self.directory, &running).await?;
-        let store = &self.directory.store;
-        if !self.has_announced || stored::get(store, INGEST).await?.is_none() {
-            stored::transact(store, vec![stored::put(INGEST, &self.address)]).await?;
-            self.has_announced = true;
-        }
+        // A step that keeps failing must not keep the later ones from being taken.
+        let mut outcome = self.announce().await;
         self.told.retain(|name, _| cameras.contains_key(name));
-        let Some(own) = own else { return Ok(()) };
-        let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
-        let peers = self.pool.exchange(store, peer).await?;
-        self.ingest.upgrade().inspect(|ingest| ingest.set_peers(peers));
+        let Some(own) = own else { return outcome };
+        let store = &self.directory.store;
         if let Some(spool) = &mut self.spool {
-            spool.report(store).await?;
+            outcome = outcome.and(spool.report(store).await);
+        }
+        let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
+        match self.pool.exchange(store, peer).await {
+            Ok(peers) => _ = self.ingest.upgrade().inspect(|ingest| ingest.set_peers(peers)),
+            Err(error) => outcome = Err(error),
         }
         for (name, status) in cameras {
             self.tell(name, &status, &own).await?;
+        }
+        outcome
+    }
+
+    /// Says where cameras should dial, at its start and whenever the catalog has lost that.
+    async fn announce(&mut self) -> io::Result<()> {
+        let store = &self.directory.store;
+        if !self.has_announced || stored::get(store, INGEST).await?.is_none() {
+            stored::write(store, stored::put(INGEST, &self.address)).await?;
+            self.has_announced = true;
         }
         Ok(())
     }

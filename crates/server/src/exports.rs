@@ -11,12 +11,13 @@ use panorelay_node::keys::Keys;
 use panorelay_proto::call::CallName;
 use panorelay_reader::TakeName;
 use parking_lot::Mutex;
-use rustix::process::{Pid, setpriority_process};
+use rustix::process::{Pid, Signal, kill_process_group, setpriority_process};
 use serde::{Deserialize, Serialize};
 use tokio::task::AbortHandle;
 use utoipa::ToSchema;
 
 use crate::cluster::Cluster;
+use crate::export_watch::{Activity, LOOK_EVERY, await_hang};
 use crate::recordings::Recording;
 use crate::relays;
 
@@ -125,9 +126,10 @@ impl Exports {
             (self.command(recording, &file), self.turn.clone(), state.clone());
         let cluster = self.cluster.clone();
         let task = tokio::spawn(async move {
-            let _turn = turn.lock().await;
+            let turn = turn.lock().await;
             command.env("PANORELAY_TOKEN", cluster.recordings().token);
-            let made = run(command).await.and_then(|notes| Ok((fs::metadata(file)?, notes)));
+            let made =
+                run(command, &file, turn).await.and_then(|notes| Ok((fs::metadata(file)?, notes)));
             *outcome.lock() = match made {
                 Ok((file, notes)) => Export::Ready { url, bytes: file.len(), notes },
                 Err(error) => Export::Failed { error: error.to_string() },
@@ -170,7 +172,7 @@ impl Exports {
         let mut command = relays::command(&self.program);
         command.args(["recording", "export", recording.call.as_str(), "--out"]).arg(file);
         command.args(recording.names().map(|name| format!("--take={name}")));
-        command.args(self.cluster.flags());
+        command.args(self.cluster.flags()).arg("--supervised");
         command.into()
     }
 }
@@ -180,12 +182,28 @@ fn key(recording: &Recording) -> (CallName, u64) {
 }
 
 /// Runs an export, and returns its warnings and notes.
-async fn run(mut command: tokio::process::Command) -> io::Result<Vec<String>> {
-    let child = command.kill_on_drop(true).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
-    if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
-        let _ = setpriority_process(Some(pid), NICENESS);
-    }
-    let output = child.wait_with_output().await?;
+async fn run(
+    mut command: tokio::process::Command,
+    file: &Path,
+    turn: impl Sized,
+) -> io::Result<Vec<String>> {
+    command.kill_on_drop(true).stdin(Stdio::piped());
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    // The export ends when this is closed, even if this process is killed.
+    let _input = child.stdin.take();
+    let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).expect("it has just started");
+    let _ = setpriority_process(Some(pid), NICENESS);
+    let next_look = || async move {
+        tokio::time::sleep(LOOK_EVERY).await;
+        Activity::read(pid, file.parent()?)
+    };
+    let output = tokio::select! {
+        output = child.wait_with_output() => output?,
+        error = await_hang(turn, next_look) => {
+            let _ = kill_process_group(pid, Signal::KILL);
+            return Err(error);
+        }
+    };
     let said = String::from_utf8_lossy(&output.stderr);
     if output.status.success() {
         let notes = said

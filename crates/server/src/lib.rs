@@ -14,6 +14,7 @@ mod data;
 mod directory;
 mod events;
 mod export_jobs;
+mod export_watch;
 mod exports;
 mod front;
 mod origin;

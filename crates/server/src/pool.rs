@@ -36,7 +36,7 @@ impl Membership {
     pub async fn exchange(&mut self, store: &StoreClient, own: Peer) -> io::Result<Vec<Peer>> {
         let key = format!("{}{}", self.prefix, own.address);
         if self.written.as_ref().is_none_or(|(peer, at)| *peer != own || at.elapsed() > LIFE / 4) {
-            stored::transact(store, vec![stored::put(&key, &own)]).await?;
+            stored::write(store, stored::put(&key, &own)).await?;
             self.written = Some((own, Instant::now()));
         }
         let (before, mut peers) = (std::mem::take(&mut self.seen), Vec::new());

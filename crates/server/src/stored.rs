@@ -1,6 +1,7 @@
 //! Values that are kept in the catalog as JSON.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -37,7 +38,7 @@ pub async fn list(
     prefix: &str,
     changed_after: Revision,
 ) -> io::Result<Vec<Entry>> {
-    list_from(store, prefix, changed_after, MAX_LIST).await
+    list_from(|list| page(store, list), prefix, changed_after, MAX_LIST..=MAX_LIST).await
 }
 
 /// Like [`list`], for values of which a whole page may not cross a slow link before the request times out.
@@ -46,7 +47,7 @@ pub async fn list_large(
     prefix: &str,
     changed_after: Revision,
 ) -> io::Result<Vec<Entry>> {
-    list_from(store, prefix, changed_after, SMALL_PAGE).await
+    list_from(|list| page(store, list), prefix, changed_after, 1..=SMALL_PAGE).await
 }
 
 /// The size of the page after one that took this long.
@@ -54,18 +55,27 @@ fn next_limit(limit: usize, least: usize, took: Duration) -> usize {
     if took < QUICK_PAGE { limit * 2 } else { limit / 2 }.clamp(least, MAX_LIST)
 }
 
-async fn list_from(
-    store: &StoreClient,
+/// Of the two `limits`, the first page has the higher, and none has less than the lower. A page that fails
+/// is asked for again at a fraction of its size, since it may be too large ever to be answered.
+async fn list_from<F: Future<Output = io::Result<Page>>>(
+    read: impl Fn(List) -> F,
     prefix: &str,
     changed_after: Revision,
-    least: usize,
+    limits: RangeInclusive<usize>,
 ) -> io::Result<Vec<Entry>> {
-    let (mut entries, mut limit) = (Vec::<Entry>::new(), least);
+    let (least, first) = limits.into_inner();
+    let (mut entries, mut limit) = (Vec::<Entry>::new(), first);
     loop {
         let began = Instant::now();
         let after = entries.last().map(|it| it.key.clone());
-        let page = page(store, List { after, changed_after, ..List::under(prefix, limit) }).await?;
-        limit = next_limit(limit, least, began.elapsed());
+        let page = match read(List { after, changed_after, ..List::under(prefix, limit) }).await {
+            Err(_) if limit > least => {
+                limit = (limit / 8).max(least);
+                continue;
+            }
+            page => page?,
+        };
+        limit = next_limit(limit, limit.min(first), began.elapsed());
         entries.extend(page.entries);
         if !page.has_more {
             return Ok(entries);
@@ -89,6 +99,13 @@ pub async fn swap(
     Ok(matches!(outcomes[..], [Outcome::Then(_)]).then_some(revision))
 }
 
+/// Writes a node's own entry. It is made conditional, as commits are, since etcd 3.4 takes only such writes
+/// once it is full. Saving goes on then, so what is said of cameras and spools must too.
+pub async fn write(store: &StoreClient, put: Op) -> io::Result<()> {
+    let always = Op::If { unchanged: Vec::new(), then: vec![put], otherwise: Vec::new() };
+    transact(store, vec![always]).await.map(drop)
+}
+
 pub fn put(key: impl Into<String>, value: &impl Serialize) -> Op {
     Op::Put(key.into(), serde_json::to_vec(value).expect("it is plain data"))
 }
@@ -105,4 +122,27 @@ pub fn value<T: DeserializeOwned>(entry: Option<&Entry>) -> io::Result<Option<T>
 
 pub fn revision(entry: Option<&Entry>) -> Revision {
     entry.map_or(Revision::ABSENT, |it| it.revision)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn values_of_which_a_whole_page_is_never_answered_are_all_listed() {
+        let mut store = panorelay_store::MemoryStore::default();
+        for number in 0..2000 {
+            let value = vec![0; if number < 1500 { 0 } else { 10 }];
+            store.transact(&[Op::Put(format!("calls/{number:04}"), value)]).unwrap();
+        }
+        let store = std::cell::RefCell::new(store);
+        let read = async |list| {
+            let outcome = store.borrow_mut().transact(&[Op::List(list)]).unwrap().outcomes.pop();
+            let Some(Outcome::Listed(page)) = outcome else { unreachable!() };
+            let bytes: usize = page.entries.iter().map(|it| it.value.len()).sum();
+            if bytes > 200 { Err(io::Error::other("too large")) } else { Ok(page) }
+        };
+        let entries = list_from(read, "calls/", Revision::ABSENT, 1..=SMALL_PAGE).await;
+        assert_eq!(entries.unwrap().len(), 2000);
+    }
 }

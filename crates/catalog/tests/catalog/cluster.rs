@@ -71,6 +71,8 @@ pub struct Cluster {
     pub relays: Vec<Relay>,
     pub store: MemoryStore,
     pub is_store_up: bool,
+    /// How many copies relays keep once they are restarted.
+    pub replicas: usize,
     pub latency: TimeDelta,
     pub pending: VecDeque<Pending>,
     pub load: Load,
@@ -94,7 +96,7 @@ impl Cluster {
         };
         let members: Vec<_> = (0..).zip(zones.chars()).map(member).collect();
         let start =
-            |(boot, member)| Relay::start(member, &members, Disk::new(boot), boot, has_archive);
+            |(boot, member)| Relay::start(member, &members, Disk::new(boot), boot, has_archive, 3);
         Self {
             now: Time(0),
             relays: (1..).zip(&members).map(start).collect(),
@@ -102,6 +104,7 @@ impl Cluster {
             members,
             store: MemoryStore::default(),
             is_store_up: true,
+            replicas: 3,
             latency: TimeDelta::ms(10),
             pending: VecDeque::new(),
             load: Load::default(),
@@ -293,8 +296,14 @@ impl Cluster {
         self.boots += 1;
         let (disk, has_archive) =
             (std::mem::take(&mut self.relays[relay].disk), self.archive.is_some());
-        self.relays[relay] =
-            Relay::start(&self.members[relay], &self.members, disk, self.boots, has_archive);
+        self.relays[relay] = Relay::start(
+            &self.members[relay],
+            &self.members,
+            disk,
+            self.boots,
+            has_archive,
+            self.replicas,
+        );
     }
 
     pub fn wipe(&mut self, relay: usize) {

@@ -254,3 +254,42 @@ fn a_relay_that_finds_a_new_catalog_ready_still_awaits_the_relays_that_it_rememb
     cluster.run(4.0);
     assert_eq!(cluster.status().awaited, [RelayId(0), RelayId(1)].into());
 }
+
+#[test]
+fn an_imported_log_that_cannot_be_read_fails_the_reads_that_would_leave_it_out() {
+    let mut cluster = Cluster::new("aaa");
+    let (hall, tour) = (cluster.record("hall", [0, 1]), manifest("tour", 1));
+    cluster.relays[0].disk.write(&tour, &(0..30).into());
+    cluster.relays[0].disk.toggle_reads();
+    cluster.restart(0);
+    let scopes = [Scope::All, Scope::Call(tour.call.clone()), Scope::Call(hall.call)];
+    for doubts in [[true, true, false], [false; 3]] {
+        cluster.run(3.0);
+        let pages = scopes.clone().map(|scope| cluster.page(2, scope, None).unwrap());
+        assert_eq!(pages.map(|page| page.doubt.is_some()), doubts);
+        assert_eq!(cluster.status().doubt.is_some(), doubts[0]);
+        cluster.relays[0].disk.toggle_reads();
+    }
+}
+
+#[test]
+fn a_folder_from_before_the_last_rebuild_begins_no_other() {
+    let lose_store = |cluster: &mut Cluster| cluster.store = MemoryStore::default();
+    for rebuild in [Cluster::rebuild, lose_store] {
+        let mut cluster = Cluster::new("aaaa");
+        cluster.run(2.0);
+        let backup = cluster.relays[0].disk.clone();
+        cluster.kill(3);
+        rebuild(&mut cluster);
+        cluster.run(3.0);
+        cluster.remove_relay(3);
+        let take = cluster.record("hall", [0, 1]);
+        cluster.run(3.0);
+        let epoch = cluster.status().epoch;
+        cluster.relays[0].disk = backup;
+        cluster.restart(0);
+        cluster.run(20.0);
+        assert_eq!(cluster.status().epoch, epoch);
+        assert_eq!(cluster.relays[0].disk.frames(&take.key()), (0..30).into());
+    }
+}

@@ -62,6 +62,10 @@ impl Inventory for Disk {
         !self.hidden.is_empty()
     }
 
+    fn unread_after(&self, after: Option<&Key>) -> Option<Key> {
+        self.hidden.keys().find(|&key| Some(key) > after).cloned()
+    }
+
     fn fingerprint(&self) -> u64 {
         self.takes.len() as u64
     }
@@ -85,13 +89,14 @@ impl Relay {
         disk: Disk,
         boot: u64,
         has_archive: bool,
+        replicas: usize,
     ) -> Self {
         let config = Config {
             relay: member.id,
             disk: Some(disk.id),
             zone: member.zone.clone(),
             region: member.region.clone(),
-            replicas: 3,
+            replicas,
             has_archive,
             is_new_disk: disk.is_new,
             seed: boot,

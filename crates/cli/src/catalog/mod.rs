@@ -10,6 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use panorelay_catalog::admin::{Overview, took_effect};
+use panorelay_node::store::StoreClient;
 use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 
@@ -40,6 +41,11 @@ enum Task {
         /// The relay's number
         id: u32,
     },
+    /// Say that the folders of a cluster whose catalog was lost or left behind are this cluster's own
+    Join {
+        /// That cluster's id, which its relays name when they refuse to start
+        id: u64,
+    },
     /// Serve a catalog's folder for as long as relays use it. They start this themselves
     #[command(hide = true)]
     Serve { folder: PathBuf },
@@ -55,9 +61,25 @@ pub fn run(args: Args) -> Outcome {
             change(&args.location, |it| it.remove_relay(RelayId(id)).map_err(bad_input))?;
             println!("Removed relay {id}. `panorelay status` shows when its copies are made anew.");
         }
+        Task::Join { id } => {
+            let store = args.location.open_existing()?;
+            read_used(&store)?;
+            folder::share_ids(&store, &mut [id].into())?;
+            println!("Relays with folders of cluster {id} can now start, and bring their calls.");
+        }
         Task::Serve { folder } => process::serve(&folder)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn read_used(store: &StoreClient) -> anyhow::Result<Overview> {
+    let overview = Overview::read(store.transact_blocking(Overview::ops())?)?;
+    if overview.status().epoch.is_none() {
+        return Err(bad_input(
+            "no relay has used this catalog: give the relays' own --cluster, or their --config",
+        ));
+    }
+    Ok(overview)
 }
 
 /// Reads the catalog, and writes what `plan` makes of it unless it has changed meanwhile.
@@ -67,13 +89,7 @@ fn change(
 ) -> anyhow::Result<()> {
     let store = location.open_existing()?;
     for _ in 0..ATTEMPTS {
-        let overview = Overview::read(store.transact_blocking(Overview::ops())?)?;
-        if overview.status().epoch.is_none() {
-            return Err(bad_input(
-                "no relay has used this catalog: give the relays' own --cluster, or their --config",
-            ));
-        }
-        if took_effect(&store.transact_blocking(plan(&overview)?)?) {
+        if took_effect(&store.transact_blocking(plan(&read_used(&store)?)?)?) {
             return Ok(());
         }
     }

@@ -15,6 +15,7 @@ use panorelay_publisher::{Config, Publisher, Report};
 
 use super::spool::SpoolArgs;
 use crate::options::{self, Cluster};
+use crate::output::{complain, say};
 use crate::signals::Stop;
 
 pub(super) const DEFAULT_FPS: f64 = 30.0;
@@ -154,13 +155,13 @@ impl Args {
     ) -> anyhow::Result<Config> {
         let reports = AtomicU64::new(1);
         let report = move |report| match report {
-            Report::Notice(text) => println!("{text}"),
-            Report::Warning(text) => eprintln!("WARNING: {text}"),
+            Report::Notice(text) => say!("{text}"),
+            Report::Warning(text) => complain!("WARNING: {text}"),
             Report::Carried(true) => {}
-            Report::Carried(false) => eprintln!("WARNING: no relay answers"),
+            Report::Carried(false) => complain!("WARNING: no relay answers"),
             Report::Progress(progress) => {
                 if reports.fetch_add(1, Ordering::Relaxed).is_multiple_of(PROGRESS_EVERY_S) {
-                    println!("{progress}");
+                    say!("{progress}");
                 }
             }
         };

@@ -13,6 +13,7 @@ use panorelay_publisher::{Destination, Publisher, combine, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
+use crate::output::say;
 
 /// The scene is painted finely enough for 4K.
 const SCENE_WIDTH: usize = 3840;
@@ -55,7 +56,7 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
         let mut next = Some(input);
         while let Some(input) = next {
             let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
-            println!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
+            say!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
             let width = size.width.min(max_width);
             let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
             take(args, format(args, width, source.fps())?, Box::new(source), publisher)?;
@@ -133,7 +134,7 @@ fn encode_loop(path: &Path, format: &Format) -> anyhow::Result<PreEncodedLoop> {
         )));
     }
     let file = File::create(path).with_context(unwritable).map_err(bad_input)?;
-    println!("Encoding the scene into {}. This is done only once.", path.display());
+    say!("Encoding the scene into {}. This is done only once.", path.display());
     let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
     let bar = ProgressBar::new(PreEncodedLoop::frames(format).into()).with_style(style);
     let stored = PreEncodedLoop::encode(format, || bar.inc(1))?;

@@ -1,6 +1,7 @@
 //! The flags for frames that are not saved yet, which `publish`, `ingest` and `serve` share.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{Saving, Spool};
@@ -22,6 +23,9 @@ pub struct SpoolArgs {
     /// When a call has ended, stop waiting once nothing has been saved for so long. The rest stays in the spool
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = options::seconds)]
     save_timeout_s: TimeDelta,
+    /// All parts of a process share one spool, since its takes tell its streams' logs their cluster.
+    #[arg(skip)]
+    opened: OnceLock<Spool>,
 }
 
 impl SpoolArgs {
@@ -31,6 +35,9 @@ impl SpoolArgs {
             Some(folder) => Spool::open(folder, self.spool_gb).map_err(bad_input)?,
             None => Spool::of_user(self.spool_gb),
         };
-        Ok(Saving { spool: Some(spool), patience: self.save_timeout_s })
+        Ok(Saving {
+            spool: Some(self.opened.get_or_init(|| spool).clone()),
+            patience: self.save_timeout_s,
+        })
     }
 }

@@ -49,6 +49,12 @@ pub struct Args {
     /// Also export frames that follow damage to a log and that no other copy confirms. A camera could have forged them
     #[arg(long, requires = "partial")]
     unconfirmed: bool,
+    // Gains an export that cannot outlive the server that started it, which has no figure. Off because
+    // a script may give it no standard input. Only the API turns it on. See
+    // journal/bugs/a-relay-panicked-as-it-stopped.md.
+    /// End when the standard input does
+    #[arg(long, hide = true)]
+    supervised: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -61,6 +67,12 @@ fn seconds(text: &str) -> Result<f64, &'static str> {
 pub fn run(args: Args) -> Outcome {
     if args.until_s.is_some_and(|until_s| until_s <= args.from_s) {
         return Err(bad_input("--until-s must be later than --from-s"));
+    }
+    if args.supervised {
+        std::thread::Builder::new().spawn(|| {
+            std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+            std::process::exit(1)
+        })?;
     }
     let out = args.out.clone().unwrap_or_else(|| format!("{}.mp4", args.target.call).into());
     Export::check().map_err(bad_input)?;

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use axum::Router;
 use panorelay_node::etcd::Uri;
 use panorelay_node::relay::{Control, Settings};
+use panorelay_node::vital;
 use panorelay_proto::member::Member;
 use panorelay_server::{Cluster, Directory, Reporter, Site, Webhook, grouping, routes};
 
@@ -56,8 +57,8 @@ pub fn prepare(
             return Ok(Router::new());
         };
         let new = || Arc::new(Reporter::new(relay.clone(), store.clone(), usage));
-        tokio::spawn(reporter.get_or_init(new).clone().run());
-        webhook.map(|webhook| tokio::spawn(webhook.run(store)));
+        vital::task("usage", reporter.get_or_init(new).clone().run());
+        webhook.map(|webhook| vital::task("webhook", webhook.run(store)));
         let (member, relay) = (relay.member(), relay.clone());
         let cluster =
             Cluster { members: Arc::new(move || members(&relay)), trust, trust_flags, keys };

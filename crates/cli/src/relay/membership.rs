@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use panorelay_node::etcd::Membership;
 use panorelay_node::relay::{Relay, read_members};
+use panorelay_node::vital;
 use panorelay_proto::member::{Member, RelayId};
 use tokio::sync::oneshot;
 
@@ -39,21 +40,21 @@ impl Args {
         relay: &'a Relay,
         recordings: Option<&Path>,
     ) -> anyhow::Result<impl FnOnce() + use<'a>> {
-        let (control, runtime) = (relay.control().clone(), relay.runtime());
+        let (control, _entered) = (relay.control().clone(), relay.runtime().enter());
         let (leave, leaving) = oneshot::channel::<()>();
         let mut in_etcd = None;
         if self.store.is_etcd() {
             let last_known = self.members.clone().or(recordings.map(|it| it.join(MEMBERS)));
             let membership = Membership::new(self.store.etcd_config(last_known), control);
-            in_etcd = Some(runtime.spawn(membership.map_err(bad_input)?.run(leaving)));
+            in_etcd = Some(vital::task("members", membership.map_err(bad_input)?.run(leaving)));
         } else if let Some(path) = self.members.clone() {
-            runtime.spawn(async move { control.follow_members(&path).await });
+            vital::task("members", async move { control.follow_members(&path).await });
         } else {
             control.set_members(vec![control.member()]);
         }
         Ok(move || {
             drop(leave);
-            in_etcd.map(|task| runtime.block_on(task));
+            in_etcd.map(|task| relay.runtime().block_on(task));
         })
     }
 }

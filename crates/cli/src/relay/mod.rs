@@ -350,7 +350,7 @@ pub fn run(args: Args) -> Outcome {
     if let Some(folder) = &args.recordings {
         panorelay_node::private::folder(folder);
     }
-    args.secrets.follow(&settings);
+    args.secrets.follow(&settings)?;
     let (calls, exports) =
         (args.lasting_path("calls", ".jsonl")?, args.lasting_path("mp4-exports", "")?);
     let (usage, reporter) = (args.lasting_path("usage", ".d")?, Arc::new(OnceLock::new()));
@@ -377,9 +377,12 @@ pub fn run(args: Args) -> Outcome {
 
     while !stop.is_asked() {
         ensure!(!relay.has_failed(), "a shard has failed");
+        relay.control().follow_certificate();
         if must_flush.load(Ordering::Relaxed) {
             report_last();
             ensure!(wait_until(|| relay.flush_archive(), args.drain_s), "{UNARCHIVED}");
+            drop(leave);
+            relay.stop_for_exit();
             return Ok(ExitCode::SUCCESS);
         }
         thread::sleep(ASK_EVERY);
@@ -416,7 +419,7 @@ pub fn run(args: Args) -> Outcome {
     }
     report_last();
     leave();
-    drop(relay);
+    relay.stop_for_exit();
     if let Some(what) = stranded {
         bail!(
             "no relay that stays is known to have {what}: keep this relay's disk, and start it again"

@@ -65,11 +65,11 @@ impl Args {
 
     /// Reloads the files on a thread of its own. While one is invalid, its last good contents stay
     /// in use.
-    pub fn follow(&self, settings: &Settings) {
+    pub fn follow(&self, settings: &Settings) -> std::io::Result<()> {
         let (files, keys, identity) =
             (self.clone(), settings.keys.clone(), settings.identity.clone());
         let mut complaints = [None, None];
-        std::thread::spawn(move || {
+        panorelay_node::vital::thread("secrets", move || {
             loop {
                 std::thread::sleep(READ_EVERY);
                 let results =
@@ -82,7 +82,7 @@ impl Args {
                     *said = why;
                 }
             }
-        });
+        })
     }
 
     fn reload_keys(&self, keys: Option<&Keys>) -> anyhow::Result<()> {

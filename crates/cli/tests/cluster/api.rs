@@ -8,6 +8,7 @@ mod pool;
 mod recordings;
 mod rights;
 mod shares;
+mod troubles;
 
 use std::process::Command;
 

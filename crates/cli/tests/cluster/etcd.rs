@@ -56,8 +56,12 @@ impl Etcd {
 
     /// Asks for something about one key, which is in Base64.
     pub fn ask(&self, what: &str, key: &str) -> Value {
+        self.request(&format!("kv/{what}"), &serde_json::json!({ "key": key }))
+    }
+
+    pub fn request(&self, path: &str, body: &Value) -> Value {
         let tls = "--noproxy * --cacert ca.pem --cert relay.pem";
-        let arguments = format!(r#"{tls} -d {{"key":"{key}"}} {}/v3/kv/{what}"#, self.url());
+        let arguments = format!("{tls} -d {body} {}/v3/{path}", self.url());
         let output =
             Command::new("curl").args(arguments.split(' ')).current_dir(&self.folder).output();
         serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()

@@ -311,6 +311,13 @@ fn a_recording_that_another_camera_is_making_is_not_deleted_and_no_mp4_is_kept_o
     assert_eq!(status("DELETE", &path), 204);
 }
 
+fn run_pebble(config: &Path) -> local::Process {
+    let mut command = Command::new("pebble");
+    command.arg("-config").arg(config);
+    command.env("PEBBLE_VA_NOSLEEP", "1").env("PEBBLE_WFE_NONCEREJECT", "0");
+    local::Process(command.stdout(Stdio::null()).spawn().unwrap())
+}
+
 /// Starts Pebble, which issues certificates for 12 s and checks names on `http_port`. Returns it,
 /// its directory's URL, and a file of the roots for both.
 fn pebble(folder: &Path, http_port: u16) -> (local::Process, String, PathBuf) {
@@ -329,13 +336,7 @@ fn pebble(folder: &Path, http_port: u16) -> (local::Process, String, PathBuf) {
         "certificateValidityPeriod": 12,
     }});
     fs::write(&config, settings.to_string()).unwrap();
-    let mut command = Command::new("pebble");
-    command
-        .arg("-config")
-        .arg(config)
-        .env("PEBBLE_VA_NOSLEEP", "1")
-        .env("PEBBLE_WFE_NONCEREJECT", "0");
-    let process = local::Process(command.stdout(Stdio::null()).spawn().unwrap());
+    let process = run_pebble(&config);
     let mut root = String::new();
     eventually("Pebble answers", || {
         let url = format!("https://127.0.0.1:{management}/roots/0");
@@ -376,4 +377,20 @@ fn a_name_gets_a_certificate_that_is_renewed_for_the_pages_and_the_relays() {
     Process::start(&watch).sees("frames come", |seen| seen["frames"].as_u64() > Some(5));
     server.saves_more();
     server.ask("POST", "/api/calls/site/close");
+}
+
+#[test]
+fn renewals_go_on_after_the_authority_has_forgotten_the_account() {
+    let (folder, http_port) = (TempDir::new().unwrap(), reserve(1).unwrap());
+    let (pebble, directory, roots) = pebble(folder.path(), http_port);
+    let roots = roots.display();
+    let acme = format!(
+        "--name localhost --acme-directory {directory} --acme-ca {roots} --acme-port {http_port}"
+    );
+    let _server = Server::start(folder.path(), &format!("--cacert {roots}"), &acme);
+    drop(pebble);
+    let read = |name| fs::read(folder.path().join("data/acme/localhost").join(name)).unwrap();
+    let before = ["account.json", "localhost.pem"].map(|name| (name, read(name)));
+    let _pebble = run_pebble(&folder.path().join("pebble.json"));
+    eventually("it has been renewed", || before.iter().all(|(name, old)| read(name) != *old));
 }

@@ -176,6 +176,40 @@ fn saving_only_the_spool_does_not_succeed_while_frames_wait_there_for_another_cl
 }
 
 #[test]
+fn a_crashs_backlog_is_not_saved_to_another_cluster_at_the_same_addresses() {
+    let mut cluster = Cluster::start(2);
+    let (machine, relays) = (Machine::new(&cluster.relays), &mut cluster.relays);
+    let clip = ffmpeg(&format!(
+        "-f lavfi -i {} -t 20 -c:v libx264 -preset ultrafast -g 10 -f flv -",
+        shaded(RAMP)
+    ));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let input = format!("tcp://{} --record --keep-size", listener.local_addr().unwrap());
+    thread::spawn(move || io::Write::write_all(&mut listener.accept()?.0, &clip));
+    let camera = machine.publish(&input);
+    let read = |name| {
+        let folders = fs::read_dir(machine.state.path().join("spool/hall")).ok()?;
+        folders.flatten().find_map(|it| fs::read_to_string(it.path().join(name)).ok())
+    };
+    eventually("the stream's log and its take know their cluster", || {
+        read("cluster.json")
+            .and(read("take.json"))
+            .is_some_and(|it| !it.contains(r#""cluster":[]"#))
+    });
+    drop(camera);
+
+    (0..2).for_each(|relay| relays.kill(relay).unwrap());
+    relays.stop_catalog();
+    let folders =
+        (0..2).map(|relay| relays.plan().recordings(relay)).chain(relays.plan().catalog());
+    folders.for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    relays.start_catalog().unwrap();
+    (0..2).for_each(|relay| relays.restart(relay).unwrap());
+    assert!(exits(machine.publish("--spool-only"), 4).contains("were left alone in"));
+    assert!((0..2).all(|relay| relays.status(relay).unwrap().recorder.synced_bytes == 0));
+}
+
+#[test]
 fn a_publish_that_is_stopped_on_full_disks_saves_every_frame_once_they_have_room() {
     let folder = TempDir::new().unwrap();
     let (plan, arguments) =

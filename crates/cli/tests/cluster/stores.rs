@@ -177,4 +177,24 @@ fn status_names_a_member_that_was_given_another_catalog() {
         named.eq([false, false, true]) && status.catalog.as_ref().is_some_and(|it| it.is_clean())
     });
     assert!(!status.recordings_are_safe);
+    let list = format!("recording list --relay {}", relays[0].1.endpoint(0).address);
+    let list = || Command::new(PROGRAM).args(list.split(' ')).output().unwrap();
+    eventually("listings fail, and say why", || {
+        let output = list();
+        let said = String::from_utf8(output.stderr).unwrap();
+        !output.status.success() && said.contains("relay 2 uses another catalog")
+    });
+    write_members(&members, &[0, 1].map(|relay| relays[relay].1.clone())).unwrap();
+    eventually("they succeed without that member", || list().status.success());
+}
+
+#[test]
+fn status_shows_a_relay_without_a_catalog_as_ready() {
+    let (_relay, member) = Process::relay("--id 0");
+    eventually("it is ready", || {
+        let trust = panorelay_node::tls::Trust::loopback();
+        let status = crate::live_call::ask(&member, "/status", trust).unwrap();
+        let status: ClusterStatus = serde_json::from_str(&status).unwrap();
+        status.relays[0].health == panorelay_node::relay::Health::Ready
+    });
 }

@@ -78,7 +78,10 @@ pub(crate) fn spawn(
     let _entered = runtime.enter();
     listener.set_nonblocking(true)?;
     let routers = Routers { private, exposed };
-    runtime.spawn(serve(listener.try_into()?, identity, routers, Room::new(MAX_CLIENTS), MAX_STAY));
+    crate::vital::task(
+        "HTTP",
+        serve(listener.try_into()?, identity, routers, Room::new(MAX_CLIENTS), MAX_STAY),
+    );
     Ok(())
 }
 

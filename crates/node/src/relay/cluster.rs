@@ -129,10 +129,14 @@ pub struct LoneCopy {
 }
 
 impl Control {
+    pub(super) fn peer_client(&self) -> Client {
+        let token = authority(&self.keys).peer_token();
+        Client { trust: self.trust.clone(), token, timeout: TIMEOUT }
+    }
+
     /// Asks every member.
     pub async fn cluster_status(&self) -> ClusterStatus {
-        let token = authority(&self.keys).peer_token();
-        let client = &Client { trust: self.trust.clone(), token, timeout: TIMEOUT };
+        let client = &self.peer_client();
         let this = self.member();
         let mut members = self.members().to_vec();
         members.retain(|member| member.id != this.id);
@@ -157,7 +161,7 @@ async fn catalog_status(store: &StoreClient) -> catalog::Status {
     overview.map(|it| it.status()).unwrap_or_default()
 }
 
-async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
+pub(super) async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
     let port = member.web.as_ref().ok_or(io::Error::other("no HTTP port is listed"))?.http_port;
     Ok(serde_json::from_str(&client.get((member.host, port).into(), "/status/relay").await?)?)
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use panorelay_proto::access::{Authority, Open};
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Member, Web};
 use panorelay_proto::units::Time;
 use panorelay_relay::Shard;
 use prometheus_client::metrics::histogram::Histogram;
@@ -79,6 +79,18 @@ impl Control {
             self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
         }
         self.members.send_replace(listed.into());
+    }
+
+    /// Has clients told the pin of the certificate that it now shows, if that has been renewed.
+    pub fn follow_certificate(&self) {
+        let has_changed = self.member.send_if_modified(|member| {
+            let now =
+                member.web.as_ref().map(|it| web(it.name.clone(), &self.identity, it.http_port));
+            std::mem::replace(&mut member.web, now) != member.web
+        });
+        if has_changed {
+            self.set_members(self.members().to_vec());
+        }
     }
 
     /// Starts sending its cameras and viewers to other relays.
@@ -154,6 +166,13 @@ impl Listed for Control {
             (_, Some(_)) => {}
         }
     }
+}
+
+/// How browsers reach a relay. Without a `name` they pin its certificate.
+pub(super) fn web(name: Option<String>, identity: &Identity, http_port: u16) -> Web {
+    let certificate_hash = name.is_none().then(|| identity.fingerprint().to_string());
+    let public_key = identity.public_key().filter(|_| name.is_none());
+    Web { name, certificate_hash, public_key, http_port }
 }
 
 /// What checks tokens. Without keys, anyone may do anything.

@@ -6,6 +6,7 @@ mod decisions;
 mod event_log;
 mod metrics;
 mod one_port;
+mod other_catalogs;
 mod shard;
 mod status;
 mod usage;
@@ -18,9 +19,9 @@ use std::sync::Arc;
 pub use crate::members::{MembersError, parse_member, read_members, write_members};
 pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
 pub use control::Control;
-use control::authority;
+use control::{authority, web};
 
-use panorelay_proto::member::{Member, Web};
+use panorelay_proto::member::Member;
 use panorelay_recorder::{ArchiveMode, Recorder, Redundancy};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
@@ -32,7 +33,6 @@ use tokio::sync::watch;
 
 use self::decisions::DecisionFile;
 use self::event_log::EventLog;
-use crate::clock;
 use crate::http::{self, Page};
 use crate::keys::Keys;
 use crate::recording::{self, Archive, ClusterAccess, Grouping, ReplayService, Store};
@@ -41,6 +41,7 @@ use crate::socket::Socket;
 use crate::store::StoreClient;
 use crate::tls::{Identity, Trust};
 use crate::transport::Config;
+use crate::{clock, vital};
 
 /// What a relay is started with.
 pub struct Settings {
@@ -112,10 +113,7 @@ impl Relay {
         let Settings { mut member, listen, identity, name, trust, keys, .. } = settings;
         let (sockets, recorder_sockets) = bind_udp(listen, &mut member)?;
         let listener = bind_tcp(SocketAddr::new(listen, settings.http_port))?;
-        let certificate_hash = name.is_none().then(|| identity.fingerprint().to_string());
-        let public_key = identity.public_key().filter(|_| name.is_none());
-        let http_port = listener.local_addr()?.port();
-        member.web = Some(Web { name, certificate_hash, public_key, http_port });
+        member.web = Some(web(name, &identity, listener.local_addr()?.port()));
 
         let transport = Config::server(identity.clone(), trust.clone());
         let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
@@ -186,6 +184,9 @@ impl Relay {
         let runtime = http_runtime(threads.len())?;
         let content = (settings.page, runtime.block_on(async { extend(&control) })?);
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
+        let entered = runtime.enter();
+        vital::task("other catalogs", other_catalogs::watch(Arc::downgrade(&control)));
+        drop(entered);
         Ok(Self { control, threads, recorder, runtime, _event_log })
     }
 
@@ -197,6 +198,13 @@ impl Relay {
     /// Where work that is off the media path runs.
     pub fn runtime(&self) -> &Runtime {
         &self.runtime
+    }
+
+    /// Stops it, in a process that is about to end. The runtime is left running: it would wait for each
+    /// request that blocks, and that would then panic at its next timer.
+    pub fn stop_for_exit(self) {
+        drop((self.threads, self.recorder));
+        std::mem::forget(self.runtime);
     }
 
     /// Whether a shard has panicked. The process should then end, so that viewers fail over.

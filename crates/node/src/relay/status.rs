@@ -92,7 +92,9 @@ impl Control {
         }
         let (answer, answered) = oneshot::channel();
         self.recorder.act(|_, recorder, _| drop(answer.send(recorder.status())))?;
-        let recorder = answered.await.map_err(|_| Stopped)?;
+        let mut recorder = answered.await.map_err(|_| Stopped)?;
+        // A recorder cannot tell a catalog that is out of reach from having none.
+        recorder.catalog.take_if(|_| self.catalog.is_none());
         let working_members = self.members().iter().filter(|member| !member.draining).count();
         let etcd_trouble = self.etcd_trouble.borrow().clone();
         Ok(RelayStatus {

@@ -20,6 +20,7 @@ use axum::response::IntoResponse;
 use axum::routing::{any, get};
 use axum::{Json, Router, middleware};
 use panorelay_node::http::{OPEN_METRICS, bearer};
+use panorelay_node::vital;
 use panorelay_proto::access::Right;
 use tower_http::services::ServeDir;
 use utoipa::OpenApi;
@@ -42,14 +43,17 @@ struct Document;
 
 /// Starts a site's background tasks on the current runtime, and returns what it serves.
 pub fn routes(site: Arc<Site>) -> Router {
-    tokio::spawn(site.directory.clone().follow());
-    tokio::spawn(crate::rooms::follow(site.directory.clone()));
+    vital::task("calls", site.directory.clone().follow());
+    vital::task("rooms", crate::rooms::follow(site.directory.clone()));
     if site.relay.is_some() {
-        tokio::spawn(site.directory.clone().list_relays(site.cluster.members.clone()));
-        tokio::spawn(site.directory.clone().follow_relays(site.cluster.trust.clone()));
+        vital::task("relay list", site.directory.clone().list_relays(site.cluster.members.clone()));
+        vital::task(
+            "peers' calls",
+            site.directory.clone().follow_relays(site.cluster.trust.clone()),
+        );
     }
-    tokio::spawn(site.keeper().run());
-    tokio::spawn(retention::run(site.clone()));
+    vital::task("ledger", site.keeper().run());
+    vital::task("retention", retention::run(site.clone()));
     let (mut router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(calls::routes())
         .merge(visits::routes())

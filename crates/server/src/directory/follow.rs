@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -52,6 +53,7 @@ impl Directory {
     async fn read_changes(&self) -> io::Result<Revision> {
         let now = self.read_position().await?;
         let mut position = self.position.lock().await;
+        position.take_if(|_| self.has_merged.swap(false, Ordering::Relaxed));
         if position.as_ref() == Some(&now) {
             return Ok(now.head);
         }

@@ -12,9 +12,11 @@
 //! | `call-log/whole` | The last epoch in which all relays have |
 
 mod changes;
+mod earlier;
 mod file;
 mod follow;
 mod lost_rooms;
+mod merge;
 pub(crate) mod peers;
 mod rebuild;
 #[cfg(test)]
@@ -23,6 +25,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use panorelay_ingest::CallTerms;
@@ -77,6 +80,8 @@ pub struct Directory {
     listener: OnceLock<Listener>,
     changes: Mutex<changes::Changes>,
     shortest_keep_s: Mutex<Option<u64>>,
+    /// Whether it has joined two copies of a record since it last gave the catalog what that lacks.
+    has_merged: AtomicBool,
 }
 
 impl Directory {
@@ -94,6 +99,7 @@ impl Directory {
             position,
             listener,
             shortest_keep_s,
+            has_merged: AtomicBool::default(),
         };
         kept.into_iter().flatten().for_each(|(name, call)| directory.absorb(&name, call));
         Ok(Self { file, ..directory })
@@ -101,7 +107,7 @@ impl Directory {
 
     /// Takes in the `calls.json` of an earlier release, if there is one.
     pub(crate) fn import(&self, path: &Path) -> io::Result<()> {
-        file::read_earlier(path)?.for_each(|(name, call)| self.absorb(&name, call));
+        earlier::read_calls(path)?.into_iter().for_each(|(name, call)| self.absorb(&name, call));
         Ok(())
     }
 
@@ -209,7 +215,7 @@ impl Directory {
             if new == *old {
                 return Ok(());
             }
-            new.version = self.keys.calendar_ms().max(old.version + 1);
+            new.mark_changes(&old, self.keys.calendar_ms().max(old.version + 1));
             if self.write(name, new, revision).await? {
                 return Ok(());
             }
@@ -219,7 +225,7 @@ impl Directory {
     /// Takes in the catalog's record of a call, and returns its revision.
     async fn fetch(&self, name: &CallName) -> io::Result<Revision> {
         let entry = self.get_once_whole(&format!("{CALLS}{name}")).await?;
-        if let Some(call) = stored::value(entry.as_ref())? {
+        if let Some(call) = stored::value::<Call>(entry.as_ref())? {
             self.absorb(name, call);
         }
         Ok(stored::revision(entry.as_ref()))
@@ -237,14 +243,21 @@ impl Directory {
         Ok(revision.map(|_| self.absorb(name, call)).is_some())
     }
 
-    /// Goes by a record from now on, unless one as late is known.
-    fn absorb(&self, name: &CallName, call: Call) {
-        let (call, mut calls) = (Arc::new(call), self.calls.write());
-        if calls.get(name).is_some_and(|known| known.version >= call.version) {
+    /// Goes from now on by whatever a record adds to the one that is known.
+    fn absorb(&self, name: &CallName, call: impl Into<Arc<Call>>) {
+        let (mut call, mut calls) = (call.into(), self.calls.write());
+        if let Some(known) = calls.get(name).filter(|known| **known != call) {
+            let (earlier, later) =
+                if call.version > known.version { (known, &call) } else { (&call, known) };
+            let merged = later.merged_with(earlier);
+            self.has_merged.fetch_or(merged.is_some(), Ordering::Relaxed);
+            call = merged.map_or_else(|| later.clone(), Arc::new);
+        }
+        if calls.get(name) == Some(&call) {
             return;
         }
         self.keys.set_rules(name, &call.rules);
-        self.file.iter().for_each(|file| file.append(name, &call));
+        self.file.iter().for_each(|file| file.append(name, call.clone()));
         let before = calls.insert(name.clone(), call.clone()).unwrap_or_default();
         drop(calls);
         self.changes.lock().note(name);

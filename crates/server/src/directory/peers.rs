@@ -76,7 +76,7 @@ impl Directory {
             let is_due =
                 |(list, at): &(Vec<Member>, Instant)| *list != relays || at.elapsed() > LIST_EVERY;
             if written.as_ref().is_none_or(is_due)
-                && stored::transact(&self.store, vec![stored::put(RELAYS, &relays)]).await.is_ok()
+                && stored::write(&self.store, stored::put(RELAYS, &relays)).await.is_ok()
             {
                 written = Some((relays, Instant::now()));
             }
@@ -100,6 +100,7 @@ impl Directory {
         let mut cursors = BTreeMap::<RelayId, Cursor>::new();
         loop {
             sleep(READ_EVERY).await;
+            self.changes.lock().relays.iter().for_each(|it| trust.learn_of(it.id, it.web.as_ref()));
             let behind = self.changes.lock().level_at.map(|at| at.elapsed());
             if behind.is_some_and(|it| it < STALE_AFTER) {
                 continue;
@@ -122,7 +123,6 @@ impl Directory {
 
     async fn ask(&self, relay: &Member, cursor: Cursor, trust: &Trust) -> io::Result<Cursor> {
         let Some(web) = &relay.web else { return Ok(cursor) };
-        trust.pin(web.certificate_hash.iter().flat_map(|it| it.parse()));
         let behind = cursor.behind_ms.map(|ms| format!("&behind_ms={ms}")).unwrap_or_default();
         let path = format!("{CHANGES_PATH}?start={}&next={}{behind}", cursor.start, cursor.next);
         let client = Client::of_node(&self.keys, Right::Administer, trust.clone(), TIMEOUT);

@@ -30,8 +30,7 @@ impl Directory {
     /// Notes that the catalog of this epoch has been given this node's calls.
     pub(super) async fn report(&self, epoch: Option<Vec<u8>>) -> io::Result<()> {
         let (Role::Relay(relay), Some(epoch)) = (self.role, epoch) else { return Ok(()) };
-        let put = Op::Put(format!("{REPORTS}{relay}"), epoch);
-        stored::transact(&self.store, vec![put]).await.map(drop)
+        stored::write(&self.store, Op::Put(format!("{REPORTS}{relay}"), epoch)).await
     }
 
     /// Reads a key at a moment when the catalog has every relay's calls.

@@ -82,3 +82,93 @@ fn an_empty_catalog_gets_the_latest_record_that_any_disk_has() {
     }
     assert_eq!(run(catalog.node(None).read(&name)).unwrap().version, 3);
 }
+
+async fn change(node: &Directory, name: &CallName, change: impl Fn(&mut Call)) -> io::Result<()> {
+    node.update(name, |call| {
+        change(call);
+        Ok(())
+    })
+    .await
+}
+
+#[test]
+fn a_change_to_an_old_copy_of_the_catalog_undoes_no_later_one() {
+    let (catalog, copy) = (Catalog::new(), Catalog::new());
+    let (knowing, stale) = (catalog.node(None), copy.node(None));
+    let name = run(create(&knowing, "a"));
+    run(change(&knowing, &name, |call| (call.keep_s, call.salts) = (Some(20), vec![1])));
+    stale.absorb(&name, knowing.cached(&name).unwrap());
+    run(stale.sync());
+    run(change(&knowing, &name, |call| {
+        (call.keep_s, call.salts) = (None, vec![2]);
+        call.rules.withdraw("token", panorelay_proto::access::Withdrawal::Revoked);
+    }));
+    let known = knowing.cached(&name).unwrap();
+    while stale.cached(&name).unwrap().version <= known.version {
+        run(change(&stale, &name, |call| call.title.push('!')));
+    }
+
+    let returned = copy.node(None);
+    returned.absorb(&name, known.clone());
+    run(returned.sync());
+    let call = run(stale.read(&name)).unwrap();
+    assert_eq!((call.keep_s, &call.salts, &call.rules), (None, &known.salts, &known.rules));
+    assert!(call.title.ends_with('!'));
+}
+
+#[test]
+fn a_second_try_at_the_upgrade_takes_in_what_the_earlier_release_has_changed_meanwhile() {
+    let catalog = Catalog::new();
+    let upgrade = |json: &str, written_s| {
+        let path = catalog.folder.path().join("calls.json");
+        std::fs::write(&path, json).unwrap();
+        let written = std::time::UNIX_EPOCH + std::time::Duration::from_secs(written_s);
+        std::fs::File::open(&path).unwrap().set_modified(written).unwrap();
+        let node = catalog.node(None);
+        node.import(&path).unwrap();
+        run(node.sync());
+        node
+    };
+    let [hall, site, yard] = ["hall", "site", "yard"].map(|it| it.parse().unwrap());
+    let first = upgrade(r#"{"hall": {}, "site": {}, "yard": {}}"#, 1_700_000_000);
+    run(change(&first, &site, |call| call.title = "Site".into()));
+    run(change(&first, &yard, |call| call.salts = vec![7]));
+    let changed =
+        r#"{"hall": {"deleted": true}, "site": {"deleted": true}, "yard": {"title": "Yard"}}"#;
+    upgrade(changed, 1_700_000_060);
+    let [hall, site, yard] =
+        [hall, site, yard].map(|it| run(catalog.node(None).read(&it)).unwrap());
+    assert!(hall.rules.deleted && site.rules.deleted);
+    assert_eq!((&*yard.title, &*yard.salts), ("Yard", &[7][..]));
+}
+
+#[test]
+fn asking_relays_for_changes_adds_to_the_certificates_that_a_node_believes() {
+    use panorelay_node::http::{self, Client, Room, Routers};
+    use panorelay_node::tls::{Identity, Trust};
+    use panorelay_proto::member::{Member, Web};
+
+    let (catalog, stay) = (Catalog::new(), std::time::Duration::from_secs(60));
+    let (node, trust) = (Arc::new(catalog.node(None)), Trust::loopback());
+    let (sender, mut asked) = tokio::sync::mpsc::unbounded_channel();
+    let start_relay = async || {
+        let (listener, sender) =
+            (tokio::net::TcpListener::bind("127.0.0.1:0").await?, sender.clone());
+        let (address, identity) = (listener.local_addr()?, Identity::self_signed());
+        let private = axum::Router::new().fallback(async move || _ = sender.send(()));
+        let routers = Routers { private, exposed: axum::Router::new() };
+        tokio::spawn(http::serve(listener, identity.clone(), routers, Room::new(64), stay));
+        io::Result::Ok((address, identity.fingerprint()))
+    };
+    run(async {
+        let ((pinned, pin), (listed, hash)) = (start_relay().await?, start_relay().await?);
+        trust.pin([pin]);
+        let (certificate_hash, http_port) = (Some(hash.to_string()), listed.port());
+        let web = Some(Web { name: None, certificate_hash, public_key: None, http_port });
+        let member = Member::new(RelayId(1), listed.ip(), vec![1], Default::default());
+        node.changes.lock().relays = vec![Member { web, ..member }];
+        tokio::spawn(node.follow_relays(trust.clone()));
+        tokio::time::timeout(stay, asked.recv()).await?;
+        Client { trust, token: String::new(), timeout: stay }.get(pinned, "/").await
+    });
+}

@@ -92,12 +92,13 @@ impl Span {
         let delivered: Option<String> =
             stored::value(stored::get(store, DELIVERED).await?.as_ref())?;
         loop {
-            let mut ops = Vec::new();
+            let (mut ops, mut undelivered) = (Vec::new(), 0);
             for entry in stored::page(store, List::under(PREFIX, MAX_OPS / 8)).await?.entries {
                 let event: Event = serde_json::from_slice(&entry.value)?;
                 let is_owed = delivered.as_ref().is_some_and(|it| event.id > *it);
                 if (event.id < oldest_id && !is_owed) || self.bytes > MAX_BYTES {
                     ops.extend(keys(&event).map(Op::Delete));
+                    undelivered += usize::from(is_owed);
                     (self.removed, self.bytes) =
                         (event.id, self.bytes.saturating_sub(entry.value.len()));
                 }
@@ -107,6 +108,14 @@ impl Span {
             }
             ops.push(stored::put(SPAN, self));
             lease.write(store, ops).await?;
+            if undelivered > 0 {
+                let through = &self.removed;
+                tracing::error!(
+                    undelivered,
+                    through,
+                    "events expired before the webhook accepted them"
+                );
+            }
         }
     }
 }

@@ -130,6 +130,8 @@ pub struct ReportId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
     report: Option<ReportId>,
+    /// Whose report that was. The folder may since have been given to another relay.
+    relay: Option<u32>,
     last_id: u64,
 }
 
@@ -159,7 +161,7 @@ impl Marks {
 
 /// What a relay sees the catalog to have, or None if that is less than it has `seen`.
 pub async fn look(store: &StoreClient, relay: u32, seen: Seen) -> io::Result<Option<Seen>> {
-    let marks = Marks::of(&stored::get_all(store, Marks::keys(relay)).await?);
+    let marks = Marks::of(&stored::get_all(store, Marks::keys(seen.relay.unwrap_or(relay))).await?);
     Ok(marks.covers(seen).then_some(Seen { last_id: marks.1, ..seen }))
 }
 
@@ -173,14 +175,16 @@ pub async fn append(
 ) -> io::Result<Seen> {
     let relay = report.relay.unwrap_or_default();
     let keys = [Marks::keys(relay), vec![KEEPER.into()]].concat();
+    let is_renumbered = seen.relay.is_some_and(|former| former != relay);
+    let is_former_whole = is_renumbered && look(store, relay, seen).await?.is_some();
     loop {
         let entries = stored::get_all(store, keys.clone()).await?;
         let marks = Marks::of(&entries);
-        let now_seen = Seen { report: Some(id), last_id: marks.1 };
+        let now_seen = Seen { report: Some(id), relay: Some(relay), last_id: marks.1 };
         if marks.has(id) {
             return Ok(now_seen);
         }
-        if !marks.covers(seen) {
+        if !is_former_whole && !marks.covers(seen) {
             report.loss = Some(Loss::Catalog { last_id: seen.last_id });
         }
         report.waited_ms = clock::calendar_ms().saturating_sub(report.time_ms);

@@ -81,15 +81,9 @@ impl Webhook {
         if !is_available || !(lease.is_held || lease.renew(store, owed).await?) {
             return Ok(false);
         }
-        if delivered.is_some() && *span.removed > *after {
-            tracing::error!(
-                after,
-                through = span.removed,
-                "events expired before the webhook accepted them"
-            );
-        }
+        let may_be_short = span.may_be_short(delivered.as_deref().unwrap_or(&span.removed));
         let events = log::read(store, None, after, EVENTS_A_REQUEST).await?;
-        let mut delivery = pin!(self.deliver(&events));
+        let mut delivery = pin!(self.deliver(&events, may_be_short));
         while timeout(PERIOD, &mut delivery).await.is_err() {
             if !lease.renew(store, Vec::new()).await? {
                 return Ok(false);
@@ -100,11 +94,11 @@ impl Webhook {
     }
 
     /// Tries until the back end accepts. If it finds a request too large, it gets half as many at a time.
-    async fn deliver(&self, mut events: &[Event]) {
+    async fn deliver(&self, mut events: &[Event], may_be_short: bool) {
         let (mut pause, mut most) = (PERIOD, events.len());
         while !events.is_empty() {
             let (some, rest) = events.split_at(most.min(events.len()));
-            let error = match self.post(some).await {
+            let error = match self.post(some, may_be_short).await {
                 Ok(status) if status.is_success() => {
                     events = rest;
                     continue;
@@ -125,10 +119,14 @@ impl Webhook {
         }
     }
 
-    async fn post(&self, events: &[Event]) -> anyhow::Result<StatusCode> {
+    async fn post(&self, events: &[Event], may_be_short: bool) -> anyhow::Result<StatusCode> {
         let (first, last) = events.first().zip(events.last()).context("there is no event")?;
         let (id, time_s) = (format!("{}-{}", first.id, last.id), clock::calendar_ms() / 1000);
-        let body = serde_json::json!({ "events": events }).to_string();
+        let mut body = serde_json::json!({ "events": events });
+        if may_be_short {
+            body["may_be_short"] = true.into();
+        }
+        let body = body.to_string();
         let signature = hmac::sign(&self.key, format!("{id}.{time_s}.{body}").as_bytes());
         let request = self
             .client

@@ -1,11 +1,15 @@
 //! Carries out an operator's request on a running cluster.
 
 use std::io;
+use std::net::SocketAddr;
 
 use crossbeam_channel::Receiver;
+use panorelay_proto::member::Member;
 use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
 use panorelay_proto::units::TimeDelta;
-use panorelay_reader::{AdminClient, AdminError, Finding, Request, Task, read_archive_alone};
+use panorelay_reader::{
+    AdminClient, AdminError, Finding, MemberQuery, Request, Task, read_archive_alone,
+};
 
 use super::archive::{Archive, ArchiveReader, Threads};
 use panorelay_transport::clock;
@@ -55,6 +59,23 @@ pub fn operate(mut request: Request, trust: Trust) -> io::Result<Findings> {
         sender.take_if(|_| operator.is_done());
     })?;
     Ok(Findings(Box::new(ClusterFindings { findings, operator, ended: false })))
+}
+
+/// The members that the first of these relays to answer names. `trust` learns their certificates.
+pub fn find_members(
+    entries: Vec<SocketAddr>,
+    token: String,
+    trust: Trust,
+) -> io::Result<Vec<Member>> {
+    let socket = Socket::towards(*entries.first().ok_or(io::Error::other("no relay to ask"))?)?;
+    let query = MemberQuery::new(clock::now(), &Request::new(entries, token, None, Task::List));
+    let (sender, answer) = crossbeam_channel::bounded(1);
+    let runner =
+        Runner::new(socket, Host::new(&Config::client(trust).bulk(), query), TimeDelta::ZERO)?;
+    let _running = runner.spawn("members", move |_, query, _| {
+        query.members().map(|members| sender.try_send(members));
+    })?;
+    answer.recv().map_err(io::Error::other)
 }
 
 /// Carries out a request on the archive alone, as when every relay is gone. It needs no entries.

@@ -21,7 +21,7 @@ mod tests;
 mod workers;
 
 pub use archive::{Archive, ArchiveError, ArchiveUser};
-pub use client::{Findings, operate, operate_on_archive};
+pub use client::{Findings, find_members, operate, operate_on_archive};
 pub use fetched::{FetchedWriter, read_fetched};
 pub use record::Record;
 pub use replay::Grouping;

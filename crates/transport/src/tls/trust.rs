@@ -85,7 +85,8 @@ impl Trust {
         endpoints.iter().for_each(|it| self.learn_of(it.relay, it.web.as_ref()));
     }
 
-    fn learn_of(&self, relay: RelayId, web: Option<&Web>) {
+    /// Believes the certificate that a believed source names for a relay, if this client pins at all.
+    pub fn learn_of(&self, relay: RelayId, web: Option<&Web>) {
         let hash = web.and_then(|web| web.certificate_hash.as_ref()?.parse().ok());
         let is_pinning = !self.pins.read().unwrap_or_else(PoisonError::into_inner).is_empty();
         let Some(hash) = hash.filter(|_| is_pinning) else { return };

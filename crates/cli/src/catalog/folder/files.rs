@@ -21,6 +21,8 @@ pub const MEMBERS: &str = "members.jsonl";
 pub struct Stamp {
     pub ids: BTreeSet<u64>,
     pub catalog: Address,
+    /// When that cluster was founded, in milliseconds since 1970, if that is known.
+    pub founded_ms: Option<u64>,
 }
 
 /// What a node keeps on its disk.
@@ -69,6 +71,7 @@ impl Folder {
         let disk = self.recorder.and_then(|_| identity::stored_disk(self.path()).ok()?);
         Evidence {
             ids: stamp.map(|stamp| stamp.ids.clone()).unwrap_or_default(),
+            founded_ms: stamp.and_then(|stamp| stamp.founded_ms),
             epoch: self.memory().and_then(|memory| cluster_id::remembered_epoch(&memory)),
             disk: disk.map(|(disk, _)| disk.0),
             recorder: self.recorder,

@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::Context;
 use panorelay_catalog::admin::took_effect;
 use panorelay_catalog::cluster_id::{self, Cluster};
+use panorelay_node::clock::calendar_ms;
 use panorelay_node::store::StoreClient;
 use panorelay_store::Outcome;
 
@@ -37,6 +38,8 @@ struct Check {
     folder: Folder,
     stamp: Option<Stamp>,
     evidence: Evidence,
+    /// When its cluster was founded, once the verdict is known.
+    founded_ms: Option<u64>,
     location: Location,
     store: StoreClient,
 }
@@ -57,7 +60,8 @@ pub fn admit(
     let answer = read_cluster(store.clone())?;
     let early = answer.recv_timeout(if has_moved { WAIT_AFTER_MOVE } else { USUAL_WAIT }).ok();
     let (held, release) = store.held_back();
-    let mut check = Check { folder, stamp, evidence, location: location.clone(), store };
+    let mut check =
+        Check { folder, stamp, evidence, founded_ms: None, location: location.clone(), store };
     let ids = early.map(|cluster| check.settle(&cluster)).transpose()?;
     if check.evidence.is_renumbered {
         check.folder.renumber().context("cannot give the recordings' folder to this relay")?;
@@ -94,8 +98,14 @@ impl Check {
     /// Acts on the verdict, and returns the ids that the cluster is known by.
     fn settle(&mut self, cluster: &Cluster) -> anyhow::Result<BTreeSet<u64>> {
         let path = self.folder.path().display();
+        let founded_ms = cluster.founded_ms.unwrap_or_else(calendar_ms);
+        self.founded_ms = Some(founded_ms);
         match self.evidence.verdict(cluster) {
             Verdict::Own => {
+                // Nobody knows how old the cluster of an earlier release's folder is.
+                if !self.evidence.known_ids().is_empty() {
+                    self.founded_ms = self.evidence.founded_ms.map(|it| it.min(founded_ms));
+                }
                 self.ensure_former_catalog_is_unused(cluster)?;
                 Ok(&cluster.ids | &self.evidence.known_ids())
             }
@@ -110,11 +120,18 @@ impl Check {
                 self.stamp = None;
                 Ok(cluster.ids.clone())
             }
-            Verdict::Conflict => Err(bad_input(format!(
-                "the catalog was replaced since {path} was last used, and both have calls. To \
-                 import only this folder's recordings, give the relay a new id. To bring back its \
-                 calls and revocations, stop all relays, empty the catalog, and start this one first"
-            ))),
+            Verdict::Conflict => {
+                let id = self.evidence.known_ids().pop_first().unwrap_or_default();
+                let import = match self.folder.recorder {
+                    Some(_) => "give the relay a new id, and it imports only the recordings".into(),
+                    None => format!("remove {}", self.folder.calls.display()),
+                };
+                Err(bad_input(format!(
+                    "{path} was last used with another catalog, and this one is in use already. If \
+                     it is the same cluster, whose catalog was lost or moved, run `panorelay \
+                     catalog join {id}` to bring back its calls and revocations. If not, {import}"
+                )))
+            }
         }
     }
 
@@ -152,11 +169,12 @@ impl Check {
     /// Keeps the same ids in the catalog and the stamp, for ever. The catalog gets them before the
     /// node may `release` anything else to it, unless it takes no writes.
     fn keep_stamped(mut self, mut ids: BTreeSet<u64>, release: impl FnOnce()) {
-        self.share_ids(&mut ids).ok();
+        share_ids(&self.store, &mut ids).ok();
         release();
         let (catalog, mut has_warned) = (self.location.address(), false);
         loop {
-            let stamp = Stamp { ids: ids.clone(), catalog: catalog.clone() };
+            let stamp =
+                Stamp { ids: ids.clone(), catalog: catalog.clone(), founded_ms: self.founded_ms };
             if !ids.is_empty() && self.stamp.as_ref() != Some(&stamp) {
                 match self.folder.write_stamp(&stamp) {
                     Ok(()) => self.stamp = Some(stamp),
@@ -165,24 +183,24 @@ impl Check {
                 }
             }
             thread::sleep(CHECK_EVERY);
-            self.share_ids(&mut ids).ok();
+            share_ids(&self.store, &mut ids).ok();
         }
     }
+}
 
-    /// Gives the catalog the ids that it lacks, and takes those that it has.
-    fn share_ids(&self, ids: &mut BTreeSet<u64>) -> anyhow::Result<()> {
-        loop {
-            let read = self.store.transact_blocking(cluster_id::get_ids())?;
-            let (stored, revision) = cluster_id::read_ids(read)?;
-            let mut all = &stored | ids;
-            if all.is_empty() {
-                all.insert(u64::from_be_bytes(panorelay_node::recording::identity::random()?));
-            }
-            let put = || self.store.transact_blocking(cluster_id::put_ids(&all, revision));
-            if all == stored || took_effect(&put()?) {
-                *ids = all;
-                return Ok(());
-            }
+/// Gives the catalog the ids that it lacks, and takes those that it has.
+pub fn share_ids(store: &StoreClient, ids: &mut BTreeSet<u64>) -> anyhow::Result<()> {
+    loop {
+        let read = store.transact_blocking(cluster_id::get_ids())?;
+        let (stored, revision) = cluster_id::read_ids(read)?;
+        let mut all = &stored | ids;
+        if all.is_empty() {
+            all.insert(u64::from_be_bytes(panorelay_node::recording::identity::random()?));
+        }
+        let put = || store.transact_blocking(cluster_id::put_ids(&all, revision, calendar_ms()));
+        if all == stored || took_effect(&put()?) {
+            *ids = all;
+            return Ok(());
         }
     }
 }

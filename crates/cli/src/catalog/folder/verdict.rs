@@ -10,6 +10,8 @@ use panorelay_proto::member::RelayId;
 pub struct Evidence {
     /// The ids of its cluster. A folder of an earlier release has none.
     pub ids: BTreeSet<u64>,
+    /// When that cluster was founded, in milliseconds since 1970.
+    pub founded_ms: Option<u64>,
     /// The last epoch that it saw.
     pub epoch: Option<u64>,
     pub disk: Option<u64>,
@@ -29,7 +31,7 @@ pub enum Verdict {
     Own,
     /// Only its recordings may be used.
     Foreign,
-    /// Its catalog was replaced, and both have calls. Only the operator knows which are to stand.
+    /// The catalog is in use, and may or may not have replaced its own. Only the operator knows.
     Conflict,
 }
 
@@ -65,11 +67,23 @@ impl Evidence {
         let both_have_calls = self.has_calls && cluster.has_calls;
         if is_expected || is_provisional || self.has_same_address && !both_have_calls {
             Verdict::Own
-        } else if self.has_same_address && self.recorder.is_some() {
+        } else if self.may_precede(cluster) {
             Verdict::Conflict
         } else {
             Verdict::Foreign
         }
+    }
+
+    /// Whether its cluster may have moved to this catalog, and would then miss what the folder knows.
+    fn may_precede(&self, cluster: &Cluster) -> bool {
+        let ages = self.founded_ms.zip(cluster.founded_ms);
+        let is_younger = !self.has_same_address && ages.is_some_and(|(own, its)| own > its);
+        // Any other node has only a copy of what the relays with disks have.
+        let is_needed = match self.recorder {
+            Some(_) => self.disk.is_some(),
+            None => self.has_calls && cluster.disks.is_empty(),
+        };
+        is_needed && !is_younger && !self.known_ids().is_empty()
     }
 }
 
@@ -110,7 +124,13 @@ mod tests {
     fn an_id_that_was_made_on_an_empty_catalog_yields_to_a_relay_that_returns() {
         assert_eq!(folder().verdict(&unused(2)), Own);
         assert_eq!(Evidence { is_renumbered: true, ..folder() }.verdict(&unused(2)), Foreign);
-        assert_eq!(folder().verdict(&used(2)), Foreign);
+    }
+
+    #[test]
+    fn only_the_operator_knows_whether_a_later_catalog_that_is_in_use_has_replaced_the_folders() {
+        let folder = Evidence { founded_ms: Some(5), ..folder() };
+        let verdict = |founded_ms| folder.verdict(&Cluster { founded_ms, ..used(2) });
+        assert_eq!([Some(4), Some(6), None].map(verdict), [Foreign, Conflict, Conflict]);
     }
 
     #[test]
@@ -128,6 +148,7 @@ mod tests {
         assert_eq!(folder.verdict(&Cluster { epoch: Some(10), ..used(2) }), Own);
         assert_eq!(folder.verdict(&Cluster { disks: [100].into(), ..used(2) }), Own);
         assert_eq!(folder.verdict(&used(10)), Own);
-        assert_eq!(folder.verdict(&used(2)), Foreign);
+        assert_eq!(folder.verdict(&used(2)), Conflict);
+        assert_eq!(Evidence { is_renumbered: true, ..folder }.verdict(&used(2)), Foreign);
     }
 }

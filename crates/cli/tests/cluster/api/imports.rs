@@ -79,3 +79,27 @@ fn a_relay_is_refused_another_catalog_while_its_cluster_uses_the_first() {
     );
     assert!(fs::read_to_string(log).unwrap().contains("still use the catalog"));
 }
+
+#[test]
+fn an_old_relay_whose_new_catalog_is_in_use_stops_until_it_is_said_to_belong_there() {
+    let mut old = Service::new();
+    old.ask(0, "POST calls", json!({ "name": "hall" }));
+    await_stamp(&old.cluster, 0);
+    let folder = old.cluster.plan().recordings(0);
+    let calls = || fs::read_to_string(folder.join("calls.jsonl")).unwrap_or_default();
+    eventually("the call is on the disk", || calls().contains("hall"));
+    (0..3).for_each(|relay| old.cluster.kill(relay).unwrap());
+
+    let mut new = Service::new();
+    new.ask(1, "POST calls", json!({ "name": "yard" }));
+    new.cluster.kill(0).unwrap();
+    fs::remove_dir_all(new.cluster.plan().recordings(0)).unwrap();
+    fs::rename(folder, new.cluster.plan().recordings(0)).unwrap();
+    let refusal = new.cluster.restart(0).unwrap_err().to_string();
+    let advice = refusal.split('`').nth(1).and_then(|it| it.strip_prefix("panorelay ")).unwrap();
+    let command = format!("{advice} --etcd {} {}", new.etcd.url(), new.etcd.arguments());
+    assert!(Process::start(&command).succeeds());
+    new.cluster.restart(0).unwrap();
+    eventually("the old call is back", || new.request(1, "GET calls/hall", &NONE).0 == 200);
+    new.ask(0, "GET calls/yard", NONE);
+}

@@ -55,6 +55,16 @@ impl Catalog {
         }
     }
 
+    /// Starts a back end, and a webhook that posts to it.
+    async fn post_to(&self, back_end: axum::Router) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, back_end).into_future());
+        let secret = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&secret, "A".repeat(32)).unwrap();
+        tokio::spawn(Webhook::new(&url, secret.path()).unwrap().run(self.store.clone()));
+    }
+
     async fn may_be_short(&self) -> bool {
         Span::read(&self.store).await.unwrap().may_be_short("")
     }
@@ -194,14 +204,44 @@ async fn a_back_end_that_finds_a_post_too_large_gets_smaller_ones() {
         sender.send(body["events"][0].take()).unwrap();
         StatusCode::NO_CONTENT
     };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}/", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
-    let secret = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&secret, "A".repeat(32)).unwrap();
-    tokio::spawn(Webhook::new(&url, secret.path()).unwrap().run(catalog.store.clone()));
+    catalog.post_to(axum::Router::new().fallback(receive)).await;
     for event in events {
         let next = tokio::time::timeout(Duration::from_secs(100), accepted.recv());
         assert_eq!(next.await.unwrap(), Some(json!(event)));
+    }
+}
+
+#[tokio::test]
+async fn the_webhook_is_told_of_events_that_had_to_go_before_it_accepted_them() {
+    let (catalog, (sender, mut posts)) = (Catalog::new(), tokio::sync::mpsc::unbounded_channel());
+    let (span, lease, events) = catalog.log_call(calendar_ms()).await;
+    catalog.write(stored::put(DELIVERED, &"")).await;
+    let mut full = json!(span);
+    full["bytes"] = json!((256 << 20) + 1);
+    let mut span: Span = serde_json::from_value(full).unwrap();
+    span.trim(&catalog.store, &lease, 0).await.unwrap();
+    let receive = async move |axum::Json(body): axum::Json<Value>| sender.send(body).unwrap();
+    catalog.post_to(axum::Router::new().fallback(receive)).await;
+    assert_eq!(posts.recv().await, Some(json!({ "events": events[1..], "may_be_short": true })));
+}
+
+#[tokio::test]
+async fn a_folder_that_is_given_to_another_relay_tells_of_a_loss_only_if_there_was_one() {
+    for (has_waiting, is_lost) in [(false, false), (true, false), (false, true)] {
+        let (first, second, folder) = (Catalog::new(), Catalog::new(), TempDir::new().unwrap());
+        let report = |relay| Report::of(relay, calendar_ms(), []);
+        let former = Outbox::open(1, Some(folder.path().into()));
+        former.push(report(1));
+        former.send(&first.store).await.unwrap();
+        has_waiting.then(|| former.push(report(1)));
+        former.keep().unwrap();
+
+        let catalog = if is_lost { second } else { first };
+        let renumbered = Outbox::open(2, Some(folder.path().into()));
+        renumbered.send(&catalog.store).await.unwrap();
+        renumbered.push(report(2));
+        renumbered.send(&catalog.store).await.unwrap();
+        catalog.fold(Closed(false)).await;
+        assert_eq!(catalog.may_be_short().await, is_lost);
     }
 }

@@ -1,0 +1,43 @@
+//! Keeps the pins of a client that runs for long up to date, even while it has no call.
+//!
+//! A relay on a new disk has a new certificate, which a client learns only from a relay that it already
+//! believes. It must therefore ask before the last of those has been replaced too.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use panorelay_proto::access::Right;
+use panorelay_proto::member::Member;
+
+use crate::keys::Keys;
+use crate::recording::find_members;
+use crate::tls::Trust;
+use crate::vital;
+
+/// Less than it takes to replace a relay's disk, and for its recordings to be safe again.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+/// How many other members are asked besides the entries, which may all have new certificates.
+const OTHERS: usize = 2;
+/// A token is used at once, but wall clocks may differ by minutes.
+const TOKEN_LIFE: Duration = Duration::from_secs(600);
+
+/// Has `trust` learn the members' certificates for ever, on a thread of its own.
+pub fn follow(entries: Vec<SocketAddr>, keys: Arc<Keys>, trust: Trust) -> io::Result<()> {
+    vital::thread("pins", move || {
+        let mut members = Vec::<Member>::new();
+        loop {
+            let others = members.iter().filter(|it| !it.draining && !it.ports.is_empty());
+            let others = others.map(|it| it.endpoint(0).address).filter(|it| !entries.contains(it));
+            let asked = [entries.clone(), fastrand::choose_multiple(others, OTHERS)].concat();
+            let token = keys.issue(None, &[Right::Read], TOKEN_LIFE);
+            match find_members(asked, token, trust.clone()) {
+                Ok(found) if !found.is_empty() => members = found,
+                // Calls report relays that are out of reach.
+                _ => {}
+            }
+            thread::sleep(ASK_EVERY);
+        }
+    })
+}
