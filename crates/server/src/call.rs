@@ -80,6 +80,16 @@ pub struct Closure {
     pub by: ClosedBy,
     /// When its room had last been opened. A later opening lifts the closure.
     pub opened_ms: u64,
+    /// The room's ends up to this time were made in the owner's name, whoever had asked. None in a
+    /// record of 979a6056, which did that, until its room has been read.
+    #[serde(default)]
+    pub unsigned_until_ms: Option<u64>,
+}
+
+impl Closure {
+    pub fn new(by: ClosedBy, opened_ms: u64) -> Self {
+        Self { by, opened_ms, unsigned_until_ms: Some(0) }
+    }
 }
 
 /// Who has closed a call. The owner can open what the guide has closed, and not the reverse.

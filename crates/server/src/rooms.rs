@@ -99,9 +99,13 @@ fn lasting(call: &Call, room: &Decisions) -> Decisions {
 fn closure(call: &Call, room: &Decisions) -> Option<Closure> {
     let opened_ms = room.run().opened_ms();
     let is_ended = room.ended_ms() >= Some(call.opened_ms);
-    let by = if room.is_ended_by_owner() { ClosedBy::Owner } else { ClosedBy::Guide };
-    let standing = call.closure.filter(|it| it.opened_ms >= opened_ms);
-    let ended = is_ended.then_some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) });
+    let mut standing = call.closure.filter(|it| it.opened_ms >= opened_ms);
+    standing
+        .iter_mut()
+        .for_each(|it| it.unsigned_until_ms = it.unsigned_until_ms.or(room.ended_ms()));
+    let is_signed = room.ended_ms() > standing.and_then(|it| it.unsigned_until_ms);
+    let by = if room.is_ended_by_owner() && is_signed { ClosedBy::Owner } else { ClosedBy::Guide };
+    let ended = is_ended.then_some(Closure::new(by, opened_ms.max(call.opened_ms)));
     ended.into_iter().chain(standing).max_by_key(|it| it.by)
 }
 
@@ -111,6 +115,23 @@ mod tests {
     use panorelay_proto::room::ParticipantId;
 
     use super::*;
+
+    #[test]
+    fn a_call_that_a_guide_closed_under_the_last_release_is_not_the_owners_until_the_owner_ends_it()
+    {
+        let ended_at = |at_ms| {
+            Decisions::of([(
+                Author { at_ms, guide: ParticipantId::OWNER, turn: None },
+                Decision::End,
+            )])
+        };
+        let mut call: Call =
+            serde_json::from_str(r#"{"closure": {"by": "guide", "opened_ms": 0}}"#).unwrap();
+        for (at_ms, by) in [(5, ClosedBy::Guide), (5, ClosedBy::Guide), (6, ClosedBy::Owner)] {
+            call.closure = closure(&call, &ended_at(at_ms));
+            assert_eq!(call.closed_by(), Some(by));
+        }
+    }
 
     #[test]
     fn an_end_counts_if_it_is_later_than_an_opening_that_the_room_has_forgotten() {

@@ -60,7 +60,11 @@ async fn refuse_cameras(target: &Target, opened_ms: u64) -> io::Result<()> {
     let close = |call: &mut Call| {
         if !target.has_changed(call) {
             let by = call.closed_by().map_or(target.asker, |it| it.max(target.asker));
-            call.closure = Some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) });
+            call.closure = Some(Closure {
+                by,
+                opened_ms: opened_ms.max(call.opened_ms),
+                ..call.closure.unwrap_or(Closure::new(by, 0))
+            });
         }
         Ok(())
     };

@@ -41,7 +41,8 @@ pub(super) fn read_calls(path: &Path) -> io::Result<Vec<(CallName, Call)>> {
             call.rules.withdraw(signed_part(token), Withdrawal::Replaced);
         }
         (call.rules.deleted, call.salts) = (deleted, vec![0]);
-        call.closure = closed_by.map(|by| Closure { by, opened_ms: u64::MAX });
+        call.closure =
+            closed_by.map(|by| Closure { by, opened_ms: u64::MAX, unsigned_until_ms: None });
         (name, Call { version: written.as_millis() as u64 / 10, ..call })
     };
     Ok(calls.into_iter().map(convert).collect())
