@@ -24,8 +24,12 @@ use super::log::{self, DELIVERED, Span};
 use crate::stored;
 
 const EVENTS_A_REQUEST: usize = 100;
-/// How long a request may take, and the longest pause before it is sent again.
+/// How long a request may take.
 const TIMEOUT: Duration = Duration::from_secs(15);
+
+const LEASE_LIFE: Duration = PERIOD.saturating_mul(3);
+/// After so many failures in a row another node gets its turn, since the fault may be this one's.
+const TRIES_A_TURN: usize = 4;
 
 /// Where events are posted.
 #[derive(Clone)]
@@ -57,7 +61,7 @@ impl Webhook {
 
     /// Runs for ever.
     pub async fn run(self, store: StoreClient) -> Infallible {
-        let mut lease = Lease::new("webhook/sender", 3 * PERIOD);
+        let mut lease = Lease::new("webhook/sender", LEASE_LIFE);
         loop {
             // The store's client logs its outages.
             if !self.send_next(&store, &mut lease).await.unwrap_or(false) {
@@ -84,23 +88,32 @@ impl Webhook {
         let may_be_short = span.may_be_short(delivered.as_deref().unwrap_or(&span.removed));
         let events = log::read(store, None, after, EVENTS_A_REQUEST).await?;
         let mut delivery = pin!(self.deliver(&events, may_be_short));
-        while timeout(PERIOD, &mut delivery).await.is_err() {
-            if !lease.renew(store, Vec::new()).await? {
-                return Ok(false);
+        let accepted = loop {
+            match timeout(PERIOD, &mut delivery).await {
+                Ok(count) => break &events[..count],
+                Err(_) if lease.renew(store, Vec::new()).await? => {}
+                Err(_) => return Ok(false),
             }
+        };
+        if accepted.len() < events.len() {
+            let progress = accepted.last().map(|event| stored::put(DELIVERED, &event.id));
+            lease.renew(store, Vec::from_iter(progress)).await?;
+            sleep(LEASE_LIFE + 4 * PERIOD).await;
+            return Ok(false);
         }
         let through = events.last().map_or(&span.last, |event| &event.id);
         lease.renew(store, vec![stored::put(DELIVERED, through)]).await
     }
 
-    /// Tries until the back end accepts. If it finds a request too large, it gets half as many at a time.
-    async fn deliver(&self, mut events: &[Event], may_be_short: bool) {
-        let (mut pause, mut most) = (PERIOD, events.len());
+    /// Returns how many the back end has accepted in this turn. If it finds a request too large, it gets
+    /// half as many at a time.
+    async fn deliver(&self, all: &[Event], may_be_short: bool) -> usize {
+        let (mut events, mut failures, mut most) = (all, 0, all.len());
         while !events.is_empty() {
             let (some, rest) = events.split_at(most.min(events.len()));
             let error = match self.post(some, may_be_short).await {
                 Ok(status) if status.is_success() => {
-                    events = rest;
+                    (events, failures) = (rest, 0);
                     continue;
                 }
                 Ok(StatusCode::PAYLOAD_TOO_LARGE) if some.len() > 1 => {
@@ -114,9 +127,13 @@ impl Webhook {
                 error = format!("{error:#}"),
                 "the webhook has failed, and is tried again"
             );
-            sleep(pause).await;
-            pause = TIMEOUT.min(2 * pause);
+            if failures + 1 == TRIES_A_TURN {
+                break;
+            }
+            sleep(PERIOD * (1 << failures)).await;
+            failures += 1;
         }
+        all.len() - events.len()
     }
 
     async fn post(&self, events: &[Event], may_be_short: bool) -> anyhow::Result<StatusCode> {
@@ -137,5 +154,49 @@ impl Webhook {
             .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature)));
         // The URL may hold a secret.
         Ok(request.body(body).send().await.map_err(reqwest::Error::without_url)?.status())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::extract::Path;
+    use axum::routing::post;
+    use panorelay_node::store::StoreServer;
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_whose_posts_keep_failing_lets_another_post() {
+        let (folder, (sender, mut posts)) =
+            (tempfile::tempdir().unwrap(), tokio::sync::mpsc::unbounded_channel());
+        let _server = StoreServer::start(folder.path()).unwrap();
+        let store = StoreClient::local(folder.path(), || ()).unwrap();
+        let mut lease = Lease::new("test", Duration::ZERO);
+        lease.renew(&store, Vec::new()).await.unwrap();
+        let event =
+            json!({ "id": Event::id_of(1), "time_ms": 0, "call": "hall", "type": "camera.lost" });
+        Span::default()
+            .append(&store, &lease, &[serde_json::from_value(event).unwrap()])
+            .await
+            .unwrap();
+
+        let answer = async move |Path(status): Path<u16>| {
+            sender.send(status).unwrap();
+            StatusCode::from_u16(status).unwrap()
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, secret) = (listener.local_addr().unwrap(), folder.path().join("secret"));
+        tokio::spawn(
+            axum::serve(listener, axum::Router::new().route("/{status}", post(answer)))
+                .into_future(),
+        );
+        std::fs::write(&secret, "A".repeat(32)).unwrap();
+        for status in [401, 204] {
+            let webhook = Webhook::new(&format!("http://{address}/{status}"), &secret).unwrap();
+            tokio::spawn(webhook.run(store.clone()));
+            let has_posted = async { while posts.recv().await != Some(status) {} };
+            timeout(Duration::from_secs(100), has_posted).await.unwrap();
+        }
     }
 }
