@@ -5,6 +5,7 @@
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Key;
 use panorelay_store::{Applied, List, Op, Outcome, Revision};
 
 use crate::interface::{CatalogError, Scope};
@@ -83,4 +84,9 @@ pub fn took_effect(applied: &Applied) -> bool {
 pub fn any_take(call: &CallName) -> Vec<Op> {
     let scope = Scope::Call(call.clone());
     [keys::TAKES, keys::RETIRED].map(|it| Op::List(List::under(keys::scope(it, &scope), 1))).into()
+}
+
+/// The reads of which one finds an entry if the catalog has a record of this take.
+pub fn get_take(key: &Key) -> [Op; 2] {
+    [keys::TAKES, keys::RETIRED].map(|prefix| Op::Get(keys::take(prefix, key)))
 }

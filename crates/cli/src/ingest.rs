@@ -144,8 +144,9 @@ impl Args {
         let file = saving.spool.as_ref().map(|it| it.folder().join(format!("calls-{tag}.jsonl")));
         if let Some(calls) = file.clone() {
             let stamp = calls.with_file_name(format!("cluster-{tag}.json"));
-            let kept = Folder { stamp, calls, others: Vec::new(), recorder: None };
-            store = folder::admit(kept, &self.store, store)?;
+            let kept =
+                Folder { stamp, calls, others: Vec::new(), recorder: None, is_relays: false };
+            (store, _) = folder::admit(kept, &self.store, store)?;
         }
         Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?.in_cluster(None))))
     }

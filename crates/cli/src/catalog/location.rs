@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -25,20 +24,10 @@ impl Address {
     /// Whether both are the same place, although members of etcd may have come or gone.
     pub fn overlaps(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Etcd { urls, .. }, Self::Etcd { urls: others, .. }) => {
-                self.may_be_alias_of(other) && !urls.is_disjoint(others)
+            (Self::Etcd { urls, cluster }, Self::Etcd { urls: others, cluster: name }) => {
+                cluster == name && !urls.is_disjoint(others)
             }
             _ => self == other,
-        }
-    }
-
-    /// Whether both may lead to one store: etcd can have several names, and a folder several mounts.
-    pub fn may_be_alias_of(&self, other: &Self) -> bool {
-        let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-        match (self, other) {
-            (Self::Etcd { cluster, .. }, Self::Etcd { cluster: other, .. }) => cluster == other,
-            (Self::Folder(path), Self::Folder(other)) => inode(path) == inode(other),
-            _ => false,
         }
     }
 }

@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Outcome {
         Task::Join { id } => {
             let store = args.location.open_existing()?;
             read_used(&store)?;
-            folder::share_ids(&store, &mut [id].into())?;
+            folder::share_ids(&store, &mut [id].into(), false)?;
             println!("Relays with folders of cluster {id} can now start, and bring their calls.");
         }
         Task::Serve { folder } => process::serve(&folder)?,

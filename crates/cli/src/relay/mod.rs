@@ -191,7 +191,8 @@ fn state_folder() -> Option<PathBuf> {
 }
 
 impl Args {
-    fn settings(&self) -> anyhow::Result<Settings> {
+    /// Also says whether the relay's folder may yet turn out to be another cluster's.
+    fn settings(&self) -> anyhow::Result<(Settings, bool)> {
         let host = self.advertise.unwrap_or(self.listen);
         if host.is_unspecified() {
             return Err(bad_input(format!("others cannot dial {host}: give --advertise")));
@@ -211,8 +212,9 @@ impl Args {
             Archive::ensure_not_needed(folder).map_err(bad_input)?;
         }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
-        let catalog = catalog.map(|catalog| self.admit_folder(catalog)).transpose()?;
-        Ok(Settings {
+        let (catalog, may_be_foreign) =
+            catalog.map(|catalog| self.admit_folder(catalog)).transpose()?.unzip();
+        let settings = Settings {
             member: Member {
                 zone: self.zone.clone(),
                 region: self.region.clone(),
@@ -237,21 +239,26 @@ impl Args {
             store,
             decisions: self.decisions_file()?,
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
-        })
+        };
+        Ok((settings, may_be_foreign.unwrap_or(false)))
     }
 
     /// Makes sure that what the relay has kept is of the catalog's cluster.
-    fn admit_folder(&self, catalog: StoreClient) -> anyhow::Result<StoreClient> {
+    fn admit_folder(&self, catalog: StoreClient) -> anyhow::Result<(StoreClient, bool)> {
         let stamp = self.lasting_path("cluster", ".json")?;
         let Some((stamp, calls)) = stamp.zip(self.lasting_path("calls", ".jsonl")?) else {
-            return Ok(catalog);
+            return Ok((catalog, false));
         };
         let mut others = Vec::new();
         for (stem, extension) in [("decisions", ".json"), ("usage", ".d"), ("mp4-exports", "")] {
             others.extend(self.lasting_path(stem, extension)?);
         }
         let recorder = self.recordings.as_ref().map(|_| RelayId(self.id));
-        folder::admit(Folder { stamp, calls, others, recorder }, &self.membership.store, catalog)
+        folder::admit(
+            Folder { stamp, calls, others, recorder, is_relays: true },
+            &self.membership.store,
+            catalog,
+        )
     }
 
     /// Where a self-signed certificate is kept. On loopback it is needed only beside recordings,
@@ -346,7 +353,7 @@ impl Args {
 pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
     panorelay_node::private::new_files();
-    let mut settings = args.settings()?;
+    let (mut settings, may_be_foreign) = args.settings()?;
     if let Some(folder) = &args.recordings {
         panorelay_node::private::folder(folder);
     }
@@ -354,7 +361,8 @@ pub fn run(args: Args) -> Outcome {
     let (calls, exports) =
         (args.lasting_path("calls", ".jsonl")?, args.lasting_path("mp4-exports", "")?);
     let (usage, reporter) = (args.lasting_path("usage", ".d")?, Arc::new(OnceLock::new()));
-    let (files, roots) = (api::Files { calls, exports, usage }, &args.secrets.roots);
+    let (files, roots) =
+        (api::Files { calls, exports, usage, may_be_foreign }, &args.secrets.roots);
     let api = api::prepare(
         &mut settings,
         files,

@@ -38,6 +38,8 @@ impl Etcd {
     }
 
     pub fn start(&mut self, data: &str) {
+        // A killed etcd holds its ports until it has been reaped.
+        self.process = None;
         let (url, peers) = (self.url(), self.ports[1]);
         let arguments = format!(
             "--data-dir {data} --listen-client-urls {url} --advertise-client-urls {url} \

@@ -18,6 +18,7 @@ mod store;
 mod sync_log;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod workers;
 
 pub use archive::{Archive, ArchiveError, ArchiveUser};
@@ -29,5 +30,6 @@ pub use replay::{ClusterAccess, ReplayService};
 pub use service::{RecorderThreads, Tap, start};
 pub use store::{Store, StoreConfig};
 pub use sync_log::{SyncLogReply, Synced, read_sync_log};
+pub use tombstones::find_tombstones;
 pub use workers::bind;
 pub use workers::thread_count;

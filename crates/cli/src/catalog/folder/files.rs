@@ -34,6 +34,8 @@ pub struct Folder {
     pub others: Vec<PathBuf>,
     /// The relay that records there, if one does.
     pub recorder: Option<RelayId>,
+    /// Whether it is a relay's, and not an ingest's.
+    pub is_relays: bool,
 }
 
 impl Folder {
@@ -75,6 +77,7 @@ impl Folder {
             epoch: self.memory().and_then(|memory| cluster_id::remembered_epoch(&memory)),
             disk: disk.map(|(disk, _)| disk.0),
             recorder: self.recorder,
+            is_relays: self.is_relays,
             is_renumbered: disk.is_some_and(|(_, relay)| Some(relay) != self.recorder),
             has_same_address: stamp.is_some_and(|stamp| stamp.catalog.overlaps(catalog)),
             has_records: self.records().next().is_some(),
@@ -88,12 +91,13 @@ impl Folder {
         memory.map_or(Ok(()), |it| replace_durably(&self.path().join(CATALOG_MEMORY), &it))
     }
 
-    /// Moves another cluster's records into a new folder, and returns that. What shows whose they
+    /// Moves another cluster's records and these `logs` into a new folder, and returns that. What shows whose they
     /// are goes last, so a node that crashes meanwhile comes to the same verdict again.
-    pub(super) fn set_aside(&self) -> io::Result<PathBuf> {
+    pub(super) fn set_aside(&self, logs: Vec<PathBuf>) -> io::Result<PathBuf> {
         let aside = tempfile::Builder::new().prefix("foreign.").tempdir_in(self.path())?.keep();
         let signs = [self.stamp.clone()].into_iter().chain(self.among_recordings(DISK));
-        for path in self.records().chain(signs.filter(|path| path.exists())) {
+        for path in logs.into_iter().chain(self.records()).chain(signs.filter(|path| path.exists()))
+        {
             fs::rename(&path, aside.join(path.file_name().unwrap_or_default()))?;
             File::open(self.path())?.sync_all()?;
         }

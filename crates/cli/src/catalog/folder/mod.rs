@@ -4,19 +4,22 @@
 //! another cluster's folder it uses only the recordings.
 
 mod files;
+mod former;
 mod verdict;
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use panorelay_catalog::admin::took_effect;
+use panorelay_catalog::admin::{get_take, took_effect};
 use panorelay_catalog::cluster_id::{self, Cluster};
 use panorelay_node::clock::calendar_ms;
+use panorelay_node::recording::find_tombstones;
 use panorelay_node::store::StoreClient;
-use panorelay_store::Outcome;
+use panorelay_store::{MAX_OPS, Outcome};
 
 use self::files::Stamp;
 pub use self::files::{Folder, MEMBERS};
@@ -30,8 +33,6 @@ const WAIT_AFTER_MOVE: Duration = Duration::from_secs(4);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// How often a node makes sure that the catalog still has the cluster's ids.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// Every running relay has a heartbeat within this time.
-const HEARTBEAT_WAIT: Duration = Duration::from_millis(2500);
 
 /// One node's comparison of its folder with its catalog.
 struct Check {
@@ -45,7 +46,7 @@ struct Check {
 }
 
 /// Sets aside what another cluster has left in a folder, and keeps that stamped from then on. Returns
-/// the client that the node must use.
+/// the client that the node must use, and whether the folder may yet turn out to be foreign.
 ///
 /// Live calls never wait for the catalog, so a node that cannot reach it starts on its folder as it is.
 /// Its client then runs nothing until the comparison is made, and a foreign folder ends the process.
@@ -53,7 +54,7 @@ pub fn admit(
     folder: Folder,
     location: &Location,
     store: StoreClient,
-) -> anyhow::Result<StoreClient> {
+) -> anyhow::Result<(StoreClient, bool)> {
     let stamp = folder.read_stamp();
     let evidence = folder.evidence(stamp.as_ref(), &location.address());
     let has_moved = evidence.is_renumbered || evidence.has_records && !evidence.has_same_address;
@@ -63,6 +64,7 @@ pub fn admit(
     let mut check =
         Check { folder, stamp, evidence, founded_ms: None, location: location.clone(), store };
     let ids = early.map(|cluster| check.settle(&cluster)).transpose()?;
+    let may_be_foreign = has_moved && ids.is_none();
     if check.evidence.is_renumbered {
         check.folder.renumber().context("cannot give the recordings' folder to this relay")?;
     }
@@ -72,7 +74,7 @@ pub fn admit(
         });
         check.keep_stamped(ids, release);
     })?;
-    Ok(held)
+    Ok((held, may_be_foreign))
 }
 
 /// Reads the catalog on another thread, until it answers.
@@ -111,7 +113,8 @@ impl Check {
             }
             Verdict::Foreign => {
                 let blame = || format!("cannot set another cluster's records aside in {path}");
-                let aside = self.folder.set_aside().with_context(blame)?;
+                let deletions = self.deletions_of_own_takes(cluster).with_context(blame)?;
+                let aside = self.folder.set_aside(deletions).with_context(blame)?;
                 tracing::warn!(
                     "{path} was another cluster's, so only its recordings are used. Its calls, \
                      revocations and members are set aside in {}",
@@ -135,7 +138,24 @@ impl Check {
         }
     }
 
-    /// The same for a node that already goes by its folder, and so cannot do without it.
+    /// The logs in which another cluster has deleted its copies of takes that this one has, or may have.
+    fn deletions_of_own_takes(&self, cluster: &Cluster) -> anyhow::Result<Vec<PathBuf>> {
+        let tombstones = self.folder.recorder.map(|_| find_tombstones(self.folder.path()));
+        let mut own = Vec::new();
+        for some in tombstones.transpose()?.unwrap_or_default().chunks(MAX_OPS / 2) {
+            let reads = some.iter().flat_map(|(key, _)| get_take(key)).collect();
+            let outcomes = self.store.transact_blocking(reads)?.outcomes;
+            for ((_, files), found) in some.iter().zip(outcomes.chunks(2)) {
+                let has_record = found.iter().any(|it| matches!(it, Outcome::Got(Some(_))));
+                if has_record || !cluster.awaited.is_empty() {
+                    own.extend_from_slice(files);
+                }
+            }
+        }
+        Ok(own)
+    }
+
+    /// As [`Self::settle`], for a node that already goes by its folder, and so cannot do without it.
     fn settle_late(&mut self, cluster: &Cluster) -> BTreeSet<u64> {
         match self.settle(cluster) {
             Ok(ids) if self.evidence.verdict(cluster) == Verdict::Own => return ids,
@@ -147,14 +167,12 @@ impl Check {
 
     /// A cluster with two catalogs would confirm frames in one that reads of the other leave out.
     fn ensure_former_catalog_is_unused(&self, cluster: &Cluster) -> anyhow::Result<()> {
-        let has_moved = !self.evidence.has_same_address && self.folder.recorder.is_some();
+        let has_moved = !self.evidence.has_same_address && self.folder.is_relays;
         let Some(stamp) = self.stamp.as_ref().filter(|_| has_moved) else { return Ok(()) };
-        let may_be_same = stamp.catalog.may_be_alias_of(&self.location.address());
-        if may_be_same && self.evidence.is_known_to(cluster) {
-            return Ok(());
-        }
-        let former = self.location.open_other(&stamp.catalog);
-        if former.is_some_and(|store| is_in_use(&store, &stamp.ids).unwrap_or(false)) {
+        let Some(former) = self.location.open_other(&stamp.catalog) else { return Ok(()) };
+        let is_alias = || former::is_alias(&self.store, &former).unwrap_or(true);
+        let is_same = self.evidence.is_known_to(cluster) && is_alias();
+        if !is_same && former::is_in_use(&former, &stamp.ids).unwrap_or(false) {
             return Err(bad_input(format!(
                 "{} belongs to a cluster whose other relays still use the catalog in {}. Give all \
                  relays the same catalog, and stop them all to move it. To import the folder's \
@@ -169,7 +187,7 @@ impl Check {
     /// Keeps the same ids in the catalog and the stamp, for ever. The catalog gets them before the
     /// node may `release` anything else to it, unless it takes no writes.
     fn keep_stamped(mut self, mut ids: BTreeSet<u64>, release: impl FnOnce()) {
-        share_ids(&self.store, &mut ids).ok();
+        share_ids(&self.store, &mut ids, self.folder.is_relays).ok();
         release();
         let (catalog, mut has_warned) = (self.location.address(), false);
         loop {
@@ -183,18 +201,23 @@ impl Check {
                 }
             }
             thread::sleep(CHECK_EVERY);
-            share_ids(&self.store, &mut ids).ok();
+            share_ids(&self.store, &mut ids, self.folder.is_relays).ok();
         }
     }
 }
 
-/// Gives the catalog the ids that it lacks, and takes those that it has.
-pub fn share_ids(store: &StoreClient, ids: &mut BTreeSet<u64>) -> anyhow::Result<()> {
+/// Gives the catalog the ids that it lacks, and takes those that it has. Only a node that `may_found` a
+/// cluster makes one up.
+pub fn share_ids(
+    store: &StoreClient,
+    ids: &mut BTreeSet<u64>,
+    may_found: bool,
+) -> anyhow::Result<()> {
     loop {
         let read = store.transact_blocking(cluster_id::get_ids())?;
         let (stored, revision) = cluster_id::read_ids(read)?;
         let mut all = &stored | ids;
-        if all.is_empty() {
+        if all.is_empty() && may_found {
             all.insert(u64::from_be_bytes(panorelay_node::recording::identity::random()?));
         }
         let put = || store.transact_blocking(cluster_id::put_ids(&all, revision, calendar_ms()));
@@ -203,16 +226,4 @@ pub fn share_ids(store: &StoreClient, ids: &mut BTreeSet<u64>) -> anyhow::Result
             return Ok(());
         }
     }
-}
-
-/// Whether a catalog has one of these ids, and a relay that runs.
-fn is_in_use(store: &StoreClient, ids: &BTreeSet<u64>) -> anyhow::Result<bool> {
-    let read = store.transact_blocking(cluster_id::get_ids())?;
-    let now = read.revision;
-    if cluster_id::read_ids(read)?.0.is_disjoint(ids) {
-        return Ok(false);
-    }
-    thread::sleep(HEARTBEAT_WAIT);
-    let has_any = |it: &Outcome| matches!(it, Outcome::Listed(page) if !page.entries.is_empty());
-    Ok(store.transact_blocking(cluster_id::list_heartbeats(now))?.outcomes.iter().any(has_any))
 }

@@ -17,6 +17,8 @@ pub struct Evidence {
     pub disk: Option<u64>,
     /// The relay that is to record there, if one is.
     pub recorder: Option<RelayId>,
+    /// Whether it is a relay's, and not an ingest's.
+    pub is_relays: bool,
     /// Whether it was another relay's.
     pub is_renumbered: bool,
     /// Whether the catalog is where the folder last found it.
@@ -53,7 +55,15 @@ impl Evidence {
         // Earlier releases left nothing to go by in a folder without recordings.
         let says_nothing = is_unstamped && (!self.has_records || self.recorder.is_none());
         let is_first = cluster.ids.is_empty() && cluster.disks.is_empty();
-        if says_nothing || is_first || self.is_known_to(cluster) {
+        if says_nothing || self.is_known_to(cluster) {
+            return Verdict::Own;
+        }
+        // If the cluster has moved, the relays with its disks bring it here. If not, nothing must.
+        let is_bystander = self.recorder.is_none() && !(self.is_relays && cluster.disks.is_empty());
+        if is_bystander && !self.has_same_address {
+            return Verdict::Foreign;
+        }
+        if is_first {
             return Verdict::Own;
         }
         if self.is_renumbered {
@@ -131,6 +141,15 @@ mod tests {
         let folder = Evidence { founded_ms: Some(5), ..folder() };
         let verdict = |founded_ms| folder.verdict(&Cluster { founded_ms, ..used(2) });
         assert_eq!([Some(4), Some(6), None].map(verdict), [Foreign, Conflict, Conflict]);
+    }
+
+    #[test]
+    fn a_node_that_does_not_record_brings_no_cluster_to_another_catalog() {
+        let ingest = Evidence { recorder: None, disk: None, epoch: None, ..folder() };
+        let clusters = [Cluster::default(), unused(2), unused(1)];
+        assert_eq!(clusters.each_ref().map(|it| ingest.verdict(it)), [Foreign, Foreign, Own]);
+        let relay = Evidence { is_relays: true, ..ingest };
+        assert_eq!(clusters.each_ref().map(|it| relay.verdict(it)), [Own, Foreign, Own]);
     }
 
     #[test]

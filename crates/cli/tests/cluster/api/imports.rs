@@ -2,7 +2,10 @@
 
 use std::fs;
 
+use panorelay_catalog::cluster_id;
 use panorelay_node::relay::ClusterStatus;
+use panorelay_node::store::StoreClient;
+use panorelay_store::Revision;
 
 use super::*;
 
@@ -13,6 +16,11 @@ fn record(service: &Service, call: &str) {
 fn await_stamp(cluster: &LocalCluster, relay: usize) {
     let stamp = cluster.plan().recordings(relay).join("cluster.json");
     eventually("the folder is stamped", || stamp.exists());
+}
+
+fn await_call_on_disk(cluster: &LocalCluster, call: &str) {
+    let calls = || fs::read_to_string(cluster.plan().recordings(0).join("calls.jsonl"));
+    eventually("the call is on the disk", || calls().is_ok_and(|it| it.contains(call)));
 }
 
 fn await_safe(cluster: &LocalCluster, relay: usize) {
@@ -73,11 +81,21 @@ fn a_relay_is_refused_another_catalog_while_its_cluster_uses_the_first() {
         service.etcd.url(),
         service.etcd.arguments()
     );
-    let mut command = Command::new(PROGRAM);
-    assert!(
+    let is_refused = || {
+        let mut command = Command::new(PROGRAM);
         !Process::spawn(command.stderr(fs::File::create(&log).unwrap()), &arguments).succeeds()
-    );
-    assert!(fs::read_to_string(log).unwrap().contains("still use the catalog"));
+            && fs::read_to_string(&log).unwrap().contains("still use the catalog")
+    };
+    assert!(is_refused());
+
+    // A copy of the catalog has the cluster's ids too.
+    let config = service.etcd.config();
+    let read = StoreClient::etcd(&config).transact_blocking(cluster_id::get_ids()).unwrap();
+    let copy = cluster_id::put_ids(&cluster_id::read_ids(read).unwrap().0, Revision::ABSENT, 0);
+    let other =
+        StoreClient::etcd(&panorelay_node::etcd::Config { cluster: "other".into(), ..config });
+    other.transact_blocking(copy).unwrap();
+    assert!(is_refused());
 }
 
 #[test]
@@ -86,8 +104,7 @@ fn an_old_relay_whose_new_catalog_is_in_use_stops_until_it_is_said_to_belong_the
     old.ask(0, "POST calls", json!({ "name": "hall" }));
     await_stamp(&old.cluster, 0);
     let folder = old.cluster.plan().recordings(0);
-    let calls = || fs::read_to_string(folder.join("calls.jsonl")).unwrap_or_default();
-    eventually("the call is on the disk", || calls().contains("hall"));
+    await_call_on_disk(&old.cluster, "hall");
     (0..3).for_each(|relay| old.cluster.kill(relay).unwrap());
 
     let mut new = Service::new();
@@ -102,4 +119,75 @@ fn an_old_relay_whose_new_catalog_is_in_use_stops_until_it_is_said_to_belong_the
     new.cluster.restart(0).unwrap();
     eventually("the old call is back", || new.request(1, "GET calls/hall", &NONE).0 == 200);
     new.ask(0, "GET calls/yard", NONE);
+}
+
+fn logs(cluster: &LocalCluster, relay: usize) -> impl Iterator<Item = std::path::PathBuf> + use<> {
+    let files =
+        fs::read_dir(cluster.plan().recordings(relay)).unwrap().map(|it| it.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "log"))
+}
+
+/// Imports the logs of one cluster's first relay into the other's.
+fn copy_logs(from: &LocalCluster, to: &mut LocalCluster) {
+    to.kill(0).unwrap();
+    for log in logs(from, 0) {
+        fs::copy(&log, to.plan().recordings(0).join(log.file_name().unwrap())).unwrap();
+    }
+    to.restart(0).unwrap();
+}
+
+/// Has another cluster delete its copy of our recording, and then imports one of its own.
+fn outlasts_the_import(import: fn(&mut LocalCluster, &LocalCluster)) {
+    let (mut ours, mut other) = (Service::new(), Service::new());
+    let recordings = |it: &Service| it.ask(1, "GET recordings", NONE)["recordings"].take();
+    record(&ours, "hall");
+    eventually("the first relay has a copy", || logs(&ours.cluster, 0).count() > 0);
+    await_safe(&ours.cluster, 0);
+    copy_logs(&ours.cluster, &mut other.cluster);
+    eventually("it is imported", || each(&recordings(&other), "call") == ["hall"]);
+    assert!(other.start("recording delete hall", &other.token).succeeds());
+    let folder = other.cluster.plan().recordings(0);
+    let tombstones = || panorelay_node::recording::find_tombstones(&folder).unwrap_or_default();
+    record(&other, "tour");
+    eventually("the folder has both", || {
+        tombstones().len() == 1 && logs(&other.cluster, 0).count() > 1
+    });
+    await_safe(&other.cluster, 0);
+    other.cluster.kill(0).unwrap();
+
+    import(&mut ours.cluster, &other.cluster);
+    eventually("the tour is listed", || each(&recordings(&ours), "call").contains(&json!("tour")));
+    assert!(each(&recordings(&ours), "call").contains(&json!("hall")), "our recording is deleted");
+}
+
+#[test]
+fn another_clusters_folder_deletes_no_recording_of_ours() {
+    outlasts_the_import(|ours, other| {
+        fs::rename(other.plan().recordings(0), ours.plan().recordings(3)).unwrap();
+        ours.add(1).unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "our recording is deleted")]
+fn known_issue_another_clusters_tombstone_that_is_copied_in_as_a_log_deletes_our_recording() {
+    outlasts_the_import(|ours, other| copy_logs(other, ours));
+}
+
+#[test]
+fn a_relay_hands_on_no_calls_of_a_moved_folder_before_the_catalog_has_judged_it() {
+    let (mut ours, mut other) = (Service::new(), Service::new());
+    other.ask(0, "POST calls", json!({ "name": "hall", "keep_s": 3600 }));
+    await_stamp(&other.cluster, 0);
+    await_call_on_disk(&other.cluster, "hall");
+    other.cluster.kill(0).unwrap();
+    ours.etcd.process = None;
+    ours.cluster.kill(2).unwrap();
+    fs::remove_dir_all(ours.cluster.plan().recordings(2)).unwrap();
+    fs::rename(other.cluster.plan().recordings(0), ours.cluster.plan().recordings(2)).unwrap();
+    ours.cluster.restart(2).unwrap();
+    let (trust, token) = (panorelay_node::tls::Trust::loopback(), ours.token.clone());
+    let client = panorelay_node::http::Client { trust, token, timeout: TIMEOUT };
+    let changes = client.get_blocking(ours.cluster.http(2), "/api/call-changes?start=0&next=0");
+    assert!(!changes.unwrap().contains("hall"));
 }

@@ -1,0 +1,33 @@
+//! Finds out whether the catalog that a folder has left is still its cluster's.
+
+use std::collections::BTreeSet;
+use std::thread;
+use std::time::Duration;
+
+use panorelay_catalog::cluster_id;
+use panorelay_node::store::StoreClient;
+use panorelay_store::{Op, Outcome};
+
+/// Every running relay has a heartbeat within this time.
+const HEARTBEAT_WAIT: Duration = Duration::from_millis(2500);
+
+/// Whether two clients reach one store. Equal contents do not show that, since one may be a copy.
+pub fn is_alias(present: &StoreClient, former: &StoreClient) -> anyhow::Result<bool> {
+    let key = format!("probes/{:016x}", fastrand::u64(..));
+    present.transact_blocking(vec![Op::Put(key.clone(), Vec::new())])?;
+    let read = former.transact_blocking(vec![Op::Get(key.clone())]);
+    present.transact_blocking(vec![Op::Delete(key)]).ok();
+    Ok(matches!(read?.outcomes[..], [Outcome::Got(Some(_))]))
+}
+
+/// Whether a catalog has one of these ids, and a relay that runs.
+pub fn is_in_use(store: &StoreClient, ids: &BTreeSet<u64>) -> anyhow::Result<bool> {
+    let read = store.transact_blocking(cluster_id::get_ids())?;
+    let now = read.revision;
+    if cluster_id::read_ids(read)?.0.is_disjoint(ids) {
+        return Ok(false);
+    }
+    thread::sleep(HEARTBEAT_WAIT);
+    let has_any = |it: &Outcome| matches!(it, Outcome::Listed(page) if !page.entries.is_empty());
+    Ok(store.transact_blocking(cluster_id::list_heartbeats(now))?.outcomes.iter().any(has_any))
+}
