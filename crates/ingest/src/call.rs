@@ -27,9 +27,10 @@ pub fn spawn(registry: Arc<Registry>, call: CallName) -> io::Result<()> {
         loop {
             let outcome = catch_unwind(AssertUnwindSafe(|| publish(&registry, &call)));
             if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("internal error"))) {
+                let error = format!("{error:#}");
                 tracing::warn!(%call, why = %error, "call failed");
-                registry.update(&call, |status| status.problem = Some(error.to_string()));
-                registry.note_loss(&call, &error.to_string());
+                registry.update(&call, |status| status.problem = Some(error.clone()));
+                registry.note_loss(&call, &error);
             }
             if registry.retire(&call) {
                 return;
@@ -47,7 +48,7 @@ fn publish(registry: &Arc<Registry>, call: &CallName) -> anyhow::Result<()> {
         let mut silent = None;
         outcome = publish_run(registry, call, stream, &mut silent);
         if let Some(silent) = silent {
-            let problem = outcome.as_ref().err().map(ToString::to_string);
+            let problem = outcome.as_ref().err().map(|error| format!("{error:#}"));
             problem.iter().for_each(|why| tracing::warn!(%call, "{why}"));
             registry.pause(call, problem);
             next = silent.await_return(registry, call);

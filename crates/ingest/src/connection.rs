@@ -134,6 +134,13 @@ impl Connection {
         Self { content: Content::Read(self.content.read(arrivals, Some(log)).into()), ..self }
     }
 
+    /// Leaves a closed connection to be recorded from the spool, if it is logged there.
+    pub fn leave_to_log(self) {
+        if let Content::Read(stream) = self.content {
+            stream.leave_to_log();
+        }
+    }
+
     /// Its stream.
     pub fn read(self) -> Sequel {
         let arrivals = self.arrivals();

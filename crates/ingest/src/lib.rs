@@ -50,6 +50,7 @@ const MAX_UNAUTHENTICATED: usize = 256;
 pub struct Ingest {
     registry: Arc<Registry>,
     ports: Ports,
+    resuming: resume::Work,
     _runtime: Runtime,
 }
 
@@ -81,8 +82,8 @@ impl Ingest {
         if let Some(listener) = http {
             tokio::spawn(http::serve(listener.try_into()?, registry.clone()));
         }
-        resume::spawn(Arc::downgrade(&registry))?;
-        Ok(Self { registry, ports, _runtime: runtime })
+        let resuming = resume::spawn(Arc::downgrade(&registry))?;
+        Ok(Self { registry, ports, resuming, _runtime: runtime })
     }
 
     /// The ports that it has bound.
@@ -120,8 +121,9 @@ impl Ingest {
         self.registry.hand_over();
     }
 
-    /// An error if anything that cameras had sent was left unsaved while it drained.
+    /// Ends a drain by saving what its spool still has. An error if anything that cameras had sent is left unsaved.
     pub fn verdict(&self) -> anyhow::Result<()> {
+        self.resuming.finish(&self.registry);
         let losses = self.registry.losses();
         anyhow::ensure!(losses.is_empty(), "the drain did not save all: {}", losses.join("; "));
         Ok(())

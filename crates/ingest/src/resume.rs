@@ -5,9 +5,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
+use panorelay_media::StreamLog;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
-use panorelay_publisher::{Config, Publisher, Spool, encode_backlogs};
+use panorelay_publisher::{Config, Publisher, Spool, Unfinished, encode_backlogs};
+use parking_lot::RwLock;
 
 use crate::call::config;
 use crate::registry::Registry;
@@ -17,9 +19,37 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How many calls are saved at once.
 const CALLS_AT_ONCE: usize = 4;
 
+/// The threads' work, which they share for as long as they are at it.
+#[derive(Clone, Default)]
+pub struct Work(Arc<RwLock<()>>);
+
+impl Work {
+    /// Ends a drain: saves what the spool still has, and notes whatever stays there.
+    pub fn finish(&self, registry: &Arc<Registry>) {
+        let Some(spool) = &registry.config.saving.spool else { return };
+        let _alone = self.0.write();
+        StreamLog::await_closing();
+        // Once the drain has failed, the rest waits for the next start.
+        for call in spool.calls().iter().take_while(|_| registry.losses().is_empty()) {
+            encode(registry, call);
+            save(registry, call);
+            if let Some(why) = left_alone(registry, call) {
+                registry.note_loss(call, &why);
+            }
+        }
+    }
+}
+
+/// Names what the spool has of a call and this process cannot save, if there is any.
+fn left_alone(registry: &Registry, call: &CallName) -> Option<String> {
+    let folders = registry.config.saving.spool.as_ref()?.left_alone(call);
+    (!folders.is_empty()).then(|| Unfinished::LeftAlone(folders).to_string())
+}
+
 /// Starts the threads. They end when the ingest drains or is dropped.
-pub fn spawn(registry: Weak<Registry>) -> io::Result<()> {
-    scan(registry.clone(), |registry, calls| {
+pub fn spawn(registry: Weak<Registry>) -> io::Result<Work> {
+    let work = Work::default();
+    scan(registry.clone(), work.clone(), |registry, calls| {
         for calls in calls.chunks(CALLS_AT_ONCE) {
             thread::scope(|scope| {
                 for call in calls.iter().filter(|call| !registry.is_running(call)) {
@@ -28,15 +58,24 @@ pub fn spawn(registry: Weak<Registry>) -> io::Result<()> {
             });
         }
     })?;
-    scan(registry, |registry, calls| calls.iter().for_each(|call| encode(registry, call)))
+    scan(registry, work.clone(), |registry, calls| {
+        calls.iter().for_each(|call| encode(registry, call))
+    })?;
+    Ok(work)
 }
 
 /// Has a thread `visit` the calls in the spool, again and again.
-fn scan(registry: Weak<Registry>, visit: fn(&Arc<Registry>, &[CallName])) -> io::Result<()> {
+fn scan(
+    registry: Weak<Registry>,
+    work: Work,
+    visit: fn(&Arc<Registry>, &[CallName]),
+) -> io::Result<()> {
     let run = move || {
         while let Some(registry) = registry.upgrade().filter(|it| !it.is_draining()) {
             let calls = registry.config.saving.spool.as_ref().map(Spool::calls).unwrap_or_default();
-            visit(&registry, &calls);
+            if let Some(_shared) = work.0.try_read() {
+                visit(&registry, &calls);
+            }
             thread::sleep(SCAN_INTERVAL);
         }
     };
@@ -58,9 +97,12 @@ fn save(registry: &Arc<Registry>, call: &CallName) {
     match Publisher::save_spool(Config { has_successor, ..config(registry, call, RecordMode::Off) })
     {
         Ok(false) => {}
-        Ok(true) => registry.note_outcome(call, None),
+        Ok(true) => registry.note_outcome(call, left_alone(registry, call)),
         Err(error) => {
             tracing::warn!(%call, "{error}");
+            if !registry.is_running(call) {
+                registry.note_loss(call, &error.to_string());
+            }
             registry.note_outcome(call, Some(error.to_string()));
         }
     }

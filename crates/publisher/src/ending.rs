@@ -51,7 +51,24 @@ fn listed(folders: &[PathBuf]) -> String {
 /// The outcome of publishing and then ending, with neither error hiding the other.
 pub fn combine(published: anyhow::Result<()>, ended: anyhow::Result<()>) -> anyhow::Result<()> {
     match (published, ended) {
+        // The exit status says what has become of the frames.
+        (Err(first), Err(second)) if second.is::<Unfinished>() => {
+            Err(second.context(format!("{first:#}")))
+        }
         (Err(first), Err(second)) => anyhow::bail!("{first:#}; {second:#}"),
         (published, ended) => published.and(ended),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_input_does_not_hide_that_frames_wait() {
+        let waiting = || Unfinished::Spooled { frames: 2, folder: "spool".into() };
+        let error = combine(Err(anyhow::anyhow!("no input")), Err(waiting().into())).unwrap_err();
+        assert_eq!(error.downcast_ref(), Some(&waiting()));
+        assert!(format!("{error:#}").starts_with("no input: 2 frames"));
     }
 }

@@ -115,8 +115,9 @@ impl Server {
             self.supervise();
             std::thread::sleep(Duration::from_millis(50));
         }
+        let verdict = self.ingest.verdict();
         let is_archived = self.relays.flush();
-        self.ingest.verdict()?;
+        verdict?;
         anyhow::ensure!(
             is_archived,
             "the archive may lack the end of a recording, which is safe in the data folder: keep \

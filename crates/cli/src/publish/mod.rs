@@ -54,7 +54,12 @@ fn publish(args: &Args) -> anyhow::Result<()> {
     let backlogs = std::thread::spawn(move || (encode_backlogs(&config), config));
     let outcome = if args.spool_only { Ok(()) } else { publish_live(args) };
     let (encoded, config) = backlogs.join().map_err(|_| anyhow::anyhow!("internal error"))?;
-    outcome?;
+    // An input that has failed leaves the rest of its stream in the spool.
+    panorelay_media::StreamLog::await_closing();
+    let encoded = encode_backlogs(&config).and_then(|has_more| Ok(encoded? || has_more));
+    if outcome.as_ref().is_err_and(|error| error.is::<Unfinished>() || error.is::<Refused>()) {
+        return outcome;
+    }
     // A live take may have ended before the last backlog was in the spool.
     let may_have_more = args.spool_only || !matches!(encoded, Ok(false));
     let spool = config.saving.spool.clone().filter(|_| args.spool_only);
@@ -70,7 +75,7 @@ fn publish(args: &Args) -> anyhow::Result<()> {
     if args.spool_only && matches!((&encoded, &saved), (Ok(_), Ok(false))) {
         println!("The spool has nothing of {} that is waiting for a publisher", args.call);
     }
-    combine(encoded.map(drop), saved.map(drop))
+    combine(outcome, combine(encoded.map(drop), saved.map(drop)))
 }
 
 fn publish_live(args: &Args) -> anyhow::Result<()> {

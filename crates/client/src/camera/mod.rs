@@ -77,7 +77,8 @@ impl Stage {
 /// The publisher of one call: of one live take at a time, and of what is unsaved of earlier ones.
 pub struct Camera {
     stage: Stage,
-    began: Time,
+    /// When its publisher's first take began. None in any later take.
+    began: Option<Time>,
     record: RecordMode,
     /// None unless the take is live and recorded.
     recording: Option<Recording>,
@@ -121,7 +122,7 @@ impl Camera {
         let recording = || Recording::new(Uploader::new(now, &config), config.record);
         Self {
             stage: Stage::Live,
-            began: now,
+            began: Some(now),
             record: config.record.for_relays(&config.take),
             recording: config.record.is_on().then(recording),
             earlier: EarlierTakes::default(),
@@ -158,7 +159,7 @@ impl Camera {
         self.leave_call(now, false, net);
         self.hang_up(net);
         let Self { earlier, outputs, .. } = std::mem::replace(self, Self::new(now, config));
-        (self.earlier, self.outputs) = (earlier, outputs);
+        (self.earlier, self.outputs, self.began) = (earlier, outputs, None);
     }
 
     /// Takes all the units of one frame. They leave at the next wake. A tile track that has no unit
@@ -344,8 +345,8 @@ impl Camera {
     fn on_final_refusal(&mut self, now: Time, refusal: Refusal, net: &mut dyn Net) {
         let was_over = self.stage.is_over();
         // A mistyped token should leave no recording of a second behind.
-        let is_false_start =
-            now - self.began < params().attempt_memory && refusal.reason != Reason::Superseded;
+        let is_false_start = self.began.is_some_and(|began| now - began < params().attempt_memory)
+            && !matches!(refusal.reason, Reason::Superseded | Reason::Ended);
         if let Some(Recording { uploader, .. }) = &mut self.recording
             && is_false_start
             && !uploader.has_held_any()

@@ -113,10 +113,13 @@ impl Feed {
         self.is_connected = false;
     }
 
-    /// Lets go of a connection that has lost its key, and hurries one that is to make way.
+    /// Closes a connection that has lost its key or is to make way, and hurries what it has brought.
     fn review_connection(&mut self) {
         if !self.stream.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
-            return self.give_up("key", crate::connection::WITHDRAWN);
+            self.give_up("key", crate::connection::WITHDRAWN);
+            // What came while the key was good is still recorded.
+            self.is_connected = self.stream.is_recorded();
+            return self.stream.input.hurry(Input::BACKLOG_FPS);
         }
         let farewell = self.registry.stop_of(&self.call).and_then(Stop::farewell);
         let is_leaving = farewell.inspect(|why| self.stream.closer.close(why)).is_some();

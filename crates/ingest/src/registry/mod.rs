@@ -227,11 +227,15 @@ impl Registry {
         let connection = self.log(&call, connection).map_err(|_| Refusal::Busy)?;
         match state.running.get_mut(&call) {
             _ if state.is_handing_over => return Err(Refusal::Draining),
-            Some(old) if old.stop == Some(Stop::HandOver) => return Err(Refusal::Draining),
+            Some(old) if old.stop == Some(Stop::HandOver) && moved_ms.is_none() => {
+                return Err(Refusal::Draining);
+            }
             Some(old) if moved_ms.is_some_and(|it| it < old.since_ms) => {
                 return Err(Refusal::Stale);
             }
             Some(old) => {
+                // A stream that was handed on comes back if no other tiler takes it.
+                old.stop.take_if(|stop| *stop == Stop::HandOver);
                 old.closer.close(connection::REPLACED);
                 (old.closer, old.since_ms) = (closer, since_ms);
                 old.pending.push_back(connection);
@@ -480,7 +484,9 @@ impl Registry {
     pub fn end(&self, call: &CallName) {
         if let Some(running) = self.state.lock().running.get_mut(call) {
             running.stop = Some(Stop::End);
-            running.pending.clear();
+            for connection in running.pending.drain(..) {
+                std::thread::spawn(|| connection.leave_to_log());
+            }
             running.closer.close("the call has been ended");
         }
         self.changed.notify_all();

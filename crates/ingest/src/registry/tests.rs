@@ -79,3 +79,13 @@ async fn a_stream_that_lost_its_tiler_before_its_camera_connected_here_is_refuse
     assert!(matches!(admit(Some(before_ms)), Err(Refusal::Stale)) && !camera.closer.is_closed());
     assert!(admit(Some(clock::calendar_ms())).is_ok() && camera.closer.is_closed());
 }
+
+#[tokio::test]
+async fn a_draining_tiler_takes_back_a_stream_that_no_other_has_taken() {
+    let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
+    flap(&registry, &key, 1).await;
+    registry.state.lock().running.get_mut(&call).unwrap().stop = Some(Stop::HandOver);
+    let offer = Offer { fit: Fit::Any, moved_ms: Some(clock::calendar_ms()), provenance: None };
+    assert!(registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer).is_ok());
+    assert_eq!(registry.stop_of(&call), None);
+}

@@ -123,11 +123,19 @@ impl Sequel {
         log: Option<Arc<StreamLog>>,
         provenance: Option<Provenance>,
     ) -> Self {
+        // Its front and all its tilers must give it the same times, so those depend on its bytes alone.
+        let arrived = move || arrived().filter(|_| provenance.is_none());
         let mut pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
         pieces.log = log.as_ref().map(|log| Box::new(log.appender(container, provenance)) as _);
         let window = Window::new(container, Queue::start(pieces));
         let ledger = Ledger::of_stream(Lineage::of(provenance).into());
         Self { remainder: Remainder::new(window, 0, ledger), log }
+    }
+
+    /// Reads it to its end into its log, from which it is recorded as after a crash.
+    pub fn leave_to_log(self) {
+        self.log.iter().for_each(|log| log.leave_rest());
+        self.count_pictures();
     }
 
     /// Reads it to its end without decoding it, and counts its pictures.

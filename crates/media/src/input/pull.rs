@@ -19,7 +19,7 @@ const PROTOCOL_OPTIONS: [&str; 5] =
 const RAW_INPUT: &str = "-nofind_stream_info -f data -raw_packet_size 65536";
 const RAW_OUTPUT: &str = "-map 0 -c copy -f data";
 /// RTP has no container, so it is given one.
-const LIVE_INPUT: &str = "-analyzeduration 1000000 -flags low_delay";
+const LIVE_INPUT: &str = "-analyzeduration 1000000 -thread_type slice";
 const RTP_OUTPUT: &str = "-map 0:v:0 -map 0:a:0? -c:v copy -c:a aac -b:a 192k -max_interleave_delta 1 \
     -f mpegts -pes_payload_size 0";
 

@@ -279,7 +279,8 @@ impl Source for Input {
 
     fn advance(&mut self) -> Result<Advance, Error> {
         let Some(playback) = &mut self.playback else { return Ok(Advance::Ended) };
-        if playback.wait()? == Advance::Stalled {
+        let leave_rest = |_: &Error| self.log.iter().for_each(|log| log.leave_rest());
+        if playback.wait().inspect_err(leave_rest)? == Advance::Stalled {
             return Ok(Advance::Stalled);
         }
         let fits = |frame: &mut Frame| {

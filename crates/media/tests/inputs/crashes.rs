@@ -2,6 +2,7 @@
 
 use std::io::{self, Cursor, Read};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -31,6 +32,8 @@ struct Folder {
     is_full: Arc<Mutex<bool>>,
     /// Each file that has been synced, with its length then.
     synced: Arc<Mutex<Vec<(PathBuf, u64)>>>,
+    /// Whether it has been told that nothing in it is needed.
+    is_spent: Arc<AtomicBool>,
     closed: Sender<()>,
 }
 
@@ -49,6 +52,12 @@ impl LogFolder for Folder {
     }
 
     fn close(&self) {
+        self.is_spent.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
         _ = self.closed.send(());
     }
 }
@@ -73,9 +82,14 @@ struct Process {
 
 impl Process {
     fn new() -> Self {
-        let ((sender, closed), (is_full, synced)) = (mpsc::channel(), Default::default());
-        let folder =
-            Folder { folder: TempDir::new().unwrap().into(), is_full, synced, closed: sender };
+        let ((sender, closed), (is_full, synced, is_spent)) = (mpsc::channel(), Default::default());
+        let folder = Folder {
+            folder: TempDir::new().unwrap().into(),
+            is_full,
+            synced,
+            is_spent,
+            closed: sender,
+        };
         Self { log: StreamLog::start(folder.clone(), SETUP).unwrap(), folder, closed }
     }
 
@@ -232,4 +246,41 @@ fn a_full_disk_is_named() {
     *process.folder.is_full.lock().unwrap() = true;
     let _stream = process.receive(tags(30, "-an"));
     eventually(|| process.log.problem().is_some_and(|it| it == "it is full"));
+}
+
+#[test]
+fn a_log_is_given_up_only_once_its_takes_have_kept_its_stream() {
+    for (kept, is_spent) in [(30, false), (160, true)] {
+        let process = Process::new();
+        let (_, claims) = first_take(process.receive(tags(30, "-an")), kept);
+        claims.into_iter().for_each(Claim::release);
+        drop(process.log);
+        process.closed.recv_timeout(TIMEOUT).unwrap();
+        assert_eq!(process.folder.is_spent.load(Ordering::Relaxed), is_spent);
+    }
+}
+
+#[test]
+fn a_stream_that_is_left_to_its_log_is_recorded_from_there() {
+    let (process, bytes) = (Process::new(), Cursor::new(flv(tags(30, "-an"))));
+    let (log, is_spent) = (Some(process.log.clone()), process.folder.is_spent.clone());
+    Sequel::of_stream(Container::Flv, bytes, || None, log, None).leave_to_log();
+    assert_eq!(Played::exported(&process.crash(), 30).0.pictures, Vec::from_iter(0..180));
+    assert!(!is_spent.load(Ordering::Relaxed));
+}
+
+#[test]
+fn a_backlog_in_a_group_of_pictures_that_fills_several_segments_is_recorded() {
+    let (process, mut tags) = (Process::new(), tags(30, "-an -g 180"));
+    let filler =
+        [&(1_u32 << 20).to_be_bytes()[..], &[12], &vec![0xff; (1 << 20) - 2], &[0x80]].concat();
+    tags.iter_mut()
+        .filter(|tag| (1000..3300).contains(&tag.ms))
+        .for_each(|tag| tag.body.extend(&filler));
+    let bytes = Cursor::new(flv(tags));
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()), None);
+    let (mut takes, claims) = first_take(stream, 160);
+    claims.into_iter().take(160).for_each(Claim::release);
+    takes.extend(process.crash());
+    assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter(0..180));
 }

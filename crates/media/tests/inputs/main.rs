@@ -8,6 +8,7 @@ mod endings;
 mod gaps;
 mod late_sound;
 mod moves;
+mod omissions;
 mod pushed;
 mod timing;
 mod ways;

@@ -4,11 +4,12 @@ use std::io::Cursor;
 use std::ops::Range;
 
 use panorelay_media::{
-    Container, Event, Exported, Provenance, Push, Sequel, Timekeeper, VoiceInbox, VoiceQueue,
+    Container, Cutter, Event, Exported, Provenance, Push, Sequel, Timekeeper, VoiceInbox,
+    VoiceQueue,
 };
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::camera::{AAC, PICTURE, Played, Recording, Tag, flv, tags};
+use crate::camera::{AAC, PICTURE, Played, Recording, SOUND, Tag, flv, tags};
 use crate::endings::{encoder, recorded};
 use crate::late_sound::speech;
 
@@ -110,4 +111,47 @@ fn a_tone_does_not_crackle_while_two_takes_overlap() {
     // The second take's sound begins at frame 90.
     let steps = &played.largest_steps[10..88];
     assert!(steps.iter().all(|it| (0.02..0.07).contains(it)), "{steps:?}");
+}
+
+#[test]
+fn a_tiler_times_a_stream_as_its_front_does_however_slowly_that_arrives() {
+    let (tags, provenance) = shares(&tags(60, "-an"), &[0..360, 0..360]).remove(0);
+    let empty: Box<dyn std::io::Read + Send> = Box::new(Cursor::new(flv([])));
+    let bytes = tags.into_iter().fold(empty, |all, tag| {
+        Box::new(std::io::Read::chain(all, Cursor::new(flv([tag]).split_off(13))))
+    });
+    let reads = std::cell::Cell::new(0);
+    let at_half_speed =
+        move || Some(std::time::Duration::from_millis(33 * reads.replace(reads.get() + 1)));
+    let stream = Sequel::of_stream(Container::Flv, bytes, at_half_speed, None, Some(provenance));
+    assert_eq!(Push::resume(stream).unwrap().found().fps, 60.0);
+}
+
+#[test]
+fn a_keyframe_that_still_waits_for_the_clock_is_placed_after_the_gap_before_it() {
+    let mut tags = tags(30, AAC);
+    tags.retain(|tag| tag.kind != PICTURE || !(2000..4990).contains(&tag.ms));
+    let key_s = |tags: &[Tag]| shares(tags, &[0..60, 60..61])[1].1.first_key_s.unwrap();
+    let (early_s, final_s) = (key_s(&tags[..=place(&tags, 61)]), key_s(&tags));
+    assert!((early_s - final_s).abs() < 0.02, "{early_s} {final_s}");
+}
+
+#[test]
+fn each_side_of_a_cut_gets_the_sound_of_its_pictures_however_early_or_late_that_is_sent() {
+    for late_ms in [-800, 3000] {
+        let mut tags = tags(30, AAC);
+        let delay_ms = |tag: &Tag| if tag.kind == SOUND { late_ms } else { 0 };
+        tags.sort_by_key(|tag| (!tag.is_header(), tag.ms as i32 + delay_ms(tag)));
+        let bytes = flv(tags.clone());
+        let cut = Cutter::new(Container::Flv).push(&bytes).remove(4);
+        let (before, after) = bytes.split_at(cut.offset as usize);
+        let sides = [[before, &cut.postscript].concat(), [&cut.preface, after].concat()];
+        for tag in tags.into_iter().filter(|tag| tag.kind == SOUND) {
+            let (ms, sent) = (tag.ms, flv([tag]).split_off(13));
+            assert!(
+                sides[usize::from(ms >= 4000)].windows(sent.len()).any(|it| it == sent),
+                "{late_ms}: {ms}"
+            );
+        }
+    }
 }

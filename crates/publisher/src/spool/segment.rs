@@ -15,6 +15,8 @@ use panorelay_proto::recording::{LevelRun, RecordedFrame};
 use panorelay_proto::unit::{Level, Unit, checksum};
 
 const HEAD_BYTES: usize = 32;
+/// A disk fails to read by whole sectors.
+const SECTOR_BYTES: u64 = 512;
 
 struct Head {
     info: FrameInfo,
@@ -82,16 +84,21 @@ pub(super) fn read(file: &File, offset: u64) -> io::Result<RecordedFrame> {
     Ok(RecordedFrame { frame: head.info.frame, units: units.into() })
 }
 
-/// The frames of a segment with their offsets, up to the first record that is cut short or has a bad head.
+/// The frames of a segment with their offsets. Behind a bad head, the next good one is searched for.
 pub(super) fn scan(file: &File) -> io::Result<Vec<(FrameInfo, u64)>> {
     let (file_bytes, mut offset, mut frames) = (file.metadata()?.len(), 0, Vec::new());
-    loop {
+    while offset + HEAD_BYTES as u64 <= file_bytes {
         let head = match Head::read(file, offset) {
-            Err(error) if is_damage(&error) => return Ok(frames),
+            Err(error) if is_damage(&error) => {
+                let is_readable = error.kind() == io::ErrorKind::InvalidData;
+                offset = (offset + 1).next_multiple_of(if is_readable { 1 } else { SECTOR_BYTES });
+                continue;
+            }
             head => head?,
         };
         let end = offset + HEAD_BYTES as u64 + u64::from(head.body_bytes);
         frames.extend((end <= file_bytes).then_some((head.info, offset)));
         offset = end;
     }
+    Ok(frames)
 }

@@ -144,3 +144,15 @@ fn a_shared_spool_gives_a_take_only_to_a_publisher_with_its_relay_or_its_token()
     assert_eq!(stranger.adopt(), []);
     assert!(stranger.notices[0].contains("give --spool"));
 }
+
+#[test]
+fn a_damaged_head_costs_no_later_frame() {
+    let (_folder, spool, first) = filled();
+    drop(first);
+    let path = take_folder(&spool).join("0.frames");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[..512].fill(0);
+    fs::write(path, bytes).unwrap();
+    let found = publisher(&spool, 1, "").adopt().remove(0).frames;
+    assert_eq!(found.iter().map(|info| info.frame).collect::<FrameSet>(), (1..12).into());
+}

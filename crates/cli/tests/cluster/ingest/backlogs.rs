@@ -154,3 +154,13 @@ fn a_camera_that_is_silent_until_its_call_has_ended_can_still_send_what_it_has_h
     eventually("the call ends again", has_ended);
     has_the_ramp(&cluster);
 }
+
+#[test]
+fn a_drain_saves_what_the_spool_has_of_calls_that_are_not_running() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    drop(publisher_with_a_backlog(&cluster, &spool));
+    let mut drained = ingest(&cluster, &spool, "");
+    drained.process.signal(Signal::TERM);
+    assert!(drained.process.succeeds() && is_empty(&spool));
+    has_the_ramp(&cluster);
+}

@@ -60,7 +60,7 @@ pub struct Setting {
 }
 
 /// The clock of one stream. Packets leave it in the order in which they came.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Clock {
     setting: Setting,
     counter: Counter,

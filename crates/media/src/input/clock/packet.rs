@@ -25,7 +25,7 @@ pub struct Counted {
 }
 
 /// Counts a stream's pictures and sound.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Counter {
     pictures: u64,
     heard_s: f64,

@@ -57,7 +57,8 @@ pub fn named(name: &str, options: &[String], ambisonic_order: Option<usize>) -> 
     let mut command = Ffmpeg::command();
     if is_live(name) {
         // By default ffmpeg studies a stream for five seconds before it passes anything on.
-        command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
+        // Frame threads would each hold a picture back, and `low_delay` would keep MPEG-2 from reordering.
+        command.args(["-analyzeduration", "1000000", "-thread_type", "slice"]);
     }
     if name.starts_with("rtmp") && is_live(name) {
         // Only by this name does ffmpeg expect FLV's timestamps to jump.

@@ -13,6 +13,7 @@ mod description;
 mod fisheye;
 mod geometry;
 mod nut;
+mod omission;
 mod pipe;
 mod probe;
 mod warp;
@@ -67,6 +68,8 @@ pub enum Packet {
 pub struct Process {
     ffmpeg: Ffmpeg,
     input_name: String,
+    /// Why it has left out part of its input, if it has.
+    omission: Arc<OnceLock<String>>,
     /// Whether its first picture had to be recoloured or reprojected.
     pub is_converted: bool,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
@@ -96,6 +99,9 @@ impl Process {
     pub fn wait(&mut self) -> Result<(), Error> {
         match self.ffmpeg.wait() {
             Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(self.conceal(&words))),
+            Ok(()) => {
+                self.omission.get().map_or(Ok(()), |why| Err(Error::Ffmpeg(self.conceal(why))))
+            }
             ending => ending,
         }
     }
@@ -230,7 +236,12 @@ impl Decoder {
         let has_length = Arc::<OnceLock<bool>>::default();
         let stated_length = has_length.clone();
         let (coded, copy_watcher) = coded_copy.map(CodedCopy::start).unzip();
+        let omission = Arc::<OnceLock<String>>::default();
+        let (omitted, input_name) = (omission.clone(), name.to_owned());
         let read_log = move |line: &str| {
+            if let Some(why) = omission::told_by(line, &input_name) {
+                omitted.get_or_init(|| why);
+            }
             copy_watcher.iter().for_each(|watcher| watcher.read(line));
             if let Some((_, length)) = line.split_once("  Duration: ") {
                 stated_length.get_or_init(|| {
@@ -252,6 +263,7 @@ impl Decoder {
         let mut process = Process {
             ffmpeg,
             input_name: name.into(),
+            omission,
             is_converted: false,
             fisheye: Arc::default(),
         };

@@ -1,6 +1,6 @@
 //! Finds where a pushed stream can be cut, so that another decoder goes on with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Buf;
 
@@ -13,6 +13,10 @@ use super::{flv_tag, starts};
 const MAX_POSTSCRIPT: (usize, usize) = (64, 32 << 20);
 /// For how long after a cut both decoders get the sound, since the first packet of one is never whole.
 const SOUND_OVERLAP: i64 = SECOND / 5;
+/// How far ahead of its pictures, or behind them, sound is followed. Beyond four seconds it has a clock of its own.
+const MAX_SOUND_SKEW: i64 = 9 * SECOND / 2;
+/// More pictures and packets of sound than any camera sends in that time, and more bytes than a packet of sound has.
+const MAX_SKEWED: (usize, usize) = (2048, 1 << 17);
 
 /// A keyframe's place in a stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,6 +55,9 @@ struct Postscripts {
     /// For each kind, when its latest packet is shown.
     shown: [Option<i64>; 2],
     whole: Vec<CutPoint>,
+    /// The packets of sound from the latest picture's time on, each after its own.
+    early_sound: VecDeque<(i64, Vec<u8>)>,
+    pictures_since_sound: usize,
 }
 
 impl Postscripts {
@@ -58,6 +65,27 @@ impl Postscripts {
     fn start(&mut self, kind: Kind, shown: i64) {
         self.shown[kind as usize] = Some(shown);
         self.pending.iter_mut().for_each(|it| it.starts += 1);
+        if kind == Kind::Sound {
+            self.pictures_since_sound = 0;
+            self.early_sound.push_back((shown, Vec::new()));
+        } else {
+            self.pictures_since_sound += 1;
+        }
+        let picture = self.shown[Kind::Picture as usize];
+        while self.early_sound.len() > MAX_SKEWED.0 / 4
+            || self.early_sound.get(1).is_some_and(|next| Some(next.0 + SECOND) <= picture)
+        {
+            self.early_sound.pop_front();
+        }
+    }
+
+    /// The sound that has come ahead of the picture that has just started, and is heard with it or later.
+    fn sound_ahead(&self) -> Option<Vec<u8>> {
+        let [picture, sound] = [self.shown[0]?, self.shown[1]?];
+        (1..=MAX_SOUND_SKEW).contains(&(sound - picture)).then(|| {
+            let first = self.early_sound.iter().rposition(|it| it.0 <= picture).unwrap_or(0);
+            self.early_sound.range(first..).flat_map(|it| &it.1).copied().collect()
+        })
     }
 
     /// Begins a cut at the picture that has just started.
@@ -90,6 +118,14 @@ impl Postscripts {
     fn push(&mut self, kind: Kind, bytes: &[u8], end: u64) {
         let (shown, is_sound) =
             (self.shown[kind as usize].unwrap_or(i64::MAX), kind == Kind::Sound);
+        if let Some((_, packet)) = self.early_sound.back_mut()
+            && is_sound
+            && packet.len() + bytes.len() <= MAX_SKEWED.1
+        {
+            packet.extend(bytes);
+        }
+        let heard = self.shown[Kind::Sound as usize]
+            .filter(|_| self.pictures_since_sound < MAX_POSTSCRIPT.0);
         for it in &mut self.pending {
             it.has_passed[kind as usize] |=
                 shown > it.shown + if is_sound { SOUND_OVERLAP } else { 0 };
@@ -100,7 +136,10 @@ impl Postscripts {
             }
         }
         let is_whole = |it: &mut Pending| {
-            let is_full = it.starts > MAX_POSTSCRIPT.0 || it.with_pictures.len() > MAX_POSTSCRIPT.1;
+            let late = it.shown - MAX_SOUND_SKEW..=it.shown + SOUND_OVERLAP;
+            let awaits_sound = it.is_key && heard.is_some_and(|heard| late.contains(&heard));
+            let most_starts = if awaits_sound { MAX_SKEWED.0 } else { MAX_POSTSCRIPT.0 };
+            let is_full = it.starts > most_starts || it.with_pictures.len() > MAX_POSTSCRIPT.1;
             is_full || (it.is_key && it.has_passed == [true; 2])
         };
         while self.pending.first_mut().is_some_and(is_whole) {
@@ -181,8 +220,9 @@ impl FlvCuts {
             let tag_end = end - bytes.len() as u64;
             cuts.start(kind, (stamp_ms(tag) + packet.composition_ms) * SECOND / 1000);
             if packet.is_key && self.setups.contains_key(&track) {
+                let sound = cuts.sound_ahead().unwrap_or_default();
                 let preface = self.header.iter().chain(self.setups.values().flatten());
-                cuts.begin(tag_end - tag.len() as u64, preface.copied().collect());
+                cuts.begin(tag_end - tag.len() as u64, preface.copied().chain(sound).collect());
                 cuts.decide(true, is_intra(&packet));
             }
             cuts.push(kind, tag, tag_end);
@@ -216,7 +256,9 @@ impl MpegTsCuts {
                 let kind = if let Role::Sound { .. } = role { Kind::Sound } else { Kind::Picture };
                 shown_at(packet).filter(|_| is_start).inspect(|&shown| cuts.start(kind, shown));
                 if is_start && kind == Kind::Picture {
-                    cuts.begin(packet_end - packet.len() as u64, self.context.concat());
+                    let [programs, map, unfinished] = self.context.clone();
+                    let sound = cuts.sound_ahead().unwrap_or(unfinished);
+                    cuts.begin(packet_end - packet.len() as u64, [programs, map, sound].concat());
                 }
                 if let Role::Picture { is_key: Some(is_key), is_intra } = role {
                     cuts.decide(is_key, is_intra);

@@ -12,6 +12,8 @@ use super::{duration, h264, matroska, starts};
 
 pub const FILE_HEADER_BYTES: usize = 13;
 const TAG_HEADER_BYTES: usize = 11;
+/// The most side data that waits for the next picture.
+const MAX_SIDE_DATA_BYTES: usize = 1 << 20;
 
 /// The track of one kind that is passed on.
 struct Track {
@@ -20,7 +22,7 @@ struct Track {
     /// The codec's configuration record, once it has come.
     config: Vec<u8>,
     codec: Arc<Codec>,
-    /// Parameter sets that a running decoder has yet to be given.
+    /// Parameter sets and side data that a running decoder has yet to be given.
     new_parameters: Vec<u8>,
     statements: h264::Statements,
 }
@@ -143,6 +145,14 @@ impl Track {
             && self.units(data).any(|it| starts::is_first_slice(self.format == Format::Hevc, it))
     }
 
+    /// Whether a packet is all side data (SEI), and so no picture.
+    fn is_side_data(&self, data: &[u8]) -> bool {
+        let Some(length_bytes) = self.length_bytes() else { return false };
+        let is_hevc = self.format == Format::Hevc;
+        let side_data = self.units(data).take_while(|unit| starts::is_side_data(is_hevc, unit));
+        !data.is_empty() && side_data.map(|it| length_bytes + it.len()).sum::<usize>() == data.len()
+    }
+
     fn sound_length(&self, data: &[u8]) -> Option<i64> {
         match self.format {
             Format::Aac => duration::aac(&self.config),
@@ -171,6 +181,12 @@ impl Flv {
     fn piece(&mut self, tag: &[u8]) -> Option<Piece> {
         let (kind, packet) = parse_tag(tag)?;
         let track = self.track_of(kind, &packet).filter(|_| !packet.is_setup)?;
+        if !packet.is_key && track.is_side_data(packet.data) {
+            if track.new_parameters.len() + packet.data.len() <= MAX_SIDE_DATA_BYTES {
+                track.new_parameters.extend(packet.data);
+            }
+            return None;
+        }
         let [time, shown_after] =
             [stamp_ms(tag), packet.composition_ms].map(|it| it * SECOND / 1000);
         let data = [&track.preface(&packet), packet.data];

@@ -29,6 +29,8 @@ struct Track {
     codec: Arc<Codec>,
     /// Whether the start of its present PES packet has been passed on.
     is_in_packet: bool,
+    /// Its last transport packet, which may be sent twice (section 2.4.3.3).
+    last: [u8; PACKET_BYTES],
 }
 
 /// Passes on the first program's first pictures and sound. ffmpeg would decode all that it is given.
@@ -124,6 +126,10 @@ impl MpegTs {
             (_, Some(track)) if track.pid == pid => (Kind::Sound, track, SOUND_PID),
             _ => return None,
         };
+        let last = std::mem::replace(&mut track.last, packet);
+        if last[..4] == packet[..4] && last[payload_at..] == packet[payload_at..] {
+            return None;
+        }
         [packet[1], packet[2]] = (u16::from(packet[1] & 0x40) << 8 | new_pid).to_be_bytes();
         let payload = &packet[payload_at..];
         let mut times = None;
@@ -249,6 +255,7 @@ impl MpegTs {
                     pid,
                     codec: Arc::new(codec.clone()),
                     is_in_packet: false,
+                    last: [0; PACKET_BYTES],
                 };
                 *track = best.map(new);
             }

@@ -31,6 +31,11 @@ fn role(is_hevc: bool, unit: &[u8]) -> Role {
     }
 }
 
+/// Whether a unit is supplemental enhancement information.
+pub fn is_side_data(is_hevc: bool, unit: &[u8]) -> bool {
+    unit.first().is_some_and(|it| if is_hevc { matches!(it >> 1, 39 | 40) } else { it & 0x9f == 6 })
+}
+
 /// Whether a unit is the first slice of a picture.
 pub fn is_first_slice(is_hevc: bool, unit: &[u8]) -> bool {
     role(is_hevc, unit) == Role::FirstSlice

@@ -56,6 +56,8 @@ struct State {
     /// Whether the camera is being held up, since there is no room for more.
     is_full: bool,
     has_ended: bool,
+    /// The time beyond which nothing is read, once the stream is no longer wanted.
+    wanted_until: Option<i64>,
     failure: Option<io::Error>,
 }
 
@@ -165,7 +167,9 @@ impl Producer {
         self.began = self.began.or(timed.piece.time.map(|time| (Instant::now(), time)));
         let (queued_bytes, newest) = {
             let state = self.shared.lock();
-            (state.queued_bytes(), state.newest[Kind::Picture as usize])
+            let newest = state.newest[Kind::Picture as usize];
+            let is_wanted = state.wanted_until.is_none_or(|until| newest <= Some(until));
+            (state.queued_bytes().filter(|_| is_wanted), newest)
         };
         // A stream that is far ahead of the wall clock is no backlog, but a file that is sent too fast.
         let limit = self.began.map(|(at, time)| time + ticks(at.elapsed().as_secs_f64()) + MAX_LAG);
@@ -310,7 +314,10 @@ impl Tap {
 
     /// Has every queue end once it is dry, since nothing more is wanted of the stream.
     pub fn end_now(&self) {
-        self.shared.change(|state| state.has_ended = true);
+        self.shared.change(|state| {
+            state.has_ended = true;
+            state.wanted_until = state.newest[Kind::Picture as usize].map(|it| it + OVERLAP);
+        });
     }
 
     /// Why the stream, or its backlog on disk, could not be read to its end.

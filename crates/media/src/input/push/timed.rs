@@ -96,6 +96,15 @@ impl TimedPieces {
         self.waiting_pictures + u64::from(self.demuxer.holds_picture())
     }
 
+    /// The times that the pictures which wait for the clock would get, if the stream ended now.
+    pub fn foreseen_times(&self) -> impl Iterator<Item = i64> {
+        let mut clock = self.clock.clone();
+        let told = self.waiting.iter().filter(|(_, is_told)| *is_told);
+        told.filter_map(move |(piece, _)| {
+            clock.pop(false).filter(|_| piece.kind == Kind::Picture).map(|it| ticks(it.time_s))
+        })
+    }
+
     /// Whether the camera has said that it will send sound.
     pub fn announces_sound(&self) -> bool {
         self.demuxer.announces_sound()

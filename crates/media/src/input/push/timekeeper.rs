@@ -70,10 +70,16 @@ impl Timekeeper {
 
     /// What a tiler is told that gets the stream from its start, or from the cut at this offset.
     pub fn provenance(&self, offset: u64) -> Provenance {
+        let foreseen_s = |key: &Key| {
+            let nth = key.picture.checked_sub(self.pictures)?;
+            self.pieces.foreseen_times().nth(nth as usize).map(decoded_s)
+        };
+        // The clock knows nothing yet of a keyframe that is not whole.
         let counted_s =
             |key: &Key| Some(self.next_s? + (key.picture as f64 - self.pictures as f64) / self.fps);
         let key = self.keys.iter().find(|key| key.offset == offset);
-        let first_key_s = key.and_then(|key| key.time_s.or_else(|| counted_s(key)));
+        let first_key_s =
+            key.and_then(|key| key.time_s.or_else(|| foreseen_s(key)).or_else(|| counted_s(key)));
         Provenance { seed: self.seed, first_key_s }
     }
 }

@@ -61,6 +61,13 @@ impl Backlog {
         Ok(found)
     }
 
+    /// Whether the takes of a log have left out more than its last moment. One that cannot be read may have.
+    pub(super) fn is_left_in(folder: &Path) -> bool {
+        let is_long = |it: &Self| !it.may_be_empty().unwrap_or(false);
+        let has_take = Stretch::read_all(folder).map_or(folder.is_dir(), |it| !it.is_empty());
+        has_take && Self::find(folder).map_or(true, |all| all.iter().any(is_long))
+    }
+
     /// The take that it follows, if the stream had one yet.
     pub fn earlier_take(&self) -> Option<&Take> {
         self.after.as_ref().map(|it| &it.take)
@@ -111,7 +118,8 @@ impl Backlog {
         &self,
     ) -> impl Iterator<Item = io::Result<Timed>> + Send + use<> {
         let Range { start: from_s, end: end_s } = self.pictures_s();
-        let first = self.segments.keys().rfind(|&&time| decoded_s(time) + MARGIN_S < from_s);
+        let mut earlier = self.segments.iter().filter(|it| decoded_s(*it.0) + MARGIN_S < from_s);
+        let first = earlier.rfind(|(_, path)| begins_with_key(path)).map(|(time, _)| time);
         let later = self.segments.range(first.unwrap_or(&i64::MIN)..);
         let needed = later.take_while(|it| decoded_s(*it.0) - MARGIN_S < end_s);
         let paths = Vec::from_iter(needed.map(|(_, path)| path.clone()));
@@ -133,6 +141,12 @@ impl Backlog {
             rest.pop().map(Ok)
         })
     }
+}
+
+fn begins_with_key(segment: &Path) -> bool {
+    let records = read_segment(segment).into_iter().flatten();
+    let mut pieces = records.filter(|(label, _)| label.is_timed).map(|(_, timed)| timed.piece);
+    pieces.find(|it| it.time_of(Kind::Picture).is_some()).is_some_and(|it| it.is_key)
 }
 
 fn read_segment(path: &Path) -> Vec<io::Result<(Label, Timed)>> {

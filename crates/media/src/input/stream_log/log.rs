@@ -10,6 +10,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 
+use super::backlog::Backlog;
 use super::files::{self, Label, LogSetup, Stretch};
 use super::writer::{Entry, LogFolder, Writer};
 use crate::input::demux::{Container, Kind, Piece};
@@ -33,6 +34,8 @@ struct Health {
     newest_s: f64,
     /// Why the log lacks some of the stream, and up to when it may. None once takes have kept all that.
     hole: Option<(String, f64)>,
+    /// Whether the stream's reader has left it before its end.
+    is_left: bool,
 }
 
 /// The way to a log's thread. An entry that is none ends that.
@@ -63,7 +66,16 @@ impl StreamLog {
         let (writer, health) = (Writer::new(folder.clone())?, queue.health.clone());
         thread::Builder::new().name("stream log".into()).spawn(move || {
             write_all(writer, &received, &health);
-            folder.close();
+            let is_left = lock(&health).is_left;
+            if is_left || Backlog::is_left_in(folder.path()) {
+                // Whoever records the rest needs the folder's lock, which a last sync may still hold.
+                while Arc::strong_count(&folder) > 1 {
+                    thread::sleep(Duration::from_millis(10));
+                }
+            } else {
+                folder.close();
+            }
+            drop(folder);
             *lock(&CLOSING.0) -= 1;
             CLOSING.1.notify_all();
         })?;
@@ -81,6 +93,11 @@ impl StreamLog {
         let health = lock(&self.queue.health);
         let is_slow = health.writing_since.is_some_and(|since| since.elapsed() > DISK_TIMEOUT);
         health.hole.as_ref().map(|(why, _)| why.clone()).or(is_slow.then(|| SLOW_DISK.into()))
+    }
+
+    /// Has all that no take has kept be recorded as after a crash, however little that is.
+    pub(crate) fn leave_rest(&self) {
+        lock(&self.queue.health).is_left = true;
     }
 
     /// Notes that a kept frame carries the oldest of its voices that none did.

@@ -2,7 +2,7 @@
 //!
 //! A log is a folder (`files`). `TIME.pieces` has the stream from a keyframe on, and goes once takes have
 //! kept all of it. `NUMBER.take` says which stretch of the stream a take has, and `voices` has those that no
-//! kept frame carries. The folder is removed at the stream's end, so only a crash leaves one, with a
+//! kept frame carries. The folder is removed once takes have kept the stream. A crash or a failure leaves a
 //! `backlog` wherever no take has kept the stream. Only the `writer` and the `syncer` touch the disk.
 
 mod backlog;

@@ -14,6 +14,9 @@ use super::syncer::Syncer;
 use crate::input::demux::{Container, SECOND};
 use crate::input::push::{MAX_BYTES, decoded_s};
 
+/// For how long a keyframe is kept for the pictures that depend on it. Some streams have only one.
+const MAX_GROUP: i64 = 300 * SECOND;
+
 /// Where a log is. Only the log's own threads call it, so it may wait for its disk.
 pub trait LogFolder: Send + Sync + 'static {
     /// The folder.
@@ -28,7 +31,7 @@ pub trait LogFolder: Send + Sync + 'static {
         File::open(path)?.sync_all()
     }
 
-    /// Is told that nothing more will be written, and that nothing in it is needed.
+    /// Is told that nothing more will be written, and that nothing in it is needed. Otherwise it is only dropped.
     fn close(&self);
 }
 
@@ -61,6 +64,8 @@ struct Segment {
     /// The times of its first picture and its last.
     times: Range<i64>,
     bytes: u64,
+    /// The time of the keyframe that its first picture depends on.
+    key: i64,
 }
 
 pub struct Writer {
@@ -82,9 +87,9 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(folder: Arc<dyn LogFolder>) -> io::Result<Self> {
-        let synced = folder.clone();
+        let synced = Arc::downgrade(&folder);
         // A file may have been removed since it changed.
-        let syncer = Syncer::start(move |path| _ = synced.sync(path))?;
+        let syncer = Syncer::start(move |path| _ = synced.upgrade().map(|it| it.sync(path)))?;
         let (setup, segments, open, next_timed, untimed, stretches, voices) = Default::default();
         Ok(Self { folder, syncer, setup, segments, open, next_timed, untimed, stretches, voices })
     }
@@ -94,7 +99,7 @@ impl Writer {
         match entry {
             Entry::Begin(container, setup) => {
                 self.setup = Some((container, setup));
-                self.begin_segment(0)
+                self.begin_segment(0, true)
             }
             Entry::Piece(label, record, picture) => self.add_piece(label, record, picture),
             Entry::Encoded(frame) => self.note_encoded(*frame),
@@ -145,7 +150,7 @@ impl Writer {
             match last.filter(|it| it.bytes <= MAX_BYTES as u64 && (is_young || !is_key)) {
                 Some(last) if self.open.is_some() => last.times.end = time,
                 Some(_) => {}
-                None => self.begin_segment(time)?,
+                None => self.begin_segment(time, is_key)?,
             }
         }
         self.append(&record)
@@ -162,14 +167,21 @@ impl Writer {
         Ok(())
     }
 
-    fn begin_segment(&mut self, time: i64) -> io::Result<()> {
+    fn begin_segment(&mut self, time: i64, is_key: bool) -> io::Result<()> {
         self.open = None;
+        let key = self.segments.last().filter(|_| !is_key).map_or(time, |it| it.key);
         let kept = self.kept(0.0);
-        let is_spent = |segment: &mut Segment| {
+        let is_spent = |segment: &Segment| {
             let [start_s, end_s] = [segment.times.start, segment.times.end].map(decoded_s);
             kept.iter().any(|it| it.start + MARGIN_S < start_s && end_s + MARGIN_S < it.end)
         };
-        self.segments.extract_if(.., is_spent).for_each(|it| _ = fs::remove_file(it.path));
+        let unspent = self.segments.iter().filter(|it| !is_spent(it));
+        let needed = unspent.map(|it| (it.key, it.times.start)).chain([(key, time)]);
+        let needed = Vec::from_iter(needed.map(|(key, start)| key.max(start - MAX_GROUP)..start));
+        let is_unneeded = |it: &mut Segment| {
+            is_spent(it) && !needed.iter().any(|times| times.contains(&it.times.start))
+        };
+        self.segments.extract_if(.., is_unneeded).for_each(|it| _ = fs::remove_file(it.path));
         self.folder.prepare(self.segments.iter().map(|it| it.bytes).sum())?;
         let folder = self.folder.path();
         if let Some(setup) = self.setup {
@@ -181,7 +193,7 @@ impl Writer {
         let path = folder.join(format!("{time}.{SEGMENT}"));
         self.open = Some(File::create(&path)?);
         self.syncer.add(folder);
-        self.segments.push(Segment { path, times: time..time, bytes: 0 });
+        self.segments.push(Segment { path, times: time..time, bytes: 0, key });
         self.append(&Vec::from_iter(self.untimed.iter().flat_map(|it| it.1.iter().copied())))
     }
 

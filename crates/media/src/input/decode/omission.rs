@@ -1,0 +1,23 @@
+//! Finds in ffmpeg's log that it has left out part of an input, after which it still exits with 0.
+
+use super::command::is_live;
+
+/// What demuxers and protocols say of an input that ends before its stated length.
+const CUT_SHORT: [&str; 2] = ["partial file", "Stream ends prematurely"];
+
+/// What a line of the log says has been left out of the input with this name, if anything.
+pub fn told_by(line: &str, name: &str) -> Option<String> {
+    if let Some((_, text)) = line.split_once("[warning] New ") {
+        let kind =
+            ["video", "audio"].into_iter().find(|it| text.starts_with(&format!("{it} stream")))?;
+        return Some(format!(
+            "a track of {kind} begins part way through the input, and was left out"
+        ));
+    }
+    // A live input has no length, and may end with any error.
+    let (_, text) = line.split_once("[error] ").filter(|_| !is_live(name))?;
+    let is_of_reading = text.strip_prefix(name).is_some_and(|it| it.starts_with(": "))
+        || text.starts_with("Error during demuxing");
+    (is_of_reading || CUT_SHORT.iter().any(|it| text.contains(it)))
+        .then(|| format!("the input breaks off before its end ({})", text.trim()))
+}
