@@ -7,6 +7,9 @@ const WASM_URL = new URL("../generated/panorelay.wasm?no-inline", import.meta.ur
 /** If it cannot be loaded, that is tried again after this long. */
 const RELOAD_MS = 2000;
 
+/** A worker is ended this long after its viewer, so that it can tell the relay. */
+const FAREWELL_MS = 500;
+
 /** The folder that holds the relay's pages, which a proxy may have put under a path. */
 export function relayUrl(given: string, page: string): URL {
   const notAnAddress = new Blocked(`The relay "${given}" is not an http or https address.`);
@@ -39,7 +42,7 @@ export function startWorker(
     const worker = new Worker(trusted().createScriptURL(url));
     // An exception in a running worker has a message, and a failure to load has none.
     worker.onerror = ({ message }) => void (message || onBlocked(forbidden));
-    signal.addEventListener("abort", () => worker.terminate());
+    signal.addEventListener("abort", () => setTimeout(() => worker.terminate(), FAREWELL_MS));
     return worker;
   } catch (error) {
     throw new Blocked(error instanceof TypeError ? UNTRUSTED : forbidden);

@@ -126,6 +126,10 @@ export type NetCommand =
   /** Download nothing for as long as the call is in this take. */
   | { type: "suspend"; take: number }
   | { type: "resume" }
+  /** Tell the relay that the viewer has left. If the thread lives on, it then joins again. */
+  | { type: "leave" }
+  /** The thread is about to be ended. */
+  | { type: "stop" }
   | { type: "room"; input: RoomInput }
   | { type: "snapshot"; request: SnapshotRequest }
   | { type: "input"; input: { replay: ReplayCommand } }
@@ -160,6 +164,8 @@ export type DecodeCommand =
   | { type: "listen"; port: MessagePort; relay: string }
   /** A hidden page needs no pictures. */
   | ({ type: "look"; isHidden: boolean } & Viewport & Course)
+  /** The canvas has lost its picture, so one that stands must be decoded again. */
+  | { type: "redo" }
   /** The page is done with one picture of this take, and returns its memory. */
   | { type: "taken"; take: number | undefined; buffers: ArrayBuffer[] };
 

@@ -3,7 +3,14 @@
 import { cleanInvitation, cleanText } from "./clean";
 import decodeScript from "./decode/worker?script";
 import { loadModule, relayUrl, startWorker } from "./loading";
-import type { DecodeCommand, DecodeEvent, Invitation, NetCommand, NetEvent } from "./messages";
+import type {
+  Credentials,
+  DecodeCommand,
+  DecodeEvent,
+  Invitation,
+  NetCommand,
+  NetEvent,
+} from "./messages";
 import netScript from "./net/worker?script";
 import { Blocked } from "./policy";
 import type { Subject } from "./replay/types";
@@ -25,6 +32,8 @@ export interface Variant {
 export class Threads {
   net: Thread<NetCommand> | undefined;
   decoder: Thread<DecodeCommand> | undefined;
+  /** The token that the viewer is in by, and its latest ticket. */
+  seat: Credentials | undefined;
   private tickets: TicketStore | undefined;
   private readonly causes: { workers?: string; module?: string; dial?: string } = {};
   private isLost = false;
@@ -48,6 +57,7 @@ export class Threads {
       this.net = this.spawn(netScript, (event: NetEvent) => this.onNetEvent(event));
       this.decoder = this.spawn(this.variant?.decodeScript ?? decodeScript, this.onEvent);
       this.decoder.postMessage({ type: "listen", port: port2, relay: invitation.relay }, [port2]);
+      this.life.addEventListener("abort", () => this.net?.postMessage({ type: "stop" }));
       void this.join(invitation, port1);
     } catch (error) {
       if (!(error instanceof Blocked)) throw error;
@@ -63,13 +73,17 @@ export class Threads {
 
   private spawn<Event>(script: string, listener: (event: Event) => void): Worker {
     const worker = startWorker(script, this.life, (cause) => this.setCause("workers", cause));
-    worker.onmessage = ({ data }) => listener(data);
+    worker.onmessage = ({ data }) => this.life.aborted || listener(data);
     return worker;
   }
 
   private async join(invitation: Invitation, port: MessagePort): Promise<void> {
     this.tickets = new TicketStore(invitation.call, this.life);
     const credentials = this.tickets.credentials(invitation.token ?? "");
+    const onHide = () => this.net?.postMessage({ type: "leave" });
+    window.addEventListener("pagehide", onHide, { signal: this.life });
+    // A viewer that is handed another's seat needs its own token only once that seat is refused.
+    this.net?.postMessage({ type: "token", credentials });
     const module = await loadModule(
       this.life,
       (cause) => {
@@ -85,7 +99,7 @@ export class Threads {
         type: "join",
         module,
         invitation: { ...invitation, replay: this.variant?.replay },
-        credentials,
+        credentials: this.seat ?? credentials,
         port,
       },
       [port],
@@ -99,6 +113,7 @@ export class Threads {
     }
     if (event.type === "cause") this.causes.dial = event.cause;
     if (event.type === "status") this.isLost = event.status === "lost";
+    if (event.type === "ticket") this.seat = event;
     this.tickets?.onEvent(event);
     this.onEvent(event);
   }

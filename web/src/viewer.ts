@@ -9,7 +9,14 @@ import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
 import type { Level, Limits, Take } from "./media";
-import { type DecodeEvent, type Invitation, type Link, type NetEvent, NO_LINK } from "./messages";
+import {
+  type Credentials,
+  type DecodeEvent,
+  type Invitation,
+  type Link,
+  type NetEvent,
+  NO_LINK,
+} from "./messages";
 import { Room } from "./room/room";
 import type { RoomInput } from "./room/types";
 import { Snapshot } from "./snapshot";
@@ -64,9 +71,9 @@ export class Viewer {
   fixedLimits: Partial<Limits> = {};
 
   private readonly events = new EventTarget();
-  private readonly life = new AbortController();
+  protected readonly life = new AbortController();
   protected readonly threads: Threads;
-  private readonly surface: Surface | undefined;
+  protected readonly surface: Surface | undefined;
   private netStatus: NetStatus = "connecting";
   private readonly hasVideo: boolean;
   private obstacle: Obstacle | undefined;
@@ -217,11 +224,23 @@ export class Viewer {
 
   /** Leaves the call, and frees all that it held. */
   close(): void {
+    if (!this.life.signal.aborted) this.threads.net?.postMessage({ type: "leave" });
+    this.handOver();
+  }
+
+  /** @internal Goes on as the participant that another viewer was. Call it right after the constructor. */
+  takeOver(seat: Credentials | undefined): void {
+    this.threads.seat = seat;
+  }
+
+  /** @internal Frees all that it held without leaving the call, and returns its seat for the next viewer. */
+  handOver(): Credentials | undefined {
     this.life.abort();
     this.discard();
     this.sound = false;
     this.leaveHeadset();
     this.pendingSnapshot?.fail("the viewer is closed");
+    return this.threads.seat;
   }
 
   /** A page that is shown in a headset may count as hidden. */

@@ -36,6 +36,9 @@ pub struct Outline {
     pub takes: Vec<SavedTake>,
     /// Whether every take is over.
     pub ended: bool,
+    /// The takes that the viewer may know of, and that are no part of it any more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deleted: Vec<TakeId>,
 }
 
 /// One take of an [`Outline`].

@@ -51,6 +51,8 @@ pub enum Input {
     /// The user controls the recording that is played.
     #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
     Replay(Command),
+    /// The user leaves the call.
+    Leave,
     /// The deadline has come.
     Wake,
 }

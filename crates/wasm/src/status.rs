@@ -1,6 +1,7 @@
 //! What to tell the user about the call, from what the viewer has reported.
 
 use panorelay_client::viewer::Output;
+use panorelay_client::viewer::replay::ReplayEvent;
 use panorelay_proto::access::{EXPIRED, Withdrawal};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Reason;
@@ -142,7 +143,9 @@ impl StatusTracker {
             // The frames that were in the jitter buffer follow the word that the call has ended.
             Output::Picture(_) | Output::Waiting if self.status == Status::Ended => {}
             Output::Picture(_) if self.is_out => {}
-            Output::Admitted(_) | Output::Unit(_) => self.is_out = false,
+            Output::Admitted(_) | Output::Unit(_) | Output::Replay(ReplayEvent::Served(true)) => {
+                self.is_out = false
+            }
             Output::Picture(_) => {
                 (self.status, self.picture_at) = (Status::Live, now);
                 self.lost_at = now + self.frame_interval + NEXT_PICTURE_TIMEOUT;

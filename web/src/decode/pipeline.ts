@@ -156,12 +156,21 @@ export class Pipeline {
 
   /** Drops the pictures under way and closes the decoders, until the next offer. */
   rest(): void {
-    for (const job of this.jobs) this.drop(job);
-    this.due = this.delivered = undefined;
+    this.abandon();
     this.entries.clear();
     this.showing.clear();
     this.pool.close();
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now());
+  }
+
+  /** Drops the pictures under way, and begins none until the next offer. */
+  protected abandon(): void {
+    this.begunFrame = Math.min(
+      this.begunFrame,
+      (this.jobs[0]?.frame ?? Number.POSITIVE_INFINITY) - 1,
+    );
+    for (const job of this.jobs) this.drop(job);
+    this.due = this.delivered = undefined;
   }
 
   private drop(job: Job): void {

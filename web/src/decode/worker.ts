@@ -77,6 +77,9 @@ function onCommand({ data: command }: MessageEvent<DecodeCommand>): void {
       isHidden = command.isHidden;
       break;
     }
+    case "redo":
+      pipeline?.rest();
+      break;
     case "take":
       begin(command.take);
       break;

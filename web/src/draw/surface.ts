@@ -45,6 +45,11 @@ export class Surface {
     return this.renderer?.levels ?? new Map();
   }
 
+  /** The frame that the canvas shows of the present take, if any. */
+  get frame(): number | undefined {
+    return this.gl.isContextLost() ? undefined : this.renderer?.frame;
+  }
+
   /** The detail that the canvas can show, across the longer side of a view. */
   pixelsPerDeg(fov: Fov): number {
     const side = Math.max(this.canvas.clientWidth, this.canvas.clientHeight, 1);

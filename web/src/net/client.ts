@@ -57,6 +57,7 @@ export type Input =
   | { room: RoomInput }
   | { snapshot: SnapshotRequest }
   | { replay: ReplayCommand }
+  | "leave"
   | "wake";
 
 /** What the viewer has the browser do, or tells it. */

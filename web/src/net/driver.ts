@@ -10,6 +10,7 @@ import {
   type NetEvent,
   NO_LINK,
 } from "../messages";
+import { speechOf } from "../replay/speech";
 import type { NetStatus, Reason } from "../status";
 import { Client, type Endpoint, type Input, type Memory, type Micros, type Output } from "./client";
 import { type Connection, Dialer } from "./dialer";
@@ -42,6 +43,8 @@ export class Driver {
   private units: Unit[] = [];
   /** The frame that the decoders are at work on. They get its units, and its ancestors, at once. */
   private nextFrame = 0;
+  /** Those of the take as it is sent. */
+  private pace = { fps: 1, speed: 1 };
   private status: NetStatus = "connecting";
   /** The token in use, and the latest that the page has given. */
   private token = "";
@@ -92,6 +95,7 @@ export class Driver {
         this.step((now) => this.input(now, { snapshot: command.request }));
         break;
       case "input":
+        if ("speed" in command.input.replay) this.pace.speed = command.input.replay.speed;
         this.step((now) => this.input(now, command.input));
         break;
       case "throttle":
@@ -103,8 +107,16 @@ export class Driver {
         this.renewToken();
         break;
       case "suspend":
-        this.suspendedTake = command.take;
+        // A replay numbers its takes afresh at each join, so it can only try again.
+        if (!this.invitation.replay) this.suspendedTake = command.take;
         this.leave(SUSPEND_MS);
+        break;
+      case "leave":
+        this.sayFarewell();
+        break;
+      case "stop":
+        if (this.client) this.leave(0);
+        clearTimeout(this.joinTimer);
         break;
       case "resume":
         this.suspendedTake = undefined;
@@ -138,8 +150,17 @@ export class Driver {
     this.client = undefined;
     this.setStatus("connecting");
     this.post({ type: "link", link: NO_LINK });
+    if (this.invitation.replay) this.post({ type: "replay", event: { served: false } });
     clearTimeout(this.joinTimer);
     this.joinTimer = setTimeout(() => this.join(), forMs);
+  }
+
+  /** The connections stay open for now, since closing one discards what it has yet to send. */
+  private sayFarewell(): void {
+    this.call((client) => client.input(clock(), "leave").filter((it) => it.type === "send"));
+    this.client = undefined;
+    clearTimeout(this.joinTimer);
+    this.joinTimer = setTimeout(() => this.leave(0), RESTART_MS);
   }
 
   /** A ticket is tied to the token that got it, so a viewer that is in keeps its old token. */
@@ -231,6 +252,7 @@ export class Driver {
         const { type, bytes, ...take } = output;
         this.units = [];
         this.nextFrame = 0;
+        this.pace.fps = take.fps;
         this.decoders.postMessage({ type, take });
         break;
       }
@@ -248,7 +270,7 @@ export class Driver {
         this.post(output);
         break;
       case "unit":
-        if (output.track === SOUND) this.post({ type: "sound", unit: output });
+        if (output.track === SOUND) this.onSound(output);
         else if (this.units.push(output) >= MAX_UNSENT || output.frame <= this.nextFrame)
           this.postMedia();
         break;
@@ -257,6 +279,18 @@ export class Driver {
         this.postMedia({ frame: output.frame, dueMs: sharedNowMs(), levels: output.levels });
         this.post({ type: "due", frame: output.frame });
     }
+  }
+
+  /** A replay's clock waits for each frame's sound, and leaves its voices their time. */
+  private onSound(unit: Unit): void {
+    this.post({ type: "sound", unit });
+    if (!this.invitation.replay) return;
+    const { fps, speed } = this.pace;
+    const { holdS, lastsS } = speechOf(unit.bytes, speed / fps);
+    const ms = (seconds: number) => Math.round((1000 * seconds) / speed);
+    this.input(clock(), {
+      replay: { sound: [unit.frame, { holdMs: ms(holdS), lastsMs: ms(lastsS) }] },
+    });
   }
 
   private dial(conn: number, endpoint: Endpoint): void {

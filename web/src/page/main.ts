@@ -21,6 +21,7 @@ const ATTRIBUTES = [
   "guide",
   "video",
   "recording",
+  "take",
   "at",
   "yaw",
   "pitch",

@@ -10,7 +10,7 @@ import style from "./controls.css?inline";
 import markup from "./controls.html?raw";
 import type { Gap } from "./timeline";
 import { Replay } from "./viewer";
-import { clock, NOTICES, span } from "./words";
+import { clock, IN_CALL_NOTICES, NOTICES, span } from "./words";
 
 /** How far the keys J and L go, and the arrow keys on the time line. A live call is left this far behind. */
 const JUMP_S = 10;
@@ -27,7 +27,7 @@ export function replayOn(
   const recording = element.getAttribute("recording");
   if (!recording) return new Replay(canvas, { ...invitation, recording: "live", at: -JUMP_S });
   const [at, paused] = [number("at"), element.hasAttribute("paused")];
-  const replay = new Replay(canvas, { ...invitation, recording, at, paused });
+  const replay = new Replay(canvas, { ...invitation, recording, take: number("take"), at, paused });
   replay.eye.gaze = gaze(number("yaw"), number("pitch"));
   return replay;
 }
@@ -53,7 +53,7 @@ export function bindReplay(
   bindMoment(find(player, "#moment"), element.getAttribute("link"), replay, toast);
   showHolds(find(player, ".hold"), replay);
   announceBreaks(replay, toast);
-  return element.getAttribute("recording") ? NOTICES : {};
+  return element.getAttribute("recording") ? NOTICES : IN_CALL_NOTICES;
 }
 
 function bindButtons(player: HTMLElement, replay: Replay): void {
@@ -150,7 +150,8 @@ function bindMoment(button: HTMLElement, link: string | null, replay: Replay, to
       replay.eye.gaze,
     ];
     const moment = {
-      at: replay.currentTime.toFixed(3),
+      take: replay.moment.take ?? 0,
+      at: replay.moment.atS.toFixed(3),
       yaw: yawDeg.toFixed(),
       pitch: pitchDeg.toFixed(),
     };

@@ -58,6 +58,8 @@ export class ReplayPipeline extends Pipeline {
     const [, , , , deliver] = this.given;
     const picture = !this.isStillUndrawn && this.still?.takeNews();
     if (!picture) return;
+    // A softer picture that is still under way would replace this one for good.
+    this.abandon();
     this.isStillUndrawn = true;
     deliver({ ...picture, dueMs: sharedNowMs() });
   }

@@ -4,50 +4,33 @@ import type { Unit } from "../media";
 import { type Channels, type OpusDecoder, openOpusDecoder, type Packet } from "../opus";
 import { packetsOf } from "../sound";
 import { stretch } from "../stretch";
+import { PACKET_S, type Spoken, speechOf } from "./speech";
 
 const RATE_HZ = 48_000;
-const PACKET_S = 0.02;
-/** Sound is decoded this far ahead of the picture, and begins anew if the two are so far apart. */
+/** Sound is decoded this far ahead of the picture. */
 const AHEAD_S = 0.25;
-/** The two highest bits of an entry's length say what it is. `crates/media/src/voices` has the format. */
-const ENTRY = { kinds: 0xc000, voice: 0x8000, headerBytes: 10 };
+/** It begins anew once the two are this far apart, by a mean in which each frame has this weight. */
+const DRIFT = { maxS: 0.07, weight: 0.2 };
+/** The most packets that wait for a decoder. One unit may have seconds of a voice. */
+const MAX_UNDECODED = 4096;
 /** A voice that lacks more packets than this in a row has paused. */
 const MAX_MISSING = 5;
-
-/** 20 ms of somebody's voice, and when it was spoken, in seconds after its frame. */
-export interface Spoken {
-  readonly speaker: number;
-  readonly index: number;
-  readonly afterS: number;
-  readonly bytes: Uint8Array;
-}
-
-export function voicesOf(unit: Uint8Array): Spoken[] {
-  const [view, voices] = [new DataView(unit.buffer, unit.byteOffset, unit.length), [] as Spoken[]];
-  for (let at = 4; at + 2 <= unit.length; ) {
-    const [word, start] = [view.getUint16(at), at + 2];
-    at = start + (word & ~ENTRY.kinds);
-    const bytes = unit.subarray(start + ENTRY.headerBytes, at);
-    if ((word & ENTRY.kinds) !== ENTRY.voice || bytes.length === 0) continue;
-    const afterS = view.getInt16(start + 8) / 1000 - PACKET_S;
-    voices.push({
-      speaker: view.getUint32(start),
-      index: view.getUint32(start + 4),
-      afterS,
-      bytes,
-    });
-  }
-  return voices;
-}
 
 /** One stretch of playing: where sound goes, how fast, and when the take's start would have been heard. */
 interface Run {
   readonly output: GainNode;
   readonly speed: number;
   readonly originS: number;
+  /** The frame at which it began. */
+  readonly first: number;
+  /** How much longer than recorded the frames that have been decoded stand: all, and those before each. */
+  heldS: number;
+  readonly heldBefore: Map<number, number>;
+  /** How far the picture is behind. */
+  driftS: number;
 }
 
-/** The camera's sound, or one voice. Packet `n` is heard `n` times 20 ms into the take. */
+/** The camera's sound, or one voice. Packet `n` is heard `n` times 20 ms after the run's origin. */
 class Stream {
   private decoder: OpusDecoder | undefined;
   /** A packet that waits for the next, since a low voice's period can be found only in two. */
@@ -63,15 +46,15 @@ class Stream {
 
   push(packet: Packet): void {
     if (!this.decoder?.isOpen)
-      this.decoder = openOpusDecoder(this.channels, 1 / PACKET_S, (...it) => this.play(...it));
+      this.decoder = openOpusDecoder(this.channels, MAX_UNDECODED, (...it) => this.play(...it));
     this.decoder.push(packet);
   }
 
   /** A voice goes on by its speaker's clock, and after a pause starts where it reached the camera. */
-  pushVoice({ index, afterS, bytes }: Spoken, frameS: number): void {
+  pushVoice({ index, afterS, bytes }: Spoken, frameS: number, earliestS: number): void {
     const step = index - this.last.index;
     if (step <= 0 && step > -1 / PACKET_S) return;
-    const spoken = Math.round((frameS + Math.max(afterS, -AHEAD_S / 2)) / PACKET_S);
+    const spoken = Math.round((frameS + Math.max(afterS, earliestS)) / PACKET_S);
     const goesOn =
       step > 0 && step <= MAX_MISSING && spoken - this.last.number < AHEAD_S / PACKET_S;
     const number = goesOn ? this.last.number + step : Math.max(spoken, this.last.number + 1);
@@ -115,6 +98,8 @@ export class Soundtrack {
   private run: Run | undefined;
   /** By speaker. The camera is -1. */
   private readonly streams = new Map<number, Stream>();
+  /** By frame, when its voices end, in frames. A run that begins before that needs its unit. */
+  private readonly ends = new Map<number, number>();
   /** The first frame whose sound has not been decoded. */
   private next = 0;
 
@@ -135,21 +120,39 @@ export class Soundtrack {
 
   /** Notes that a frame is shown now, of a take that is played at `fps`, which is `speed` times its own. */
   onShown(frame: number, fps: number, speed: number): void {
-    for (const old of this.units.keys()) if (old < frame) this.units.delete(old);
+    for (const old of this.units.keys()) {
+      if ((this.ends.get(old) ?? old) >= frame) continue;
+      this.units.delete(old);
+      this.ends.delete(old);
+    }
     const { context } = this;
     if (context?.state !== "running") return;
     const originS = context.currentTime + PACKET_S - frame / fps;
-    if (!this.run || Math.abs(originS - this.run.originS) > AHEAD_S) {
-      this.stop();
-      this.run = { output: new GainNode(context), speed, originS };
-      this.run.output.connect(context.destination);
+    if (this.run) {
+      const { heldBefore, heldS, driftS } = this.run;
+      const apartS = originS - this.run.originS - (heldBefore.get(frame) ?? heldS) / speed;
+      heldBefore.delete(frame - 1);
+      this.run.driftS += DRIFT.weight * (apartS - driftS);
+      if (Math.abs(apartS) > AHEAD_S || Math.abs(this.run.driftS) > DRIFT.maxS) this.stop();
+    }
+    if (!this.run) {
+      const output = new GainNode(context);
+      output.connect(context.destination);
+      this.run = {
+        output,
+        speed,
+        originS,
+        first: frame,
+        heldS: 0,
+        heldBefore: new Map(),
+        driftS: 0,
+      };
+      const earlier = [...this.units.keys()].filter((it) => it < frame).sort((a, b) => a - b);
+      for (const old of earlier) this.decode(old, speed / fps, this.run);
     }
     this.next = Math.max(this.next, frame);
-    for (; this.next <= frame + Math.ceil(AHEAD_S * fps); this.next++) {
-      const unit = this.units.get(this.next);
-      if (!unit) break;
-      this.decode(unit, (this.next * speed) / fps, this.run);
-    }
+    while (this.next <= frame + Math.ceil(AHEAD_S * fps) && this.units.has(this.next))
+      this.decode(this.next++, speed / fps, this.run);
   }
 
   /** Falls silent at once, until the next frame is shown. */
@@ -164,15 +167,25 @@ export class Soundtrack {
   clear(): void {
     this.stop();
     this.units.clear();
+    this.ends.clear();
   }
 
-  private decode(unit: Uint8Array, frameS: number, run: Run): void {
+  private decode(frame: number, intervalS: number, run: Run): void {
+    const unit = this.units.get(frame);
+    if (!unit) return;
     const streamOf = (speaker: number) => {
       const stream = this.streams.get(speaker) ?? new Stream(speaker < 0 ? 2 : 1, run);
       this.streams.set(speaker, stream);
       return stream;
     };
-    for (const packet of packetsOf(unit)) streamOf(-1).push(packet);
-    for (const voice of voicesOf(unit)) streamOf(voice.speaker).pushVoice(voice, frameS);
+    const [{ voices, holdS, lastsS }, { heldS }] = [speechOf(unit, intervalS), run];
+    for (const { number, bytes } of packetsOf(unit))
+      streamOf(-1).push({ number: number + Math.round(heldS / PACKET_S), bytes });
+    const earliestS = frame === run.first ? 0 : -AHEAD_S / 2;
+    for (const voice of voices)
+      streamOf(voice.speaker).pushVoice(voice, frame * intervalS + heldS, earliestS);
+    if (holdS === 0) this.ends.set(frame, frame + lastsS / intervalS);
+    run.heldBefore.set(frame, heldS);
+    run.heldS += holdS;
   }
 }

@@ -66,6 +66,15 @@ export class Timeline {
     );
   }
 
+  /** The frame that is so far into a take. For a take that has been deleted, it is the start of the next. */
+  placeIn(take: number, timeS: number): Place | undefined {
+    const entry = this.takes.find((it) => it.take.id === take);
+    if (!entry)
+      return this.placeAt(this.takes.find((it) => it.take.id > take)?.startS ?? this.durationS);
+    const atS = Math.min(Math.max(timeS, 0), entry.endS - entry.startS) + ROUNDING_S;
+    return { take, frame: Math.floor(atS * entry.take.fps) };
+  }
+
   /** The saved frame that follows one, or that comes before it. */
   beside({ take, frame }: Place, way: 1 | -1): Place | undefined {
     const runs = this.takes.flatMap((it) =>

@@ -23,7 +23,6 @@ export interface Place {
 export interface Position extends Place {
   readonly isLoading: boolean;
   readonly isAtEnd: boolean;
-  readonly isServed: boolean;
   readonly missing: {
     readonly frames: { readonly start: number; readonly end: number };
     readonly is_lost: boolean;
@@ -31,6 +30,9 @@ export interface Position extends Place {
 }
 
 export type ReplayCommand =
-  { seek: [take: number, frame: number] } | { paused: boolean } | { speed: number };
+  | { seek: [take: number, frame: number] }
+  | { paused: boolean }
+  | { speed: number }
+  | { sound: [frame: number, { holdMs: number; lastsMs: number }] };
 
-export type ReplayEvent = { outline: Outline } | { position: Position };
+export type ReplayEvent = { outline: Outline } | { position: Position } | { served: boolean };

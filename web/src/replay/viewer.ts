@@ -5,7 +5,8 @@ import type { DecodeEvent, Invitation, NetEvent } from "../messages";
 import { packetsOf } from "../sound";
 import type { Status } from "../status";
 import { Viewer } from "../viewer";
-import { Soundtrack, voicesOf } from "./sound";
+import { Soundtrack } from "./sound";
+import { voicesOf } from "./speech";
 import { type Gap, type TakeSpan, Timeline } from "./timeline";
 import type { Outline, Place, Position, ReplayCommand } from "./types";
 import decodeScript from "./worker?script";
@@ -19,6 +20,8 @@ export interface ReplayInvitation extends Omit<Invitation, "delay" | "video"> {
   readonly recording: number | string;
   /** In seconds from its start, or from its end if negative. */
   readonly at?: number | undefined;
+  /** The number of a take from whose start `at` counts. Such a moment stays put when earlier takes change. */
+  readonly take?: number | undefined;
   readonly paused?: boolean | undefined;
 }
 
@@ -42,17 +45,26 @@ export class Replay extends Viewer {
   private position: Position | undefined;
   /** The stretches that relays have failed to send. */
   private failures: Gap[] = [];
-  private readonly wishes: { atS: number; paused: boolean; speed: number };
+  private readonly wishes: {
+    take: number | undefined;
+    atS: number;
+    paused: boolean;
+    speed: number;
+  };
   /** Whether the present Rust viewer has been told all that. Another starts after a new token. */
   private isBriefed = false;
   private wasHeard = false;
+  /** Whether any relay answers. */
+  private isServed = false;
 
   constructor(canvas: HTMLCanvasElement, invitation: ReplayInvitation) {
     const replay = subjectOf(invitation.recording);
     super(canvas, { ...invitation, video: true }, { decodeScript, wasmUrl, replay });
     this.isInCall = replay === "live";
-    const { at = 0, paused } = invitation;
-    this.wishes = { atS: areFinite("at", at) ? at : 0, paused: Boolean(paused), speed: 1 };
+    const { take, at = 0, paused } = invitation;
+    this.wishes = { take, atS: areFinite("at", at) ? at : 0, paused: Boolean(paused), speed: 1 };
+    const redo = () => this.threads.decoder?.postMessage({ type: "redo" });
+    canvas.addEventListener("webglcontextrestored", redo, { signal: this.life.signal });
   }
 
   /** In seconds; 0 until it is known. */
@@ -67,8 +79,14 @@ export class Replay extends Viewer {
 
   set currentTime(timeS: number) {
     if (!areFinite("currentTime", timeS)) return;
-    this.wishes.atS = Math.max(timeS, 0);
+    [this.wishes.take, this.wishes.atS] = [undefined, Math.max(timeS, 0)];
     this.goTo(this.timeline.placeAt(timeS));
+  }
+
+  /** @internal The `take` and `at` that open this frame. */
+  get moment(): { take: number | undefined; atS: number } {
+    const entry = this.timeline.takes.find((it) => it.take.id === this.place?.take);
+    return { take: entry?.take.id, atS: this.currentTime - (entry?.startS ?? 0) };
   }
 
   get paused(): boolean {
@@ -131,7 +149,10 @@ export class Replay extends Viewer {
   /** It stays `live` through seeks and pauses, for as long as a relay answers. */
   override get status(): Status {
     const status = super.status;
-    return this.position?.isServed && ["connecting", "lost"].includes(status) ? "live" : status;
+    if (!this.isServed || !["connecting", "lost"].includes(status)) return status;
+    if (this.position) return "live";
+    // Relays answer, but have long had nothing to play.
+    return status === "lost" && this.duration === 0 ? "full" : "connecting";
   }
 
   override get sound(): boolean {
@@ -146,6 +167,7 @@ export class Replay extends Viewer {
     switch (event.type) {
       case "replay":
         if ("outline" in event.event) this.onOutline(event.event.outline);
+        else if ("served" in event.event) this.isServed = event.event.served;
         else this.onPosition(event.event.position);
         this.emit("time", undefined);
         return;
@@ -155,8 +177,8 @@ export class Replay extends Viewer {
         break;
       case "due":
         // A picture that is meant to stand is not frozen.
-        if (event.frame === this.drawn.frame)
-          [this.drawn.agoMs, this.shownMs] = [0, performance.now()];
+        if (event.frame === this.surface?.frame)
+          [this.drawn, this.shownMs] = [{ frame: event.frame, agoMs: 0 }, performance.now()];
         break;
       case "room":
         // What people say and point at now has nothing to do with this picture.
@@ -174,10 +196,15 @@ export class Replay extends Viewer {
     [this.timeline, this.isComplete] = [new Timeline(outline), outline.ended];
     if (this.isBriefed || outline.takes.length === 0) return;
     this.isBriefed = true;
-    const { atS, paused, speed } = this.wishes;
+    const { take, atS, paused, speed } = this.wishes;
     this.command({ paused });
     this.command({ speed });
-    this.goTo(this.place ?? this.timeline.placeAt(atS < 0 ? this.duration + atS : atS));
+    this.goTo(
+      this.place ??
+        (take
+          ? this.timeline.placeIn(take, atS)
+          : this.timeline.placeAt(atS < 0 ? this.duration + atS : atS)),
+    );
   }
 
   private onPosition(position: Position): void {
@@ -194,6 +221,7 @@ export class Replay extends Viewer {
   private goTo(place: Place | undefined): void {
     if (!place) return;
     this.place = place;
+    this.soundtrack.stop();
     this.command({ seek: [place.take, place.frame] });
   }
 

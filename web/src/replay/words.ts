@@ -11,6 +11,14 @@ export const NOTICES: Notices = {
   },
 };
 
+/** For a viewer who has gone back in a live call. */
+export const IN_CALL_NOTICES: Notices = {
+  full: {
+    title: "You cannot go back just now",
+    text: "The server is busy, or finds nothing saved for you. This page keeps trying. Live returns to the call.",
+  },
+};
+
 /** As in `1:02:03`. */
 export function clock(seconds: number): string {
   const [minutes, pad] = [Math.floor(seconds / 60), (n: number) => String(n).padStart(2, "0")];

@@ -34,7 +34,7 @@ export const loadReplay = () => import("../replay/replay");
 
 /**
  * Attributes: `call`; `call-title`; `relay`, the page's own origin if absent; `token`; `transport`;
- * `delay`; `name`; `guide`; `video="off"`; `details`, which opens the overlay; and `recording`, with `at`,
+ * `delay`; `name`; `guide`; `video="off"`; `details`, which opens the overlay; and `recording`, with `take`, `at`,
  * `yaw`, `pitch`, `paused` and `link`. They are read when
  * the element joins a document, and `token` and `call-title` whenever they change.
  */
@@ -64,6 +64,7 @@ export class ViewerElement extends HTMLElement {
   /** Shows the live call, or a recording if it is given what plays those, in place of what it has shown. */
   private open(replay?: Awaited<ReturnType<typeof loadReplay>>): void {
     const [before, hadSound] = [this.viewer, this.viewer?.sound];
+    const seat = before?.handOver();
     this.disconnectedCallback();
     if (!this.render()) return;
     const video = this.getAttribute("video") !== "off";
@@ -78,7 +79,7 @@ export class ViewerElement extends HTMLElement {
       token: this.getAttribute("token") ?? undefined,
       transport: transport === "websocket" || transport === "webtransport" ? transport : undefined,
       delay: this.getAttribute("delay") === "shortest" ? "shortest" : "auto",
-      name: this.getAttribute("name") ?? undefined,
+      name: before?.room.presence.name ?? this.getAttribute("name") ?? undefined,
       guide: this.hasAttribute("guide"),
       video,
     } as const;
@@ -100,6 +101,8 @@ export class ViewerElement extends HTMLElement {
       else if (viewer.room.isRecorded) this.openReplay();
     };
     if (before) {
+      viewer.takeOver(seat);
+      if (before.room.presence.hand) viewer.room.raiseHand(true);
       viewer.eye.gaze = before.eye.gaze;
       if (hadSound) this.find("#sound").click();
       this.focus();

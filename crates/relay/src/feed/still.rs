@@ -1,4 +1,4 @@
-//! Sending to a viewer whose picture stands still, as in a recording that is paused.
+//! Sending to a viewer whose picture stands still, as in a recording that is paused or waits for a frame.
 //!
 //! Nothing is due then, so nothing is planned or booked. Chains go whole, in the order of their worth.
 
@@ -6,16 +6,49 @@ use panorelay_cc::Run;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::UnitId;
+use panorelay_proto::unit::{Track, UnitId};
 use panorelay_proto::units::{Rate, Time};
 use smallvec::SmallVec;
 
-use super::Feed;
 use super::burst::Burst;
 use super::flow::Flow;
 use super::history::SendHistory;
+use super::window::PlayoutWindow;
+use super::{Feed, Strategy};
 
 impl Feed {
+    /// A feed of a recording, which sends nothing until a report asks it to.
+    pub fn for_replay(now: Time) -> Self {
+        Self { is_replay: true, ..Self::new(now, Strategy::Chain) }
+    }
+
+    /// As [`Self::wake`], but first sends the base and the sound of frames that are too late for a live call.
+    pub fn wake_playing(
+        &mut self,
+        now: Time,
+        cache: &Cache,
+        cap: Rate,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        let window =
+            cache.newest().map(|it| PlayoutWindow::new(cache, it, self.due, self.arrival(now)));
+        let flow = self.flow.as_ref().filter(|it| it.take == cache.take().id);
+        let is_lacking = |&id: &UnitId| {
+            cache.get(id).is_some()
+                && flow.is_some_and(|it| it.history.lacking_bytes(id, cache) > 0)
+        };
+        let late: Vec<_> = (window.into_iter().flat_map(|it| it.wanted..it.first))
+            .flat_map(|frame| [Track::SOUND, Track::BASE].map(|track| UnitId { track, frame }))
+            .filter(is_lacking)
+            .collect();
+        if late.is_empty() {
+            self.wake(now, cache, cap, conn, net)
+        } else {
+            self.wake_still(now, (cache, &late), cap, conn, net)
+        }
+    }
+
     /// Goes on to a take that has the same units under another number, with all that is known of the link.
     pub fn renumber(&mut self, now: Time, take: &Take) {
         if let Some(flow) = &mut self.flow {

@@ -12,8 +12,12 @@ panorelay_proto::params! {
         keep_for: TimeDelta = TimeDelta::ms(10_000),
         /// The most that one shard keeps of what it has read. Beyond it newcomers are sent elsewhere.
         max_bytes: usize = 1 << 30,
-        /// The most reads that one shard has under way.
+        /// The most reads of the relay's own disk that one shard has under way.
         max_reads: usize = 8,
+        /// The most reads of the archive or of other relays that a relay has under way.
+        max_remote_reads: usize = 32,
+        /// Frames that a read has not brought after this long are said to be out of reach, until they come.
+        read_patience: TimeDelta = TimeDelta::ms(5000),
         /// After a seek, the tiles around the gaze go before the next frames for as long as this.
         sharpen_for: TimeDelta = TimeDelta::ms(700),
     }

@@ -89,7 +89,11 @@ impl Replays {
                 session.on_report(conn, report, cx);
             }
             Event::Message(message)
-                if !is_in_call || matches!(message, Message::Replay(_) | Message::Gauge) =>
+                if !is_in_call
+                    || matches!(
+                        message,
+                        Message::Replay(_) | Message::Gauge | Message::Snapshot(_)
+                    ) =>
             {
                 if let Err(refusal) = self.on_message(conn, message, cx) {
                     cx.refuse(conn, refusal);
@@ -123,6 +127,7 @@ impl Replays {
                 }
                 _ => return Err(misbehaved("a viewer may send only cues, with rising numbers")),
             },
+            (Message::Snapshot(request), _) => session.ask_snapshot(conn, request, cx),
             (Message::Gauge, _) => cx.net.send(conn, Message::Estimate { rate: session.rate() }),
             (Message::Move(constraints), Some(recording)) => {
                 cx.net.send(conn, assignment(recording, &constraints, false, cx.shard)?);
@@ -185,7 +190,17 @@ impl Replays {
                 if let Some(account) = &session.account {
                     self.usage.add(cx.now, account.clone(), sent as u64);
                 } else if let Some(live) = viewers.sessions.get_mut(&conn) {
-                    live.meter.counts.bytes += sent as u64;
+                    let subscribers = viewers.by_call.get(&live.call);
+                    let is_live = subscribers.is_some_and(|it| it.is_live());
+                    let is_over = live.meter.has_call(cx.now, is_live) == Some(false)
+                        || subscribers.is_some_and(|it| it.has_ended());
+                    // A stay ends with its call. Who plays on after that plays a recording.
+                    if let Some(take) = session.take.filter(|_| is_over) {
+                        let viewer = cx.shard.config.authority.viewer(&session.applicant.token);
+                        self.usage.add(cx.now, (live.call.clone(), take, viewer), sent as u64);
+                    } else {
+                        live.meter.counts.bytes += sent as u64;
+                    }
                 }
             }
         }
@@ -276,11 +291,9 @@ fn inform(
     if before.as_ref().is_some_and(|it| Arc::ptr_eq(it, &recording)) {
         return Ok(());
     }
-    let outline = recording.outline(&allowed(conn, session, viewers, cx));
-    let mut earlier_takes = session.outline.iter().flat_map(|it| &it.takes);
-    if (outline.takes.is_empty() && outline.ended && !is_in_call)
-        || earlier_takes.any(|it| recording.take(it.take.id).is_none())
-    {
+    let mut outline = recording.outline(&allowed(conn, session, viewers, cx));
+    outline.deleted = session.deleted_from(&recording);
+    if outline.takes.is_empty() && ((outline.ended && !is_in_call) || !outline.deleted.is_empty()) {
         // A newcomer believes one relay alone only if it is told when to ask again.
         let retry_ms = Some(params().idle_timeout.as_ms() as u32);
         let gone = Refusal::new(Reason::Ended, "the recording has been deleted, or never existed");

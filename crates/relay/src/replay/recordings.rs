@@ -35,7 +35,7 @@ impl Recording {
                 takes.push(SavedTake { take: manifest.take.clone(), saved, began_ms });
             }
         }
-        Outline { takes, ended }
+        Outline { takes, ended, deleted: Vec::new() }
     }
 }
 

@@ -30,6 +30,9 @@ pub(super) struct Segment {
     /// The saved frames that the read under way seeks, and those that the last one sought.
     seeking: Option<FrameSet>,
     sought: Option<FrameSet>,
+    /// When the read under way began, and whether it is still at the relay's own disk.
+    asked_at: Time,
+    is_at_disk: bool,
     is_lost: bool,
     /// When to read it again, because saved frames were not found.
     retry_at: Option<Time>,
@@ -57,6 +60,7 @@ pub(super) struct Segments {
 #[derive(Default)]
 struct Room {
     bytes: usize,
+    /// Those of the relay's own disk, which must not wait for an archive that hangs.
     reads: usize,
     requests: Vec<ReplayRequest>,
 }
@@ -87,6 +91,7 @@ impl Segments {
         let Some(segment) = self.by_take.get_mut(key).and_then(|it| it.get_mut(&first)) else {
             return;
         };
+        self.room.reads -= usize::from(std::mem::take(&mut segment.is_at_disk));
         segment.units.merge(units);
         let sizes = segment.units.0.values().flatten().map(|unit| unit.header.size as usize);
         let before = std::mem::replace(&mut segment.bytes, sizes.sum());
@@ -101,7 +106,7 @@ impl Segments {
         let lacks = |frame| segment.get(UnitId { track: Track::BASE, frame }).is_none();
         segment.retry_at = sought.iter().any(lacks).then(|| now + params().refresh_interval);
         (segment.sought, segment.is_lost) = (Some(sought), is_lost);
-        self.room.reads -= 1;
+        self.room.reads -= usize::from(std::mem::take(&mut segment.is_at_disk));
     }
 
     /// Drops what has long not been used. Near the limit, it drops all that is not in use now.
@@ -137,7 +142,8 @@ impl TakeSegments<'_> {
             if segment.sought.as_ref() != Some(&saved)
                 || segment.retry_at.is_some_and(|at| at <= self.now)
             {
-                segment.seeking = Some(saved);
+                (segment.seeking, segment.asked_at, segment.is_at_disk) =
+                    (Some(saved), self.now, true);
                 room.reads += 1;
                 room.requests.push(ReplayRequest::Read(self.stored.clone(), range));
             }
@@ -157,12 +163,18 @@ impl TakeSegments<'_> {
                 carrier = id.frame;
             }
             let is_saved = self.stored.manifest.saved.contains(id.frame);
-            let segment = self.want(carrier);
+            let (now, segment) = (self.now, self.want(carrier));
             let Some(unit) = segment.get(id) else {
                 let was_sought =
                     segment.sought.as_ref().is_some_and(|it| it.contains(id.frame) || !is_saved);
-                let is_lost = segment.is_lost;
-                return Err(if was_sought { Lack::Absent { is_lost } } else { Lack::Pending });
+                let is_overdue =
+                    segment.seeking.is_some() && now - segment.asked_at > params().read_patience;
+                let is_lost = was_sought && segment.is_lost;
+                return Err(if was_sought || is_overdue {
+                    Lack::Absent { is_lost }
+                } else {
+                    Lack::Pending
+                });
             };
             next = unit.header.parent.map(|frame| UnitId { frame, ..id });
             chain.push(unit.clone());

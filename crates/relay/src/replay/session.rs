@@ -7,7 +7,9 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::replay::{Cue, Outline, ReplayMessage, Subject};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Datagram, Due, RelayHeartbeat, Report, View};
+use panorelay_proto::wire::{
+    Datagram, Due, Message, RelayHeartbeat, Report, SnapshotRequest, View,
+};
 
 use super::playhead::Playhead;
 use super::recordings::Recording;
@@ -16,9 +18,13 @@ use super::still;
 use super::usage::Account;
 use crate::config::TICK;
 use crate::context::Context;
-use crate::feed::{Feed, Strategy};
+use crate::feed::Feed;
 use crate::limits::RateLimit;
 use crate::params::session::params;
+use crate::snapshot::{SnapshotQueue, SnapshotSender};
+
+/// An outline names at most so many deleted takes, the latest first.
+const MAX_DELETED: usize = 64;
 
 /// Who asks to play what.
 pub(crate) struct Applicant {
@@ -47,8 +53,12 @@ pub(super) struct ReplaySession {
     pub is_told_to_leave: bool,
     pub messages: RateLimit,
     pub cue: Option<Cue>,
+    /// The take that was cued when the recording was last looked up.
+    cued_before: Option<TakeId>,
     playhead: Option<Playhead>,
     feed: Feed,
+    snapshots: SnapshotQueue,
+    snapshot: Option<Box<SnapshotSender>>,
     view: View,
     due: Option<Due>,
     /// What the viewer was last told cannot be sent, and under which cue.
@@ -72,8 +82,11 @@ impl ReplaySession {
             is_told_to_leave: false,
             messages: RateLimit::new(now, params().message_burst),
             cue: None,
+            cued_before: None,
             playhead: None,
-            feed: Feed::new(now, Strategy::Chain),
+            feed: Feed::for_replay(now),
+            snapshots: SnapshotQueue::new(now),
+            snapshot: None,
             view: View::default(),
             due: None,
             obstacle: None,
@@ -81,6 +94,22 @@ impl ReplaySession {
             reports: RateLimit::new(now, params().report_burst),
             bytes: RateLimit::new(now, TICK),
         }
+    }
+
+    /// The takes that the viewer knows of, and that a `recording` which has just been looked up lacks. Another
+    /// relay may have told it of a new take first, so a cue counts only if it is older than the lookup.
+    pub fn deleted_from(&mut self, recording: &Recording) -> Vec<TakeId> {
+        let cued = std::mem::replace(&mut self.cued_before, self.cue.map(|it| it.take));
+        let told = self.outline.iter().flat_map(|outline| {
+            outline.takes.iter().map(|it| it.take.id).chain(outline.deleted.iter().copied())
+        });
+        let mut deleted = Vec::new();
+        for take in cued.into_iter().chain(told).filter(|&it| recording.take(it).is_none()) {
+            if deleted.len() < MAX_DELETED && !deleted.contains(&take) {
+                deleted.push(take);
+            }
+        }
+        deleted
     }
 
     /// Whether the viewer wants media from here.
@@ -109,6 +138,9 @@ impl ReplaySession {
             start.holds.retain(|id| id.track.is_essential());
         }
         self.feed.on_report(cx.now, &report);
+        if self.snapshot.take_if(|it| it.is_overdue(cx.now)).is_some() {
+            cx.net.send(conn, Message::SnapshotSize { bytes: 0 });
+        }
         let is_quiet = cx.now - self.sent_at >= params().heartbeat_interval;
         if is_quiet || !report.active || report.start.is_some() {
             self.sent_at = cx.now;
@@ -116,6 +148,12 @@ impl ReplaySession {
             let heartbeat = RelayHeartbeat { answers, live: true, ..RelayHeartbeat::default() };
             cx.net.send_datagram(conn, Datagram::Heartbeat(heartbeat));
         }
+    }
+
+    /// Begins a snapshot, from the frames around the playhead.
+    pub fn ask_snapshot(&mut self, conn: ConnId, request: SnapshotRequest, cx: &mut Context<'_>) {
+        self.snapshot =
+            self.snapshots.ask(conn, request, self.playhead.as_ref().map(|it| &it.cache), cx);
     }
 
     /// Sends a burst. Unlike a live feed it keeps even its base within `cap`, and waits while any tile would.
@@ -154,12 +192,19 @@ impl ReplaySession {
         if cap < cache.base_rate() || !cx.shard.pacer.has_room_for_tiles(now) {
             return None;
         }
-        let sent = if due.has_shown {
-            self.feed.wake(now, cache, cap, conn, cx.net)
+        let mut sent = if due.has_shown {
+            self.feed.wake_playing(now, cache, cap, conn, cx.net)
         } else {
             let wanted = still::wanted(due.frame, &self.view, self.feed.rate().min(cap), cache);
             self.feed.wake_still(now, (cache, &wanted), cap, conn, cx.net)
         };
+        if let Some((_, next)) = self.snapshots.next(Some(cache), cx) {
+            self.snapshot = Some(next);
+        }
+        if let Some(snapshot) = &mut self.snapshot {
+            sent += snapshot.send(now, self.feed.rate().min(cap), sent, conn, cx.net);
+            self.snapshot.take_if(|it| it.is_done());
+        }
         if sent > 0 {
             self.sent_at = now;
             self.bytes.spend(now, cap.time_for(sent));

@@ -40,7 +40,7 @@ pub enum ReplayRequest {
 pub enum ReplayAnswer {
     /// A recording's takes in order, or why they are not known. One that does not exist has none.
     Found(RecordingName, Result<Vec<Arc<StoredTake>>, String>),
-    /// Some of what a read has found.
+    /// Some of what a read has found. The first says that it is done with the relay's own disk, and may be empty.
     Units(Key, Frame, TrackUnits),
     /// A read is over, with whether every holder has answered about the frames that it did not find.
     Read(Key, Frame, bool),

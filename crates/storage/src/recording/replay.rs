@@ -12,6 +12,7 @@ use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_reader::{Copies, Finding, Listing, Request, Task};
 use panorelay_relay::params::replay::params;
 use panorelay_relay::{RecordingName, ReplayAnswer, ReplayRequest, Shard, StoredTake};
+use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
 use super::archive::{Archive, Threads};
@@ -49,6 +50,8 @@ struct Sources {
     disk: Option<SpareReads>,
     archive: Option<Archive>,
     cluster: ClusterAccess,
+    /// Limits the reads of the archive and of other relays, which may hang.
+    remote_reads: Semaphore,
 }
 
 impl ReplayService {
@@ -62,6 +65,7 @@ impl ReplayService {
             disk: store.map(|it| SpareReads::new(it.index())),
             archive,
             cluster,
+            remote_reads: Semaphore::new(params().max_remote_reads),
         });
         Ok(Self { sources, threads: Arc::new(Threads::start()?) })
     }
@@ -104,7 +108,17 @@ impl Sources {
         if let Some(disk) = self.disk.as_ref().filter(|_| is_trusted) {
             let patience = clock::duration(params().refresh_interval);
             hand_on(disk.read(key.clone(), sought.clone(), patience).await, &mut sought);
+        } else {
+            hand_on(Vec::new(), &mut sought);
         }
+        if !is_lacking(&sought) {
+            return tell(ReplayAnswer::Read(key, frames.start, true));
+        }
+        // The shard asks again for as long as anyone wants the frames.
+        let patience = clock::duration(params().read_patience);
+        let Ok(_permit) = tokio::time::timeout(patience, self.remote_reads.acquire()).await else {
+            return tell(ReplayAnswer::Read(key, frames.start, false));
+        };
         if let Some(archive) = self.archive.as_ref().filter(|_| is_trusted && is_lacking(&sought)) {
             match archive.read_stretch(&key, &sought).await {
                 Ok(found) => hand_on(found, &mut sought),

@@ -34,7 +34,7 @@ impl Clock {
         }
     }
 
-    /// The newest frame that is due and `has_come`, with its time. It stops a clock that has long had none.
+    /// The next frame, if it is due and `has_come`, with its time. It stops a clock that has long waited for it.
     pub fn poll(
         &mut self,
         now: Time,
@@ -46,8 +46,8 @@ impl Clock {
             *self = Self::Standing(next, now);
             return None;
         }
-        let timed = (0..).map(|step: Frame| (next + step, at + interval * f64::from(step)));
-        timed.take_while(|&(_, at)| at <= now).filter(|&(frame, _)| has_come(frame)).last()
+        // A late frame delays the rest, since two that are shown at once would be drawn as one.
+        (at <= now && has_come(next)).then(|| (next, at.max(now - interval * 0.5)))
     }
 
     /// The clock that runs on from a frame which was due `at` this time, if a `saved` one follows.
@@ -73,10 +73,12 @@ mod tests {
     }
 
     #[test]
-    fn a_late_frame_gives_way_to_the_next_and_no_frame_is_shown_early() {
+    fn a_late_frame_is_waited_for_and_no_frame_is_shown_early() {
         let mut clock = Clock::Running(10, at(0));
-        assert_eq!(clock.poll(at(39), INTERVAL, |frame| frame > 10), None);
-        assert_eq!(clock.poll(at(41), INTERVAL, |frame| frame > 10), Some((11, at(40))));
+        assert_eq!(clock.poll(at(-1), INTERVAL, |_| true), None);
+        assert_eq!(clock.poll(at(5), INTERVAL, |_| true), Some((10, at(0))));
+        assert_eq!(clock.poll(at(41), INTERVAL, |frame| frame > 10), None);
+        assert_eq!(clock.poll(at(100), INTERVAL, |_| true), Some((10, at(80))));
     }
 
     #[test]

@@ -11,16 +11,18 @@ use panorelay_proto::units::Time;
 use serde::Serialize;
 
 use self::player::Player;
-pub use self::player::{Command, Position};
+pub use self::player::{Command, Pace, Position};
 
 /// What a viewer tells its program of the recording that it plays.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub enum ReplayEvent {
-    /// The recording is known, or has grown.
+    /// The recording is known, or has changed.
     Outline(Outline),
     /// The replay has moved, or has stopped.
     Position(Position),
+    /// Whether any relay answers. At first none does.
+    Served(bool),
 }
 
 #[derive(Default)]
@@ -30,5 +32,8 @@ pub(super) struct Replay {
     cued: Vec<ConnId>,
     /// What the program was last told.
     position: Option<Position>,
+    is_served: bool,
     shown_at: Time,
+    /// When part of a unit last came.
+    pub fed_at: Option<Time>,
 }

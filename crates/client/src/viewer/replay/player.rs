@@ -1,14 +1,21 @@
 //! Where a replay is in its recording, and how the user's commands and the clock move that.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use panorelay_proto::recording::FrameSet;
 use panorelay_proto::replay::{Cue, Missing, Outline, SavedTake, lead_frames};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
+
+/// A take's last frame stands at least this long, since the next take discards what is still being decoded.
+const LAST_FRAME: TimeDelta = TimeDelta::ms(200);
+/// A frame whose sound has not come this long after the clock stopped is taken to have none.
+const SOUND_TIMEOUT: TimeDelta = TimeDelta::ms(3000);
 
 /// What the user does to a replay. Nothing is shown until the first seek.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -20,6 +27,18 @@ pub enum Command {
     Paused(bool),
     /// Plays so many times as fast.
     Speed(u8),
+    /// Says that a frame's sound has come, and how long it takes. Only a program that plays sound does.
+    Sound(Frame, Pace),
+}
+
+/// The time that the voices which a frame carries take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Pace {
+    /// How much longer than its interval the frame stands, for what was said while the camera was away.
+    pub hold_ms: u32,
+    /// How long after the frame's start the last of them ends.
+    pub lasts_ms: u32,
 }
 
 /// What a replay is doing.
@@ -34,8 +53,6 @@ pub struct Position {
     pub is_loading: bool,
     /// Whether it shows the last frame of a recording that is over.
     pub is_at_end: bool,
-    /// Whether any relay answers.
-    pub is_served: bool,
     /// The frames that it has stopped at, because no relay can send them.
     pub missing: Option<Missing>,
 }
@@ -47,9 +64,60 @@ pub(super) struct Playing {
     pub take: Take,
     pub clock: Clock,
     shown: Option<Frame>,
+    /// The frames whose sound has come, from the one that is shown on.
+    sounds: BTreeMap<Frame, Pace>,
+    /// The last frame that was played since the user's last command, and when it and all voices are over.
+    played: Option<(Frame, Time)>,
+    /// Whether the clock stands at the last saved frame, which is not over yet.
+    is_finishing: bool,
 }
 
 impl Playing {
+    fn new(cue: Cue, take: Take, clock: Clock) -> Self {
+        Self {
+            cue,
+            take,
+            clock,
+            shown: None,
+            sounds: BTreeMap::new(),
+            played: None,
+            is_finishing: false,
+        }
+    }
+
+    fn stop_at(&mut self, now: Time, frame: Frame) {
+        (self.clock, self.played, self.is_finishing) = (Clock::Standing(frame, now), None, false);
+    }
+
+    /// Whether a frame's sound is yet to come. Nothing says which frames have any, so it goes by those before.
+    fn awaits_sound(&self, now: Time, frame: Frame) -> bool {
+        !self.sounds.contains_key(&frame)
+            && self.sounds.range(..frame).next().is_some()
+            && !matches!(self.clock, Clock::Standing(_, since) if now - since > SOUND_TIMEOUT)
+    }
+
+    /// Plays a frame that was due `at` this time, and moves the clock on to the next that is `saved`.
+    fn play(&mut self, now: Time, (frame, at): (Frame, Time), saved: &FrameSet) {
+        let interval = self.take.frame_interval();
+        let pace = self.sounds.get(&frame).copied().unwrap_or_default();
+        let [hold, lasts] = [pace.hold_ms, pace.lasts_ms].map(|ms| TimeDelta::ms(ms.into()));
+        let own_end = at + (interval + hold).max(lasts).max(LAST_FRAME);
+        let over_at = match self.played {
+            Some((last, over_at)) if last == frame => over_at,
+            earlier => earlier.map_or(own_end, |(_, over_at)| over_at.max(own_end)),
+        };
+        let next = Clock::after((frame, at + hold), interval, saved);
+        self.played = Some((frame, over_at));
+        self.is_finishing = next.is_none() && now < over_at;
+        self.clock = next.unwrap_or(Clock::Standing(frame, now));
+        self.sounds.retain(|&it, _| it >= frame);
+    }
+
+    /// Whether a frame has been played to its end, with all voices so far.
+    fn has_finished(&self, now: Time, frame: Frame) -> bool {
+        self.played.is_some_and(|(last, over_at)| last == frame && over_at <= now)
+    }
+
     /// Since when the clock has stood at the frame that is shown.
     pub fn still_since(&self) -> Option<Time> {
         let Clock::Standing(frame, since) = self.clock else { return None };
@@ -69,16 +137,24 @@ pub(super) struct Player {
 }
 
 impl Player {
-    /// Keeps an outline, and returns whether it is news. A relay's may be older than another's.
-    pub fn on_outline(&mut self, outline: &Outline) -> bool {
+    /// Takes in an outline, and returns the one that holds now if that is news. A relay's may be older than another's.
+    pub fn on_outline(&mut self, outline: Outline) -> Option<Outline> {
+        if !outline.takes.iter().all(|it| it.take.is_valid()) {
+            return None;
+        }
         let progress =
             |it: &Outline| (it.takes.iter().map(|take| take.saved.len()).sum::<usize>(), it.ended);
-        let is_news = outline.takes.iter().all(|it| it.take.is_valid())
-            && self.outline.as_ref().is_none_or(|known| progress(known) < progress(outline));
-        if is_news {
-            self.outline = Some(outline.clone());
+        let Some(known) = &mut self.outline else {
+            return Some(self.outline.insert(outline).clone());
+        };
+        let count = known.takes.len();
+        known.takes.retain(|it| !outline.deleted.contains(&it.take.id));
+        if progress(known) < progress(&outline) {
+            *known = outline;
+        } else if known.takes.len() == count {
+            return None;
         }
-        is_news
+        Some(known.clone())
     }
 
     pub fn obey(&mut self, now: Time, command: Command) {
@@ -89,12 +165,15 @@ impl Player {
                 self.is_paused = is_paused;
                 if let Some((playing, here)) = self.playing.as_mut().zip(here).filter(|_| is_paused)
                 {
-                    playing.clock = Clock::Standing(here.frame, now);
+                    playing.stop_at(now, here.frame);
                 }
             }
             Command::Speed(speed) => {
                 self.speed = speed;
                 here.inspect(|here| self.seek(now, here.take, here.frame));
+            }
+            Command::Sound(frame, pace) => {
+                self.playing.iter_mut().for_each(|it| _ = it.sounds.insert(frame, pace));
             }
         }
     }
@@ -106,30 +185,35 @@ impl Player {
         {
             self.seek(now, take, frames.end);
         }
-        let Playing { cue, mut clock, ref take, shown } = *self.playing.as_ref()?;
-        let ([SavedTake { saved, .. }, later @ ..], interval) =
-            (self.takes_from(cue.take), take.frame_interval())
-        else {
+        let cue = self.playing.as_ref()?.cue;
+        let playing = self.playing.as_mut()?;
+        let [SavedTake { saved, .. }, later @ ..] = takes_from(&self.outline, cue.take) else {
+            self.seek(now, cue.take, 0);
             return None;
         };
-        let mut timed = clock.poll(now, interval, &has_come);
+        let mut clock = playing.clock;
+        let is_whole = |frame| has_come(frame) && !playing.awaits_sound(now, frame);
+        let mut timed = clock.poll(now, playing.take.frame_interval(), is_whole);
         let still =
             Some(clock.frame()).filter(|&it| matches!(clock, Clock::Standing(..)) && has_come(it));
         if let Some(frame) = still.filter(|_| !self.is_paused) {
-            if let Some(next) = later.first().filter(|_| shown == still && frame + 1 >= saved.end())
-            {
+            let is_over = frame + 1 >= saved.end() && playing.has_finished(now, frame);
+            if let Some(next) = later.first().filter(|_| is_over) {
                 self.seek(now, next.take.id, 0);
                 return None;
             }
-            let mut reserve = (frame + 1..=frame + lead_frames(take).div_ceil(2))
-                .take_while(|&it| saved.contains(it) && self.missing_at(cue.take, it).is_none());
-            timed = reserve.all(&has_come).then_some((frame, now));
+            let missing = self.missing.as_ref().filter(|it| it.take == cue.take);
+            let mut reserve =
+                (frame..=frame + lead_frames(&playing.take).div_ceil(2)).take_while(|&it| {
+                    it == frame
+                        || (saved.contains(it)
+                            && missing.is_none_or(|missing| !missing.frames.contains(&it)))
+                });
+            timed = reserve.all(is_whole).then_some((frame, now));
         }
-        if let Some(timed @ (frame, _)) = timed {
-            clock = Clock::after(timed, interval, saved).unwrap_or(Clock::Standing(frame, now));
-        }
-        let (playing, frame) = (self.playing.as_mut()?, timed.map(|(frame, _)| frame).or(still));
-        (playing.clock, playing.shown) = (clock, frame.or(shown));
+        let frame = timed.map(|(frame, _)| frame).or(still);
+        (playing.clock, playing.shown) = (clock, frame.or(playing.shown));
+        timed.inspect(|&timed| playing.play(now, timed, saved));
         self.missing.take_if(|it| it.take == cue.take && has_come(it.frames.end.saturating_sub(1)));
         frame
     }
@@ -138,19 +222,26 @@ impl Player {
         let playing = self.playing.as_ref()?;
         let (take, is_still) = (playing.cue.take, playing.still_since().is_some());
         let (frame, stands) = match playing.clock {
-            Clock::Standing(frame, _) => (frame, true),
+            Clock::Standing(frame, _) => (frame, !playing.is_finishing),
             Clock::Running(next, _) => (playing.shown.unwrap_or(next), false),
         };
         let is_at_end = is_still
+            && stands
             && self.outline.as_ref()?.ended
-            && matches!(self.takes_from(take), [last] if frame + 1 >= last.saved.end());
+            && matches!(takes_from(&self.outline, take), [last] if frame + 1 >= last.saved.end());
         let missing = self.missing_at(take, frame).filter(|_| stands && !is_still).cloned();
         let is_loading = stands && missing.is_none() && !(is_still && self.is_paused) && !is_at_end;
-        Some(Position { take, frame, is_loading, is_at_end, is_served: true, missing })
+        Some(Position { take, frame, is_loading, is_at_end, missing })
     }
 
+    /// In place of a take that has been deleted, it goes to the start of the next, or else to the end.
     fn seek(&mut self, now: Time, take: TakeId, frame: Frame) {
-        let [SavedTake { take: recorded, saved, .. }, ..] = self.takes_from(take) else { return };
+        let takes = self.outline.as_ref().map_or(&[][..], |it| &it.takes);
+        let place = (takes.iter().find(|it| it.take.id == take).zip(Some(frame)))
+            .or(takes.iter().find(|it| it.take.id > take).zip(Some(0)))
+            .or(takes.last().map(|it| (it, it.saved.end())));
+        let Some((SavedTake { take: recorded, saved, .. }, frame)) = place else { return };
+        let take = recorded.id;
         let frame = saved.next_from(frame).unwrap_or(saved.end().saturating_sub(1));
         let (speed, clock) = (self.speed.max(1), Clock::Standing(frame, now));
         let number = TakeId(self.playing.as_ref().map_or(1, |it| it.cue.number.0 + 1));
@@ -162,18 +253,18 @@ impl Player {
                 && frame.checked_sub(it.clock.frame()).is_some_and(|by| by <= lead_frames(&sent))
         };
         match self.playing.as_mut().filter(is_step) {
-            Some(playing) => playing.clock = clock,
-            None => self.playing = Some(Playing { cue, take: sent, clock, shown: None }),
+            Some(playing) => playing.stop_at(now, frame),
+            None => self.playing = Some(Playing::new(cue, sent, clock)),
         }
-    }
-
-    /// A take of the outline, and those that follow it.
-    fn takes_from(&self, take: TakeId) -> &[SavedTake] {
-        let takes = self.outline.as_ref().map_or(&[][..], |it| &it.takes);
-        &takes[takes.iter().position(|it| it.take.id == take).unwrap_or(takes.len())..]
     }
 
     fn missing_at(&self, take: TakeId, frame: Frame) -> Option<&Missing> {
         self.missing.as_ref().filter(|it| it.take == take && it.frames.contains(&frame))
     }
+}
+
+/// A take of an outline, and those that follow it.
+fn takes_from(outline: &Option<Outline>, take: TakeId) -> &[SavedTake] {
+    let takes = outline.as_ref().map_or(&[][..], |it| &it.takes);
+    &takes[takes.iter().position(|it| it.take.id == take).unwrap_or(takes.len())..]
 }

@@ -5,7 +5,7 @@ use panorelay_proto::replay::{self, ReplayMessage, Subject};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::clock::Clock;
-use super::{Command, Position, Replay, ReplayEvent};
+use super::{Command, Replay, ReplayEvent};
 use crate::viewer::Viewer;
 use crate::viewer::output::Output;
 use crate::viewer::params::params;
@@ -35,12 +35,13 @@ impl Viewer {
     pub(in crate::viewer) fn on_replay_message(&mut self, message: ReplayMessage) {
         let Some(Replay { player, .. }) = self.replay.as_deref_mut() else { return };
         match message {
-            ReplayMessage::Outline(outline) if player.on_outline(&outline) => {
-                self.outputs.push(Output::Replay(ReplayEvent::Outline(outline)));
+            ReplayMessage::Outline(outline) => {
+                let news = player.on_outline(outline).map(ReplayEvent::Outline);
+                self.outputs.extend(news.map(Output::Replay));
             }
             ReplayMessage::Missing(missing) => player.missing = Some(missing),
             ReplayMessage::Withheld(take, frames) => player.withheld = Some((take, frames)),
-            ReplayMessage::Outline(_) | ReplayMessage::Cue(_) => {}
+            ReplayMessage::Cue(_) => {}
         }
     }
 
@@ -91,18 +92,25 @@ impl Viewer {
             self.signaling.on_picture();
             self.outputs.push(Output::Picture(picture));
         }
-        let position =
-            replay.player.position().map(|it| Position { is_served: self.is_served(), ..it });
+        if std::mem::replace(&mut replay.is_served, self.is_served()) != replay.is_served {
+            self.outputs.push(Output::Replay(ReplayEvent::Served(replay.is_served)));
+        }
+        let position = replay.player.position();
         if std::mem::replace(&mut replay.position, position.clone()) != position {
             self.outputs.extend(position.map(|it| Output::Replay(ReplayEvent::Position(it))));
         }
     }
 
     /// A relay is suspected when its base stops. That is no fault while no more of it is wanted, nor while
-    /// the tiles of a first picture go ahead. No other relay can then prove better, so a dead edge is closed.
+    /// the tiles of a first picture go ahead, nor while the clock waits for a link on which units keep coming.
+    /// No other relay can then prove better, so a dead edge is closed.
     fn excuse_relays(&mut self, now: Time, replay: &Replay, net: &mut dyn Net) {
         let still_since = replay.player.playing.as_ref().and_then(|it| it.still_since());
-        if replay.position.as_ref().is_none_or(|it| it.missing.is_some())
+        let is_fed = replay.fed_at.is_some_and(|at| now - at < params().stall_timeout);
+        if replay
+            .position
+            .as_ref()
+            .is_none_or(|it| it.missing.is_some() || (it.is_loading && is_fed))
             || still_since.is_some_and(|since| {
                 now - since < params().failure_timeout
                     || replay.position.as_ref().is_some_and(|it| !it.is_loading)
