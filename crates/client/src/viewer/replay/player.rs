@@ -268,3 +268,56 @@ fn takes_from(outline: &Option<Outline>, take: TakeId) -> &[SavedTake] {
     let takes = outline.as_ref().map_or(&[][..], |it| &it.takes);
     &takes[takes.iter().position(|it| it.take.id == take).unwrap_or(takes.len())..]
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    fn outline(takes: &[u64], deleted: Vec<TakeId>) -> Outline {
+        let saved = |&id| SavedTake {
+            take: Take { id: TakeId(id), ..sample::take() },
+            saved: (0..90).into(),
+            began_ms: 0,
+        };
+        Outline { takes: takes.iter().map(saved).collect(), ended: true, deleted }
+    }
+
+    fn player_at(frame: Frame) -> Player {
+        let mut player = Player::default();
+        player.on_outline(outline(&[1, 2], Vec::new()));
+        player.obey(Time(0), Command::Seek(TakeId(1), frame));
+        player
+    }
+
+    fn shown(player: &mut Player, ms: i64) -> Option<Frame> {
+        player.poll(Time(0) + TimeDelta::ms(ms), |_| true)
+    }
+
+    #[test]
+    fn the_last_frame_of_a_take_stands_before_the_next_take() {
+        let mut player = player_at(89);
+        assert_eq!(
+            [0, 100, 300, 301].map(|ms| shown(&mut player, ms)),
+            [Some(89), Some(89), None, Some(0)]
+        );
+    }
+
+    #[test]
+    fn a_frame_stands_while_its_backlog_of_speech_is_heard() {
+        let mut player = player_at(0);
+        for frame in 0..90 {
+            player.obey(Time(0), Command::Sound(frame, Pace { hold_ms: 1000, lasts_ms: 0 }));
+        }
+        assert_eq!([0, 900, 1100].map(|ms| shown(&mut player, ms)), [Some(0), None, Some(1)]);
+    }
+
+    #[test]
+    fn a_deleted_take_is_left_for_the_next() {
+        let mut player = player_at(5);
+        assert_eq!(player.on_outline(outline(&[2], vec![TakeId(1)])).unwrap().takes.len(), 1);
+        shown(&mut player, 0);
+        assert_eq!(player.position().map(|it| (it.take, it.frame)), Some((TakeId(2), 0)));
+    }
+}
