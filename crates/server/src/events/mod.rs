@@ -15,6 +15,7 @@ mod outbox;
 pub mod reporter;
 mod reports;
 mod run;
+mod setting;
 mod spans;
 mod stay;
 #[cfg(test)]

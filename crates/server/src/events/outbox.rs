@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::reports::{self, Loss, Report, ReportId, Seen};
+use super::setting::ClockSetting;
 use crate::data;
 
 /// How many rows wait while the catalog is down: over an hour's of a full relay.
@@ -84,6 +85,7 @@ impl Outbox {
             return;
         }
         report.loss = std::mem::take(&mut queue.has_dropped).then_some(Loss::Reports);
+        report.setting = Some(ClockSetting::now());
         queue.last.number += 1;
         let id = queue.last;
         queue.push(Waiting { id, report });
@@ -91,6 +93,7 @@ impl Outbox {
 
     /// Gives the catalog all that waits. With nothing to give, it looks whether the catalog has gone back.
     pub async fn send(&self, store: &StoreClient) -> io::Result<()> {
+        self.drop_unprovable(store).await?;
         if self.is_empty() {
             let Queue { seen, has_dropped, .. } = *self.queue.lock();
             match reports::look(store, self.relay, seen).await? {
@@ -110,6 +113,21 @@ impl Outbox {
             queue.reports.pop_front();
             (queue.rows, queue.seen) = (queue.rows - first.report.rows(), seen);
         }
+    }
+
+    /// The folder may be a backup, and only the catalog's marks show which of its reports have been
+    /// billed. Without those they are dropped, and the next report tells of the loss.
+    async fn drop_unprovable(&self, store: &StoreClient) -> io::Result<()> {
+        let Queue { seen, last, .. } = *self.queue.lock();
+        let is_inherited = |it: &Arc<Waiting>| it.id.process != last.process;
+        let has_any = self.queue.lock().reports.front().is_some_and(is_inherited);
+        if has_any && reports::look(store, self.relay, seen).await?.is_none() {
+            tracing::error!("usage is dropped: the catalog has lost whether it was billed");
+            let mut queue = self.queue.lock();
+            queue.reports.retain(|it| !is_inherited(it));
+            queue.rows = queue.reports.iter().map(|it| it.report.rows()).sum();
+        }
+        Ok(())
     }
 
     /// Brings the folder up to date. It blocks, and holds up no sending.

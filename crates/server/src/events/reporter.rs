@@ -130,9 +130,11 @@ impl Cameras {
                 continue;
             };
             let before = earlier.remove(&name).unwrap_or_default();
-            // A relay that has restarted gets a dead camera's last frames from another's cache.
-            let has_advanced = (is_heard || ended) && before.newest != Some((take, frame));
             let is_new_take = before.newest.unzip().0 != Some(take);
+            // A new home gets a take's last frames however old they are, from a cache or from a camera
+            // that has stopped filming.
+            let may_be_old = is_new_take && f64::from(frame) > 2.0 * homes.take.fps || !is_heard;
+            let has_advanced = (!may_be_old || ended) && before.newest != Some((take, frame));
             if has_advanced && (before.live_s % LIVE_EVERY_S == 0 || is_new_take) {
                 rows.push((name.clone(), Row::Live { take, record }));
             }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::event::FinishedRecording;
 use super::log::{SPAN, Span};
+use super::setting::{ClockSetting, step_ms};
 use crate::stored;
 
 pub const PREFIX: &str = "reports/";
@@ -52,6 +53,9 @@ pub struct Report {
     pub has_more: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loss: Option<Loss>,
+    /// The setting of the clock that `time_ms` is by.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub setting: Option<ClockSetting>,
 }
 
 impl Report {
@@ -187,6 +191,9 @@ pub async fn append(
         if !is_former_whole && !marks.covers(seen) {
             report.loss = Some(Loss::Catalog { last_id: seen.last_id });
         }
+        let setting = Some(ClockSetting::now());
+        let step_ms = step_ms(std::mem::replace(&mut report.setting, setting), setting);
+        report.time_ms = report.time_ms.saturating_add_signed(step_ms);
         report.waited_ms = clock::calendar_ms().saturating_sub(report.time_ms);
         let others = marks.0.into_iter().filter(|it| it.process != id.process);
         let ids = Vec::from_iter([id].into_iter().chain(others).take(MAX_MARKS));

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::reports::{Loss, Report};
+use super::setting::{self, ClockSetting};
 
 /// Ticks that are further apart have a break between them: an outage, a change of keeper, or a step of its clock.
 const MAX_STEP_MS: u64 = 2500;
@@ -52,10 +53,12 @@ struct Witness {
     measured_ms: u64,
     /// The tick until which more of its backlog is awaited.
     awaited_until: u64,
+    setting: Option<ClockSetting>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Break {
+    began_ms: u64,
     /// Its length by the keepers' clocks, which has yet to be added to the time.
     length_ms: u64,
     settles_at: u64,
@@ -91,7 +94,12 @@ impl Timeline {
                 && self.unsealed.iter().all(|it| it.waited_ms <= MAX_STEP_MS);
             steps.extend(self.settle());
             let settles_at = self.ticks + if is_calm { 0 } else { TICKS_TO_SETTLE };
-            self.unsettled = Some(Break { length_ms: step_ms, settles_at, reports: Vec::new() });
+            self.unsettled = Some(Break {
+                began_ms: self.now_ms,
+                length_ms: step_ms,
+                settles_at,
+                reports: Vec::new(),
+            });
         } else {
             self.now_ms += step_ms;
         }
@@ -139,10 +147,12 @@ impl Timeline {
 
     /// Ends a break. It has lasted only as long as every clock that was read on both sides of it says.
     fn settle(&mut self) -> Option<Step> {
-        let Break { length_ms, mut reports, .. } = self.unsettled.take()?;
+        let Break { began_ms, length_ms, mut reports, .. } = self.unsettled.take()?;
         let excess = |(sent_ms, report): &(u64, Report)| {
             let last = self.relays.get(&report.relay?)?;
-            let own_ms = report.sent_ms().checked_sub(last.calendar_ms)?;
+            let step_ms = setting::step_ms(last.setting, report.setting);
+            let own_ms =
+                report.sent_ms().checked_sub(last.calendar_ms.saturating_add_signed(step_ms))?;
             sent_ms.checked_sub(last.sent_ms + own_ms)
         };
         let excess_ms = reports.iter().filter_map(excess).max().unwrap_or(0).min(length_ms);
@@ -157,7 +167,7 @@ impl Timeline {
             });
         }
         for (sent_ms, report) in reports {
-            self.place(sent_ms.saturating_sub(excess_ms).max(sent_ms.min(before_ms)), report);
+            self.place(sent_ms.saturating_sub(excess_ms).max(sent_ms.min(began_ms)), report);
         }
         is_restored.then_some(Step::Restored(self.now_ms))
     }
@@ -167,8 +177,9 @@ impl Timeline {
         let last_ms = self.relays.get(&relay).map_or(0, |it| it.measured_ms);
         let measured_ms = sent_ms.saturating_sub(report.waited_ms).max(last_ms);
         let awaited_until = if report.has_more { self.ticks + TICKS_BETWEEN_REPORTS } else { 0 };
-        let calendar_ms = report.sent_ms();
-        self.relays.insert(relay, Witness { calendar_ms, sent_ms, measured_ms, awaited_until });
+        let (calendar_ms, setting) = (report.sent_ms(), report.setting);
+        self.relays
+            .insert(relay, Witness { calendar_ms, sent_ms, measured_ms, awaited_until, setting });
         self.placed.push((measured_ms, report));
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::*;
 use crate::events::reports::Loss;
+use crate::events::setting::ClockSetting;
 
 const DATE_MS: u64 = 1_800_000_000_000;
 
@@ -65,7 +66,9 @@ impl Cluster {
                 for _ in 0..if self.is_cut[relay] { 0 } else { 3 + 10 * relay } {
                     let Some(first) = queue.pop_front() else { break };
                     let (waited_ms, has_more) = (date_ms - first.time_ms, !queue.is_empty());
-                    self.ledger.apply(Report { waited_ms, has_more, ..first });
+                    let setting =
+                        Some(ClockSetting { process: 1, ahead_ms: 1000 * self.skews_s[relay] });
+                    self.ledger.apply(Report { waited_ms, has_more, setting, ..first });
                 }
             }
             self.now_s += 1;
@@ -199,6 +202,17 @@ fn no_wrong_clock_is_billed_whether_it_is_a_relays_or_the_keepers() {
             (live - 45.0).abs() <= 1.5 && (watched - 45.0).abs() <= 1.5,
             "{skews_s:?}: {live}, {watched}"
         );
+    }
+}
+
+#[test]
+fn a_step_of_every_clock_at_once_splits_no_call_and_no_stay() {
+    for (at_s, step_s) in (8..30).flat_map(|at_s| [100, 3600, -100].map(|step| (at_s, step))) {
+        let mut cluster = one_call();
+        cluster.run_to(at_s).skews_s = [step_s; 3];
+        assert_eq!(types(&cluster.run_to(100).events), USUAL, "{step_s} s at {at_s}");
+        let [live, watched, _] = cluster.total();
+        assert!((live - 45.0).abs() <= 1.5 && (watched - 45.0).abs() <= 1.5, "{live}, {watched}");
     }
 }
 
