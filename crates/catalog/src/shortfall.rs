@@ -47,13 +47,39 @@ pub struct Shortfall {
 impl Shortfall {
     /// What the relays that are up and open could mend now.
     pub fn to_repair(record: &Record, roster: &Roster, replicas: usize) -> Self {
-        Self::of(record, roster, wanted(roster, RelayRecord::accepts_copies, record, replicas))
+        Self::by_region(record, roster, |it| {
+            wanted(roster, RelayRecord::accepts_copies, it, replicas)
+        })
     }
 
     /// What is short of all that the cluster could hold if every relay were up. One copy is always too few.
     pub fn to_report(record: &Record, roster: &Roster, replicas: usize) -> Self {
-        let (copies, zones) = wanted(roster, RelayRecord::is_expected, record, replicas);
-        Self::of(record, roster, (copies.max(2), zones))
+        Self::by_region(record, roster, |region| {
+            let (copies, zones) = wanted(roster, RelayRecord::is_expected, region, replicas);
+            (copies.max(2), zones)
+        })
+    }
+
+    /// Each frame is judged by the regions of its own holders, as they judge it themselves. A call may
+    /// have moved between regions, and a region may have been renamed.
+    fn by_region(
+        record: &Record,
+        roster: &Roster,
+        wanted: impl Fn(&str) -> (usize, usize),
+    ) -> Self {
+        let mut regions = BTreeMap::<&str, FrameSet>::new();
+        for (holder, frames) in record.progress.copies.iter() {
+            if let Some(relay) = roster.of_holder(holder).filter(|it| it.is_expected()) {
+                regions.entry(&relay.region).or_default().add(frames);
+            }
+        }
+        let mut all = Self::of(record, roster, (1, 1));
+        for (region, frames) in regions {
+            let here = Self::of(record, roster, wanted(region));
+            all.few_copies.add(&here.few_copies.common(&frames));
+            all.one_zone.add(&here.one_zone.common(&frames));
+        }
+        all
     }
 
     fn of(record: &Record, roster: &Roster, (wanted_copies, wanted_zones): (usize, usize)) -> Self {
@@ -94,28 +120,18 @@ impl Shortfall {
     }
 }
 
-/// How many copies, and in how many zones, the chosen relays can give a frame of a take.
-/// Copies leave its region only if it cannot hold two.
+/// How many copies, and in how many zones, the chosen relays can give a frame of a region.
+/// Copies leave the region only if it cannot hold two.
 fn wanted(
     roster: &Roster,
     is_chosen: fn(&RelayRecord) -> bool,
-    take: &Record,
+    region: &str,
     replicas: usize,
 ) -> (usize, usize) {
-    let region = region_of(take, roster);
     let chosen = roster.iter().map(|(_, record)| record).filter(|it| is_chosen(it));
     let near = chosen.clone().filter(|record| record.region == region);
     let zones: BTreeSet<_> = near.clone().map(|record| &record.zone).collect();
     (replicas.min(near.count()).max(chosen.take(2).count()), zones.len().min(2))
-}
-
-/// Where a take's copies belong. Once its region has been renamed or closed, that is where they are.
-fn region_of<'a>(take: &'a Record, roster: &'a Roster) -> &'a str {
-    if roster.iter().any(|(_, it)| it.is_expected() && it.region == take.region) {
-        return &take.region;
-    }
-    let holder = take.progress.copies.iter().find_map(|(holder, _)| roster.of_holder(holder));
-    holder.map_or(&take.region, |it| &it.region)
 }
 
 /// How many other open disks must have each frame before a closed one may go. The last copy is left to

@@ -16,7 +16,10 @@ pub fn describe(cluster: &ClusterStatus) -> (Vec<String>, &'static str) {
         true => "Recordings are safe: every saved frame has all its copies.",
         false => "Recordings are not known to be safe: take no relay or disk away yet.",
     };
-    (troubles(catalog), verdict)
+    let mut lines = troubles(catalog);
+    let silent = |member| format!("The member of etcd at {member} does not answer.");
+    lines.extend(cluster.silent_etcd.iter().map(silent));
+    (lines, verdict)
 }
 
 fn troubles(catalog: &Status) -> Vec<String> {

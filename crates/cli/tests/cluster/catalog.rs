@@ -419,6 +419,21 @@ fn recordings_are_not_called_safe_while_the_copies_of_a_relay_that_has_left_are_
 }
 
 #[test]
+fn recordings_are_not_called_safe_while_a_member_of_etcd_is_dead() {
+    let (etcd, port) = (Etcd::new(), panorelay_node::ports::reserve(1).unwrap());
+    let plan = Plan {
+        threads: 1,
+        etcd: Some(format!("{},https://127.0.0.1:{port}", etcd.url())),
+        arguments: etcd.arguments().split(' ').map(Into::into).collect(),
+        ..Plan::new(PROGRAM.into(), etcd.folder.path().join("relays"), 2)
+    };
+    let site = Site { cluster: LocalCluster::start(plan).unwrap(), etcd };
+    eventually("the catalog is clean", || site.status(0).catalog.is_some_and(|it| it.is_clean()));
+    site.status_comes_to_say(0, &format!("etcd at 127.0.0.1:{port} does not answer"));
+    assert!(!site.status(0).recordings_are_safe);
+}
+
+#[test]
 fn a_recording_relay_without_a_catalog_says_so_and_changes_nothing() {
     let folder = TempDir::new().unwrap();
     for (arguments, complaint) in [

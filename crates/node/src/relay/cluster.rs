@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join};
 use futures_util::{StreamExt, stream};
 use panorelay_catalog as catalog;
 use panorelay_catalog::admin::Overview;
@@ -40,7 +40,11 @@ pub struct ClusterStatus {
     pub lacking_copy: Vec<LoneCopy>,
     /// What the catalog says of all recordings, if the relay that was asked has one.
     pub catalog: Option<catalog::Status>,
-    /// Whether every saved frame is known to have all its copies, in as many zones as it should.
+    /// The members of etcd that do not answer the relay that was asked.
+    #[serde(default)]
+    pub silent_etcd: Vec<String>,
+    /// Whether every saved frame is known to have all its copies, in as many zones as it should, and
+    /// etcd all its members.
     pub recordings_are_safe: bool,
 }
 
@@ -141,12 +145,13 @@ impl Control {
         let mut members = self.members().to_vec();
         members.retain(|member| member.id != this.id);
         let ask = |member: Member| async move { (ask(client, &member).await, member) };
-        let mut answers: Vec<_> =
-            stream::iter(members).map(ask).buffer_unordered(AT_ONCE).collect().await;
+        let answers = stream::iter(members).map(ask).buffer_unordered(AT_ONCE).collect::<Vec<_>>();
+        let silent = OptionFuture::from(self.catalog.as_ref().map(|it| it.silent_members(TIMEOUT)));
+        let (mut answers, silent_etcd) = join(answers, silent).await;
         answers.push((self.status().await.map_err(io::Error::other), this));
         answers.sort_by_key(|(_, member)| member.id);
         let catalog = OptionFuture::from(self.catalog.as_ref().map(catalog_status)).await;
-        ClusterStatus::of(&answers, catalog)
+        ClusterStatus::of(&answers, catalog, silent_etcd.unwrap_or_default())
     }
 }
 
@@ -167,7 +172,11 @@ pub(super) async fn ask(client: &Client, member: &Member) -> io::Result<RelaySta
 }
 
 impl ClusterStatus {
-    fn of(answers: &[(io::Result<RelayStatus>, Member)], catalog: Option<catalog::Status>) -> Self {
+    fn of(
+        answers: &[(io::Result<RelayStatus>, Member)],
+        catalog: Option<catalog::Status>,
+        silent_etcd: Vec<String>,
+    ) -> Self {
         let has_other_catalog = |status: &RelayStatus| {
             let [its, ours] = [&status.recorder.catalog, &catalog].map(|it| it.as_ref()?.epoch);
             its.zip(ours).is_some_and(|(its, ours)| its != ours)
@@ -205,10 +214,12 @@ impl ClusterStatus {
             status.is_some_and(|it| it.recorder.is_registered && !it.member.draining)
         };
         let recordings_are_safe = !answered.clone().any(has_other_catalog)
+            && silent_etcd.is_empty()
             && catalog.as_ref().is_some_and(|it| it.is_clean() && it.up.iter().all(stays))
             && relays.iter().all(|relay| relay.health != Health::Starting);
         Self {
             catalog,
+            silent_etcd,
             recordings_are_safe,
             viewers: relays.iter().map(|relay| relay.viewers).sum(),
             room_mbps: relays.iter().map(|relay| relay.room_mbps).sum(),

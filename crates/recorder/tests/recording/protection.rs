@@ -149,6 +149,25 @@ fn takes_of_a_renamed_region_still_need_all_their_copies() {
 }
 
 #[test]
+fn a_take_that_moved_between_regions_is_judged_by_the_region_of_each_frame() {
+    // Relays 0 and 1 are a region of one zone. The other region has 2 and 3 in one zone, and 4 in another.
+    for homes in [[[0, 1], [2, 4]], [[2, 4], [0, 1]]] {
+        let mut site = placed(5, Redundancy::Three, |it| {
+            (it.region, it.zone) = ((it.id.0 > 1).to_string(), (it.id.0 / 2).to_string());
+        });
+        site.begin_call("tour".parse().unwrap(), &homes[0]);
+        site.run(4.0);
+        site.set_homes(&homes[1]);
+        site.record(4.0);
+        site.run(10.0);
+        assert!(is_catalog_clean(&mut site), "{homes:?}");
+        site.kill(4);
+        site.run(10.0);
+        assert!(site.overview().status().counts.frames_in_one_zone > 0, "{homes:?}");
+    }
+}
+
+#[test]
 fn a_camera_on_a_thin_uplink_reopens_a_take_that_was_ended_and_archived_for_it() {
     let mut site = Site::with_archive(3);
     site.run(9.0);

@@ -97,6 +97,14 @@ impl StoreClient {
         RUNTIME.block_on(self.transact(ops))
     }
 
+    /// The addresses of the members of etcd that cannot serve a read within this time.
+    pub async fn silent_members(&self, within: Duration) -> Vec<String> {
+        match &*self.backend {
+            Backend::Etcd(store) => store.silent_members(within).await,
+            Backend::Local(_) => Vec::new(),
+        }
+    }
+
     /// Why the latest transaction got no answer, if it got none.
     pub fn trouble(&self) -> Option<String> {
         self.trouble.borrow().clone()

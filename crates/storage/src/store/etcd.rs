@@ -3,11 +3,11 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::future::select_all;
+use futures_util::future::{join_all, select_all};
 use panorelay_store::{Applied, Op, Outcome, Revision};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::etcd_pages::Pages;
 use super::{RUNTIME, etcd_restore};
@@ -25,6 +25,7 @@ const COMPACT_EVERY: Duration = Duration::from_secs(30);
 
 pub(super) struct EtcdStore {
     session: Arc<Session>,
+    config: Config,
     _tasks: JoinSet<()>,
 }
 
@@ -54,7 +55,15 @@ impl EtcdStore {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(session.clone().keep_connected(config.clone()), RUNTIME.handle());
         tasks.spawn_on(session.clone().keep_compacting(root), RUNTIME.handle());
-        Self { session, _tasks: tasks }
+        Self { session, config: config.clone(), _tasks: tasks }
+    }
+
+    pub async fn silent_members(&self, within: Duration) -> Vec<String> {
+        let (tls, prefix) = (&self.config.tls, &self.session.prefix);
+        let probes = self.config.urls.iter().map(|url| timeout(within, probe(url, tls, prefix)));
+        let answers = self.config.urls.iter().zip(join_all(probes).await);
+        let silent = answers.filter(|(_, answer)| !matches!(answer, Ok(Ok(_))));
+        silent.filter_map(|(url, _)| Some(url.authority()?.to_string())).collect()
     }
 
     pub async fn transact(&self, ops: Vec<Op>) -> Result<Applied, String> {
