@@ -150,3 +150,35 @@ impl Cameras {
         rows
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::call::Homes;
+    use panorelay_proto::member::RelayId;
+    use panorelay_proto::recording::RecordMode;
+
+    use super::*;
+
+    fn reading(frame: Frame) -> Vec<CameraReading> {
+        let homes = Arc::new(Homes {
+            take: panorelay_proto::sample::take(),
+            epoch: 2,
+            ingest: RelayId(0),
+            second: None,
+            record: RecordMode::Off,
+            ended: false,
+            replaces: None,
+            camera: None,
+        });
+        let call = "hall".parse().unwrap();
+        vec![CameraReading { call, homes, frame: Some(frame), ended: false, is_heard: true }]
+    }
+
+    #[test]
+    fn a_new_home_calls_an_old_take_live_only_once_it_gains_a_frame() {
+        let mut cameras = Cameras::default();
+        assert!((0..3).all(|_| cameras.review(reading(900)).is_empty()));
+        assert!(matches!(cameras.review(reading(930))[..], [(_, Row::Live { .. })]));
+        assert!(matches!(Cameras::default().review(reading(20))[..], [(_, Row::Live { .. })]));
+    }
+}
