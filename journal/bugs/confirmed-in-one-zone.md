@@ -11,3 +11,5 @@
 **Test.** `homes_in_one_zone_confirm_only_what_a_second_zone_has`, `saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe`.
 
 **Cost.** With both homes in one zone, confirmation waits for the third copy. When one of only two zones fails, it waits until one of that zone's relays has timed out and no other is heard. Waiting for all of them paused saving for 3.9 s.
+
+**What was left.** A later test of the core (core-10) cut one home off from zone b, which the camera could not reach either. That home waived the second zone for good, by its own view. Now its own timeout counts for 10 s, and after that a relay is up if the catalog says so or if it is heard (`a_home_that_is_cut_off_from_the_second_zone_does_not_do_without_it`). Those 10 s are still open: one home cannot tell a cut link from a dead zone, and would need the other's word. So is a zone that has lost only etcd, once its members' leases have lapsed.

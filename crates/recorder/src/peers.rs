@@ -11,10 +11,13 @@ use panorelay_proto::machine::{ConnId, Listener, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Incarnation, Key, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::members::Members;
 use crate::params::params;
+
+/// The longest that the catalog takes to show a death, if its auditor has died too.
+const CATALOG_DELAY: TimeDelta = TimeDelta::ms(10_000);
 
 /// The frames ordered for a peer that it has not confirmed.
 #[derive(Debug, Default)]
@@ -206,6 +209,17 @@ impl Peers {
     /// Whether a relay has missed no heartbeat.
     pub fn is_heard(&self, now: Time, relay: RelayId) -> bool {
         self.all.get(&relay).is_some_and(|it| now - it.heard < params().heartbeat_interval * 2.0)
+    }
+
+    /// Whether a relay has timed out so lately that the catalog cannot yet show whether it has died.
+    pub fn has_just_failed(&self, now: Time, relay: RelayId) -> bool {
+        let is_recent = |it: &Peer| it.is_down && now - it.heard < CATALOG_DELAY;
+        self.all.get(&relay).is_some_and(is_recent) && !self.is_suspect(relay)
+    }
+
+    /// Whether a relay has said that it takes no frames.
+    pub fn is_refusing(&self, relay: RelayId) -> bool {
+        self.all.get(&relay).is_some_and(|it| it.is_refusing)
     }
 
     /// The connection on which to tell a relay something. If it has none, it is dialled.

@@ -60,7 +60,10 @@ pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
         let end = manifest.settled.saturating_sub(manifest.take.chain_frames() + 1);
         let end = take.session.as_ref().map_or(end, |session| end.min(session.from));
         // Whole stretches, so that each object is read back once.
-        frames = frames.before(end - end % stretch_frames(manifest));
+        let (ahead, round_down) =
+            (take.archived_ahead(), |end: Frame| end - end % stretch_frames(manifest));
+        let ahead = frames.common(&ahead.before(round_down(ahead.end())));
+        frames = frames.before(round_down(end)).union(&ahead);
     }
     let mut existing = manifest.saved.clone();
     existing.add(&take.held);

@@ -120,7 +120,7 @@ impl<'a> Planner<'a> {
             // No frame is waiting for its chains, so the peer may have dropped these.
             frames = frames.without(&self.take.manifest().archived.frames);
         }
-        let job = self.job(Class::Saving, to, frames)?;
+        let job = self.job(Class::Saving, to, frames.without(&self.take.archived_ahead()))?;
         self.queue.jobs.push(job);
         Some(())
     }
@@ -133,7 +133,8 @@ impl<'a> Planner<'a> {
             self.replicas.iter().filter(|it| pair.contains(&it.relay) && !pair.contains(&me))
         {
             let Some(from) = home.lacks_chains_from else { continue };
-            let mut frames = self.take.held.since(from).without(&home.has);
+            let mut frames =
+                self.take.held.since(from).without(&home.has).without(&self.take.archived_ahead());
             let before =
                 self.replicas.iter().filter(|it| it.relay < me && !pair.contains(&it.relay));
             // The home that has failed is among them, and has yet to time out.

@@ -25,14 +25,16 @@ pub(crate) fn confirmable(
     }
     let accepts = |&Member { id, .. }: &Member| match id == takes.me {
         true => takes.syncs.refusal().is_none(),
-        false => peers.is_willing(id) && !peers.is_leaving(id) && !peers.is_suspect(id),
+        false => !peers.is_refusing(id) && !peers.is_leaving(id),
     };
     let mut apart = peers.members.list.iter().filter(|it| it.region == home.region && is_apart(it));
     // A relay that has only just timed out may have gone with its whole zone. The catalog takes seconds
-    // more to show that, so until then only a relay that is heard counts as up.
-    let has_just_failed = |it: &Member| peers.is_down(it.id) && !peers.is_suspect(it.id);
-    let is_in_doubt = apart.clone().any(has_just_failed);
-    let is_up = |it: &Member| !is_in_doubt || it.id == takes.me || peers.is_heard(now, it.id);
+    // more to show that, so until then only a relay that is heard counts as up. Afterwards the catalog's
+    // word is enough, since the other home may reach a relay that this one cannot.
+    let is_in_doubt = apart.clone().any(|it| peers.has_just_failed(now, it.id));
+    let is_up = |it: &Member| {
+        !is_in_doubt && !peers.is_suspect(it.id) || it.id == takes.me || peers.is_heard(now, it.id)
+    };
     if !apart.any(|it| accepts(it) && is_up(it)) {
         return part.frames.clone();
     }

@@ -176,6 +176,17 @@ impl TakeState {
             && self.session.as_ref().is_none_or(|session| session.confirmation.awaits_end)
     }
 
+    /// The archived frames beyond a backlog that no unsaved frame can need. Live frames are saved first.
+    pub fn archived_ahead(&self) -> FrameSet {
+        let Manifest { saved, settled, take, archived, .. } = self.manifest();
+        let mut frames = FrameSet::default();
+        for run in saved.runs().filter(|run| run.start > *settled) {
+            let end = run.end.saturating_sub(take.chain_frames() + 1);
+            frames.add(&(run.start.min(end)..end).into());
+        }
+        frames.common(&archived.frames)
+    }
+
     /// The bitrate at which it grows; zero without its camera.
     pub fn bitrate(&self) -> Rate {
         let rate = Rate::of(self.frame_bytes, self.manifest.take.frame_interval());

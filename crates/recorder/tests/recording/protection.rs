@@ -29,6 +29,49 @@ fn homes_in_one_zone_confirm_only_what_a_second_zone_has() {
 }
 
 #[test]
+fn a_home_that_is_cut_off_from_the_second_zone_does_not_do_without_it() {
+    for home in 0..2 {
+        let mut site = in_two_zones();
+        site.run(2.0);
+        site.cuts.push([home, 2]);
+        site.run(25.0);
+        let saved = site.saved().len();
+        for _ in 0..1000 {
+            site.run(0.01);
+            assert!(site.on_disk(2).covers(&site.saved()), "home {home}");
+        }
+        assert!(site.saved().len() > saved + 9 * FPS, "saving has stopped");
+    }
+}
+
+#[test]
+#[should_panic(expected = "confirmed in one zone")]
+fn known_issue_frames_are_confirmed_in_one_zone_for_seconds_after_a_link_is_cut() {
+    let mut site = in_two_zones();
+    site.run(2.0);
+    site.cuts.push([1, 2]);
+    for _ in 0..1000 {
+        site.run(0.01);
+        assert!(site.on_disk(2).covers(&site.saved()), "confirmed in one zone");
+    }
+}
+
+#[test]
+fn frames_that_are_archived_ahead_of_a_backlog_leave_the_disks() {
+    let mut site = Site::with_archive(3);
+    site.run(5.0);
+    site.uplink = false;
+    site.run(5.0);
+    (site.uplink, site.backlog_bytes) = (true, 0);
+    site.run(90.0);
+    assert!(site.saved().runs().count() > 1, "there is no backlog");
+    assert!((0..3).all(|relay| site.on_disk(relay).len() < 20 * FPS), "{}", site.on_disk(0));
+    site.backlog_bytes = 20_000;
+    assert_eq!(site.record(10.0).len(), site.frames as usize);
+    assert_whole(&mut site);
+}
+
+#[test]
 fn saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe() {
     let mut site = in_two_zones();
     site.relays[2].disk.full = true;

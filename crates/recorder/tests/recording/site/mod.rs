@@ -69,6 +69,8 @@ pub struct Site {
     pub trunk: bool,
     /// Whether the uplink has room for what the second home lacks.
     pub helping: bool,
+    /// How much of its backlog the uplink has room for in each step.
+    pub backlog_bytes: usize,
     /// The relays, and perhaps the operator, that reach each other, the catalog and nobody else.
     pub apart: Vec<usize>,
     /// Pairs that do not reach each other.
@@ -189,6 +191,7 @@ impl Site {
             uplink: true,
             trunk: true,
             helping: false,
+            backlog_bytes: 20_000,
             redundancy: Redundancy::Three,
             apart: Vec::new(),
             cuts: Vec::new(),

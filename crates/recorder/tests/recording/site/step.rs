@@ -139,8 +139,9 @@ impl Site {
             self.frames += 1;
         }
         for (index, &home) in self.homes.iter().enumerate().take(if self.helping { 2 } else { 1 }) {
-            let backlog = uploader.backlog(self.now, index, STEP, 20_000);
-            sent.extend(backlog.into_iter().map(|unit| (home, unit)));
+            let room = Some(self.backlog_bytes).filter(|&it| it > 0);
+            let backlog = room.map(|it| uploader.backlog(self.now, index, STEP, it));
+            sent.extend(backlog.into_iter().flatten().map(|unit| (home, unit)));
         }
         for (home, unit) in sent.into_iter().filter(|_| self.uplink) {
             if let Some(recorder) = &mut self.relays[home].recorder {
