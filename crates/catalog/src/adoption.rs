@@ -98,18 +98,16 @@ fn merged(mut record: Record, manifest: &Manifest) -> Record {
     record
 }
 
-/// Enters a finished take, or forgets an erased one. If it has a record that is not retired, that is read instead.
+/// Enters a finished take, or its tombstone. If it has a record that is not retired, that is read instead.
 fn adopt(manifest: &Manifest, region: &str) -> Option<Op> {
     let key = manifest.key();
     let [audited, retired] = [keys::TAKES, keys::RETIRED].map(|it| keys::take(it, &key));
     let otherwise = vec![Op::Get(audited.clone())];
-    if manifest.deleted {
-        let unchanged = vec![(audited, Revision::ABSENT)];
-        return Some(Op::If { unchanged, then: vec![Op::Delete(retired)], otherwise });
-    }
+    let unchanged =
+        if manifest.deleted { vec![(audited, Revision::ABSENT)] } else { update::no_record(&key) };
     let value = encode(&merged(Record::new(&manifest.take, region), manifest));
     (value.len() <= update::MAX_RECORD_BYTES).then(|| Op::If {
-        unchanged: update::no_record(&key),
+        unchanged,
         then: vec![Op::Put(retired, value)],
         otherwise,
     })

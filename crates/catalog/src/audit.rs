@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Key};
+use panorelay_proto::recording::{FrameSet, Key, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
@@ -247,7 +247,9 @@ impl PageWork {
             && record.progress.copies.on(is_needed).is_empty()
             && record.is_replaced_by(&manifest)
         {
-            self.retirements.push(Event::Retire(manifest));
+            // A presumed end is believed from the archive only with a rank.
+            self.retirements
+                .push(Event::Retire(Manifest { rank: Some(manifest.order()), ..manifest }));
         }
     }
 

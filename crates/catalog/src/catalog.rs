@@ -5,7 +5,7 @@ mod sequence;
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{HeldTwice, Key, Manifest};
+use panorelay_proto::recording::{Extent, HeldTwice, Key, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Reply, Request, RequestId, Revision};
 
@@ -14,12 +14,13 @@ use crate::audit::{self, Auditor};
 use crate::encoding::decode;
 use crate::handover::Handover;
 use crate::interface::{CatalogError, Config, Drain, Event, Inventory, QueryId, Scope};
-use crate::job::Rank;
+use crate::job::Placement;
 use crate::lease::Lease;
 use crate::lookup::Lookup;
 use crate::params::params;
+use crate::placer::{Placed, Placer};
 use crate::progress::Progress;
-use crate::queries::{Answer, Queries};
+use crate::queries::Queries;
 use crate::registration::Registration;
 use crate::results::Results;
 use crate::roster::{DiskState, RelayRecord, Unchecked};
@@ -39,6 +40,7 @@ enum Asker {
     Auditor,
     Unentered,
     Query(QueryId),
+    Survey(QueryId),
 }
 
 #[derive(Clone, Debug)]
@@ -63,6 +65,7 @@ pub struct Catalog {
     unentered: Search,
     handover: Option<Handover>,
     queries: Queries,
+    placer: Placer,
     lease: Lease,
     auditor: Option<Auditor>,
     schedule: Schedule,
@@ -86,6 +89,7 @@ impl Catalog {
             unentered: Search::default(),
             handover: None,
             queries: Queries::default(),
+            placer: Placer::default(),
             lease: Lease::default(),
             auditor: None,
             schedule: Schedule::default(),
@@ -105,11 +109,16 @@ impl Catalog {
             Some(members.iter().filter(|it| is_upgrade || !it.is_gone()).map(|it| it.id).collect());
     }
 
+    /// Says whether disks forget the takes that the archive has, so that a rebuild does not bring those back.
+    pub fn rely_on_archive(&mut self, relies: bool) {
+        self.placer.relies_on_archive = relies;
+    }
+
     /// Enters frames that two disks hold, and what `manifest` says of their take, such as its end. The
     /// caller has checked that the receipts cover the frames. It replaces any commit of the take that still
     /// waits, and is tried until [`Event::Saved`], [`Event::TooLarge`] or a tombstone answers it.
     ///
-    /// `began` is when the take began by its camera's word. Without it, a take's rank is its number.
+    /// `began` is when the take began by its camera's word.
     pub fn commit(
         &mut self,
         now: Time,
@@ -120,11 +129,14 @@ impl Catalog {
         let job = self.writer.job(&manifest.key());
         let commit = Commit { manifest: manifest.clone(), progress: Progress::of(manifest, held) };
         (job.demands.commit, job.committed_at) = (Some(commit), now);
-        let is_unranked = job.rank == Rank::Unsought && manifest.rank.is_none();
-        if let Some(began) = began.filter(|_| is_unranked && job.attachment.is_none()) {
-            job.rank = Rank::Sought;
+        if job.placement == Placement::NotBegun
+            && manifest.lacks_place()
+            && job.attachment.is_none()
+        {
             self.last_id += 1;
-            self.queries.rank(now, QueryId(self.last_id), manifest, began);
+            let query = self.view.is_ready().then_some(QueryId(self.last_id));
+            job.placement = if query.is_some() { Placement::UnderWay } else { Placement::Over };
+            self.placer.admit(now, query, manifest, began);
         }
         if job.is_urgent(false) {
             self.schedule.hurry(now);
@@ -146,9 +158,9 @@ impl Catalog {
     }
 
     /// Replaces a take's record by a tombstone, or makes one.
-    pub fn delete(&mut self, now: Time, key: Key) -> QueryId {
+    pub fn delete(&mut self, now: Time, key: Key, extent: Extent) -> QueryId {
         let id = QueryId(self.next_id());
-        self.writer.job(&key).demands.deletions.push((id, now + params().patience));
+        self.writer.job(&key).demands.deletions.push((id, extent, now + params().patience));
         self.schedule.hurry(now);
         id
     }
@@ -246,8 +258,9 @@ impl Catalog {
     /// When [`Self::poll`] is next needed.
     pub fn deadline(&self) -> Time {
         let audit = self.auditor.as_ref().map_or(Time::NEVER, Auditor::deadline);
-        let reads = self.queries.deadline(self.is_reachable()).min(self.unentered.deadline());
-        self.sequence_deadline().min(audit).min(reads)
+        let surveys = self.is_reachable().then(|| self.placer.deadline(self.view.is_ready()));
+        let others = audit.min(self.queries.deadline()).min(surveys.unwrap_or(Time::NEVER));
+        self.sequence_deadline().min(self.unentered.deadline()).min(others)
     }
 
     /// The requests that are due. Each needs exactly one [reply](Self::on_reply).
@@ -270,8 +283,14 @@ impl Catalog {
             (self.view.memory.position.epoch.unwrap_or_default(), self.view.roster.version());
         let audit = self.auditor.as_mut().and_then(|it| it.poll(now, self.config.relay, basis));
         asked.extend(audit.map(|ops| (Asker::Auditor, vec![self.view.guarded(ops)])));
-        let queries = self.queries.poll(now, self.is_reachable());
+        let queries = self.queries.poll(now);
         asked.extend(queries.into_iter().map(|(id, ops)| (Asker::Query(id), ops)));
+        // Surveys wait for the store, so that an outage does not multiply requests.
+        if self.is_reachable() {
+            let clocks = (now, wall_clock_ms);
+            let surveys = self.placer.poll(clocks, self.view.is_ready(), &mut self.last_id);
+            asked.extend(surveys.into_iter().map(|(id, ops)| (Asker::Survey(id), ops)));
+        }
         asked.into_iter().map(|(asker, ops)| self.request(now, asker, ops)).collect()
     }
 
@@ -304,6 +323,10 @@ impl Catalog {
                 let results = results.and_then(|it| self.continuous(now, &sent, it));
                 self.absorb_query(now, id, results);
             }
+            Asker::Survey(id) => {
+                let results = results.and_then(|it| self.continuous(now, &sent, it));
+                self.absorb_survey(now, id, results.ok());
+            }
         }
         if self.view.roster.version() != roster_version {
             self.queries.outage.note_roster(&self.view.roster);
@@ -314,13 +337,25 @@ impl Catalog {
     fn absorb_query(&mut self, now: Time, id: QueryId, results: Result<&Results, CatalogError>) {
         let importing = (self.registration.may_have_unlisted_takes().then_some(self.config.relay))
             .or_else(|| self.view.roster.checking(Unchecked::Takes).pop_first());
-        match self.queries.absorb(now, id, results, &self.view, importing) {
-            Some(Answer::Listed(listing)) => self.events.push(Event::Listed(id, listing)),
-            Some(Answer::Ranked(key, rank)) => {
-                self.writer.job(&key).rank = Rank::Found(rank);
-                self.schedule.hurry(now);
-            }
-            None => {}
+        if let Some(listing) = self.queries.absorb(now, id, results, &self.view, importing) {
+            let takes = listing.iter().flat_map(|it| &it.takes);
+            self.placer.review_listed(now, takes.map(|it| &it.manifest));
+            self.events.push(Event::Listed(id, listing));
+        }
+    }
+
+    fn absorb_survey(&mut self, now: Time, id: QueryId, results: Option<&Results>) {
+        let Some(Placed { newcomer, changed }) = self.placer.absorb(now, id, results) else {
+            return;
+        };
+        if let Some(key) = newcomer {
+            self.writer.job(&key).placement = Placement::Over;
+            self.schedule.hurry(now);
+        }
+        for take in changed {
+            let key = take.key();
+            self.writer.job(&key).demands.placed = Some(take.into());
+            self.schedule.hurry(now);
         }
     }
 

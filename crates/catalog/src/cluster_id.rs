@@ -17,7 +17,7 @@ use crate::results::{Results, if_unchanged};
 use crate::roster::Roster;
 use crate::view::{Memory, Position};
 
-const KEY: &str = "cluster";
+pub(crate) const KEY: &str = "cluster";
 const FOUNDED: &str = "founded";
 /// The prefix of the calls' records.
 pub const CALLS: &str = "calls/";
@@ -80,6 +80,11 @@ pub fn get_ids() -> Vec<Op> {
 pub fn read_ids(applied: Applied) -> Result<(BTreeSet<u64>, Revision), CatalogError> {
     let results = Results::new(get_ids(), applied);
     Ok((results.value(KEY)?.unwrap_or_default(), results.revision_of(KEY)))
+}
+
+/// The ids that a transaction has read among other things.
+pub(crate) fn ids_in(results: &Results) -> BTreeSet<u64> {
+    results.value(KEY).ok().flatten().unwrap_or_default()
 }
 
 /// The transaction that stores ids in place of those with this revision.

@@ -78,6 +78,8 @@ pub struct Listing {
     pub next: Option<Key>,
     /// The relays that have an archive.
     pub with_archive: BTreeSet<RelayId>,
+    /// The ids of the cluster.
+    pub cluster: BTreeSet<u64>,
     /// Why takes or frames may be missing, if they may.
     pub warning: Option<String>,
     /// The same, if no witness has ruled that out and no operator has accepted it. Reads then fail.
@@ -100,7 +102,7 @@ pub enum Event {
     /// A commit was refused, since the take's record would grow too large. Its camera must begin a
     /// new take.
     TooLarge(Key),
-    /// The record of a take on this disk has news: a tombstone, an end, a rank or more frames.
+    /// The record of a take on this disk has news: a tombstone, an end, a place or more frames.
     Record(Found),
     /// Frames on this disk lack copies, or a second zone. It is repeated while they do.
     Repair {
@@ -150,6 +152,9 @@ pub enum CatalogError {
     /// This relay's disk gained or lost takes while it was stopped, and it has yet to enter them.
     #[error("relay {0} is still entering the takes on its disk in the catalog: try again shortly")]
     Importing(RelayId),
+    /// An expiry did not know of all frames of its take, or the take's camera is back.
+    #[error("its camera has come back, so it has not expired")]
+    Grown,
     /// The value of this key cannot be decoded.
     #[error("the catalog's entry {0} is damaged, or was written by a later release")]
     Unreadable(String),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use panorelay_proto::recording::Manifest;
+use panorelay_proto::recording::{Extent, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::Revision;
 
@@ -27,7 +27,9 @@ pub struct Demands {
     /// The relay's inbox names it.
     pub notice: bool,
     /// The deletions that wait, and when each fails.
-    pub deletions: Vec<(QueryId, Time)>,
+    pub deletions: Vec<(QueryId, Extent, Time)>,
+    /// The take with the place that it has been given.
+    pub placed: Option<Box<Manifest>>,
     /// The final manifest that the archive has.
     pub retired: Option<Manifest>,
 }
@@ -42,17 +44,18 @@ impl Demands {
         self.is_indexed |= older.is_indexed;
         self.notice |= older.notice;
         self.deletions.append(&mut older.deletions);
+        self.placed = self.placed.take().or(older.placed);
         self.retired = self.retired.take().or(older.retired);
     }
 }
 
-/// The search for a new take's rank.
+/// The search for a new take's place, for which its first commit waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Rank {
+pub enum Placement {
     #[default]
-    Unsought,
-    Sought,
-    Found(u64),
+    NotBegun,
+    UnderWay,
+    Over,
 }
 
 /// The state of a relay that a take's record names as a writer, by a write of its own present run.
@@ -69,7 +72,7 @@ pub struct Job {
     /// The record as it was last read or written, or its absence.
     pub known: Option<(Option<Record>, Revision)>,
     pub demands: Demands,
-    pub rank: Rank,
+    pub placement: Placement,
     pub attachment: Option<Attachment>,
     pub committed_at: Time,
     /// When the relay's copy first and last changed, since it was last reported.
@@ -91,8 +94,9 @@ impl Job {
     /// Whether something waits for the record to be brought up to date. Deletions need a `ready` catalog.
     pub fn is_urgent(&self, ready: bool) -> bool {
         let demands = &self.demands;
-        demands.commit.is_some() && self.rank != Rank::Sought && !self.has_fast_commit()
+        demands.commit.is_some() && self.placement != Placement::UnderWay && !self.has_fast_commit()
             || ready && !demands.deletions.is_empty()
+            || demands.placed.is_some()
             || demands.scan
             || demands.notice
     }
@@ -104,7 +108,7 @@ impl Job {
     /// Takes the demands that a write of the record can meet now.
     pub fn take_demands(&mut self, ready: bool) -> Demands {
         let mut taken = std::mem::take(&mut self.demands);
-        if self.rank == Rank::Sought {
+        if self.placement == Placement::UnderWay {
             self.demands.commit = taken.commit.take();
         }
         if !ready {

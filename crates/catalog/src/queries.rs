@@ -1,42 +1,32 @@
-//! The lookups that are under way: listings for readers, and searches for new takes' ranks.
+//! The listings that are under way.
 
 use std::collections::BTreeMap;
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::Op;
 
+use crate::cluster_id;
 use crate::interface::{CatalogError, Listing, QueryId, Scope};
 use crate::keys;
-use crate::lookup::{Lookup, MAX_PAGE, Page};
+use crate::lookup::{Lookup, Page};
 use crate::outage::{Outage, longest_wait};
 use crate::params::params;
-use crate::rank::Ranking;
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::DiskState;
 use crate::view::View;
 
 #[derive(Clone, Debug)]
-enum Purpose {
-    Listing { scope: Scope, fails_at: Time },
-    Rank(Ranking),
-}
-
-#[derive(Clone, Debug)]
 struct Query {
-    purpose: Purpose,
+    scope: Scope,
+    fails_at: Time,
     lookup: Lookup,
     /// When to ask the store. Never, while it is being asked.
     due: Time,
 }
 
-/// The outcome of a query.
-pub enum Answer {
-    Listed(Result<Listing, CatalogError>),
-    Ranked(Key, u64),
-}
+type Answer = Result<Listing, CatalogError>;
 
 /// The queries of one relay. They run side by side.
 #[derive(Clone, Debug, Default)]
@@ -47,28 +37,20 @@ pub struct Queries {
 
 impl Queries {
     pub fn list(&mut self, now: Time, id: QueryId, scope: &Scope, lookup: Lookup) {
-        let purpose = Purpose::Listing { scope: scope.clone(), fails_at: now + params().patience };
-        self.open.insert(id, Query { purpose, lookup, due: now });
+        let (scope, fails_at) = (scope.clone(), now + params().patience);
+        self.open.insert(id, Query { scope, fails_at, lookup, due: now });
     }
 
-    pub fn rank(&mut self, now: Time, id: QueryId, manifest: &Manifest, began: Time) {
-        let lookup = Lookup::new(&Scope::Call(manifest.call.clone()), None, MAX_PAGE);
-        let purpose = Purpose::Rank(Ranking::new(manifest, began));
-        self.open.insert(id, Query { purpose, lookup, due: now });
-    }
-
-    /// While the store is not `reachable`, ranks wait, so that an outage does not multiply requests.
-    pub fn deadline(&self, reachable: bool) -> Time {
-        let may_run = self.open.values().filter(|query| query.may_run(reachable));
-        may_run.map(|query| query.due).min().unwrap_or(Time::NEVER)
+    pub fn deadline(&self) -> Time {
+        self.open.values().map(|query| query.due).min().unwrap_or(Time::NEVER)
     }
 
     /// The operations of each query that is due.
-    pub fn poll(&mut self, now: Time, reachable: bool) -> Vec<(QueryId, Vec<Op>)> {
-        let due = self.open.iter_mut().filter(|(_, it)| it.due <= now && it.may_run(reachable));
+    pub fn poll(&mut self, now: Time) -> Vec<(QueryId, Vec<Op>)> {
+        let due = self.open.iter_mut().filter(|(_, it)| it.due <= now);
         due.map(|(&id, query)| {
             query.due = Time::NEVER;
-            (id, query.lookup.ops())
+            (id, [query.lookup.ops(), cluster_id::get_ids()].concat())
         })
         .collect()
     }
@@ -84,7 +66,7 @@ impl Queries {
     ) -> Option<Answer> {
         let query = self.open.get_mut(&id)?;
         query.due = now;
-        if let (Ok(read), Purpose::Listing { fails_at, .. }) = (&results, &query.purpose)
+        if let Ok(read) = &results
             && view.is_ready()
         {
             let (had_heartbeats, roster) = (query.lookup.wants_all_progress, &view.roster);
@@ -93,7 +75,7 @@ impl Queries {
             }
             let is_first_look = !had_heartbeats && self.outage.wants_heartbeats(now, roster);
             let must_wait = self.outage.is_unchecked(now, roster);
-            if is_first_look || must_wait && now < *fails_at + longest_wait() {
+            if is_first_look || must_wait && now < query.fails_at + longest_wait() {
                 query.lookup.wants_all_progress |= is_first_look;
                 query.due = if is_first_look { now } else { now + params().heartbeat * 0.2 };
                 return None;
@@ -102,14 +84,11 @@ impl Queries {
                 results = Err(CatalogError::Importing(relay));
             }
         }
-        let mut answer =
-            results.and_then(|it| query.absorb(now, it, view)).unwrap_or_else(|error| {
-                query.due = now + params().min_interval * 2.0;
-                let is_over =
-                    matches!(query.purpose, Purpose::Listing { fails_at, .. } if now >= fails_at);
-                is_over.then_some(Answer::Listed(Err(error)))
-            })?;
-        if let Answer::Listed(Ok(listing)) = &mut answer {
+        let mut answer = results.and_then(|it| query.absorb(it, view)).unwrap_or_else(|error| {
+            query.due = now + params().min_interval * 2.0;
+            (now >= query.fails_at).then_some(Err(error))
+        })?;
+        if let Ok(listing) = &mut answer {
             let lone_disk = || view.roster.lone_disk_warning().filter(|_| listing.takes.is_empty());
             let unheard = self.outage.warning(&view.roster).or_else(lone_disk);
             listing.warning = listing.warning.take().or(unheard);
@@ -120,36 +99,12 @@ impl Queries {
 }
 
 impl Query {
-    fn may_run(&self, reachable: bool) -> bool {
-        reachable || matches!(self.purpose, Purpose::Listing { .. })
-    }
-
-    fn absorb(
-        &mut self,
-        now: Time,
-        results: &Results,
-        view: &View,
-    ) -> Result<Option<Answer>, CatalogError> {
+    fn absorb(&mut self, results: &Results, view: &View) -> Result<Option<Answer>, CatalogError> {
         let page = self.lookup.absorb(results);
-        match &mut self.purpose {
-            Purpose::Listing { scope, .. } => {
-                let epoch = results.value::<Epoch>(keys::EPOCH)?.filter(|epoch| epoch.is_ready);
-                let epoch = epoch.ok_or_else(|| view.rebuilding())?;
-                Ok(page?.map(|page| Answer::Listed(listing(page, scope, &epoch, view))))
-            }
-            Purpose::Rank(ranking) => {
-                let answer =
-                    |ranking: &Ranking| Answer::Ranked(ranking.key.clone(), ranking.rank());
-                // Another relay's damaged progress must not keep this take from being saved.
-                let Ok(page) = page else { return Ok(Some(answer(ranking))) };
-                let Some(Page { mut items, next, .. }) = page else { return Ok(None) };
-                items.retain(|other| other.key != ranking.key && !other.record.deleted);
-                items.iter().for_each(|it| ranking.compare_with(now, &it.record.manifest(&it.key)));
-                self.lookup =
-                    Lookup::new(&Scope::Call(ranking.key.call.clone()), next.as_ref(), MAX_PAGE);
-                Ok(next.is_none().then(|| answer(ranking)))
-            }
-        }
+        let epoch = results.value::<Epoch>(keys::EPOCH)?.filter(|epoch| epoch.is_ready);
+        let epoch = epoch.ok_or_else(|| view.rebuilding())?;
+        let with_cluster = |listing| Listing { cluster: cluster_id::ids_in(results), ..listing };
+        Ok(page?.map(|page| listing(page, &self.scope, &epoch, view).map(with_cluster)))
     }
 }
 
@@ -170,6 +125,7 @@ fn listing(
     Ok(Listing {
         takes,
         next,
+        cluster: Default::default(),
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
         doubt: roster.doubt(scope),
         warning: epoch.warning().filter(|_| !is_later_call),

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    Archived, DiskId, Found, FrameSet, Holding, Key, Manifest, Mirrored,
+    Archived, DiskId, Extent, Found, FrameSet, Holding, Key, Manifest, Mirrored, VisitTag,
 };
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::Frame;
+use panorelay_proto::unit::{Frame, TakeId};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{json, runs};
@@ -35,6 +35,8 @@ pub struct Record {
     /// The listed copies that their holders cannot read at present.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub unreadable: Copies,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub belonging: Belonging,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -47,6 +49,17 @@ struct Ends {
     presumed_end: Option<Frame>,
     unsaved_end: Option<Frame>,
     doubted_end: Option<Frame>,
+}
+
+/// What a take has to do with its visit. The fields are those of a [`Manifest`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Belonging {
+    pub visit: Option<VisitTag>,
+    continues: Option<TakeId>,
+    follows: Option<TakeId>,
+    pub span_ms: Option<u64>,
+    pub extent: Option<Extent>,
+    pub is_end_confirmed: bool,
 }
 
 impl Ends {
@@ -84,6 +97,7 @@ impl Record {
             archive: InArchive::default(),
             deleted: false,
             unreadable: Copies::default(),
+            belonging: Belonging::default(),
             is_retired: false,
         }
     }
@@ -127,11 +141,27 @@ impl Record {
     /// The record as a manifest, whose `saved` has all that is owed.
     pub fn manifest(&self, key: &Key) -> Manifest {
         let InArchive { frames, differing, ended, reopened, erased, mirror } = self.archive.clone();
-        let archived = Archived { frames, differing, ended, reopened, erased, mirror };
+        let archived = Archived {
+            frames,
+            differing,
+            ended,
+            reopened,
+            erased,
+            mirror,
+            is_end_confirmed: false,
+        };
+        let Belonging { visit, continues, follows, span_ms, extent, is_end_confirmed } =
+            self.belonging;
         let Ends { settled, ended, presumed_end, unsaved_end, doubted_end } = self.ends;
         let mut manifest = Manifest {
             camera: key.camera,
             rank: self.rank,
+            visit,
+            continues,
+            follows,
+            span_ms,
+            extent,
+            is_end_confirmed,
             began_ms: self.began_ms,
             heard_ms: self.progress.heard_ms,
             saved: self.owed(),
@@ -173,16 +203,31 @@ impl Record {
         (self.rank, self.began_ms) = (self.rank.or(manifest.rank), merged.began_ms);
         self.progress.heard_ms = merged.heard_ms;
         self.progress.saved_by_level = merged.saved_by_level;
-        let Archived { frames, differing, ended, reopened, erased, mirror } =
+        let Archived { frames, differing, ended, reopened, erased, mirror, .. } =
             merged.archived.clone();
         self.archive = InArchive { frames, differing, ended, reopened, erased, mirror };
         let located = self.progress.copies.on(|_| true).union(self.archived());
         self.progress.saved.add(&manifest.saved.common(&located));
+        let Manifest { visit, continues, follows, span_ms, .. } = merged;
+        self.belonging = Belonging { visit, continues, follows, span_ms, ..self.belonging };
         if self.progress.saved.covers(&manifest.saved) {
             self.ends = Ends::of(&merged);
+            // A home that is new to the take does not know that its end had been presumed.
+            let is_cameras = manifest.is_closed() && !manifest.is_end_presumed();
+            self.belonging.is_end_confirmed |= is_cameras && merged.is_end_presumed();
         }
         if manifest.deleted {
-            self.delete();
+            self.delete(manifest.extent);
+        }
+    }
+
+    /// Takes what it lacks of a take's place. It obeys the deletion only of the visit that it then has.
+    pub fn place(&mut self, placed: &Manifest) {
+        self.rank = self.rank.or(placed.rank);
+        self.began_ms = self.began_ms.or(placed.began_ms);
+        self.belonging.visit = self.belonging.visit.or(placed.visit);
+        if placed.deleted && self.belonging.visit == placed.visit {
+            self.delete(placed.extent);
         }
     }
 
@@ -212,9 +257,15 @@ impl Record {
     }
 
     /// Turns it into a tombstone. Its copies stay listed until their holders have erased them.
-    pub fn delete(&mut self) {
-        self.deleted = true;
+    pub fn delete(&mut self, extent: Option<Extent>) {
+        (self.deleted, self.belonging.extent) = (true, self.belonging.extent.max(extent));
         self.writers.clear();
+    }
+
+    /// Whether a deletion would erase frames that it does not mean to. A writer's progress may have more.
+    pub fn has_outgrown(&self, extent: Extent) -> bool {
+        let Extent::Known { frames } = extent else { return false };
+        !self.deleted && (self.owed().len() > frames || !self.writers.is_empty())
     }
 
     /// Whether an archive that has `manifest`, with the frames that this calls archived, leaves the

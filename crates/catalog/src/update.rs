@@ -1,14 +1,14 @@
 //! One change to one take's record: what the record becomes, and the operations that write it.
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Key, Manifest};
+use panorelay_proto::recording::{Extent, Key, Manifest};
 use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
 use crate::interface::{CatalogError, Config, Stored};
 use crate::keys;
 use crate::progress::{Holder, Progress};
-use crate::record::Record;
+use crate::record::{Belonging, Record};
 use crate::results::{Results, put_empty};
 
 /// The most records in one transaction. It leaves each room for [`MAX_SIDE_KEYS`] more operations.
@@ -43,10 +43,11 @@ pub struct Update<'a> {
     /// The take's entry in its progress key.
     pub progress: Option<&'a Progress>,
     pub commit: Option<&'a Commit>,
-    pub rank: Option<u64>,
+    /// The take as it has been placed.
+    pub placed: Option<&'a Manifest>,
     /// Whether it will go on committing through its progress key.
     pub is_writer: bool,
-    pub deletes: bool,
+    pub deletes: Option<Extent>,
     /// The final manifest that it has put in the archive.
     pub retired: Option<&'a Manifest>,
 }
@@ -63,11 +64,13 @@ impl Update<'_> {
         {
             record.progress.merge(progress);
         }
-        if self.deletes {
-            record.delete();
+        if let Some(placed) = self.placed {
+            record.place(placed);
+        }
+        if self.deletes.is_some_and(|extent| !record.has_outgrown(extent)) {
+            record.delete(self.deletes);
         }
         if let Some(commit) = self.commit.filter(|_| !record.deleted) {
-            record.rank = record.rank.or(self.rank);
             record.progress.merge(&commit.progress);
             record.merge_manifest(&commit.manifest);
             if !commit.progress.saved.is_empty() && encode(&record).len() > MAX_COMMITTED_BYTES {
@@ -85,7 +88,7 @@ impl Update<'_> {
         }
         if self.retired.is_some_and(|manifest| record.is_replaced_by(manifest)) {
             (record.is_retired, record.progress.copies) = (true, Default::default());
-            return Ok((!record.deleted).then_some(record));
+            return Ok(Some(record));
         }
         // Any change brings a retired record back under the audit.
         record.is_retired &= old == Some(&record);
@@ -109,7 +112,7 @@ impl Update<'_> {
             !frames.is_empty()
                 || if manifest.deleted { !manifest.archived.erased } else { self.is_recovery }
         };
-        let tombstone = self.deletes.then(|| Manifest::tombstone(self.key.clone()));
+        let tombstone = self.deletes.map(|_| Manifest::tombstone(self.key.clone()));
         let manifest = (self.commit.map(|commit| &commit.manifest))
             .or(self.stored.as_ref().filter(needs_record).map(|stored| &stored.manifest))
             .or(tombstone.as_ref())?;
@@ -169,10 +172,14 @@ pub fn write(
     ops
 }
 
-/// Whether a take has been deleted, has ended or has lost a writer. The last matters since a writer's
+/// Whether a take has been placed or deleted, has ended or has lost a writer. The last matters since a writer's
 /// receipts may list a holder for frames that it has since lost or dropped.
 fn concerns_holders(key: &Key, old: &Record, new: &Record) -> bool {
-    new.deleted != old.deleted
+    let facts = |it: &Record| {
+        let Belonging { visit, extent, is_end_confirmed, .. } = it.belonging;
+        (it.deleted, it.rank, visit, extent, is_end_confirmed)
+    };
+    facts(new) != facts(old)
         || !old.writers.is_subset(&new.writers)
         || new.manifest(key).is_closed() && !old.manifest(key).is_closed()
 }

@@ -12,7 +12,7 @@ use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
 use crate::interface::{CatalogError, Config, Event, Inventory};
-use crate::job::{Attachment, Demands, Job, Rank};
+use crate::job::{Attachment, Demands, Job};
 use crate::keys;
 use crate::params::{params, spacing};
 use crate::progress::ProgressByTake;
@@ -205,10 +205,10 @@ impl Writer {
             is_found,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),
-            rank: if let Rank::Found(rank) = job.rank { Some(rank) } else { None },
+            placed: demands.placed.as_deref(),
             is_writer: (demands.commit.as_ref())
                 .map_or(job.stays_attached(turn.now), |commit| !commit.manifest.is_closed()),
-            deletes: !demands.deletions.is_empty(),
+            deletes: demands.deletions.iter().map(|&(_, extent, _)| extent).max(),
             retired: demands.retired.as_ref(),
         };
         let record = match update.apply(old.as_ref()) {
@@ -356,7 +356,8 @@ impl Writer {
                 }
                 Err(error) => {
                     let failed = std::mem::take(job).demands.deletions.into_iter();
-                    out.events.extend(failed.map(|(id, _)| Event::Deleted(id, Err(error.clone()))));
+                    out.events
+                        .extend(failed.map(|(id, ..)| Event::Deleted(id, Err(error.clone()))));
                 }
             }
         }
@@ -393,8 +394,8 @@ impl Writer {
     pub fn expire_deletions(&mut self, now: Time, error: &CatalogError, events: &mut Vec<Event>) {
         for job in self.jobs.values_mut() {
             let expired =
-                job.demands.deletions.extract_if(.., |&mut (_, fails_at)| now >= fails_at);
-            events.extend(expired.map(|(id, _)| Event::Deleted(id, Err(error.clone()))));
+                job.demands.deletions.extract_if(.., |&mut (.., fails_at)| now >= fails_at);
+            events.extend(expired.map(|(id, ..)| Event::Deleted(id, Err(error.clone()))));
         }
     }
 }

@@ -156,7 +156,8 @@ impl AdminClient {
         };
         let copies = &self.listing.takes[&key];
         self.stage = if self.request.task == Task::Delete {
-            Stage::Deleting(Box::new(Deletion::new(now, copies, &self.listing, &mut self.links)))
+            let what = (copies, self.request.extent());
+            Stage::Deleting(Box::new(Deletion::new(now, what, &self.listing, &mut self.links)))
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
             let gateways = self.listing.gateways.clone();

@@ -1,13 +1,12 @@
 //! How old a take is, by the relays' wall clocks. A camera's date may be anything.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use panorelay_proto::recording::Key;
 
+use crate::links::Links;
 use crate::listing::{Copies, Listing};
-
-/// A time that is further in the future than this says nothing of when its take ended.
-const MAX_SKEW_MS: u64 = 5 * 60_000;
 
 /// When a take was made. Times are in milliseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,28 +23,28 @@ pub struct Age {
     pub is_stuck: bool,
 }
 
-impl Listing {
-    /// A date that has surely come, unless two relays' clocks are ahead.
-    fn wall_clock_ms(&self) -> Option<u64> {
-        let mut clocks: Vec<_> = self.wall_clocks_ms.values().copied().collect();
-        clocks.sort_unstable();
-        clocks.get(clocks.len().saturating_sub(2)).copied()
+impl Links {
+    /// A date that has surely come, unless the clocks of two machines are ahead. Where all relays share
+    /// one machine, two of them will do. One clock alone shows nothing, since the caller may share it.
+    pub(crate) fn agreed_date_ms(&self) -> Option<u64> {
+        let host = |relay| self.members.get(relay).map(|member| member.host);
+        let (latest, _) = self.wall_clocks_ms.iter().max_by_key(|&(_, date_ms)| date_ms)?;
+        let is_one_machine = self.members.keys().all(|other| host(other) == host(latest));
+        let is_witness = |other| other != latest && (is_one_machine || host(other) != host(latest));
+        let witnesses = self.wall_clocks_ms.iter().filter(|&(other, _)| is_witness(other));
+        witnesses.map(|(_, &date_ms)| date_ms).max()
     }
+}
 
+impl Listing {
     /// A take's age. `own_ms` is the caller's wall clock, which can only make the take younger.
     pub fn age(&self, copies: &Copies, own_ms: u64) -> Age {
         let &Copies { ref manifest, is_in_catalog, has_camera, .. } = copies;
-        let now_ms = self.wall_clock_ms().unwrap_or(0).min(own_ms);
-        let captured_ms = (f64::from(manifest.settled) / manifest.take.fps * 1000.0) as u64;
-        let began_ms = manifest.began_ms.unwrap_or(manifest.take.id.0);
-        let counted_ms = began_ms.saturating_add(captured_ms);
+        let now_ms = self.date_ms.unwrap_or(0).min(own_ms);
+        let Range { start: began_ms, end: end_ms } = manifest.captured_ms();
         let heard_ms = manifest.heard_ms.unwrap_or(u64::MAX);
         // A take that names no camera was dated when a relay was upgraded, perhaps by that one alone.
-        let (end_ms, gone_ms) = match manifest.camera {
-            Some(_) if heard_ms <= own_ms.saturating_add(MAX_SKEW_MS) => (heard_ms, heard_ms),
-            Some(_) => (counted_ms, heard_ms),
-            None => (counted_ms, heard_ms.max(counted_ms)),
-        };
+        let gone_ms = if manifest.camera.is_some() { heard_ms } else { heard_ms.max(end_ms) };
         let quiet = Duration::from_millis(now_ms.saturating_sub(gone_ms));
         let is_superseded = || {
             let mut others = self.takes.range(Key::of_call(&manifest.call)).map(|(_, it)| it);

@@ -23,6 +23,7 @@ pub(crate) struct CatalogPage {
     pub through: Option<CallName>,
     /// The relays that have an archive.
     pub with_archive: BTreeSet<RelayId>,
+    pub cluster: BTreeSet<u64>,
     pub warning: Option<String>,
     pub doubt: Option<String>,
 }
@@ -90,6 +91,7 @@ impl CatalogRead {
                         takes,
                         through: through.flatten(),
                         with_archive,
+                        cluster: listed.cluster,
                         warning,
                         doubt: listed.doubt,
                     }));

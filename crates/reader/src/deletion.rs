@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Deleted, Key, Mirrored, RecorderMessage};
+use panorelay_proto::recording::{Deleted, Extent, Key, Mirrored, RecorderMessage};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::links::{Answer, Links, Reply};
@@ -32,11 +32,16 @@ pub(crate) struct Deletion {
 
 impl Deletion {
     /// Asks the take's holders, and the relay that has listed the archive.
-    pub fn new(now: Time, copies: &Copies, listing: &Listing, links: &mut Links) -> Self {
+    pub fn new(
+        now: Time,
+        (copies, extent): (&Copies, Extent),
+        listing: &Listing,
+        links: &mut Links,
+    ) -> Self {
         let key = copies.manifest.key();
         let holders = BTreeSet::from_iter(copies.listed.keys().chain(copies.held.keys()).copied());
         let asked = BTreeSet::from_iter(holders.iter().chain(listing.gateways.last()).copied());
-        let question = links.question(RecorderMessage::Delete { key: key.clone() });
+        let question = links.question(RecorderMessage::Delete { key: key.clone(), extent });
         let round = Round::new(question, asked.clone());
         Self { key, holders, asked, round, answers: BTreeMap::new(), deadline: now + ERASE_TIMEOUT }
     }
@@ -77,7 +82,9 @@ impl Deletion {
     /// Whether the tombstone would outlast the catalog and any one relay.
     fn is_durable(&self, listing: &Listing, links: &Links) -> bool {
         let disks = self.answers.values().filter(|it| it.is_on_disk).count();
-        disks >= links.members.len().clamp(1, 2) || self.archive_says(true) && !listing.is_mirror
+        // The list of members forgets a relay that has long been down.
+        let relays = links.members.len().max(self.holders.len());
+        disks >= relays.clamp(1, 2) || self.archive_says(true) && !listing.is_mirror
     }
 
     fn archive_says(&self, is_erased: bool) -> bool {

@@ -19,6 +19,7 @@ mod reading;
 mod request;
 mod round;
 mod take_name;
+mod visit;
 
 pub use account::{Account, Claimant};
 pub use admin::AdminClient;
@@ -28,3 +29,4 @@ pub use listing::{ArchiveAnswer, Copies, Listing};
 pub use members::MemberQuery;
 pub use request::{AdminError, Finding, Request, Task};
 pub use take_name::TakeName;
+pub use visit::{Part, State, Visit};

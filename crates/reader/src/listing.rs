@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use panorelay_catalog::{Circumstances, place};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{ArchiveReport, CameraId, Found, FrameSet, Key, Manifest};
@@ -33,8 +34,10 @@ pub struct Listing {
     pub damaged: Vec<Key>,
     /// Whether the archive that was listed is one relay's alone, so that the others may have another.
     pub has_other_archives: bool,
-    /// What each relay's wall clock said, in milliseconds since 1970.
-    pub wall_clocks_ms: BTreeMap<RelayId, u64>,
+    /// A date that has come by two relays' wall clocks, in milliseconds since 1970, if two have answered.
+    pub date_ms: Option<u64>,
+    /// The ids of the cluster.
+    pub(crate) cluster: BTreeSet<u64>,
     pub(crate) has_read_catalog: bool,
     /// Whether the archive might be lost with one relay.
     pub(crate) is_mirror: bool,
@@ -78,6 +81,8 @@ pub struct Copies {
     pub(crate) archived: FrameSet,
     /// Whether that archive might be lost with one relay.
     pub(crate) is_mirrored: bool,
+    /// The rank that the catalog is about to give it.
+    pub(crate) likely_rank: Option<u64>,
 }
 
 impl Copies {
@@ -94,6 +99,7 @@ impl Copies {
             is_in_archive: false,
             archived: FrameSet::default(),
             is_mirrored: false,
+            likely_rank: None,
         }
     }
 
@@ -114,9 +120,9 @@ impl Copies {
         self.is_doubtful || !self.unconfirmed.is_empty()
     }
 
-    /// Its place among the takes of its call. A take from before there were ranks goes by its number.
+    /// Its place among the takes of its call.
     pub fn rank(&self) -> u64 {
-        self.manifest.rank.unwrap_or(self.manifest.take.id.0)
+        self.manifest.rank.or(self.likely_rank).unwrap_or(self.manifest.take.id.0)
     }
 }
 
@@ -180,6 +186,7 @@ impl Listing {
             archived: manifest.archived,
             heard_ms: manifest.heard_ms,
             deleted: manifest.deleted,
+            extent: manifest.extent,
             ..Manifest::new(manifest.call, manifest.take)
         };
         copies.manifest.merge(&whereabouts);
@@ -238,8 +245,22 @@ impl Listing {
         }
     }
 
-    /// Keeps only the takes of this number and of this camera.
+    /// Does what the catalog is about to: ranks new takes, and deletes the rest of a deleted visit.
+    fn anticipate_catalog(&mut self) {
+        let mut all = Vec::from_iter(self.takes.values_mut());
+        for of_call in all.chunk_by_mut(|one, other| one.manifest.call == other.manifest.call) {
+            let mut placed = Vec::from_iter(of_call.iter().map(|it| it.manifest.clone()));
+            place(&mut placed, &Circumstances::default());
+            for (copies, placed) in of_call.iter_mut().zip(placed) {
+                copies.likely_rank = copies.likely_rank.max(placed.rank);
+                (copies.manifest.deleted, copies.manifest.extent) = (placed.deleted, placed.extent);
+            }
+        }
+    }
+
+    /// Keeps only the takes of this number and of this camera, once they have learned from the others.
     pub(crate) fn narrow(&mut self, take: Option<TakeId>, camera: Option<CameraId>) {
+        self.anticipate_catalog();
         let is_wanted = |key: &Key| {
             take.is_none_or(|take| take == key.take)
                 && camera.is_none_or(|camera| camera == key.camera.unwrap_or_default())

@@ -99,16 +99,15 @@ impl Lookup {
             listing.add_from_disk(relay, found, false);
         }
         listing.narrow(self.request.take, self.request.camera);
-        (listing.refused, listing.wall_clocks_ms) =
-            (links.refused.clone(), links.wall_clocks_ms.clone());
+        (listing.refused, listing.date_ms) = (links.refused.clone(), links.agreed_date_ms());
         Some(Ok(listing))
     }
 
     fn on_catalog(
         &mut self,
-        CatalogPage { takes, through, with_archive, warning, doubt }: CatalogPage,
+        CatalogPage { takes, through, with_archive, cluster, warning, doubt }: CatalogPage,
     ) {
-        self.listing.catalog_doubt = doubt;
+        (self.listing.catalog_doubt, self.listing.cluster) = (doubt, cluster);
         takes.into_iter().for_each(|found| self.listing.add_from_catalog(found));
         self.listing.narrow(self.request.take, self.request.camera);
         (self.listing.next, self.listing.catalog_warning) = (through, warning);
@@ -137,7 +136,8 @@ impl Lookup {
         let (Stage::Holders(round), task) = (&mut self.stage, self.request.task) else {
             return None;
         };
-        if self.asks_all {
+        let lacks_date = self.request.needs_date && links.agreed_date_ms().is_none();
+        if self.asks_all || lacks_date && round.waiting.is_empty() {
             // Any relay may know of members that the entry does not.
             let Listing { answered, silent, .. } = &mut self.listing;
             let members = links.members.keys().copied();
@@ -148,7 +148,8 @@ impl Lookup {
                 && round.waiting.is_empty()
                 && !has_enough(&self.listing, task)
                 && links.seek_members(now, net);
-        (round.is_over(now, links, has_enough(&self.listing, task)) && !is_seeking).then_some(())
+        let is_enough = has_enough(&self.listing, task) && !lacks_date;
+        (round.is_over(now, links, is_enough) && !is_seeking).then_some(())
     }
 
     fn on_holder(&mut self, relay: RelayId, found: Vec<Found>, listed: &Listed) {

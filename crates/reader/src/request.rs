@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{CameraId, Key, Manifest, RecordedFrame};
+use panorelay_proto::recording::{CameraId, Extent, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::wire::Refusal;
 
@@ -61,6 +61,10 @@ pub struct Request {
     pub page_takes: usize,
     /// Whether it ends with its first page.
     pub is_one_page: bool,
+    /// Whether a listing waits for a date that two machines agree has come, without which no take is old.
+    pub needs_date: bool,
+    /// What each deletion covers. By default that is a take which is named, and otherwise whole visits.
+    pub extent: Option<Extent>,
     /// Only the takes of this number.
     pub take: Option<TakeId>,
     /// Only the takes of this camera. All zeros stands for the takes that name none.
@@ -86,11 +90,19 @@ impl Request {
             after: None,
             page_takes: PAGE_TAKES,
             is_one_page: false,
+            needs_date: false,
+            extent: None,
             take: None,
             camera: None,
             frames: 0..Frame::MAX,
             task,
         }
+    }
+
+    /// What each of its deletions covers.
+    pub fn extent(&self) -> Extent {
+        let is_narrow = self.take.is_some() || self.camera.is_some();
+        self.extent.unwrap_or(if is_narrow { Extent::Take } else { Extent::Visit })
     }
 
     /// The key after which its first page begins.

@@ -47,6 +47,11 @@ impl CatalogLink {
         self.catalog.as_mut()
     }
 
+    /// Tells the catalog whether disks forget the takes that the archive has.
+    pub fn rely_on_archive(&mut self, relies: bool) {
+        self.catalog.iter_mut().for_each(|catalog| catalog.rely_on_archive(relies));
+    }
+
     /// The boot of a relay, if the catalog shows that it runs.
     pub fn presence(&self, now: Time, relay: RelayId) -> Option<u64> {
         self.catalog.as_ref()?.presence(now, relay)

@@ -161,6 +161,7 @@ impl Recorder {
         let Some(first) = units.first() else { return };
         let of_number = self.takes.all.range_mut(Key::of_number(call, first.header.take));
         let mut takes = of_number.filter(|(key, take)| {
+            let camera = camera.map(|it| it.renewed(take.manifest().renewals));
             take.session.is_some() && (camera.is_none() || camera == key.camera)
         });
         let (Some((key, take)), None) = (takes.next(), takes.next()) else { return };

@@ -21,6 +21,8 @@ use crate::export_watch::{Activity, LOOK_EVERY, await_hang};
 use crate::recordings::Recording;
 use crate::relays;
 
+/// The length of the name of a job's folder.
+const SECRET_DIGITS: usize = 64;
 /// How long an MP4 is kept, and so how long its link works.
 const KEEP: Duration = Duration::from_secs(86_400);
 /// Live calls come first. At 19 an export all but stops on a busy machine.
@@ -86,10 +88,20 @@ pub struct Exports {
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// Removes the folders that are named as jobs' are. All else may be somebody's own.
+fn remove_leftovers(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let name = entry.file_name().into_encoded_bytes();
+        if name.len() == SECRET_DIGITS && name.iter().all(u8::is_ascii_hexdigit) {
+            fs::remove_dir_all(entry.path()).ok();
+        }
+    }
+}
+
 impl Exports {
-    /// Empties `folder`.
+    /// Removes the exports that an earlier run has left in `folder`.
     pub fn new(program: PathBuf, folder: Option<PathBuf>, cluster: Cluster) -> Self {
-        folder.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
+        folder.iter().for_each(|folder| remove_leftovers(folder));
         Self { program, folder, cluster, jobs: Mutex::default(), turn: Arc::default() }
     }
 
@@ -213,4 +225,19 @@ async fn run(
     }
     let reason = said.lines().last().unwrap_or("the export was stopped");
     Err(io::Error::other(reason.trim_start_matches("panorelay: ")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_removes_only_the_servers_own_exports() {
+        let folder = tempfile::tempdir().unwrap();
+        let [own, other, file] =
+            [&*Keys::generate(), "site", "site.mp4"].map(|name| folder.path().join(name));
+        fs::create_dir(&own).and(fs::create_dir(&other)).and(fs::write(&file, "x")).unwrap();
+        remove_leftovers(folder.path());
+        assert_eq!([own, other, file].map(|it| it.exists()), [false, true, true]);
+    }
 }

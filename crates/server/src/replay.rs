@@ -3,21 +3,16 @@
 use std::sync::Arc;
 
 use panorelay_node::recording::Grouping;
-use panorelay_proto::call::CallName;
 
 use crate::directory::Directory;
-use crate::recordings::recordings_in;
+use crate::recordings::visits_in;
 
-/// Groups takes as the API does, which goes by the times at which the `directory`'s calls were ended.
-/// Of several cameras' takes that have one number, the first is played.
+/// Finds a visit by its id, or else by the number of one of its takes. Of several cameras' takes that have
+/// one number, the first is played.
 pub fn grouping(directory: Option<Arc<Directory>>) -> Grouping {
-    let ends_ms = move |name: &CallName| {
-        let call = directory.as_ref().and_then(|it| it.cached(name));
-        call.map(|it| it.ends_ms.clone()).unwrap_or_default()
-    };
-    Arc::new(move |listing, take| {
-        let found =
-            recordings_in(listing, &ends_ms).into_iter().find(|it| it.takes.contains(&take));
+    Arc::new(move |listing, id| {
+        let visits = visits_in(listing, directory.as_deref());
+        let found = visits.iter().find(|it| it.id == id.0).or(visits.iter().find(|it| it.has(id)));
         let keys = found.iter().flat_map(|it| it.names().map(|name| name.key(it.call.clone())));
         let mut keys = Vec::from_iter(keys);
         keys.dedup_by_key(|key| key.take);

@@ -5,9 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use panorelay_proto::call::CallName;
+use panorelay_node::store::StoreClient;
 use panorelay_proto::unit::TakeId;
+use panorelay_reader::Visit;
 use panorelay_store::{Op, Revision};
+use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -44,22 +46,38 @@ pub async fn run(site: Arc<Site>) -> Infallible {
     }
 }
 
-/// Runs a round, unless another node has written the lease since it had this revision.
-async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
-    let (store, renewal) = (&site.directory.store, Op::Put(LEASE.into(), Vec::new()));
-    let Some(renewed) = stored::swap(store, (LEASE.into(), *lease), vec![renewal]).await? else {
-        *lease = stored::revision(stored::get(store, LEASE).await?.as_ref());
-        return Ok(());
+/// Whether a node is to run a round: no other has written the lease since it had this revision, or it has a
+/// time to `keep` of its own, which no other knows.
+pub(crate) async fn has_turn(
+    store: &StoreClient,
+    lease: &mut Revision,
+    keep: Option<Duration>,
+) -> io::Result<bool> {
+    let renewal = Op::Put(LEASE.into(), Vec::new());
+    let renewed = stored::swap(store, (LEASE.into(), *lease), vec![renewal]).await?;
+    *lease = match renewed {
+        Some(renewed) => renewed,
+        None => stored::revision(stored::get(store, LEASE).await?.as_ref()),
     };
-    *lease = renewed;
-    site.directory.sync().await?;
-    let keep = |name: &CallName| {
-        let own = site.directory.cached(name).and_then(|call| call.keep_s);
+    Ok(renewed.is_some() || keep.is_some())
+}
+
+/// Runs a round, if it is this node's turn.
+async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
+    if !has_turn(&site.directory.store, lease, site.keep_recordings).await? {
+        return Ok(());
+    }
+    let (_, spooled) = tokio::try_join!(site.directory.sync(), site.spooled(None))?;
+    let keep = |visit: &Visit| {
+        let call = site.directory.cached(&visit.call);
+        let own = call.filter(|it| visit.is_of_call_made(it.created_s)).and_then(|it| it.keep_s);
         own.map(Duration::from_secs).or(site.keep_recordings)
     };
-    let on_deleted = |recording: &Recording, TakeId(take)| {
-        tracing::info!(call = %recording.call, id = recording.id, take, "recording expired");
-        site.exports.remove(recording);
+    let runtime = Handle::current();
+    let note_camera = |visits: &mut [Visit]| runtime.block_on(site.note_camera(visits));
+    let on_deleted = |visit: &Visit, TakeId(take)| {
+        tracing::info!(call = %visit.call, id = visit.id, take, "recording expired");
+        Recording::of(visit.clone()).inspect(|recording| site.exports.remove(recording));
     };
-    block_in_place(|| site.recordings().expire(keep, on_deleted))
+    block_in_place(|| site.recordings_with(spooled).expire(keep, note_camera, on_deleted))
 }

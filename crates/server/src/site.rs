@@ -12,6 +12,7 @@ use panorelay_node::keys::Keys;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
+use panorelay_reader::{State, Visit};
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
@@ -22,7 +23,7 @@ use crate::events::keeper::{Calls, Keeper};
 use crate::events::{Awaited, FinishedRecording};
 use crate::exports::Exports;
 use crate::origin::{host, origin};
-use crate::recordings::{Recording, Recordings};
+use crate::recordings::{Recordings, finished};
 use crate::spools::Spooled;
 
 /// The API hands out the rights to publish and to take part, so its token must have them.
@@ -46,7 +47,7 @@ pub struct Site {
 }
 
 impl Site {
-    /// A relay's. Links lead to `links_origin`, or else to the relay. It empties the folder `exports`.
+    /// A relay's. Links lead to `links_origin`, or else to the relay.
     pub fn of_relay(
         member: &Member,
         (directory, cluster): (Arc<Directory>, Cluster),
@@ -76,9 +77,12 @@ impl Site {
 
     /// The recordings, by a token of the present key.
     pub(crate) fn recordings(&self) -> Recordings {
-        let directory = self.directory.clone();
-        let ends_ms = move |name: &CallName| Some(directory.cached(name)?.ends_ms.clone());
-        self.cluster.recordings().split_at(move |name| ends_ms(name).unwrap_or_default())
+        self.recordings_with(Spooled::default())
+    }
+
+    /// The same, with what spools have of them.
+    pub(crate) fn recordings_with(&self, spooled: Spooled) -> Recordings {
+        self.cluster.recordings().knowing(self.directory.clone(), spooled)
     }
 
     /// What ingests' spools have of one call, or of all. Read it before the recordings, so that no frame slips
@@ -90,14 +94,16 @@ impl Site {
         }
     }
 
-    /// A call's recordings, as the API tells of them.
-    pub(crate) async fn recordings_of(&self, name: &CallName) -> io::Result<Vec<Recording>> {
-        // Its record says where one recording ends and the next begins.
-        self.directory.read(name).await?;
-        let spooled = self.spooled(Some(name)).await?;
-        let mut recordings = block_in_place(|| self.recordings().of_call(name))?;
-        spooled.mark(&self.directory, &mut recordings);
-        Ok(recordings)
+    /// Tells the last of one call's visits if an ingest has that call's camera.
+    pub(crate) async fn note_camera(&self, visits: &mut [Visit]) -> io::Result<()> {
+        let Some(last) = visits.last_mut().filter(|it| it.state() != State::Final) else {
+            return Ok(());
+        };
+        let camera = self.cameras(std::slice::from_ref(&last.call)).await?.remove(0);
+        if camera.is_some_and(|it| it["state"] != "ended") {
+            last.expect_camera();
+        }
+        Ok(())
     }
 
     /// What makes the cluster's events, whenever it is this node's turn.
@@ -134,17 +140,11 @@ impl Calls for Site {
         runs: Awaited,
     ) -> BoxFuture<'static, Option<Vec<FinishedRecording>>> {
         let find = async move {
-            let mut recordings = self.recordings_of(&name).await.ok()?;
-            recordings.retain(|it| it.began_ms <= runs.end);
-            // Both times are rough, so a very short call may seem to have started after its recording's end.
-            let first = recordings.partition_point(|it| it.end_ms < runs.start);
-            let finished = |&Recording { id, began_ms, end_ms, seconds, ended, whole, .. }| {
-                ended.then_some(FinishedRecording { id, began_ms, end_ms, seconds, whole })
-            };
-            recordings[first.min(recordings.len().saturating_sub(1))..]
-                .iter()
-                .map(finished)
-                .collect()
+            let spooled = self.spooled(Some(&name)).await.ok()?;
+            let recordings = self.recordings_with(spooled.clone());
+            let (mut visits, doubt) = block_in_place(|| recordings.visits_of(&name)).ok()?;
+            self.note_camera(&mut visits).await.ok()?;
+            finished(visits, doubt.is_some(), |take| spooled.has(&name, take), &runs)
         };
         find.boxed()
     }

@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, io};
 
+use panorelay_catalog::{EPOCH_KEY, MAX_PAUSE_MS, Terms};
 use panorelay_ingest::Spool;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
+use panorelay_reader::Visit;
 use panorelay_store::{Op, Revision};
 use tokio::task::block_in_place;
 
-use crate::directory::Directory;
-use crate::recordings::Recording;
 use crate::{data, stored};
 
 const PREFIX: &str = "spools/";
@@ -30,19 +31,22 @@ pub struct SpoolReporter {
     spool: Spool,
     /// The calls for which the catalog may name this spool. None until it has been read.
     reported: Option<BTreeSet<CallName>>,
+    /// The catalog's epoch at that reading. A restore begins another, and may bring old entries back.
+    epoch: Option<Vec<u8>>,
 }
 
 impl SpoolReporter {
     pub fn new(spool: Spool) -> Self {
-        Self { spool, reported: None }
+        Self { spool, reported: None, epoch: None }
     }
 
     /// Writes what has changed, and what the catalog has lost.
     pub async fn report(&mut self, store: &StoreClient) -> io::Result<()> {
-        if self.reported.is_none() {
+        let epoch = stored::get(store, EPOCH_KEY).await?.map(|it| it.value);
+        if self.reported.is_none() || epoch != self.epoch {
             let entries = stored::list(store, PREFIX, Revision::ABSENT).await?;
             let calls = entries.iter().filter_map(|it| it.key[PREFIX.len()..].parse().ok());
-            self.reported = Some(calls.collect());
+            (self.reported, self.epoch) = (Some(calls.collect()), epoch);
         }
         let reported = self.reported.get_or_insert_default();
         reported.extend(block_in_place(|| self.spool.calls()));
@@ -79,6 +83,7 @@ fn id_of(spool: &Spool) -> io::Result<String> {
 }
 
 /// When each take and stream of a call in any spool began.
+#[derive(Clone, Default)]
 pub struct Spooled(BTreeMap<CallName, Vec<u64>>);
 
 impl Spooled {
@@ -99,12 +104,28 @@ impl Spooled {
         Ok(Self(calls))
     }
 
-    /// Marks the recordings that have input in a spool.
-    pub fn mark(&self, directory: &Directory, recordings: &mut [Recording]) {
-        for recording in recordings {
-            let Some(times) = self.0.get(&recording.call) else { continue };
-            let ends_ms = directory.cached(&recording.call).map(|it| it.ends_ms.clone());
-            recording.expect_input(times, &ends_ms.unwrap_or_default());
+    /// Whether a spool has this take of a call.
+    pub fn has(&self, call: &CallName, take: TakeId) -> bool {
+        self.0.get(call).is_some_and(|times| times.contains(&take.0))
+    }
+
+    /// Marks those of one call's visits that have a take in a spool. Input of which the catalog has no take
+    /// yet marks each visit that it may come to join.
+    pub fn mark(&self, terms: &Terms, visits: &mut [Visit]) {
+        let Some(times) = visits.first().and_then(|it| self.0.get(&it.call)) else { return };
+        for &time_ms in times {
+            let is_listed = visits.iter().any(|it| it.has(TakeId(time_ms)));
+            let may_join = |visit: &Visit| {
+                let began_ms = visit.began_ms();
+                let near = began_ms.saturating_sub(MAX_PAUSE_MS)
+                    ..=visit.end_ms().saturating_add(MAX_PAUSE_MS);
+                let between = time_ms.min(began_ms)..time_ms.max(began_ms);
+                let mut ends_ms = terms.ends_ms.iter().chain([&terms.opened_ms]);
+                near.contains(&time_ms) && !ends_ms.any(|end_ms| between.contains(end_ms))
+            };
+            let is_own =
+                |it: &&mut Visit| if is_listed { it.has(TakeId(time_ms)) } else { may_join(it) };
+            visits.iter_mut().filter(is_own).for_each(Visit::expect_spool);
         }
     }
 }

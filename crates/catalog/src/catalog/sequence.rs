@@ -1,7 +1,7 @@
 //! A relay's main sequence of transactions. Each carries all that the relay has to write, and reads its
 //! news, so an idle relay makes one a second and a busy one few more.
 
-use panorelay_proto::recording::FrameSet;
+use panorelay_proto::recording::{Extent, FrameSet};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::{List, Op, Revision};
 
@@ -12,6 +12,7 @@ use crate::handover::Handover;
 use crate::interface::{CatalogError, Event, Inventory};
 use crate::keys;
 use crate::params::{params, progress_interval, spacing};
+use crate::placer::is_overdue;
 use crate::results::Results;
 use crate::roster::DiskState;
 use crate::scan::Scan;
@@ -223,6 +224,9 @@ impl Catalog {
         results: &Results,
     ) -> Result<(), CatalogError> {
         self.writer.forget_store();
+        if self.view.memory.position.epoch.is_some() {
+            self.placer.note_loss(now);
+        }
         self.queries.outage.note_other_store(results.revision);
         (self.ages, self.lease, self.scan, self.handover) = Default::default();
         if self.registration.state() == DiskState::Drained {
@@ -269,8 +273,17 @@ impl Catalog {
         if *has_news || demands.notice {
             self.events.push(Event::Record(listed()));
         }
-        self.events
-            .extend(demands.deletions.iter().map(|&(id, _)| Event::Deleted(id, Ok(listed()))));
+        let outcome = || record.deleted.then(listed).ok_or(CatalogError::Grown);
+        self.events.extend(demands.deletions.iter().map(|&(id, ..)| Event::Deleted(id, outcome())));
+        let is_deletion = demands.notice || !demands.deletions.is_empty();
+        // A take of an earlier release waits until it is listed, so that a scan stays cheap.
+        let lacks_place =
+            record.belonging.span_ms.is_some() && record.rank.and(record.belonging.visit).is_none();
+        if is_deletion && record.belonging.extent == Some(Extent::Visit)
+            || lacks_place && is_overdue(&record.manifest(key))
+        {
+            self.placer.review(&key.call);
+        }
         let is_draining = self.handover.is_some();
         if demands.notice && !is_draining {
             let own = record.progress.copies.on(|holder| holder.relay == relay);

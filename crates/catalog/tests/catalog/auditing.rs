@@ -115,22 +115,24 @@ fn a_writer_that_stood_still_until_its_take_was_retired_confirms_nothing_unliste
 }
 
 #[test]
-fn a_retired_take_stays_listed_and_no_rebuild_brings_its_tombstone_back() {
+fn a_retired_take_stays_listed_and_so_does_a_retired_tombstone() {
     let mut cluster = Cluster::unstarted("aa", true);
     cluster.run(1.0);
     let [kept, deleted] = ["hall", "yard"].map(|call| cluster.record(call, [0, 1]));
-    cluster.relays[0].catalog.delete(cluster.now, deleted.key());
+    cluster.relays[0].catalog.delete(cluster.now, deleted.key(), Default::default());
     cluster.run(3500.0);
     assert_eq!(cluster.count_keys("takes/"), 2);
     cluster.run(300.0);
     cluster.restart(0);
     cluster.run(1.0);
     assert_eq!(cluster.count_keys("takes/"), 0);
-    assert_eq!(cluster.page(0, Scope::All, None).unwrap().takes, [cluster.find(0, &kept)]);
+    let both = [&kept, &deleted].map(|take| cluster.find(0, take));
+    assert_eq!(cluster.page(0, Scope::All, None).unwrap().takes, both);
     cluster.rebuild();
     cluster.run(2.0);
     assert_eq!(cluster.find(0, &kept).manifest.archived.frames, (0..30).into());
-    assert_eq!(cluster.count_keys("takes/") + cluster.count_keys("retired/"), 1);
+    assert!(cluster.find(0, &deleted).manifest.deleted);
+    assert_eq!((cluster.count_keys("takes/"), cluster.count_keys("retired/")), (0, 2));
 }
 
 #[test]

@@ -172,7 +172,11 @@ impl Trial {
             Fault::Drain(relay) => cluster.relays[relay].catalog.close(cluster.now),
             Fault::SwapHomes => self.homes.reverse(),
             Fault::PauseCamera => self.camera_due = cluster.now + pause * 0.51,
-            Fault::Delete => drop(cluster.relays[2].catalog.delete(cluster.now, self.take.key())),
+            Fault::Delete => drop(cluster.relays[2].catalog.delete(
+                cluster.now,
+                self.take.key(),
+                Default::default(),
+            )),
             Fault::LoseStore => {
                 (cluster.store, self.has_lost_store) = (MemoryStore::default(), true)
             }

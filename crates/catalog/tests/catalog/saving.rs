@@ -112,7 +112,7 @@ fn a_deleted_take_takes_no_commit_and_a_holder_that_was_down_erases_it_later() {
     let mut cluster = Cluster::new("aaa");
     let mut take = cluster.record("hall", [0, 1]);
     cluster.kill(0);
-    cluster.relays[2].catalog.delete(cluster.now, take.key());
+    cluster.relays[2].catalog.delete(cluster.now, take.key(), Default::default());
     cluster.run(0.02);
     assert!(
         matches!(&cluster.answers[..], [Event::Deleted(_, Ok(found))] if found.copies.len() == 2)
@@ -134,7 +134,7 @@ fn a_deletion_fails_while_the_store_is_out() {
     let mut cluster = Cluster::new("aa");
     let take = cluster.record("hall", [0, 1]);
     cluster.is_store_up = false;
-    cluster.relays[0].catalog.delete(cluster.now, take.key());
+    cluster.relays[0].catalog.delete(cluster.now, take.key(), Default::default());
     cluster.run(4.0);
     assert!(matches!(cluster.answers[..], [Event::Deleted(_, Err(_))]));
     cluster.is_store_up = true;

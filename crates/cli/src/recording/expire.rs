@@ -23,9 +23,10 @@ pub fn run(Args { keep, cluster }: Args) -> Outcome {
     let mut has_deleted = false;
     recordings.expire(
         |_| Some(keep),
-        |recording, take| {
+        |_| Ok(()),
+        |visit, take| {
             has_deleted = true;
-            println!("Deleted {} take {}", recording.call, take.0);
+            println!("Deleted {} take {}", visit.call, take.0);
         },
     )?;
     if !has_deleted {

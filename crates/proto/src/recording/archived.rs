@@ -16,6 +16,9 @@ pub struct Archived {
     /// The latest end of the take that a manifest in the archive goes beyond.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reopened: Option<Frame>,
+    /// Whether a manifest in the archive says that the camera has confirmed a presumed end.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_end_confirmed: bool,
     /// The frames of which a relay has found that its own copy is not the archive's.
     #[serde(default, skip_serializing_if = "FrameSet::is_empty")]
     pub differing: FrameSet,
@@ -72,6 +75,7 @@ impl Archived {
         self.differing = std::mem::take(&mut self.differing).within_limit();
         self.ended = self.ended.max(other.ended);
         self.reopened = self.reopened.max(other.reopened);
+        self.is_end_confirmed |= other.is_end_confirmed;
         self.erased |= other.erased;
         self.mirror = self.mirror.max(other.mirror);
     }

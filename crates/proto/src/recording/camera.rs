@@ -45,6 +45,13 @@ impl CameraId {
             None => digest("panorelay 1 cameras by token", token.as_bytes()),
         })
     }
+
+    /// What stands for it in the key of a take that it has begun anew so many times.
+    pub fn renewed(self, renewals: u32) -> Self {
+        let bytes =
+            || Vec::from_iter(self.0.into_iter().chain([renewals]).flat_map(u32::to_be_bytes));
+        if renewals == 0 { self } else { Self(digest("panorelay 1 renewed cameras", &bytes())) }
+    }
 }
 
 impl fmt::Display for CameraId {

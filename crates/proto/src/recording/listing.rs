@@ -117,6 +117,9 @@ pub struct Listed {
     /// Why the catalog may lack saved frames, if reads must fail for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
+    /// Of the catalog: the ids of its cluster.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub cluster: BTreeSet<u64>,
     /// Of the archive: what was found besides takes. None if the relay has no archive.
     pub archive: Option<ArchiveReport>,
     /// Of the disk: whether it may have takes that it cannot read at present.

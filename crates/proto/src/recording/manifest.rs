@@ -1,15 +1,16 @@
 //! What is known about one recorded take, apart from its frames.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Archived, CameraId, FrameSet, Key};
+use super::{Archived, CameraId, Extent, FrameSet, Key, VisitTag};
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::sphere::{Layout, Projection};
 use crate::take::Take;
-use crate::unit::{Frame, Level};
+use crate::unit::{Frame, Level, TakeId};
 use crate::units::Rate;
 
 /// The most replicas that a manifest lists. It bounds a manifest's size, and is more than any take
@@ -40,6 +41,9 @@ pub struct Manifest {
     /// The camera that recorded it, and that alone may add to it. A take of an early release has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub camera: Option<CameraId>,
+    /// How often its camera has gone on under a [new key](CameraId::renewed), after a deletion or an expiry.
+    #[serde(default, skip_serializing_if = "crate::room::is_default")]
+    pub renewals: u32,
     /// When it began, in milliseconds since 1970 by the wall clocks of its first homes. The latest
     /// stands, so that a clock that is behind makes no take look old.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -47,6 +51,19 @@ pub struct Manifest {
     /// Its place among the takes of its call, once the catalog has given it one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rank: Option<u64>,
+    /// Its visit, once the catalog has given it one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub visit: Option<VisitTag>,
+    /// The take whose stream it goes on with, if its camera knows of one. It belongs to that one's visit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub continues: Option<TakeId>,
+    /// Otherwise the take that its camera made last, if it knows that. This gives only their order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<TakeId>,
+    /// At least this long passed from its first frame's capture to its last one's, stalls included. Earlier
+    /// releases gave none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub span_ms: Option<u64>,
     /// When a relay last heard from the camera, in milliseconds since 1970 by the relay's wall clock.
     /// The latest stands.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -65,6 +82,9 @@ pub struct Manifest {
     /// The latest end that relays gave it for a camera that was away, and that may come back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub presumed_end: Option<Frame>,
+    /// Whether its camera has ended it after relays had done so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_end_confirmed: bool,
     /// The end that its camera gave it, if the camera gave up the last frames before that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved_end: Option<Frame>,
@@ -80,6 +100,9 @@ pub struct Manifest {
     pub archived: Archived,
     /// The tombstone: whoever learns of it erases the frames and keeps the manifest.
     pub deleted: bool,
+    /// What that deletion covers. Earlier releases did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extent: Option<Extent>,
 }
 
 /// Whose a take is, as releases without a catalog stored it.
@@ -128,20 +151,27 @@ impl Manifest {
             call,
             take,
             camera: None,
+            renewals: 0,
             began_ms: None,
             rank: None,
+            visit: None,
+            continues: None,
+            follows: None,
+            span_ms: None,
             heard_ms: None,
             saved: FrameSet::default(),
             saved_by_level: [0; 4],
             settled: 0,
             ended: None,
             presumed_end: None,
+            is_end_confirmed: false,
             unsaved_end: None,
             doubted_end: None,
             pair: Pair::default(),
             holders: BTreeSet::new(),
             archived: Archived::default(),
             deleted: false,
+            extent: None,
         }
     }
 
@@ -167,6 +197,47 @@ impl Manifest {
             sound: false,
         };
         Self { camera, deleted: true, ..Self::new(call, take) }
+    }
+
+    /// What holders tell cameras and each other again and again. It leaves out the visit and an empty span,
+    /// which each holder gets once from the catalog.
+    pub fn for_followers(&self) -> Self {
+        Self { visit: None, span_ms: self.span_ms.filter(|&it| it > 0), ..self.clone() }
+    }
+
+    /// Makes it a tombstone, or widens what that covers.
+    pub fn delete(&mut self, extent: Extent) {
+        (self.deleted, self.extent) = (true, self.extent.max(Some(extent)));
+    }
+
+    /// Its rank, or its number while it has none.
+    pub fn order(&self) -> u64 {
+        self.rank.unwrap_or(self.take.id.0)
+    }
+
+    /// The id of its visit, if it has one.
+    pub fn visit_id(&self) -> Option<u64> {
+        self.visit.map(|tag| tag.id)
+    }
+
+    /// Whether the catalog has yet to give it a rank or a visit.
+    pub fn lacks_place(&self) -> bool {
+        !self.deleted && (self.rank.is_none() || self.visit.is_none())
+    }
+
+    /// For how long its camera filmed.
+    pub fn length_ms(&self) -> u64 {
+        let played_ms = f64::from(self.settled.max(self.saved.end())) / self.take.fps * 1000.0;
+        self.span_ms.unwrap_or(0).max(played_ms as u64)
+    }
+
+    /// When its frames were captured, in milliseconds since 1970: by the relays' clocks if they have dated
+    /// it, and otherwise by its camera's. That a camera is heard later, as from a spool, changes nothing.
+    pub fn captured_ms(&self) -> Range<u64> {
+        let start = self.began_ms.unwrap_or(self.take.id.0);
+        // A file may be sent faster than it plays.
+        let latest = self.camera.and(self.began_ms).and(self.heard_ms).unwrap_or(u64::MAX);
+        start..start.saturating_add(self.length_ms()).min(latest).max(start)
     }
 
     /// Whether `saved` is final. A camera that comes back after its take was ended for it opens
@@ -195,8 +266,9 @@ impl Manifest {
     /// Whether it is closed only because its camera was away. Earlier releases did not note that, but
     /// a camera that vanishes leaves frames behind that it had yet to call saved.
     pub fn is_end_presumed(&self) -> bool {
-        self.is_closed() && self.presumed_end == self.ended
-            || self.ends_unsaved() && self.unsaved_end != self.ended
+        let was_presumed = self.is_closed() && self.presumed_end == self.ended
+            || self.ends_unsaved() && self.unsaved_end != self.ended;
+        was_presumed && !self.is_end_confirmed
     }
 
     /// Whether its end may be presumed although nothing shows that. A release whose takes name no
@@ -213,8 +285,13 @@ impl Manifest {
 
     /// Merges another copy of the manifest, with the same key, into this one.
     pub fn merge(&mut self, other: &Self) {
+        self.renewals = self.renewals.max(other.renewals);
         self.began_ms = self.began_ms.max(other.began_ms);
         self.rank = self.rank.max(other.rank);
+        self.visit = self.visit.max(other.visit);
+        self.continues = self.continues.max(other.continues);
+        self.follows = self.follows.max(other.follows);
+        self.span_ms = self.span_ms.max(other.span_ms);
         self.heard_ms = self.heard_ms.max(other.heard_ms);
         self.add_all_saved(&other.saved);
         for (count, other) in self.saved_by_level.iter_mut().zip(other.saved_by_level) {
@@ -223,6 +300,7 @@ impl Manifest {
         self.settled = self.settled.max(other.settled);
         self.ended = self.ended.max(other.ended);
         self.presumed_end = self.presumed_end.max(other.presumed_end);
+        self.is_end_confirmed |= other.is_end_confirmed;
         self.unsaved_end = self.unsaved_end.max(other.unsaved_end);
         self.doubted_end = self.doubted_end.max(other.doubted_end);
         if other.pair > self.pair {
@@ -231,6 +309,7 @@ impl Manifest {
         other.holders.iter().for_each(|&holder| self.add_holder(holder));
         self.archived.merge(&other.archived);
         self.deleted |= other.deleted;
+        self.extent = self.extent.max(other.extent);
     }
 
     /// What a manifest in the archive means beside `frames`. Frames past its end that it does not
@@ -246,7 +325,8 @@ impl Manifest {
     pub fn once_stored(&self, frames: FrameSet) -> Archived {
         let ended = self.ended.filter(|_| self.is_closed());
         let reopened = self.ended.filter(|_| !self.is_closed());
-        Archived { frames, ended, reopened, erased: self.deleted, ..Archived::default() }
+        let (erased, is_end_confirmed) = (self.deleted, self.is_end_confirmed);
+        Archived { frames, ended, reopened, is_end_confirmed, erased, ..Archived::default() }
     }
 
     /// Counts a frame as saved, with its tiles at `level`.
@@ -301,6 +381,7 @@ impl Manifest {
     pub fn is_urgent_after(&self, old: &Self) -> bool {
         (self.ended, &self.pair, &self.holders, &self.archived, self.deleted)
             != (old.ended, &old.pair, &old.holders, &old.archived, old.deleted)
+            || (self.is_end_confirmed, self.extent) != (old.is_end_confirmed, old.extent)
     }
 }
 

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DiskId, Found, FrameDigest, FrameSet, HeldTwice, Key, Levels, ListRequest, Listed, Manifest,
-    Receipt, TakeSecret, Unfinished,
+    DiskId, Extent, Found, FrameDigest, FrameSet, HeldTwice, Key, Levels, ListRequest, Listed,
+    Manifest, Receipt, TakeSecret, Unfinished,
 };
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
@@ -90,6 +90,9 @@ pub enum RecorderMessage {
     Delete {
         /// The take.
         key: Key,
+        /// What the deletion covers.
+        #[serde(default)]
+        extent: Extent,
     },
     /// The outcome of a `Delete`.
     Deleted(Deleted),

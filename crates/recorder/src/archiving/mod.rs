@@ -231,7 +231,9 @@ impl Archiver {
         archived.frames = archived.frames.without(&refuted);
         let is_holder = !manifest.deleted
             && if is_mirror { !take.held.is_empty() } else { manifest.holders.contains(&me) };
-        let lacks_end = manifest.is_closed() && archived.ended != manifest.ended;
+        let lacks_end = manifest.is_closed()
+            && (archived.ended != manifest.ended
+                || manifest.is_end_confirmed && !archived.is_end_confirmed);
         Lacks {
             frames: take.held.without(&archived.frames),
             end: is_holder && lacks_end,

@@ -47,6 +47,10 @@ impl Camera<'_> {
     fn believed(&self, said: &Manifest, age_ms: Option<u64>) -> Manifest {
         let mut manifest = Manifest {
             camera: self.key.camera,
+            renewals: said.renewals,
+            continues: said.continues,
+            follows: said.follows,
+            span_ms: said.span_ms.or(age_ms.map(|_| 0)),
             saved_by_level: said.saved_by_level,
             settled: said.settled,
             pair: said.pair.clone(),
@@ -63,6 +67,7 @@ impl Camera<'_> {
         };
         if said.is_closed() && (said.saved.is_empty() || take.is_some_and(knows_all)) {
             manifest.ended = said.ended;
+            manifest.is_end_confirmed = take.is_some_and(|it| it.manifest().is_end_presumed());
             manifest.unsaved_end = said.ended.filter(|_| said.ends_unsaved());
         }
         let known = take.map(TakeState::manifest);

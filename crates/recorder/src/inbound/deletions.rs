@@ -2,7 +2,7 @@
 
 use panorelay_catalog::{CatalogError, QueryId};
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::recording::{Deleted, Found, Key, Manifest, RecorderMessage};
+use panorelay_proto::recording::{Deleted, Extent, Found, Key, Manifest, RecorderMessage};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Refusal, misbehaved};
 
@@ -53,14 +53,14 @@ impl Deletions {
     pub fn begin(
         &mut self,
         now: Time,
-        (conn, key): (ConnId, Key),
+        (conn, key, extent): (ConnId, Key, Extent),
         catalog: &mut CatalogLink,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
         if self.0.iter().filter(|deletion| deletion.conn == conn).count() >= 2 * READ_WINDOW {
             return Err(misbehaved("too many deletions at once"));
         }
-        match catalog.ask().map(|catalog| catalog.delete(now, key.clone())) {
+        match catalog.ask().map(|catalog| catalog.delete(now, key.clone(), extent)) {
             Some(query) => self.0.push(Deletion { conn, key, stage: Stage::AskedCatalog(query) }),
             None => fail(conn, key, NOT_STARTED.into(), net),
         }

@@ -121,7 +121,8 @@ impl Listings {
         let asker = self.queue.iter_mut().find(|it| it.stage == Stage::AskedCatalog(query));
         let Some(listing) = asker else { return };
         match page {
-            Ok(Listing { takes, next, with_archive, warning, doubt }) => {
+            Ok(Listing { takes, next, with_archive, cluster, warning, doubt }) => {
+                listing.outcome.cluster = cluster;
                 listing.outcome.doubt = doubt.or(listing.outcome.doubt.take());
                 listing.outcome.with_archive.extend(with_archive);
                 listing.outcome.warning = warning.or(listing.outcome.warning.take());

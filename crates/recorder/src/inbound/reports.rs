@@ -31,7 +31,8 @@ impl Reporter<'_> {
         let mut followers = std::mem::take(&mut take.followers);
         for (&conn, follower) in &mut followers {
             if std::mem::replace(&mut follower.version, take.version) != take.version {
-                RecorderMessage::Manifest { manifest: take.manifest().clone() }.send(conn, net);
+                RecorderMessage::Manifest { manifest: take.manifest().for_followers() }
+                    .send(conn, net);
             }
             let status = self.status(take, conn, follower.confirmed);
             follower.has_news = follower.status.as_deref() != Some(&status);

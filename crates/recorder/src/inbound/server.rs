@@ -125,11 +125,11 @@ impl Server<'_> {
                 self.serve_peer(conn, message)?
             }
             RecorderMessage::Alive { .. } => {}
-            RecorderMessage::Delete { key } => {
+            RecorderMessage::Delete { key, extent } => {
                 connection.authorise_afresh(judge, Right::Administer, &key.call)?;
                 ensure(Manifest::tombstone(key.clone()).is_valid(), "no take has that number")?;
                 self.inbound.quotas.allow_delete(now, self.takes, &key)?;
-                self.inbound.deletions.begin(now, (conn, key), self.catalog, self.net)?;
+                self.inbound.deletions.begin(now, (conn, key, extent), self.catalog, self.net)?;
             }
             RecorderMessage::List(request) => {
                 let call = request.call.clone().unwrap_or_else(any_call);
@@ -215,7 +215,8 @@ impl Server<'_> {
         }
         connection.authorise(judge, Right::Publish, &said.call)?.check_take(said.take.id)?;
         let hello = connection.hello()?;
-        let key = Key { camera: Some(CameraId::of(hello.secret, &hello.token)), ..said.key() };
+        let camera = CameraId::of(hello.secret, &hello.token).renewed(said.renewals);
+        let key = Key { camera: Some(camera), ..said.key() };
         let is_only_take = connection.follows.iter().all(|followed| *followed == key);
         ensure(is_only_take && !said.deleted, "a camera saves one take, and deletes none")?;
         if self.takes.get(&key).is_none() {

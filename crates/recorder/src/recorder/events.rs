@@ -89,8 +89,10 @@ impl Recorder {
             ArchiveEvent::Listed(conn, listed) => {
                 // A take may have been deleted from the archive alone, and readers are told that it is gone.
                 let manifests = listed.iter().flat_map(|takes| &takes.manifests);
-                for key in manifests.filter(|manifest| manifest.deleted).map(Manifest::key) {
-                    self.takes.edit(now, &key, |own| own.deleted = true);
+                for tombstone in manifests.filter(|manifest| manifest.deleted) {
+                    self.takes.edit(now, &tombstone.key(), |own: &mut Manifest| {
+                        (own.deleted, own.extent) = (true, own.extent.max(tombstone.extent))
+                    });
                 }
                 if let Some(after) = self.archiver.catalog_pages.finish(conn) {
                     return self.give_catalog_page(now, after, listed.ok());
@@ -116,6 +118,7 @@ impl Recorder {
     }
 
     fn poll_catalog(&mut self, now: Time, net: &mut dyn Net) {
+        self.catalog.rely_on_archive(self.archiver.mode == ArchiveMode::Durable);
         for event in self.catalog.poll(now, self.wall_clock_ms(now), &mut self.takes) {
             self.on_catalog(now, event, net);
         }

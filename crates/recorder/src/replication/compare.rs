@@ -140,7 +140,8 @@ fn ask(
             *question = unasked();
         }
         if std::mem::replace(&mut question.version, take.version) != take.version {
-            let (manifest, wants_repair) = (take.manifest().clone(), comparison.wants_repair);
+            let (manifest, wants_repair) =
+                (take.manifest().for_followers(), comparison.wants_repair);
             RecorderMessage::Follow { manifest, wants_repair }.send(conn, net);
         }
         is_answered &= is_down || question.answer.is_some();

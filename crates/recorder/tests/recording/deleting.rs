@@ -107,3 +107,14 @@ fn a_deletion_that_was_not_told_of_every_damaged_take_says_that_some_may_be_left
     let findings = site.operate(Task::Delete, "").unwrap();
     assert!(matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes()));
 }
+
+#[test]
+fn a_deletion_needs_two_disks_although_a_holder_is_no_longer_a_member() {
+    let mut site = Site::new(2);
+    site.record(1.0);
+    site.kill(1);
+    site.unlist_last();
+    site.run(5.0);
+    let error = site.operate(Task::Delete, "").err();
+    assert_eq!(error, Some(AdminError::DeletionUnsafe(site.key.clone())));
+}

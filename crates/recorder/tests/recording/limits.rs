@@ -81,8 +81,10 @@ fn deleting_takes_that_never_were_stops_no_other_call_and_displaces_no_other_tom
     let mut site = cramped(2, &[Manifest { deleted: true, ..manifest("old", 1) }]);
     for round in 0..10 {
         let made_up = |id| manifest("yard", id).key();
-        let deletions =
-            (0..1000).map(|id| RecorderMessage::Delete { key: made_up(1000 * round + id) });
+        let deletions = (0..1000).map(|id| RecorderMessage::Delete {
+            key: made_up(1000 * round + id),
+            extent: Default::default(),
+        });
         site.pester(0, 1, &Vec::from_iter([hello(Right::Administer)].into_iter().chain(deletions)));
         site.run(0.1);
         assert!(on_disk(&site, 0).len() < 400);

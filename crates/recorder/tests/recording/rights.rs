@@ -166,7 +166,10 @@ fn an_expired_token_finishes_reading_but_lists_and_deletes_nothing_and_reads_no_
             RecorderMessage::List(ListRequest::new(ListSource::Disk, Some(hall())))
         )
     );
-    assert!(!desk.accepts(deleter, RecorderMessage::Delete { key: manifest(1).key() }));
+    assert!(!desk.accepts(
+        deleter,
+        RecorderMessage::Delete { key: manifest(1).key(), extent: Default::default() }
+    ));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use panorelay_node::keys::Scope;
 use panorelay_proto::call::CallName;
+use panorelay_reader::{State, Visit};
 use panorelay_store::MAX_LIST;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -24,7 +25,7 @@ use super::owner::Owner;
 use super::shares::{RecordingPath, ReplayLinks};
 use crate::export_jobs;
 use crate::exports::Export;
-use crate::recordings::{Page, Recording};
+use crate::recordings::{Page, Recording, Recordings};
 use crate::site::Site;
 
 /// Relays stamp a take each second while its camera is there. An early MP4 can be made again.
@@ -104,13 +105,12 @@ async fn list_recordings(
     let scope = query.call.clone().map_or(owner.scope, Scope::Call);
     let (_, spooled) = tokio::try_join!(site.directory.sync(), site.spooled(query.call.as_ref()))?;
     let Page { mut recordings, may_be_short, next } =
-        block_in_place(|| find(&site, &scope, &query))?;
+        block_in_place(|| find(&site.recordings_with(spooled), &scope, &query))?;
     recordings.retain(|it| {
         scope.covers(Some(&it.call))
             && Some(it.end_ms) >= query.from_ms
             && query.to_ms.is_none_or(|to_ms| it.began_ms < to_ms)
     });
-    spooled.mark(&site.directory, &mut recordings);
     recordings.sort_by_key(|recording| Reverse(recording.began_ms));
     let exports = export_jobs::states(&site, &recordings).await?;
     let describe = |(recording, export): (Recording, _)| {
@@ -125,8 +125,8 @@ async fn list_recordings(
 }
 
 /// One page of a scope, or all of them. It may end with recordings of the calls that follow.
-fn find(site: &Site, scope: &Scope, query: &RecordingQuery) -> io::Result<Page> {
-    let (recordings, takes) = (site.recordings(), query.limit.unwrap_or(MAX_LIST));
+fn find(recordings: &Recordings, scope: &Scope, query: &RecordingQuery) -> io::Result<Page> {
+    let takes = query.limit.unwrap_or(MAX_LIST);
     let mut found = match (scope, &query.after) {
         (Scope::Call(name), _) => return recordings.page(Some(name), None, takes),
         // The prefix is itself the first name that has it.
@@ -155,9 +155,10 @@ async fn export_recording(
     Path(path): Path<RecordingPath>,
 ) -> Answer<Json<Export>> {
     owner.check(&path.name)?;
-    let recording = find_ended(&site, &path, QUIET_TO_EXPORT).await?;
+    let visit = find_over(&site, &path, QUIET_TO_EXPORT).await?;
+    let recording = Recording::of(visit).ok_or_else(no_recording)?;
     // The export is told its takes, and so looks for no others.
-    if let Some(why) = &recording.doubt {
+    if let Some(why) = &recording.visit.doubt {
         return Err(io::Error::other(format!("a part of it may be missing: {why}")).into());
     }
     Ok(Json(export_jobs::start(&site, &recording).await?))
@@ -168,32 +169,36 @@ async fn export_recording(
     responses((status = NO_CONTENT), Failure))]
 async fn delete_recording(site: Shared, owner: Owner, Path(path): Path<RecordingPath>) -> Answer {
     owner.check(&path.name)?;
-    let recording = find_ended(&site, &path, QUIET_TO_DELETE).await?;
-    // A deletion that fails part way goes on by itself, and the recording is then no longer listed.
-    export_jobs::forget(&site, &recording).await?;
-    block_in_place(|| site.recordings().delete(&recording))?;
-    Ok(StatusCode::NO_CONTENT)
+    let visit = find_over(&site, &path, QUIET_TO_DELETE).await?;
+    match Recording::of(visit.clone()) {
+        // A deletion that fails part way goes on by itself, and the recording is then no longer listed.
+        Some(recording) => export_jobs::forget(&site, &recording).await?,
+        None if visit.unerased.is_empty() && visit.doubt.is_none() => return Err(no_recording()),
+        None => {}
+    }
+    block_in_place(|| site.recordings().delete(&visit))?;
+    if visit.parts.is_empty() { Err(no_recording()) } else { Ok(StatusCode::NO_CONTENT) }
 }
 
-/// A recording that no camera is adding to, whether through an ingest or not. A take that has not
-/// ended must have been `quiet` for so long.
-async fn find_ended(
+fn no_recording() -> Failure {
+    not_found("there is no such recording")
+}
+
+/// A visit that nothing is adding to, be it deleted. A take that has not ended must have been `quiet` for so long.
+async fn find_over(
     site: &Site,
     RecordingPath { name, id }: &RecordingPath,
     quiet: Duration,
-) -> Answer<Recording> {
-    let recording = site.recordings_of(name).await?.into_iter().find(|it| it.id == *id);
-    let recording = recording.ok_or(not_found("there is no such recording"))?;
-    let camera = site.cameras(std::slice::from_ref(name)).await?.remove(0);
-    if camera.is_some_and(|it| it["state"] != "ended") && !recording.ended {
-        return Err(conflict("it is still being recorded: end the call first"));
+) -> Answer<Visit> {
+    let (_, spooled) = tokio::try_join!(site.directory.read(name), site.spooled(Some(name)))?;
+    let (mut visits, doubt) = block_in_place(|| site.recordings_with(spooled).visits_of(name))?;
+    site.note_camera(&mut visits).await?;
+    let Some(visit) = visits.into_iter().find(|it| it.id == *id) else {
+        let hidden = |why| io::Error::other(format!("it is not listed, but {why}")).into();
+        return Err(doubt.map_or_else(no_recording, hidden));
+    };
+    match visit.state_after(quiet) {
+        State::Growing(why) => Err(conflict(format!("it is still being recorded: {why}"))),
+        State::InDoubt | State::Stranded | State::Final => Ok(visit),
     }
-    if recording.is_being_made(quiet) {
-        let why = "it is still being recorded, or its camera has only just gone and may come back";
-        return Err(conflict(why));
-    }
-    if recording.is_spooled {
-        return Err(conflict("it is still being recorded: an ingest has more of it in its spool"));
-    }
-    Ok(recording)
 }

@@ -110,7 +110,8 @@ fn work_on_archive(
         let takes = runtime.block_on(archive.list(&page)).map_err(io::Error::other)?;
         let listing = read_archive_alone(takes, &request, &mut read, emit)?;
         for (key, copies) in listing.takes.into_iter().filter(|_| request.task == Task::Delete) {
-            let tombstone = Manifest { deleted: true, ..copies.manifest };
+            let mut tombstone: Manifest = copies.manifest;
+            tombstone.delete(request.extent());
             runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
             emit(Finding::Deleted { key, pending: Vec::new() })?;
         }

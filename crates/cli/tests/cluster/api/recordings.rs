@@ -113,3 +113,33 @@ fn a_recording_has_not_ended_while_a_crashed_ingest_has_some_of_it_in_its_spool(
     eventually("the spool is empty", || !spool.join("site").exists());
     assert_eq!((&ended["whole"], &ended["seconds"]), (&json!(true), &recording()["seconds"]));
 }
+
+#[test]
+fn an_end_and_a_reopening_each_begin_a_recording_whoever_orders_them() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let by_api = |order| drop(service.ask(0, &format!("POST calls/site/{order}"), NONE));
+    let by_command = |order| {
+        let (http, token) = (service.cluster.http(0), &service.token);
+        assert!(
+            Process::start(&format!("call site {order} --http {http} --token={token}")).succeeds()
+        );
+    };
+    let film = || {
+        let takes = || each(&service.ask(1, "GET recordings", NONE)["recordings"], "takes");
+        let before = takes();
+        // A relay that has yet to hear of an opening turns the camera away.
+        eventually("a take is recorded", || {
+            service.record(&["site"]);
+            takes() != before
+        });
+        takes().len()
+    };
+    assert_eq!([film(), film()], [1, 1]);
+    by_api("end");
+    assert_eq!(film(), 2);
+    ["close", "open"].into_iter().for_each(by_api);
+    assert_eq!(film(), 3);
+    ["end", "open"].into_iter().for_each(by_command);
+    assert_eq!(film(), 4);
+}

@@ -6,6 +6,7 @@ mod blame;
 mod buffer;
 mod cluster;
 mod confirm;
+mod deletion;
 mod holdup;
 mod protocol;
 mod receipts;
@@ -49,6 +50,8 @@ pub struct Uploader {
     manifest: Manifest,
     /// None for a take that an earlier process began.
     began: Option<Time>,
+    /// When it was given its first unit.
+    first_pushed: Option<Time>,
     cluster: Cluster,
     buffer: Buffer,
     /// The frames whose levels the recorders know, or will as they are decided.
@@ -90,13 +93,24 @@ impl Uploader {
         let Config { call, token, take, secret, record, .. } = config.clone();
         let take = take.for_recording();
         let (buffer, camera) = (Buffer::new(&take, record), CameraId::of(Some(secret), &token));
-        let manifest = Manifest { camera: Some(camera), ..Manifest::new(call, take) };
+        let manifest =
+            Manifest { camera: Some(camera), span_ms: Some(0), ..Manifest::new(call, take) };
         Self { began: Some(now), ..Self::with(now, token, secret, manifest, buffer) }
     }
 
     /// Notes that its take began so much earlier.
     pub fn backdate(&mut self, age: TimeDelta) {
         self.began = self.began.map(|it| it - age);
+    }
+
+    /// Notes that its take goes on with the stream of an earlier one, and so belongs to that one's visit.
+    pub fn continue_take(&mut self, earlier: TakeId) {
+        self.manifest.continues = Some(earlier);
+    }
+
+    /// Notes the take that its camera made last, which comes first whatever their numbers.
+    pub fn follow_take(&mut self, earlier: TakeId) {
+        self.manifest.follows = Some(earlier);
     }
 
     fn with(
@@ -111,6 +125,7 @@ impl Uploader {
             hello: RecorderHello { secret: Some(secret), ..hello },
             manifest,
             began: None,
+            first_pushed: None,
             cluster: Cluster::default(),
             buffer,
             told: FrameSet::default(),
@@ -135,7 +150,7 @@ impl Uploader {
         }
     }
 
-    /// The name of its take.
+    /// The name that its take began with.
     pub fn key(&self) -> Key {
         self.manifest.key()
     }
@@ -214,6 +229,8 @@ impl Uploader {
     pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
         if !self.abandoned {
             self.buffer.push(now, unit);
+            let span = now - *self.first_pushed.get_or_insert(now);
+            self.manifest.span_ms = Some(span.as_ms() as u64);
         }
     }
 
@@ -344,8 +361,7 @@ impl Machine for Uploader {
                 }
             }
             RecorderMessage::Manifest { manifest } if manifest.deleted => {
-                self.abandon();
-                self.report_refusal(relay, "the recording has been deleted".into());
+                self.on_deleted(now, relay, manifest.extent, net)
             }
             _ => {}
         }

@@ -1,13 +1,16 @@
 //! What an uploader tells its homes' recorders, and what it concludes from their answers.
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::recording::{FrameSet, LevelRun, RecorderMessage};
+use panorelay_proto::recording::{FrameSet, LevelRun, Manifest, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::Uploader;
 use crate::camera::interface::Output;
 use crate::camera::params::params;
+
+/// Recorders are told of stalls once they add up to more than this.
+const LEAST_STALL_MS: u64 = 500;
 
 impl Uploader {
     /// Finds the frames that both homes have held at one moment, with all that they need.
@@ -80,11 +83,16 @@ impl Uploader {
             (self.buffer.oldest_needed(), self.buffer.levels_to_tell(self.oldest_wanted()));
         (self.levels_sent, self.told) = ((now, levels.end()), levels.frames());
         let age_ms = self.began.map(|began| (now - began).as_ms() as u64);
+        // Each byte counts on a thin uplink, and a live take that has not stalled is as long as it plays.
+        let played_ms = (f64::from(self.buffer.end()) / self.manifest.take.fps * 1000.0) as u64;
+        let is_news = |&span_ms: &u64| age_ms.is_none() || span_ms > played_ms + LEAST_STALL_MS;
+        let span_ms = self.manifest.span_ms.filter(is_news);
         for replica in &mut self.replicas {
             if let Some(conn) = replica.connect(now, &self.hello, net)
                 && self.cluster.is_own()
             {
-                let (manifest, levels) = (self.manifest.clone(), levels.clone());
+                let (manifest, levels) =
+                    (Manifest { span_ms, ..self.manifest.clone() }, levels.clone());
                 RecorderMessage::Save { manifest, from, levels, age_ms }.send(conn, net);
             }
         }

@@ -294,6 +294,18 @@ impl Site {
         self.uploader = Some(uploader);
     }
 
+    /// The camera leaves its homes, with all that it has yet to save.
+    pub fn take_camera_away(&mut self) -> Uploader {
+        self.set_homes(&[]);
+        self.uploader.take().unwrap()
+    }
+
+    /// Such a camera comes back to the first two relays.
+    pub fn bring_camera_back(&mut self, uploader: Uploader) {
+        self.key = self.uploader.insert(uploader).key();
+        self.set_homes(&[0, 1]);
+    }
+
     pub fn uploader(&mut self) -> &mut Uploader {
         self.uploader.as_mut().unwrap()
     }

@@ -35,14 +35,27 @@ impl Site {
         self.end_request()
     }
 
+    /// Like [`Self::operate`], with a request that is changed first.
+    pub fn operate_with(
+        &mut self,
+        task: Task,
+        change: impl FnOnce(Request) -> Request,
+    ) -> Result<Vec<Finding>, AdminError> {
+        let request = change(self.request(Some(self.key.call.clone()), task, ""));
+        self.operator = Some(AdminClient::new(self.now, request));
+        self.end_request()
+    }
+
     fn begin_request(&mut self, call: Option<CallName>, task: Task, token: &str) {
+        self.operator = Some(AdminClient::new(self.now, self.request(call, task, token)));
+    }
+
+    fn request(&self, call: Option<CallName>, task: Task, token: &str) -> Request {
         let is_up =
             |&relay: &usize| self.relays[relay].recorder.is_some() && self.reaches(OPERATOR, relay);
         let addresses = self.members.iter().map(|member| member.recorder());
         let entries = addresses.filter(|it| is_up(&it.port().into())).take(1).collect();
-        let request =
-            Request { camera: self.camera, ..Request::new(entries, token.into(), call, task) };
-        self.operator = Some(AdminClient::new(self.now, request));
+        Request { camera: self.camera, ..Request::new(entries, token.into(), call, task) }
     }
 
     fn end_request(&mut self) -> Result<Vec<Finding>, AdminError> {

@@ -15,7 +15,13 @@ impl Archive {
     pub(in crate::recording) async fn erase(&self, tombstone: &Manifest) -> Result<Archived> {
         self.identify().await?;
         let (key, json) = (tombstone.key(), Bytes::from(json_of(tombstone)));
-        let (path, all_folders) = (Folders::of(&key).tombstone(), self.all_folders(&key).await?);
+        let own = Folders::of(&key);
+        if self.folder.is_some()
+            && self.is_of_other_call(&own, &self.paths(&own.manifests()).await?).await?
+        {
+            return Ok(Archived::erased());
+        }
+        let (path, all_folders) = (own.tombstone(), self.all_folders(&key).await?);
         match self.create(&path, json.clone().into()).await {
             Err(error) if requests::is_full(&error) => {
                 for folders in &all_folders {

@@ -176,6 +176,9 @@ impl Archive {
             }
             manifest => contents.manifest = manifest?,
         }
+        if contents.manifest.is_none() && self.is_of_other_call(&folders, &names).await? {
+            return Ok((folders, Contents::default()));
+        }
         // An early release noted no time, and its takes would never grow old.
         let undated = contents.manifest.as_mut().filter(|it| it.heard_ms.is_none() && !it.deleted);
         if let (Some(manifest), true) = (undated, folders.is_old())

@@ -23,7 +23,11 @@ impl Archive {
                 Err(error) if requests::io_error(&error).is_some() => None,
                 manifest => manifest?,
             };
-            if manifest.map_or(old.name.fits(key), |manifest| manifest.key() == *key) {
+            let is_own = match manifest {
+                Some(manifest) => manifest.key() == *key,
+                None => old.name.fits(key) && !self.is_of_other_call(&old, &names).await?,
+            };
+            if is_own {
                 all.push(old);
             }
         }
@@ -71,25 +75,38 @@ impl Archive {
         Ok(manifests)
     }
 
-    /// None if it is damaged, or gone.
+    /// Whether these files are of a call whose name differs only in letter case, which some file systems ignore.
+    pub(super) async fn is_of_other_call(&self, folders: &Folders, names: &[Path]) -> Result<bool> {
+        for path in names.iter().filter(|it| name_of(it).is_some() || is_tombstone(it)) {
+            let json = match self.get(path).await {
+                Err(error) if requests::io_error(&error).is_some() => None,
+                json => json?,
+            };
+            if json.and_then(|json| intact(path, &json)).is_some_and(|it| is_namesake(folders, &it))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// None if it is damaged, gone, or another call's.
     pub(super) async fn manifest(
         &self,
         folders: &Folders,
         path: &Path,
     ) -> Result<Option<Manifest>> {
         let Some(json) = self.get(path).await? else { return Ok(None) };
-        let is_intact = name_of(path).is_none_or(|(_, sum)| sum == checksum(&json));
         let belongs = |it: &Manifest| {
             it.call == folders.call
                 && folders.name.take == it.take.id
                 && (folders.is_old() || folders.name.fits(&it.key()))
         };
-        let found = serde_json::from_slice::<Manifest>(&json).ok();
-        let found = found.filter(|it| is_intact && it.is_valid() && belongs(it));
-        if found.is_none() {
+        let found = intact(path, &json);
+        if !found.as_ref().is_some_and(|it| belongs(it) || is_namesake(folders, it)) {
             tracing::warn!("{path} in the archive is damaged");
         }
-        Ok(found)
+        Ok(found.filter(belongs))
     }
 
     pub(super) async fn objects(&self, folders: &Folders) -> Result<Vec<Object>> {
@@ -111,4 +128,14 @@ impl Archive {
         let overlaps = |it: &Object| it.frames.start < frames.end && frames.start < it.frames.end;
         Ok(paths.into_iter().filter_map(Object::at).filter(overlaps).collect())
     }
+}
+
+fn intact(path: &Path, json: &[u8]) -> Option<Manifest> {
+    let is_intact = name_of(path).is_none_or(|(_, sum)| sum == checksum(json));
+    serde_json::from_slice(json).ok().filter(|it: &Manifest| is_intact && it.is_valid())
+}
+
+fn is_namesake(folders: &Folders, manifest: &Manifest) -> bool {
+    manifest.call != folders.call
+        && manifest.call.as_str().eq_ignore_ascii_case(folders.call.as_str())
 }

@@ -462,3 +462,21 @@ async fn a_deletion_that_was_cut_short_is_finished_although_its_tombstone_is_dam
     assert!(damaged.is_empty() && matches!(&manifests[..], [it] if it.deleted));
     assert!(files(&folder, FRAMES).is_empty());
 }
+
+#[tokio::test]
+async fn a_folder_that_ignores_letter_case_gives_no_call_the_takes_of_another() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 0..3).await;
+    let (mut other, own) = (key(), key().call.to_string());
+    other.call = own.to_uppercase().parse().unwrap();
+    for kind in [FRAMES, MANIFESTS] {
+        let link = folder.path().join(kind).join(other.call.as_str());
+        std::os::unix::fs::symlink(&own, link).unwrap();
+    }
+    let request = ListRequest::new(ListSource::Archive, Some(other.call.clone()));
+    let listed = archive.list(&request).await.unwrap();
+    assert!(listed.damaged.is_empty() && listed.manifests.is_empty());
+    archive.erase(&Manifest::tombstone(other)).await.unwrap();
+    assert_eq!(check(&archive).await.unwrap(), (0..3).into());
+}

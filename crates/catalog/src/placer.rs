@@ -1,0 +1,216 @@
+//! Reads all that [placing](crate::placing) needs of a call, and says which records must change.
+//!
+//! A new take's first commit waits for that. Other calls have their turn in the background: those with
+//! takes of an earlier release or from during a rebuild, and those of which a visit has been deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::recording::{Extent, Key, Manifest};
+use panorelay_proto::units::Time;
+use panorelay_store::Op;
+
+use crate::cluster_id;
+use crate::interface::{QueryId, Scope};
+use crate::keys;
+use crate::lookup::{Lookup, MAX_PAGE, Page};
+use crate::params::params;
+use crate::placing::{Circumstances, place};
+use crate::rebuild::Epoch;
+use crate::results::Results;
+use crate::terms::Terms;
+
+/// How many calls are read at once in the background.
+const AT_ONCE: usize = 4;
+
+/// The reading of one call.
+#[derive(Clone, Debug)]
+struct Survey {
+    call: CallName,
+    /// The take whose commit waits, which may have no record yet.
+    newcomer: Option<Manifest>,
+    lookup: Lookup,
+    takes: Vec<Manifest>,
+    /// When to ask the store. Never, while it is being asked.
+    due: Time,
+}
+
+/// What has come of a survey.
+#[derive(Debug, Default)]
+pub struct Placed {
+    /// The take whose commit need wait no longer.
+    pub newcomer: Option<Key>,
+    /// The takes that have got a place, or that a deletion covers.
+    pub changed: Vec<Manifest>,
+}
+
+/// One relay's surveys.
+#[derive(Clone, Debug, Default)]
+pub struct Placer {
+    open: BTreeMap<QueryId, Survey>,
+    waiting: BTreeSet<CallName>,
+    waits_until: Time,
+    /// When each take that has yet to be placed began, by its camera's word.
+    began: BTreeMap<Key, Time>,
+    /// Whether disks forget archived takes, so that a rebuilt catalog lacks those at first.
+    pub relies_on_archive: bool,
+    /// Until then, a store that was lost may still be getting the calls' records back.
+    lacks_calls_until: Time,
+    wall_clock_ms: u64,
+}
+
+impl Placer {
+    /// Begins to place a take that is being committed. Without a query for it to wait for, that is done in the
+    /// background.
+    pub fn admit(&mut self, now: Time, id: Option<QueryId>, take: &Manifest, began: Option<Time>) {
+        self.began.extend(began.map(|began| (take.key(), began)));
+        match id {
+            Some(id) => self.begin(now, id, take.call.clone(), Some(take.clone())),
+            None => self.review(&take.call),
+        }
+    }
+
+    fn begin(&mut self, now: Time, id: QueryId, call: CallName, newcomer: Option<Manifest>) {
+        let lookup = Lookup::new(&Scope::Call(call.clone()), None, MAX_PAGE);
+        self.open.insert(id, Survey { call, newcomer, lookup, takes: Vec::new(), due: now });
+    }
+
+    /// Has a call surveyed in the background.
+    pub fn review(&mut self, call: &CallName) {
+        self.waiting.insert(call.clone());
+    }
+
+    /// The same for each call of which a listing shows a take that lacks its place or its tombstone.
+    pub fn review_listed<'a>(
+        &mut self,
+        now: Time,
+        takes: impl Iterator<Item = &'a Manifest> + Clone,
+    ) {
+        if self.waiting.is_empty() {
+            // The listing's next page goes first.
+            self.waits_until = self.waits_until.max(now + params().min_interval);
+        }
+        let visit = |it: &'a Manifest| Some((&it.call, it.visit_id()?));
+        let tombstones = takes.clone().filter(|it| it.extent == Some(Extent::Visit));
+        let deleted: BTreeSet<_> = tombstones.filter_map(visit).collect();
+        for take in takes.filter(|it| !it.deleted) {
+            if is_overdue(take) || visit(take).is_some_and(|it| deleted.contains(&it)) {
+                self.review(&take.call);
+            }
+        }
+    }
+
+    /// Notes that the store has been lost or restored.
+    pub fn note_loss(&mut self, now: Time) {
+        self.lacks_calls_until = now + params().relay_timeout * 2.0;
+    }
+
+    pub fn deadline(&self, is_ready: bool) -> Time {
+        let next = self.has_turn(is_ready).then_some(self.waits_until);
+        self.open.values().map(|it| it.due).chain(next).min().unwrap_or(Time::NEVER)
+    }
+
+    fn has_turn(&self, is_ready: bool) -> bool {
+        is_ready && self.open.len() < AT_ONCE && !self.waiting.is_empty()
+    }
+
+    /// The operations of each survey that is due.
+    pub fn poll(
+        &mut self,
+        (now, wall_clock_ms): (Time, u64),
+        is_ready: bool,
+        last_id: &mut u64,
+    ) -> Vec<(QueryId, Vec<Op>)> {
+        self.wall_clock_ms = wall_clock_ms;
+        while now >= self.waits_until
+            && self.has_turn(is_ready)
+            && let Some(call) = self.waiting.pop_first()
+        {
+            *last_id += 1;
+            self.begin(now, QueryId(*last_id), call, None);
+        }
+        let ask = |(&id, survey): (&QueryId, &mut Survey)| {
+            survey.due = Time::NEVER;
+            let mut ops = survey.lookup.ops();
+            ops.extend(Terms::ops(&survey.call));
+            ops.extend([keys::ADOPTED, cluster_id::KEY].map(|key| Op::Get(key.into())));
+            (id, ops)
+        };
+        self.open.iter_mut().filter(|(_, it)| it.due <= now).map(ask).collect()
+    }
+
+    /// Takes in the store's answer, or that it gave none.
+    pub fn absorb(&mut self, now: Time, id: QueryId, results: Option<&Results>) -> Option<Placed> {
+        let survey = self.open.get_mut(&id)?;
+        survey.due = if results.is_some() { now } else { now + params().min_interval * 2.0 };
+        let results = results?;
+        let page = survey.lookup.absorb(results).transpose()?;
+        if let Ok(Page { items, next, .. }) = &page {
+            survey.takes.extend(items.iter().map(|it| it.record.manifest(&it.key)));
+            if next.is_some() {
+                survey.lookup =
+                    Lookup::new(&Scope::Call(survey.call.clone()), next.as_ref(), MAX_PAGE);
+                return None;
+            }
+        }
+        let survey = self.open.remove(&id)?;
+        let newcomer = survey.newcomer.as_ref().map(Manifest::key);
+        let epoch = results.value::<Epoch>(keys::EPOCH).ok().flatten();
+        // Neither a rebuild nor another relay's damaged progress may keep a take from being saved.
+        let Some(epoch) = epoch.filter(|it| it.is_ready && page.is_ok()) else {
+            self.put_off(now, &survey.call);
+            return Some(Placed { newcomer, changed: Vec::new() });
+        };
+        Some(Placed { newcomer, changed: self.conclude(now, survey, &epoch, results) })
+    }
+
+    fn put_off(&mut self, now: Time, call: &CallName) {
+        self.review(call);
+        self.waits_until = now + params().heartbeat * 0.5;
+    }
+
+    fn conclude(
+        &mut self,
+        now: Time,
+        Survey { call, newcomer, mut takes, .. }: Survey,
+        epoch: &Epoch,
+        results: &Results,
+    ) -> Vec<Manifest> {
+        let own = newcomer.map(|mut own| {
+            let key = own.key();
+            takes.extract_if(.., |it| it.key() == key).for_each(|stored| own.merge(&stored));
+            own
+        });
+        // The relay that commits a take knows its age, and so places it better.
+        takes.retain(|it| !it.lacks_place() || is_overdue(it));
+        takes.extend(own);
+        let ages = self.began.range(Key::of_call(&call)).map(|(key, &at)| (key.clone(), now - at));
+        let circumstances = Circumstances {
+            terms: Terms::read(&call, results),
+            cluster: cluster_id::ids_in(results).pop_first(),
+            now_ms: self.wall_clock_ms,
+            ages: ages.collect(),
+        };
+        let lacks_takes =
+            self.relies_on_archive && results.value(keys::ADOPTED) != Ok(Some(epoch.number));
+        let mut placed = takes.clone();
+        place(&mut placed, &circumstances);
+        for (old, new) in takes.iter().zip(&mut placed) {
+            if old.visit.is_none() && now < self.lacks_calls_until && !new.deleted {
+                new.clone_from(old);
+            } else if lacks_takes {
+                new.rank = old.rank;
+            }
+            match new.lacks_place() {
+                true => self.put_off(now, &call),
+                false => drop(self.began.remove(&new.key())),
+            }
+        }
+        placed.into_iter().zip(takes).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
+    }
+}
+
+/// Whether a take lacks a place that no first commit is about to give it.
+pub fn is_overdue(take: &Manifest) -> bool {
+    take.lacks_place() && (!take.saved.is_empty() || take.is_closed())
+}

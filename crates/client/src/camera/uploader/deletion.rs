@@ -1,0 +1,47 @@
+//! What an uploader does when its take has been deleted or has expired.
+
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{Extent, Manifest};
+use panorelay_proto::units::Time;
+
+use super::Uploader;
+
+impl Uploader {
+    /// Drops what a deletion covers, and saves all else as a new visit. What a camera that is still filming
+    /// drops is named, since it may have been filmed after the deletion.
+    pub(super) fn on_deleted(
+        &mut self,
+        now: Time,
+        relay: RelayId,
+        extent: Option<Extent>,
+        net: &mut dyn Net,
+    ) {
+        let is_filming = self.stays_until.is_none();
+        let why = match extent {
+            Some(Extent::Known { .. }) if is_filming || self.buffer.unsaved_count() > 0 => {
+                "the recording has expired, so the rest is saved as a new one"
+            }
+            Some(Extent::Take | Extent::Visit) if is_filming => {
+                self.buffer.decide_all();
+                self.buffer.give_up_all();
+                "the recording has been deleted, so a new one begins"
+            }
+            _ => {
+                self.abandon();
+                return self.report_refusal(relay, "the recording has been deleted".into());
+            }
+        };
+        self.report_refusal(relay, why.into());
+        self.renew(now, net);
+    }
+
+    /// Goes on under a key that no tombstone has. Its number stays, so viewers and the spool notice nothing.
+    fn renew(&mut self, now: Time, net: &mut dyn Net) {
+        let Manifest { call, take, camera, span_ms, renewals, pair, .. } = self.manifest.clone();
+        let renewals = renewals.saturating_add(1);
+        self.manifest = Manifest { camera, span_ms, renewals, pair, ..Manifest::new(call, take) };
+        (self.receipts, self.confirmations, self.is_end_saved) = Default::default();
+        self.replicas.iter_mut().for_each(|replica| replica.redial(now, &self.hello, net));
+    }
+}

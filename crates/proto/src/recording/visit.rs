@@ -1,0 +1,34 @@
+//! The visit that a take belongs to, and how much of it a deletion covers.
+
+use serde::{Deserialize, Serialize};
+
+/// A take's visit, as the catalog has decided it once and for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(default)]
+pub struct VisitTag {
+    /// The id of the visit, which is that of its recording. No other visit of the call has it.
+    pub id: u64,
+    /// A number that changes whenever the call is ended or opened again, as it was when the take began.
+    /// None if that is in doubt. Later takes join by their times only while the call still has this number.
+    pub term: Option<u64>,
+    /// An id of the cluster that has recorded the take, if that is known.
+    pub cluster: Option<u64>,
+    /// When the API had made the call in which it was recorded, in seconds since 1970, or else 0.
+    pub call_made_s: u64,
+}
+
+/// What a deletion covers. Of two, the wider stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Extent {
+    /// Only the saved frames that an expiry knew of. A camera that returns saves its others anew.
+    Known {
+        /// How many those are. The catalog refuses the deletion if the take has more.
+        frames: usize,
+    },
+    /// One take, with whatever of it is not saved yet.
+    #[default]
+    Take,
+    /// Every take of its visit, and any that turns up later and continues one of those.
+    Visit,
+}

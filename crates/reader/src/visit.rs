@@ -1,0 +1,240 @@
+//! A visit as a listing shows it, and the one judge of whether it is over.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use panorelay_catalog::{Circumstances, MAX_PAUSE_MS, Terms, place};
+use panorelay_proto::call::CallName;
+use panorelay_proto::recording::{Extent, Manifest};
+use panorelay_proto::unit::TakeId;
+
+use crate::age::Age;
+use crate::listing::{Copies, Listing};
+use crate::take_name::TakeName;
+
+/// How a visit stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// A camera or a spool is adding to it, for this reason.
+    Growing(&'static str),
+    /// It may have takes or frames that the listing does not show.
+    InDoubt,
+    /// Nothing is adding to it, but a camera has gone without ending its take, or a spool has more.
+    Stranded,
+    /// Its cameras have ended all its takes.
+    Final,
+}
+
+/// One take of a visit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Part {
+    /// Its rank.
+    pub rank: u64,
+    /// Its name.
+    pub name: TakeName,
+    /// When it was made.
+    pub age: Age,
+    /// How many of its frames are settled.
+    pub settled: u64,
+    seconds: f64,
+    saved: usize,
+    is_readable: bool,
+    is_ended_by_camera: bool,
+    /// Whether the catalog has stored its visit yet.
+    is_placed: bool,
+}
+
+/// The takes of one visit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Visit {
+    /// The call.
+    pub call: CallName,
+    /// Its id within that.
+    pub id: u64,
+    /// The takes that have not been deleted, by rank.
+    pub parts: Vec<Part>,
+    /// The takes that have been, and that a disk or the archive may have yet to erase.
+    pub unerased: Vec<TakeName>,
+    /// Why it may have takes that are not listed.
+    pub doubt: Option<String>,
+    /// Whether another cluster has recorded it, into an archive that this one shares.
+    pub is_foreign: bool,
+    call_made_s: u64,
+    is_spooled: bool,
+    has_camera: bool,
+}
+
+impl Listing {
+    /// Its visits, deleted ones included, by call and then in order. `terms_of` serves only for takes that the
+    /// catalog is about to place. `own_ms` is the caller's wall clock.
+    pub fn visits(&self, own_ms: u64, terms_of: &dyn Fn(&CallName) -> Terms) -> Vec<Visit> {
+        let (mut visits, all) = (Vec::new(), Vec::from_iter(self.takes.values()));
+        for of_call in all.chunk_by(|one, other| one.manifest.call == other.manifest.call) {
+            let mut placed = Vec::from_iter(of_call.iter().map(|it| it.manifest.clone()));
+            let terms = terms_of(&placed[0].call);
+            place(&mut placed, &Circumstances { terms, now_ms: own_ms, ..Default::default() });
+            let mut by_id = BTreeMap::new();
+            for (copies, placed) in of_call.iter().zip(&placed) {
+                let id = placed.visit_id().unwrap_or(placed.take.id.0);
+                let visit = by_id.entry(id).or_insert_with(|| Visit::new(self, placed, id));
+                visit.add(self, copies, placed, own_ms);
+            }
+            let first = visits.len();
+            visits.extend(by_id.into_values());
+            visits[first..].sort_by_key(|it| it.parts.first().map(|part| part.rank));
+        }
+        visits
+    }
+}
+
+impl Visit {
+    fn new(listing: &Listing, first: &Manifest, id: u64) -> Self {
+        let tag = first.visit.unwrap_or_default();
+        Self {
+            call: first.call.clone(),
+            id,
+            parts: Vec::new(),
+            unerased: Vec::new(),
+            doubt: listing.doubt(Some(&first.call)),
+            is_foreign: tag.cluster.is_some_and(|id| !listing.cluster.contains(&id)),
+            call_made_s: tag.call_made_s,
+            is_spooled: false,
+            has_camera: false,
+        }
+    }
+
+    fn add(&mut self, listing: &Listing, copies: &Copies, placed: &Manifest, own_ms: u64) {
+        let (name, manifest) = (TakeName::of(&placed.key()), &copies.manifest);
+        let is_on_disks = !copies.listed.is_empty() || !copies.held.is_empty();
+        if placed.deleted {
+            let is_left = is_on_disks || manifest.archived.may_have_frames();
+            return self.unerased.extend(is_left.then_some(name));
+        }
+        self.is_foreign &= !is_on_disks;
+        let (account, captured_ms) = (listing.expected(copies), placed.captured_ms());
+        let part = Part {
+            rank: copies.rank(),
+            name,
+            age: Age {
+                began_ms: captured_ms.start,
+                end_ms: captured_ms.end,
+                ..listing.age(copies, own_ms)
+            },
+            settled: manifest.settled.into(),
+            seconds: account.present.len() as f64 / manifest.take.fps,
+            saved: manifest.saved.len(),
+            is_readable: account.is_whole(),
+            is_ended_by_camera: manifest.is_closed() && !manifest.is_end_presumed(),
+            is_placed: manifest.visit.is_some(),
+        };
+        let at = self.parts.partition_point(|it| (it.rank, it.name) < (part.rank, name));
+        self.parts.insert(at, part);
+    }
+
+    /// Takes in that an ingest has the camera of its call at present.
+    pub fn expect_camera(&mut self) {
+        self.has_camera = true;
+    }
+
+    /// Takes in that an ingest's spool has a part of it.
+    pub fn expect_spool(&mut self) {
+        self.is_spooled = true;
+    }
+
+    /// How it stands, for one who waits as long for a silent camera as relays do.
+    pub fn state(&self) -> State {
+        self.state_after(Duration::MAX)
+    }
+
+    /// How it stands, for one who gives up a camera that has been silent for `patience`.
+    pub fn state_after(&self, patience: Duration) -> State {
+        let is_unfinished = self.is_spooled || self.parts.iter().any(|it| !it.is_ended_by_camera);
+        let is_open =
+            |Age { is_over, is_stuck, quiet, .. }| !is_over && !is_stuck && quiet < patience;
+        if self.has_camera && is_unfinished {
+            State::Growing("end the call first")
+        } else if self.ages().any(is_open) {
+            State::Growing("its camera is there, or has only just gone and may come back")
+        } else if self.is_spooled && self.quiet() < Duration::from_millis(MAX_PAUSE_MS) {
+            State::Growing("an ingest has more of it in its spool")
+        } else if self.doubt.is_some() || self.ages().any(|it| it.is_stuck) {
+            State::InDoubt
+        } else if is_unfinished {
+            State::Stranded
+        } else {
+            State::Final
+        }
+    }
+
+    /// Whether every take is over, and nothing is about to add to it.
+    pub fn has_ended(&self) -> bool {
+        !matches!(self.state(), State::Growing(_)) && self.ages().all(|it| it.is_over)
+    }
+
+    /// Whether every saved frame is within reach, and nothing is known to be missing.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.state(), State::Growing(_) | State::Final)
+            && self.doubt.is_none()
+            && self.parts.iter().all(|it| it.is_readable)
+    }
+
+    /// The deletions that expire it, if it is over and has been quiet for longer than `keep`.
+    pub fn expiry(&self, keep: Duration) -> Vec<(TakeName, Extent)> {
+        let is_over = matches!(self.state(), State::Stranded | State::Final);
+        let due = self.parts.iter().filter(|_| is_over && !self.is_foreign && self.quiet() > keep);
+        due.map(|it| (it.name, Extent::Known { frames: it.saved })).collect()
+    }
+
+    /// The deletions that erase it for good. The first that reaches the catalog covers all of it.
+    pub fn deletion(&self) -> Vec<(TakeName, Extent)> {
+        let extent = |it: &Part| if it.is_placed { Extent::Visit } else { Extent::Take };
+        let again = self.unerased.iter().map(|&name| (name, Extent::Known { frames: 0 }));
+        self.parts.iter().map(|it| (it.name, extent(it))).chain(again).collect()
+    }
+
+    /// Whether it was recorded in the call that the API made at this time, and not earlier under its name.
+    pub fn is_of_call_made(&self, made_s: u64) -> bool {
+        self.call_made_s == made_s || self.began_ms() / 1000 > made_s
+    }
+
+    fn ages(&self) -> impl Iterator<Item = Age> {
+        self.parts.iter().map(|it| it.age)
+    }
+
+    /// For how long all its cameras have surely been gone.
+    pub fn quiet(&self) -> Duration {
+        self.ages().map(|it| it.quiet).min().unwrap_or_default()
+    }
+
+    /// When its first frame was captured, in milliseconds since 1970.
+    pub fn began_ms(&self) -> u64 {
+        self.ages().map(|it| it.began_ms).min().unwrap_or_default()
+    }
+
+    /// When its last frame was captured, likewise.
+    pub fn end_ms(&self) -> u64 {
+        self.ages().map(|it| it.end_ms).max().unwrap_or_default()
+    }
+
+    /// How long it plays for.
+    pub fn seconds(&self) -> f64 {
+        self.parts.iter().map(|it| it.seconds).sum()
+    }
+
+    /// Its takes by their full names, in order.
+    pub fn names(&self) -> impl Iterator<Item = TakeName> {
+        self.parts.iter().map(|it| it.name)
+    }
+
+    /// Whether it has a take of this number.
+    pub fn has(&self, take: TakeId) -> bool {
+        self.names().any(|it| it.take == take)
+    }
+
+    /// From the rank of its first take to that of its last.
+    pub fn ranks(&self) -> RangeInclusive<u64> {
+        let rank = |part: Option<&Part>| part.map_or(0, |it| it.rank);
+        rank(self.parts.first())..=rank(self.parts.last())
+    }
+}

@@ -1,0 +1,353 @@
+//! Weeks of visits, with late spools, wrong clocks and rebuilds, against a plain model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use panorelay_client::camera::Uploader;
+use panorelay_proto::recording::Extent;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::TimeDelta;
+use panorelay_reader::{Finding, Request, State, TakeName, Task, Visit};
+use panorelay_store::Op;
+
+use crate::site::Site;
+
+const DAY_MS: u64 = 86_400_000;
+const KEEP_MS: u64 = 7 * DAY_MS;
+
+/// A site whose wall clocks can leap ahead together.
+struct Calendar {
+    site: Site,
+    leapt_ms: u64,
+    ends_ms: Vec<u64>,
+}
+
+impl Calendar {
+    fn new(mut site: Site) -> Self {
+        site.kill_camera();
+        let mut calendar = Self { site, leapt_ms: 1_800_000_000_000, ends_ms: Vec::new() };
+        calendar.site.key.call = "site".parse().unwrap();
+        calendar.leap(0);
+        calendar
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.leapt_ms + self.site.now.0 as u64 / 1000
+    }
+
+    /// Lets time pass at once, and sets every clock right.
+    fn leap(&mut self, ms: u64) {
+        self.leapt_ms += ms;
+        let now_ms = self.now_ms();
+        (0..self.site.relays.len()).for_each(|relay| self.site.set_wall_clock(relay, now_ms));
+    }
+
+    fn begin(&mut self, clock_error_ms: i64) -> u64 {
+        let number = self.now_ms().saturating_add_signed(clock_error_ms);
+        self.site.begin_take(TakeId(number), &[0, 1]);
+        number
+    }
+
+    /// Stores the call's record, as the API does.
+    fn store_call(&mut self) {
+        let call = format!(r#"{{"ends_ms":{:?}}}"#, self.ends_ms);
+        self.site.store.transact(&[Op::Put("calls/site".into(), call.into())]).unwrap();
+    }
+
+    /// The visits, for a caller whose clock is as far ahead as can be.
+    fn visits(&mut self) -> Vec<Visit> {
+        let findings = self.site.operate_with(Task::List, |it| Request { needs_date: true, ..it });
+        let Finding::Listed(listing) = findings.unwrap().remove(0) else { panic!("no listing") };
+        let mut visits = listing.visits(u64::MAX, &|_| Default::default());
+        visits.retain(|it| !it.parts.is_empty());
+        visits
+    }
+
+    fn erase(&mut self, (TakeName { take, camera }, extent): (TakeName, Extent)) -> bool {
+        let only = |it| Request { take: Some(take), camera, extent: Some(extent), ..it };
+        self.site.operate_with(Task::Delete, only).is_ok()
+    }
+
+    fn expire(&mut self, keep_ms: u64) {
+        for visit in self.visits() {
+            let deletions = visit.expiry(Duration::from_millis(keep_ms));
+            assert!(deletions.into_iter().all(|it| self.erase(it)));
+        }
+    }
+
+    /// A camera films, is cut off for so long that its take is sealed, and then comes back with unsaved frames.
+    fn strand(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        self.begin(0);
+        self.site.run(2.0);
+        self.site.uplink = false;
+        self.site.run(2.0);
+        let camera = self.site.take_camera_away();
+        self.site.run(130.0);
+        meanwhile(self);
+        self.site.uplink = true;
+        self.site.bring_camera_back(camera);
+    }
+}
+
+/// What should be listed: each visit's takes by its id, and when it was last heard of.
+#[derive(Default)]
+struct Model {
+    visits: BTreeMap<u64, (Vec<u64>, u64)>,
+    /// The visit that the next take would join.
+    current: Option<u64>,
+    deleted: Vec<u64>,
+}
+
+struct Story {
+    calendar: Calendar,
+    model: Model,
+    random: Rng,
+    camera_error_ms: i64,
+    /// The rests of takes that wait in spools, each with its visit and the date at which it was filmed.
+    spools: Vec<(Uploader, u64, u64)>,
+}
+
+impl Story {
+    fn film(&mut self) {
+        let Self { calendar, model, random, .. } = self;
+        let is_long = random.bool();
+        let longest_ms = [400_000, 4 * DAY_MS][random.usize(..2)];
+        calendar.leap(if is_long {
+            random.u64(305_000..longest_ms)
+        } else {
+            random.u64(..150_000)
+        });
+        if is_long {
+            (model.current, self.camera_error_ms) = (None, random.i64(-600_000..600_000));
+        }
+        let number = calendar.begin(self.camera_error_ms);
+        calendar.site.run(1.0);
+        // An ingest waits for its camera before it ends the take.
+        calendar.site.filming = false;
+        calendar.site.run(0.5);
+        calendar.leap(random.u64(..75_000));
+        calendar.site.record(0.0);
+        let id = *model.current.get_or_insert(number);
+        let (takes, heard_ms) = model.visits.entry(id).or_default();
+        takes.push(number);
+        *heard_ms = calendar.now_ms();
+        if random.u8(..3) == 0 {
+            calendar.site.begin_take(TakeId(number + 1), &[]);
+            calendar.site.uploader().continue_take(TakeId(number));
+            calendar.site.run(0.5);
+            calendar.site.end_take();
+            self.spools.push((calendar.site.take_camera_away(), id, calendar.leapt_ms));
+        }
+    }
+
+    fn save_spool(&mut self) {
+        let Self { calendar, model, random, spools, .. } = self;
+        let Some(at) = random.choice(0..spools.len()) else { return };
+        let (mut camera, id, leapt_ms) = spools.remove(at);
+        let number = camera.take().0;
+        camera.backdate(TimeDelta::ms((calendar.leapt_ms - leapt_ms) as i64));
+        calendar.site.bring_camera_back(camera);
+        calendar.site.record(2.0);
+        if !model.deleted.contains(&id) {
+            let id = if model.visits.contains_key(&id) { id } else { number };
+            let (takes, heard_ms) = model.visits.entry(id).or_default();
+            takes.insert(takes.partition_point(|&it| it < number), number);
+            *heard_ms = calendar.now_ms();
+        }
+    }
+
+    fn end(&mut self) {
+        let error_ms = [0, -3_600_000, 400 * DAY_MS as i64][self.random.usize(..3)];
+        self.calendar.ends_ms.push(self.calendar.now_ms().saturating_add_signed(error_ms));
+        self.calendar.store_call();
+        self.calendar.site.run(0.1);
+        self.model.current = None;
+    }
+
+    /// Whoever deletes a visit dies after the first write.
+    fn delete(&mut self) {
+        let Some(visit) = self.random.choice(self.calendar.visits()) else { return };
+        assert!(self.calendar.erase(self.random.choice(visit.deletion()).unwrap()));
+        self.model.visits.remove(&visit.id);
+        self.model.current.take_if(|id| *id == visit.id);
+        self.model.deleted.push(visit.id);
+    }
+
+    fn expire(&mut self) {
+        let Self { calendar, model, random, spools, .. } = self;
+        let now_ms = calendar.now_ms();
+        calendar.site.set_wall_clock(random.usize(..3), now_ms + 400 * DAY_MS);
+        calendar.expire(KEEP_MS);
+        calendar.leap(0);
+        for (id, _) in model.visits.extract_if(.., |_, (_, heard_ms)| now_ms - *heard_ms > KEEP_MS)
+        {
+            // Whether two rests of an expired visit make one visit or two is left open.
+            let mut rests = 0;
+            spools.retain(|it| it.1 != id || std::mem::replace(&mut rests, 1) == 0);
+        }
+    }
+
+    fn lose_catalog(&mut self) {
+        self.calendar.site.store = Default::default();
+        self.calendar.site.run(3.0);
+        self.calendar.store_call();
+        self.calendar.site.run(7.0);
+    }
+
+    fn check(&mut self, context: &str) {
+        let numbers = |visit: &Visit| Vec::from_iter(visit.names().map(|it| it.take.0));
+        let visits = self.calendar.visits();
+        let listed = BTreeMap::from_iter(visits.iter().map(|it| (it.id, numbers(it))));
+        let expected = self.model.visits.iter().map(|(&id, (takes, _))| (id, takes.clone()));
+        assert_eq!(listed, expected.collect(), "{context}");
+        assert!(visits.iter().all(|it| it.state() == State::Final && it.is_whole()), "{context}");
+    }
+}
+
+#[test]
+fn weeks_of_visits_are_listed_kept_and_erased_as_a_plain_model_says() {
+    for seed in 0..24 {
+        let site = if seed % 2 == 0 { Site::new(3) } else { Site::with_archive(3) };
+        let (calendar, random) = (Calendar::new(site), Rng::with_seed(seed));
+        let (model, spools) = Default::default();
+        let mut story = Story { calendar, model, random, camera_error_ms: 0, spools };
+        for step in 0..80 {
+            let action = story.random.u8(..12);
+            match action {
+                0..6 => story.film(),
+                6 => story.save_spool(),
+                7 | 8 => story.end(),
+                9 => story.delete(),
+                10 => story.expire(),
+                _ => story.lose_catalog(),
+            }
+            story.check(&format!("seed {seed}, step {step}, action {action}"));
+        }
+        let site = &mut story.calendar.site;
+        site.run(5.0);
+        for (manifest, frames) in (0..3).flat_map(|relay| site.takes_on(relay)) {
+            let is_kept = story.model.visits.values().any(|it| it.0.contains(&manifest.take.id.0));
+            assert!(is_kept || frames.is_empty(), "seed {seed}: a disk keeps {}", manifest.key());
+        }
+    }
+}
+
+#[test]
+fn a_visit_whose_end_is_only_presumed_is_not_whole_until_its_camera_has_ended_it() {
+    let mut calendar = Calendar::new(Site::new(3));
+    calendar.strand(|calendar| {
+        let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
+        assert!(visit.state() == State::Stranded && visit.has_ended() && !visit.is_whole());
+    });
+    calendar.site.record(2.0);
+    assert!(calendar.visits()[0].is_whole());
+}
+
+#[test]
+fn nothing_expires_while_an_ingest_has_its_camera_or_its_spool() {
+    Calendar::new(Site::new(3)).strand(|calendar| {
+        for expect in [Visit::expect_camera, Visit::expect_spool] {
+            let mut visit = calendar.visits().remove(0);
+            assert_eq!(visit.expiry(Duration::from_secs(60)).len(), 1);
+            expect(&mut visit);
+            assert!(visit.expiry(Duration::from_secs(60)).is_empty() && !visit.has_ended());
+        }
+    });
+}
+
+#[test]
+fn a_camera_that_returns_after_its_take_has_expired_saves_the_rest_as_a_new_visit() {
+    let (mut calendar, mut expired) = (Calendar::new(Site::new(3)), None);
+    calendar.strand(|calendar| {
+        expired = calendar.visits().pop();
+        calendar.expire(60_000);
+        assert!(calendar.visits().is_empty());
+    });
+    let saved = calendar.site.record(3.0);
+    assert_eq!(saved, (0..calendar.site.frames).into());
+    let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
+    assert!(visit.id != expired.unwrap().id && visit.is_whole() && visit.seconds() >= 5.0);
+}
+
+#[test]
+fn an_expiry_erases_no_frame_that_was_saved_after_its_listing() {
+    let (mut calendar, mut due) = (Calendar::new(Site::new(3)), Vec::new());
+    calendar.strand(|calendar| due = calendar.visits()[0].expiry(Duration::from_secs(60)));
+    let saved = calendar.site.record(2.0);
+    assert!(!calendar.erase(due[0]));
+    assert_eq!(calendar.site.on_disk(0), saved);
+}
+
+#[test]
+fn a_camera_that_films_on_after_a_deletion_begins_a_new_visit_without_the_deleted_frames() {
+    let mut calendar = Calendar::new(Site::new(3));
+    let id = calendar.begin(0);
+    calendar.site.run(2.0);
+    let (deletion, deleted) = (calendar.visits()[0].deletion()[0], calendar.site.frames);
+    assert!(calendar.erase(deletion));
+    calendar.site.record(4.0);
+    let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
+    assert!(visit.id != id && visit.is_whole() && visit.seconds() >= 3.0);
+    assert!(calendar.site.takes_on(0).iter().all(|(_, frames)| frames.before(deleted).is_empty()));
+}
+
+#[test]
+fn one_clock_expires_nothing_and_neither_do_two_of_one_machine() {
+    for shares_machine in [false, true] {
+        let mut site = Site::with_archive(3);
+        site.relist(2, |member| member.host = [10, 0, 0, 1 + u8::from(shares_machine)].into());
+        let mut calendar = Calendar::new(site);
+        calendar.begin(0);
+        calendar.site.record(1.0);
+        calendar.site.run(60.0);
+        let wrong_ms = calendar.now_ms() + 40 * DAY_MS;
+        (0..=usize::from(shares_machine)).for_each(|it| calendar.site.set_wall_clock(it, wrong_ms));
+        calendar.expire(30 * DAY_MS);
+        assert_eq!(calendar.visits().len(), 1);
+        calendar.leap(40 * DAY_MS);
+        calendar.expire(30 * DAY_MS);
+        assert!(calendar.visits().is_empty());
+    }
+}
+
+#[test]
+fn a_cluster_expires_nothing_that_another_has_put_in_their_archive() {
+    let name = |calendar: &mut Calendar, id| {
+        let ops = panorelay_catalog::cluster_id::put_ids(&[id].into(), Default::default(), 0);
+        calendar.site.store.transact(&ops).unwrap();
+    };
+    let [mut first, mut second] = [(); 2].map(|()| Calendar::new(Site::with_archive(3)));
+    name(&mut first, 1);
+    name(&mut second, 2);
+    first.begin(0);
+    first.site.record(1.0);
+    first.site.run(60.0);
+    second.site.archive = first.site.archive.clone();
+    for (calendar, left) in [(&mut second, 1), (&mut first, 0)] {
+        calendar.leap(2 * KEEP_MS);
+        calendar.expire(KEEP_MS);
+        assert_eq!(calendar.visits().len(), left);
+    }
+}
+
+#[test]
+fn a_camera_can_end_its_take_just_where_relays_had_presumed() {
+    let mut calendar = Calendar::new(Site::with_archive(3));
+    calendar.begin(0);
+    let site = &mut calendar.site;
+    site.run(2.0);
+    site.filming = false;
+    site.run(1.0);
+    site.without_camera(|site| site.run(140.0));
+    let is_in_doubt = |site: &Site| {
+        site.read_archive_alone()
+            .iter()
+            .any(|it| matches!(it, Finding::Read(it) if it.tail_unknown))
+    };
+    assert!(is_in_doubt(site));
+    site.record(1.0);
+    site.run(10.0);
+    assert!(!is_in_doubt(site));
+    assert!(calendar.visits()[0].is_whole());
+}

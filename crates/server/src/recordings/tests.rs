@@ -1,0 +1,146 @@
+use std::time::Duration;
+
+use panorelay_ingest::Spool;
+use panorelay_node::store::{StoreClient, StoreServer};
+use panorelay_proto::recording::{Manifest, VisitTag};
+use panorelay_proto::sample;
+use panorelay_proto::take::Take;
+use panorelay_reader::read_archive_alone;
+use panorelay_recorder::ArchivedTakes;
+use panorelay_store::{Op, Revision};
+use tempfile::TempDir;
+
+use super::expiry::expire;
+use super::*;
+use crate::events::Awaited;
+use crate::retention::has_turn;
+use crate::spools::SpoolReporter;
+use crate::stored;
+
+/// A take of a visit, whose camera was last heard 1 s after the start of 1970.
+fn take(number: u64, visit: u64, has_ended: bool) -> Manifest {
+    let take = Take { id: TakeId(number), ..sample::take() };
+    Manifest {
+        visit: Some(VisitTag { id: visit, ..VisitTag::default() }),
+        heard_ms: Some(1000),
+        ended: has_ended.then_some(0),
+        ..Manifest::new("hall".parse().unwrap(), take)
+    }
+}
+
+/// The visits of an archive with these takes, so long after that.
+fn visits(manifests: &[Manifest], quiet_s: u64) -> Vec<Visit> {
+    let takes = ArchivedTakes { manifests: manifests.into(), damaged: Vec::new(), next: None };
+    let request = Request::new(Vec::new(), String::new(), None, Task::List);
+    let mut listing =
+        read_archive_alone(takes, &request, |_, _| None, |_| io::Result::Ok(())).unwrap();
+    listing.date_ms = Some(1000 + 1000 * quiet_s);
+    visits_in(&listing, None)
+}
+
+fn store() -> (StoreClient, StoreServer, TempDir) {
+    let folder = TempDir::new().unwrap();
+    let server = StoreServer::start(folder.path()).unwrap();
+    (StoreClient::local(folder.path(), || ()).unwrap(), server, folder)
+}
+
+fn run<T>(future: impl Future<Output = io::Result<T>>) -> T {
+    tokio::runtime::Runtime::new().unwrap().block_on(future).unwrap()
+}
+
+/// Has the catalog say that a spool has input from this time.
+fn spool(store: &StoreClient, time_ms: u64) -> Spooled {
+    let entry = Op::Put("spools/hall".into(), format!(r#"{{"own":[{time_ms}]}}"#).into());
+    run(stored::transact(store, vec![entry]));
+    run(Spooled::read(store, None))
+}
+
+/// The takes that are said to be deleted a minute later if take 2 cannot be, and the problems.
+fn expired(manifests: &[Manifest], keep_s: u64) -> (Vec<u64>, Vec<String>) {
+    let delete = |_: &CallName, (name, _): (TakeName, _)| match name.take.0 {
+        2 => Err(io::Error::other("no")),
+        _ => Ok(()),
+    };
+    let (mut deleted, mut problems, keep) = (Vec::new(), Vec::new(), Duration::from_secs(keep_s));
+    for visit in visits(manifests, 60) {
+        problems.extend(expire(&visit, keep, delete, |_, take| deleted.push(take.0)));
+    }
+    (deleted, problems)
+}
+
+#[test]
+fn expiry_goes_on_after_an_error_and_names_all_that_it_has_deleted() {
+    let takes = [take(1, 1, true), take(2, 1, true), take(3, 3, true)];
+    assert_eq!(expired(&takes, 10), (vec![1, 3], vec!["hall take 2: no".into()]));
+}
+
+#[test]
+fn expiry_keeps_and_names_an_old_visit_with_a_take_that_nobody_can_end() {
+    let takes = [take(3, 3, true), take(4, 3, false)];
+    assert_eq!(expired(&takes, 100), (vec![], vec![]));
+    let (deleted, problems) = expired(&takes, 10);
+    assert!(deleted.is_empty());
+    assert!(matches!(&problems[..], [it] if it.contains("delete hall --take 4")), "{problems:?}");
+}
+
+#[test]
+fn a_visits_takes_go_by_rank_whatever_their_numbers_and_dates() {
+    let set_back = Manifest { rank: Some(10), began_ms: Some(1), ..take(5, 9, true) };
+    let recording = Recording::of(visits(&[set_back, take(9, 9, true)], 0).remove(0)).unwrap();
+    assert_eq!((recording.id, recording.takes), (9, vec![TakeId(9), TakeId(5)]));
+}
+
+#[test]
+fn a_call_does_not_own_what_was_recorded_earlier_under_its_name() {
+    let tag = Some(VisitTag { id: 2000, call_made_s: 50, ..VisitTag::default() });
+    let by_slow_clocks = Manifest { visit: tag, ..take(2000, 0, true) };
+    let visits = visits(&[take(1000, 1000, true), by_slow_clocks, take(60_000, 60_000, true)], 0);
+    assert_eq!(Vec::from_iter(visits.iter().map(|it| it.is_of_call_made(50))), [false, true, true]);
+}
+
+#[test]
+fn input_in_a_spool_keeps_only_its_own_recording_open_and_then_marks_it_as_not_whole() {
+    let (store, _server, _folder) = store();
+    let marked = |time_ms, ends_ms: &[u64], quiet_s| {
+        let mut visits = visits(&[take(1, 1, true)], quiet_s);
+        spool(&store, time_ms)
+            .mark(&Terms { ends_ms: ends_ms.into(), ..Terms::default() }, &mut visits);
+        (visits[0].has_ended(), visits[0].is_whole())
+    };
+    assert_eq!([marked(900, &[], 60), marked(900, &[], 301)], [(false, true), (true, false)]);
+    assert_eq!([marked(900, &[500], 60), marked(900_000, &[], 60)], [(true, true); 2]);
+}
+
+#[test]
+fn an_ingest_removes_an_entry_of_its_spool_that_a_restore_has_brought_back() {
+    let (store, _server, folder) = store();
+    let own = Spool::open(folder.path().join("spool"), u64::MAX).unwrap();
+    std::fs::write(own.folder().join("spool.id"), "own").unwrap();
+    let (mut reporter, call) = (SpoolReporter::new(own), "hall".parse().unwrap());
+    run(reporter.report(&store));
+    assert!(spool(&store, 1).has(&call, TakeId(1)));
+    run(stored::transact(&store, vec![Op::Put(panorelay_catalog::EPOCH_KEY.into(), vec![1])]));
+    run(reporter.report(&store));
+    assert!(!run(Spooled::read(&store, None)).has(&call, TakeId(1)));
+}
+
+#[test]
+fn a_node_with_its_own_time_to_keep_does_not_leave_its_rounds_to_others() {
+    let (store, _server, _folder) = store();
+    let turn = |keep| run(has_turn(&store, &mut Revision::default(), keep));
+    assert_eq!([None, None, Some(Duration::ZERO)].map(turn), [true, false, true]);
+}
+
+#[test]
+fn only_a_runs_own_recording_is_announced_and_only_once_all_of_it_is_known() {
+    let runs = Awaited { start: 0, end: u64::MAX, takes: vec![TakeId(20)] };
+    let told = |takes: &[Manifest], may_be_short, is_spooled| {
+        let found = finished(visits(takes, 0), may_be_short, |_| is_spooled, &runs)?;
+        Some(Vec::from_iter(found.iter().map(|it| it.id)))
+    };
+    let both = [take(10, 10, true), take(20, 20, true)];
+    assert_eq!(told(&both, false, false), Some(vec![20]));
+    assert_eq!(told(&both, true, false), None, "the archive is down");
+    assert_eq!(told(&both[..1], false, true), None, "all of it is in a spool");
+    assert_eq!(told(&both[..1], false, false), Some(vec![]), "it has been deleted");
+}

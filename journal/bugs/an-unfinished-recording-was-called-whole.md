@@ -1,0 +1,11 @@
+# An unfinished recording was called whole
+
+**Found by.** An independent test of known limits (known-8).
+
+**How it showed.** The API and `recording.finished` called 4 s of 20 whole, while `publish` had the rest in its spool.
+
+**Cause.** A presumed end counted as an end.
+
+**Fix.** Such a visit is stranded, and not whole, until its camera ends the take.
+
+**Test.** `a_visit_whose_end_is_only_presumed_is_not_whole_until_its_camera_has_ended_it`.
