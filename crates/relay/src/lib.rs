@@ -155,6 +155,13 @@ impl Shard {
     pub fn set_members(&mut self, now: Time, members: Arc<[Member]>) {
         self.awaits_members &= members.is_empty();
         if !members.is_empty() && members != self.state.members {
+            // Its certificate may have been renewed.
+            let own = &mut self.state.config.member;
+            if let Some(web) =
+                members.iter().find(|it| it.id == own.id).and_then(|it| it.web.clone())
+            {
+                own.web = Some(web);
+            }
             (self.state.members, self.tick_at) = (members, self.tick_at.min(now));
             (self.shares, self.state.threshold) = Default::default();
         }
@@ -271,8 +278,9 @@ impl Shard {
     /// How much more in bases the relay would admit of a new call.
     fn room(&self) -> Rate {
         let ShardState { config, summary, .. } = &self.state;
-        let [excess, _] = self.state.excess_beside(None);
-        let room = config.member.capacity * self.state.threshold() - (summary.committed - excess);
+        let [excess, firm_excess] = self.state.excess_beside(None);
+        let committed = (summary.committed - excess).max(summary.firm - firm_excess);
+        let room = config.member.capacity * self.state.threshold() - committed;
         let is_out_of_cpu = summary.cpu.is_some_and(|cpu| cpu.room.spare <= 0.0);
         if is_out_of_cpu || config.member.draining { Rate::ZERO } else { room.max(Rate::ZERO) }
     }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_client::viewer::Output;
-use panorelay_proto::member::RelayId;
-use panorelay_proto::wire::MigrationCause;
+use panorelay_proto::member::{RelayId, Web};
+use panorelay_proto::wire::{Message, MigrationCause};
 use panorelay_relay::EventKind;
 
 use crate::calls::{ingest, running};
+use crate::hostile::{address, heard, hello};
 use crate::world::{World, take};
 
 const LATE: RelayId = RelayId(2);
@@ -110,4 +111,24 @@ fn standbys_move_to_a_relay_that_returns_to_a_full_cluster() {
         assigned.len() == 2 && assigned.values().all(|&count| count * 3 < all * 2),
         "{assigned:?}"
     );
+}
+
+#[test]
+fn a_viewer_is_told_the_pins_of_renewed_certificates() {
+    let mut world = running(3, 1000.0, 0);
+    let certificate_hash = Some("ab".repeat(32));
+    let web = Some(Web { name: None, certificate_hash, public_key: None, http_port: 443 });
+    world.members.iter_mut().for_each(|member| member.web.clone_from(&web));
+    let renewed: Arc<[_]> = world.members.clone().into();
+    for relay in (0..3).map(RelayId) {
+        world.each_shard(relay, |now, shard, _| shard.set_members(now, renewed.clone()));
+    }
+    world.run(2000);
+    let join = Message::Join { hello: hello("hall"), ticket: None };
+    let (puppet, _) = world.add_puppet(address(&world, "hall"), join);
+    world.run(50);
+    let [Message::Assignment { endpoints, .. }] = heard(&world, puppet).0 else {
+        panic!("not admitted")
+    };
+    assert!(endpoints.len() > 1 && endpoints.iter().all(|endpoint| endpoint.web == web));
 }

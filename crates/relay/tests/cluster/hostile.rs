@@ -36,7 +36,7 @@ fn withstand(most_mib: u64, attack: impl FnOnce(&mut World)) {
     assert!(heap.bytes_max <= most_mib << 20, "{} KiB", heap.bytes_max >> 10);
 }
 
-fn address(world: &World, call: &str) -> SocketAddr {
+pub fn address(world: &World, call: &str) -> SocketAddr {
     router(&call.parse().unwrap(), &world.members[0]).address
 }
 
@@ -55,7 +55,7 @@ pub fn hello(call: &str) -> Hello {
     }
 }
 
-fn heard(world: &World, puppet: usize) -> (&[Message], usize) {
+pub fn heard(world: &World, puppet: usize) -> (&[Message], usize) {
     let Node::Puppet(messages, bytes) = &world.nodes[puppet] else { panic!("not a puppet") };
     (messages, *bytes)
 }

@@ -147,3 +147,17 @@ fn a_true_backlog_is_all_recorded_and_an_endless_one_gives_way() {
     assert_eq!(recorded_of_backlog(100), 1.0);
     assert!(recorded_of_backlog(600) < 0.3);
 }
+
+#[test]
+fn a_call_whose_tiles_do_not_fit_makes_no_relay_report_more_room_than_an_idle_one() {
+    let room = |world: &mut World| {
+        let mut first = None;
+        world.each_shard(RelayId(0), |_, shard, _| _ = first.get_or_insert(shard.status().room));
+        first.unwrap()
+    };
+    let (mut world, take) = (cluster(8.0), rates(0.2, [1.0, 4.0, 12.0]));
+    let mut idle = World::new(world.members.len() as u32, 8.0);
+    idle.run(1000);
+    Hog::new(&mut world, &take, take.clone()).run(&mut world, 6000);
+    assert!(room(&mut world) <= room(&mut idle), "{:?}", room(&mut world));
+}

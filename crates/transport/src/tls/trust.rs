@@ -58,13 +58,6 @@ impl Trust {
         self.learned.write().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
-    /// A trust with the same roots and only these pins. Unlike a clone, it leaves this one's alone.
-    pub fn pinning(&self, pins: impl IntoIterator<Item = Fingerprint>) -> Self {
-        let own = Self { roots: self.roots.clone(), ..Self::loopback() };
-        own.pin(pins);
-        own
-    }
-
     /// Takes a message from a relay that it has believed, and believes the certificates named in
     /// it. So a relay that comes back with a new one is reached, and a stranger is not.
     pub fn learn(&self, message: &Message) {
