@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use crate::catalog::Location;
 use crate::catalog::folder::{self, Folder};
-use crate::failure::{Outcome, bad_input};
+use crate::failure::{Outcome, bad_input, report};
 use crate::logging;
 use crate::options::{self, Roots};
 use crate::publish::SpoolArgs;
@@ -237,8 +237,10 @@ pub fn run(args: Args) -> Outcome {
         }
     }
     ingest.hand_over();
-    while !ingest.is_idle() {
-        thread::sleep(ASK_EVERY);
+    if let Err(error) = ingest.await_idle(|| ()) {
+        // What hangs may hold up an orderly end too.
+        report(&error);
+        std::process::exit(1);
     }
     panorelay_media::StreamLog::await_closing();
     leave_api.into_iter().for_each(|leave| leave());

@@ -24,6 +24,7 @@ mod registry;
 mod resume;
 pub mod rtmp;
 mod srt;
+mod stall;
 mod status;
 #[cfg(test)]
 mod testing;
@@ -31,8 +32,10 @@ mod testing;
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
+use std::time::Duration;
 
 use panorelay_node::http::Room;
+use panorelay_node::{clock, vital};
 use panorelay_proto::call::CallName;
 pub use panorelay_publisher::{Saving, Spool};
 use tokio::runtime::Runtime;
@@ -45,6 +48,8 @@ pub use self::status::{CallState, CallStatus, Incoming, Status};
 
 /// Connections of each protocol that have not yet shown a stream key.
 const MAX_UNAUTHENTICATED: usize = 256;
+/// A call that stands still for so much longer than it waits for relays has a thread that hangs.
+const HANG_MARGIN: Duration = Duration::from_secs(60);
 
 /// A running ingest. Dropping it cuts every camera off.
 pub struct Ingest {
@@ -76,11 +81,11 @@ impl Ingest {
         let tls = rtmp::tls_acceptor(config.identity.clone());
         let (registry, room) =
             (Arc::new(Registry::new(config, call::spawn)), || Room::new(MAX_UNAUTHENTICATED));
-        tokio::spawn(rtmp::listen(rtmp.try_into()?, None, registry.clone(), room()));
-        tokio::spawn(rtmp::listen(rtmps.try_into()?, Some(tls), registry.clone(), room()));
-        tokio::spawn(srt::listen(srt::prepare(srt)?, registry.clone(), room()));
+        vital::task("RTMP", rtmp::listen(rtmp.try_into()?, None, registry.clone(), room()));
+        vital::task("RTMPS", rtmp::listen(rtmps.try_into()?, Some(tls), registry.clone(), room()));
+        vital::task("SRT", srt::listen(srt::prepare(srt)?, registry.clone(), room()));
         if let Some(listener) = http {
-            tokio::spawn(http::serve(listener.try_into()?, registry.clone()));
+            vital::task("HTTP", http::serve(listener.try_into()?, registry.clone()));
         }
         let resuming = resume::spawn(Arc::downgrade(&registry))?;
         Ok(Self { registry, ports, resuming, _runtime: runtime })
@@ -119,6 +124,24 @@ impl Ingest {
     /// Cuts every camera off, so that it reconnects to another ingest, and has what it sent saved.
     pub fn hand_over(&self) {
         self.registry.hand_over();
+    }
+
+    /// Waits after [`Self::hand_over`] until it is idle, and does something `meanwhile`. An error if a call hangs.
+    pub fn await_idle(&self, mut meanwhile: impl FnMut()) -> anyhow::Result<()> {
+        let next_look = || {
+            meanwhile();
+            std::thread::sleep(stall::LOOK_EVERY);
+            let calls = self.status().calls.into_values();
+            (!self.is_idle())
+                .then(|| Vec::from_iter(calls.map(|it| (it.state, it.frames, it.saved))))
+        };
+        let patience = clock::duration(self.registry.config.saving.patience) + HANG_MARGIN;
+        anyhow::ensure!(
+            stall::await_end(patience, next_look),
+            "the drain did not save all: a call hangs, as on a disk that does not answer. The next \
+             start saves what is in the spool"
+        );
+        Ok(())
     }
 
     /// Ends a drain by saving what its spool still has. An error if anything that cameras had sent is left unsaved.

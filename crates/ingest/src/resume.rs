@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use panorelay_media::StreamLog;
+use panorelay_node::vital;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_publisher::{Config, Publisher, Spool, Unfinished, encode_backlogs};
@@ -51,17 +52,29 @@ pub fn spawn(registry: Weak<Registry>) -> io::Result<Work> {
     let work = Work::default();
     scan(registry.clone(), work.clone(), |registry, calls| {
         for calls in calls.chunks(CALLS_AT_ONCE) {
-            thread::scope(|scope| {
-                for call in calls.iter().filter(|call| !registry.is_running(call)) {
-                    scope.spawn(|| save(registry, call));
-                }
-            });
+            let ended = calls.iter().filter(|call| !registry.is_running(call));
+            side_by_side(thread::Builder::new, ended, |call| save(registry, call));
         }
     })?;
     scan(registry, work.clone(), |registry, calls| {
         calls.iter().for_each(|call| encode(registry, call))
     })?;
     Ok(work)
+}
+
+/// Does the `work` for each item on a new thread, or on this one if the system has none to spare.
+fn side_by_side<T: Copy + Send>(
+    new_thread: fn() -> thread::Builder,
+    items: impl Iterator<Item = T>,
+    work: impl Fn(T) + Copy + Send,
+) {
+    thread::scope(|scope| {
+        for item in items {
+            if new_thread().spawn_scoped(scope, move || work(item)).is_err() {
+                work(item);
+            }
+        }
+    });
 }
 
 /// Has a thread `visit` the calls in the spool, again and again.
@@ -79,7 +92,7 @@ fn scan(
             thread::sleep(SCAN_INTERVAL);
         }
     };
-    thread::Builder::new().name("resume".into()).spawn(run).map(drop)
+    vital::thread("resume", run)
 }
 
 /// Makes takes of what had arrived, and was not yet encoded, when an earlier process crashed.
@@ -105,5 +118,17 @@ fn save(registry: &Arc<Registry>, call: &CallName) {
             }
             registry.note_outcome(call, Some(error.to_string()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_scan_goes_on_when_no_thread_can_be_started() {
+        let impossible = || std::thread::Builder::new().stack_size(1 << 60);
+        assert!(impossible().spawn(|| ()).is_err());
+        let done = parking_lot::Mutex::new(Vec::new());
+        super::side_by_side(impossible, 0..3, |item| done.lock().push(item));
+        assert_eq!(*done.lock(), [0, 1, 2]);
     }
 }

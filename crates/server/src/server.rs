@@ -11,6 +11,7 @@ use panorelay_ingest::{CallTerms, Ingest, Ports, bind_tcp};
 use panorelay_node::keys::Keys;
 use panorelay_node::store::StoreClient;
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
+use panorelay_node::vital;
 use tokio::runtime::Runtime;
 
 use crate::cameras::{IngestAddress, IngestLink};
@@ -29,7 +30,7 @@ const OWNER_LINK_LIFE: Duration = Duration::from_secs(3650 * 86_400);
 
 /// A running server. Dropping it ends everything at once.
 pub struct Server {
-    _runtime: Runtime,
+    runtime: Runtime,
     site: Arc<Site>,
     ingest: Arc<Ingest>,
     relays: Relays,
@@ -81,12 +82,15 @@ impl Server {
             keep_recordings: config.keep_recordings,
         });
         let (_entered, upstreams) = (runtime.enter(), relays.upstreams(config.listen));
-        runtime.spawn(
+        vital::task(
+            "cameras",
             IngestLink::new(directory, &ingest, address).run(|| None, std::future::pending()),
         );
-        config.webhook.map(|webhook| runtime.spawn(webhook.run(site.directory.store.clone())));
-        runtime.spawn(front::serve(listener.try_into()?, identity, site.clone(), upstreams));
-        Ok(Self { _runtime: runtime, site, ingest, relays, https_port, _folder: folder })
+        config
+            .webhook
+            .map(|webhook| vital::task("webhook", webhook.run(site.directory.store.clone())));
+        vital::task("HTTPS", front::serve(listener.try_into()?, identity, site.clone(), upstreams));
+        Ok(Self { runtime, site, ingest, relays, https_port, _folder: folder })
     }
 
     /// The owner's page, with the token that opens it.
@@ -108,15 +112,14 @@ impl Server {
     }
 
     /// Cuts the cameras off, and waits until what they sent is saved, and then until it is archived.
-    /// It is an error if some is not.
+    /// It is an error if some is not. The process must end next.
     pub fn stop(mut self) -> anyhow::Result<()> {
         self.ingest.hand_over();
-        while !self.ingest.is_idle() {
-            self.supervise();
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        let verdict = self.ingest.verdict();
+        let idle = self.ingest.await_idle(|| self.relays.supervise());
+        let verdict = idle.and_then(|()| self.ingest.verdict());
         let is_archived = self.relays.flush();
+        // It would wait for each request that blocks, and that would then panic at its next timer.
+        std::mem::forget(self.runtime);
         verdict?;
         anyhow::ensure!(
             is_archived,

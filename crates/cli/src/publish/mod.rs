@@ -13,6 +13,7 @@ use panorelay_publisher::{Publisher, Refused, Unfinished, combine, encode_backlo
 pub use self::args::Args;
 pub use self::spool::SpoolArgs;
 use crate::failure::{self, Outcome, bad_input};
+use crate::output::say;
 
 /// The exit status if two relays hold every frame, and the catalog has yet to confirm some.
 const UNCONFIRMED: u8 = 3;
@@ -28,13 +29,13 @@ pub fn run(args: Args) -> Outcome {
     }
     let Err(error) = publish(&args) else { return Ok(ExitCode::SUCCESS) };
     if error.downcast_ref().is_some_and(Refused::is_end_of_call) {
-        println!("The call has been ended");
+        say!("The call has been ended");
         return Ok(ExitCode::SUCCESS);
     }
     let status = match error.downcast_ref() {
         Some(Unfinished::Unconfirmed(_)) => UNCONFIRMED,
         Some(Unfinished::Spooled { .. }) => {
-            println!(
+            say!(
                 "The call's next `publish --record` saves the spool, and so does `publish --spool-only`"
             );
             SPOOLED
@@ -73,7 +74,7 @@ fn publish(args: &Args) -> anyhow::Result<()> {
         return Err(Unfinished::LeftAlone(left_alone).into());
     }
     if args.spool_only && matches!((&encoded, &saved), (Ok(_), Ok(false))) {
-        println!("The spool has nothing of {} that is waiting for a publisher", args.call);
+        say!("The spool has nothing of {} that is waiting for a publisher", args.call);
     }
     combine(outcome, combine(encoded.map(drop), saved.map(drop)))
 }
