@@ -53,6 +53,8 @@ pub(super) struct Link {
     stale_before: Time,
     /// Whether any connection goes over TCP.
     pub has_tcp: bool,
+    /// Whether the viewer plays a recording, which loses nothing by waiting.
+    pub can_wait: bool,
     rtt: WindowedMin<TimeDelta>,
     /// The longest recent gap between two packets from the edge.
     gap: WindowedMin<Reverse<TimeDelta>>,
@@ -76,6 +78,7 @@ impl Link {
             last_heard_at: now,
             stale_before: Time(i64::MIN),
             has_tcp: false,
+            can_wait: false,
             rtt: WindowedMin::new(params().window),
             gap: WindowedMin::new(params().window),
             upstream_late_at: now,
@@ -190,8 +193,17 @@ impl Link {
         let repair = StreamState::repair_time(self.rtt()).min(params.max_silence);
         let repair = if self.has_tcp { repair } else { TimeDelta::ZERO };
         let silence = (gap + params.silence_margin).clamp(params.min_silence, params.max_silence);
+        let is_thin = take.is_some_and(|it| {
+            (Rate(1)..it.base_rate * params.thin_rate).contains(&self.rate(take))
+        });
+        // A link that is too thin for a live call takes longer over two packets than such a call would wait.
+        let replay_silence = match (self.can_wait, is_thin) {
+            (false, _) => TimeDelta::ZERO,
+            (true, false) => params.stall_timeout,
+            (true, true) => params.failure_timeout,
+        };
         Timeouts {
-            silence: silence.max(params.min_silence + repair),
+            silence: silence.max(params.min_silence + repair).max(replay_silence),
             answer: self.rtt() + params.answer_margin,
             handshake: if self.is_browser {
                 handshake * 2.0 + params.failure_timeout
@@ -206,9 +218,7 @@ impl Link {
             decoded: playout.decoded(),
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
-            is_thin: take.is_some_and(|it| {
-                (Rate(1)..it.base_rate * params.thin_rate).contains(&self.rate(take))
-            }),
+            is_thin,
         }
     }
 }

@@ -10,6 +10,8 @@ use crate::params::replay::params;
 
 /// The tiles that come this near to the gaze cover 95% of the focus.
 const FOCUS_DEG: f32 = 25.0;
+/// On a link of up to this multiple of the base, no tile goes ahead of the next frames.
+const SPARE_RATE: f64 = 2.0;
 
 /// The units whose chains to send on a link of this `rate`, in order: a picture, a sharp one, what it takes
 /// to play on, the view as sharp as it was recorded, and what a turn or a step would need.
@@ -32,7 +34,9 @@ pub(super) fn wanted(frame: Frame, view: &View, rate: Rate, cache: &Cache) -> Ve
     let mut wanted = vec![UnitId { track: Track::BASE, frame }];
     let (focus, around) = seen.split_at(seen.partition_point(|&(angle, _)| angle <= FOCUS_DEG));
     let bytes = |id| cache.steps(id).map(|step| step.size as usize).sum::<usize>();
-    let mut room = rate.bytes_in(params().sharpen_for);
+    // On a thin link the clock stands again and again, and tiles would take the base's time at each stop.
+    let has_spare = rate > cache.take().base_rate * SPARE_RATE;
+    let mut room = if has_spare { rate.bytes_in(params().sharpen_for) } else { 0 };
     let mut add_if_all_fit = |units: &[UnitId]| {
         if let Some(left) = room.checked_sub(units.iter().copied().map(bytes).sum()) {
             wanted.extend(units);

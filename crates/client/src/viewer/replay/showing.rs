@@ -18,6 +18,7 @@ impl Viewer {
     /// Has a viewer that has not yet been woken play a recording of its call.
     pub fn play_recording(&mut self, subject: Subject) {
         (self.signaling.hello.replay, self.replay) = (Some(subject), Some(Box::default()));
+        self.pool.link.can_wait = true;
     }
 
     /// Carries out what the user does to the replay. A seek needs the [`ReplayEvent::Outline`].
@@ -102,15 +103,12 @@ impl Viewer {
     }
 
     /// A relay is suspected when its base stops. That is no fault while no more of it is wanted, nor while
-    /// the tiles of a first picture go ahead, nor while the clock waits for a link on which units keep coming.
+    /// the tiles of a first picture go ahead, nor while units keep coming over a slow link.
     /// No other relay can then prove better, so a dead edge is closed.
     fn excuse_relays(&mut self, now: Time, replay: &Replay, net: &mut dyn Net) {
         let still_since = replay.player.playing.as_ref().and_then(|it| it.still_since());
         let is_fed = replay.fed_at.is_some_and(|at| now - at < params().stall_timeout);
-        if replay
-            .position
-            .as_ref()
-            .is_none_or(|it| it.missing.is_some() || (it.is_loading && is_fed))
+        if replay.position.as_ref().is_none_or(|it| it.missing.is_some() || is_fed)
             || still_since.is_some_and(|since| {
                 now - since < params().failure_timeout
                     || replay.position.as_ref().is_some_and(|it| !it.is_loading)
