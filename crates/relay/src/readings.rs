@@ -72,7 +72,9 @@ impl Shard {
         let interval_s = (viewers.sessions.len() as u64 / 20).clamp(5, 60);
         let read = |conn: Option<ConnId>, session: &mut ViewerSession| {
             let subscribers = viewers.by_call.get(&session.call);
-            let is_edge = session.beside.is_none() || session.active_feed(now).is_some();
+            let is_edge = session.beside.is_none()
+                || session.active_feed(now).is_some()
+                || conn.is_some_and(|conn| self.replays.is_playing(now, conn));
             let is_present = !is_last && pauses.is_recent(now, session.heard);
             let is_here = conn.is_some() && session.is_in && is_present && is_edge;
             let has_call = session.meter.has_call(now, subscribers.is_some_and(|it| it.is_live()));

@@ -218,6 +218,11 @@ impl Replays {
         self.sessions.values().map(ReplaySession::deadline).min().unwrap_or(Time::NEVER)
     }
 
+    /// Whether a viewer takes a recording from here.
+    pub fn is_playing(&self, now: Time, conn: ConnId) -> bool {
+        self.sessions.get(&conn).is_some_and(|session| session.is_active(now))
+    }
+
     /// How many viewers are being sent a recording.
     pub fn playing(&self, now: Time) -> usize {
         self.sessions.values().filter(|session| session.is_active(now)).count()
