@@ -8,6 +8,22 @@ import type { RoomInput, RoomOutput } from "./room/types";
 import type { Gaze, Viewport } from "./sphere";
 import type { NetStatus, Reason } from "./status";
 
+/** One shard of one relay: somewhere to connect. */
+export interface Endpoint {
+  readonly relay: number;
+  /** Its UDP address, as `host:port`. */
+  readonly address: string;
+  /** Which of the shards on that address, if they share it. */
+  readonly shard?: number;
+  readonly web?: {
+    /** The name on its certificate, to dial in place of its address. */
+    readonly name?: string;
+    /** Its certificate's key in hexadecimal, if no authority has signed that. */
+    readonly public_key?: string;
+    readonly http_port: number;
+  };
+}
+
 /** How a connection reaches its relay. */
 export type Transport = "webtransport" | "websocket";
 
@@ -102,6 +118,8 @@ export type SnapshotOutput =
 export interface Credentials {
   readonly token: string;
   readonly ticket: string | null;
+  /** The relays that an earlier viewer knew. The one that the page names may have died since. */
+  readonly endpoints?: readonly Endpoint[];
 }
 
 /** From the page to the network's thread. */
@@ -139,7 +157,7 @@ export type NetCommand =
 /** From the network's thread to the page. */
 export type NetEvent =
   | { type: "status"; status: NetStatus; reason?: Reason | undefined }
-  | { type: "ticket"; token: string; ticket: string }
+  | { type: "ticket"; token: string; ticket: string; endpoints?: readonly Endpoint[] }
   /** The page is a secure context, but its workers are not, and so have no decoders. */
   | { type: "sandboxed" }
   /** What would explain it if no relay were heard, other than the network. */

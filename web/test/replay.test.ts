@@ -34,3 +34,10 @@ test("a frame's time names that frame, even as a link rounds it", () => {
     expect(timeline.placeAt(timeS)).toEqual({ take: 7, frame });
   }
 });
+
+test("a moment in a take stays put however much of earlier takes is saved", () => {
+  const later = { take: { id: 9, fps: 10 }, saved: [[5, 20]], began_ms: 0 } as const;
+  for (const it of [timeline, new Timeline({ takes: [later], ended: true })])
+    expect(it.placeIn(9, 1.2)).toEqual({ take: 9, frame: 12 });
+  expect(timeline.placeIn(8, 1.2)?.take, "a deleted take leads to the next").toBe(9);
+});

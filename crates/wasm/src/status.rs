@@ -203,6 +203,14 @@ mod tests {
     }
 
     #[test]
+    fn a_paused_replay_is_no_longer_refused_once_a_relay_serves_it() {
+        let full = || Output::Refused(Refusal::new(Reason::Full, ""));
+        assert_eq!(after(&[full(), picture()], 0), Status::Full);
+        let served = Output::Replay(ReplayEvent::Served(true));
+        assert_eq!(after(&[full(), served, picture()], 0), Status::Live);
+    }
+
+    #[test]
     fn silence_is_a_lost_link_unless_a_relay_has_explained_it() {
         assert_eq!([5, 6].map(|second| after(&[], second)), [Status::Connecting, Status::Lost]);
         assert_eq!([1, 3].map(|second| after(&[picture()], second)), [Status::Live, Status::Lost]);

@@ -1,7 +1,7 @@
 /** The Rust viewer, as WebAssembly. `crates/wasm/src/boundary.rs` is the other side of this file. */
 
 import type { Limits, Picture, Take, Unit } from "../media";
-import type { Delay, Link, SnapshotOutput, SnapshotRequest, Stop } from "../messages";
+import type { Delay, Endpoint, Link, SnapshotOutput, SnapshotRequest, Stop } from "../messages";
 import type { ReplayCommand, ReplayEvent, Subject } from "../replay/types";
 import type { RoomInput, RoomOutput } from "../room/types";
 import type { Fov, Gaze } from "../sphere";
@@ -10,22 +10,6 @@ import type { Traits } from "./transport";
 
 /** A moment on this thread's monotonic clock, or a span of time, in microseconds. */
 export type Micros = number;
-
-/** One shard of one relay: somewhere to connect. */
-export interface Endpoint {
-  readonly relay: number;
-  /** Its UDP address, as `host:port`. */
-  readonly address: string;
-  /** Which of the shards on that address, if they share it. */
-  readonly shard?: number;
-  readonly web?: {
-    /** The name on its certificate, to dial in place of its address. */
-    readonly name?: string;
-    /** Its certificate's key in hexadecimal, if no authority has signed that. */
-    readonly public_key?: string;
-    readonly http_port: number;
-  };
-}
 
 /** What a viewer has learned, from which the page's next one starts. */
 export interface Memory {

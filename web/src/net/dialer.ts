@@ -1,7 +1,6 @@
 /** Reaches an endpoint by WebTransport where that works, and else by WebSocket. */
 
-import type { Invitation, Transport } from "../messages";
-import type { Endpoint } from "./client";
+import type { Endpoint, Invitation, Transport } from "../messages";
 import { Diagnosis } from "./diagnosis";
 import {
   type Channel,

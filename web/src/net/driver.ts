@@ -5,6 +5,7 @@ import { sharedNowMs } from "../draw/queue";
 import { type Picture, SOUND, type Unit } from "../media";
 import {
   type Credentials,
+  type Endpoint,
   type MediaMessage,
   type NetCommand,
   type NetEvent,
@@ -12,7 +13,7 @@ import {
 } from "../messages";
 import { speechOf } from "../replay/speech";
 import type { NetStatus, Reason } from "../status";
-import { Client, type Endpoint, type Input, type Memory, type Micros, type Output } from "./client";
+import { Client, type Input, type Memory, type Micros, type Output } from "./client";
 import { type Connection, Dialer } from "./dialer";
 import { Throttle } from "./throttle";
 
@@ -49,7 +50,7 @@ export class Driver {
   /** The token in use, and the latest that the page has given. */
   private token = "";
   private next: Credentials;
-  private memory: Memory = { ticket: null, endpoints: [] };
+  private memory: Memory;
   private suspendedTake: number | undefined;
   /** The latest, for a new viewer to start from. A hidden page sends no other. */
   private look: Input | undefined;
@@ -67,6 +68,7 @@ export class Driver {
   ) {
     this.dialer = new Dialer(invitation, (cause) => post({ type: "cause", cause }));
     this.next = credentials;
+    this.memory = { ticket: null, endpoints: credentials.endpoints ?? [] };
     const { name = "", guide = false } = invitation;
     this.presence = { room: { presence: { name, guide, hand: false, microphone: false } } };
     this.join();
@@ -241,7 +243,12 @@ export class Driver {
       case "memory":
         this.memory = output.memory;
         if (this.memory.ticket)
-          this.post({ type: "ticket", token: this.token, ticket: this.memory.ticket });
+          this.post({
+            ...this.memory,
+            type: "ticket",
+            token: this.token,
+            ticket: this.memory.ticket,
+          });
         break;
       case "link": {
         const { type, bytes, ...link } = output;

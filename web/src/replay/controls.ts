@@ -47,6 +47,11 @@ export function bindReplay(
   replay.canvas.ariaLabel = "Recorded 360° video. Drag or use the arrow keys to look around.";
   find(player, "#to-live").hidden = Boolean(element.getAttribute("recording"));
   find(player, "#to-live").onclick = () => find(player, "#back").click();
+  // A closed call has nothing to go back in, and may be opened again.
+  replay.on("change", () => {
+    if (!element.getAttribute("recording") && replay.reason === "closed")
+      queueMicrotask(() => player.isConnected && find(player, "#back").click());
+  });
   bindButtons(player, replay);
   bindTimeLine(player, replay);
   bindKeys(player, replay);
@@ -128,7 +133,8 @@ function bindKeys(player: HTMLElement, replay: Replay): void {
   };
   const onTimeLine = { ...anywhere, ArrowLeft: jump(-JUMP_S), ArrowRight: jump(JUMP_S) };
   player.addEventListener("keydown", (event) => {
-    const { key, target, ctrlKey, metaKey, altKey } = event;
+    const { target, ctrlKey, metaKey, altKey } = event;
+    const key = event.key.length === 1 ? event.key.toLowerCase() : event.key;
     const keys: typeof anywhere = target === find(player, "#time") ? onTimeLine : anywhere;
     const isTyped = keys === anywhere && target instanceof HTMLInputElement;
     const pressesButton = key === " " && target instanceof HTMLButtonElement;

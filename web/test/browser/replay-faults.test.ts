@@ -1,5 +1,6 @@
 /** Replay beside a live call, and when relays or recordings go away. */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
 import { Cluster, launch, openPage, settled } from "./harness";
@@ -101,4 +102,59 @@ test("deleting a recording ends its replays", async () => {
   await showsSharp(page, 0);
   await ask(cluster, "DELETE", `recordings/hall/${id}`);
   await page.getByText("This recording is gone").waitFor();
+});
+
+test("on a link that is thinner than the base it plays in fits, and skips nothing", async () => {
+  const id = await record(cluster, "hall", 6);
+  const page = await openReplay(browser, cluster.link("hall", `recording=${id}&paused`));
+  await showsSharp(page, 0);
+  const played = await page.evaluateHandle((fps) => {
+    const frames = new Set<number>();
+    replay.on("time", () => frames.add(Math.round(replay.currentTime * fps)));
+    viewer.throttle((0.9 * Number(viewer.take?.baseRate)) / 1e6);
+    replay.paused = false;
+    return frames;
+  }, FPS);
+  await page.waitForFunction(() => replay.currentTime >= 5);
+  const frames = await played.evaluate((it) => [...it]);
+  expect(frames).toEqual([...frames.keys()]);
+});
+
+test("a paused replay is live again after an outage, and stays so", async () => {
+  const id = await record(cluster, "hall", 3);
+  const page = await openReplay(browser, cluster.link("hall", `recording=${id}&paused`));
+  await showsSharp(page, 0);
+  try {
+    for (const { pid } of cluster.relays) process.kill(pid, "SIGSTOP");
+    await page.getByText("Connection lost").waitFor();
+  } finally {
+    for (const { pid } of cluster.relays) process.kill(pid, "SIGCONT");
+  }
+  await settled(page);
+  const statuses = await page.evaluateHandle(() => {
+    const seen: string[] = [];
+    viewer.on("change", () => seen.push(viewer.status));
+    return seen;
+  });
+  // A device is given up on after 8 s without a new picture.
+  await sleep(12_000);
+  expect(await statuses.jsonValue()).not.toContain("broken");
+  await page.getByTitle("Play or pause").waitFor();
+});
+
+test("a paused picture is drawn again once its canvas is restored", async () => {
+  const id = await record(cluster, "hall", 3);
+  const page = await openReplay(browser, cluster.link("hall", `recording=${id}&paused&at=1`));
+  await showsSharp(page, FPS);
+  await page.evaluate(async () => {
+    const { canvas } = viewer;
+    const loss = canvas.getContext("webgl2")?.getExtension("WEBGL_lose_context");
+    canvas.addEventListener("webglcontextlost", () =>
+      setTimeout(() => loss?.restoreContext(), 2000),
+    );
+    loss?.loseContext();
+    await new Promise((it) => canvas.addEventListener("webglcontextrestored", it));
+    shots.length = 0;
+  });
+  await showsSharp(page, FPS);
 });

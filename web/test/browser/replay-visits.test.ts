@@ -41,6 +41,14 @@ const identityOf = async (page: Page) =>
     )
   ).jsonValue();
 
+const showsLive = (page: Page) =>
+  page.waitForFunction(() => viewer.status === "live" && !("duration" in viewer));
+
+const eventsOf = async (type: string) =>
+  (await ask(cluster, "GET", "events?call=hall")).events.filter(
+    (it: { type: string }) => it.type === type,
+  );
+
 test("a viewer keeps its seat and its name through Go back, in a locked call and with a new token", async () => {
   film();
   const guide = await openPage(browser, cluster.link("hall", "guide&video=off"));
@@ -58,7 +66,7 @@ test("a viewer keeps its seat and its name through Go back, in a locked call and
   }, other.token);
   await goBack(page);
   await page.locator("canvas").first().press("b");
-  await page.waitForFunction(() => viewer.status === "live" && !("duration" in viewer));
+  await showsLive(page);
   expect(await identityOf(page)).toEqual(before);
 });
 
@@ -72,10 +80,48 @@ test("a snapshot of a replay is saved", async () => {
 test("a viewer that is closed has left, and has not timed out", async () => {
   film();
   await (await join()).evaluate(() => viewer.close());
-  const left = async () => {
-    const { events } = await ask(cluster, "GET", "events?call=hall");
-    return events.find((it: { type: string }) => it.type === "participants.left");
-  };
+  const left = async () => (await eventsOf("participants.left"))[0];
   await expect.poll(left, { timeout: PATIENCE_MS }).toBeDefined();
   expect((await left()).participants).toMatchObject([{ timed_out: false }]);
+});
+
+test("a viewer who has gone back joins a call that is ended and opened again", async () => {
+  const camera = film();
+  const page = await join();
+  await goBack(page);
+  await ask(cluster, "POST", "calls/hall/close");
+  await page.getByText("If it is opened again, this page joins it.").waitFor();
+  await camera.stop();
+  await ask(cluster, "POST", "calls/hall/open");
+  film();
+  await showsLive(page);
+});
+
+test("Live returns to the call after the relay of the page's link has died", async () => {
+  film();
+  const page = await join();
+  await goBack(page);
+  await settled(page);
+  process.kill(cluster.relays[0]?.pid ?? Number.NaN, "SIGKILL");
+  await page.locator("canvas").first().press("b");
+  await showsLive(page);
+});
+
+test("a viewer who has gone back has one stay through a pause, and what it plays after the end is billed", async () => {
+  const camera = film();
+  const page = await join();
+  await goBack(page);
+  await page.keyboard.press("K");
+  expect(await page.evaluate("viewer.paused")).toBe(true);
+  await recordedFor(cluster, "hall", 25 + (await recordedFor(cluster, "hall", 1)));
+  await camera.stop();
+  await expect.poll(() => eventsOf("call.ended"), { timeout: PATIENCE_MS }).toHaveLength(1);
+  const left = await eventsOf("participants.left");
+  expect(left).toMatchObject([{ participants: [{ timed_out: false }] }]);
+  expect(left[0].participants[0].seconds).toBeGreaterThan(20);
+
+  await page.keyboard.press("k");
+  await expect
+    .poll(() => eventsOf("recording.played"), { timeout: 2 * PATIENCE_MS })
+    .not.toEqual([]);
 });

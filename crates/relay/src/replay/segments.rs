@@ -185,3 +185,30 @@ impl TakeSegments<'_> {
         Ok(chain)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::Manifest;
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    #[test]
+    fn reads_that_hang_beyond_the_disk_keep_no_other_waiting_and_are_called_out_of_reach() {
+        let mut manifest = Manifest::new("hall".parse().unwrap(), sample::take());
+        let length = stretch_frames(&manifest);
+        manifest.saved = (0..100 * length).into();
+        let (key, holders) = (manifest.key(), Vec::new());
+        let stored = Arc::new(StoredTake { manifest, is_over: true, holders, is_doubtful: false });
+        let mut segments = Segments::default();
+        for first in (0..=params().max_reads as Frame).map(|nth| nth * length) {
+            segments.of(Time(0), &stored).want(first);
+            assert_eq!(segments.requests().count(), 1, "frame {first} is not read");
+            segments.on_units(&key, first, TrackUnits::default());
+        }
+        let later = Time(1) + params().read_patience;
+        let id = UnitId { track: Track::BASE, frame: 0 };
+        let lack = segments.of(later, &stored).chain(id, |_| false).err();
+        assert_eq!(lack, Some(Lack::Absent { is_lost: false }));
+    }
+}

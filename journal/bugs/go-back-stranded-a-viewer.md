@@ -1,0 +1,13 @@
+# *Go back* left a viewer with no way back to the call
+
+Found by independent tests of the player (viewer-13), the pages (pages-3) and the clients (clients-14).
+
+**How it showed.** With etcd down, the page said that the device is offline, and had no button. When the call was ended and opened again, the page waited for good. When the relay of the page's link had died, *Live* stayed dark.
+
+**Cause.** *Live* was hidden under any notice, and a replay that had nothing to play passed for a lost link. Nothing left the replay of a closed call. Each new viewer fetched its WebAssembly and its first relays from the link's relay.
+
+**Fix.** *Live* is always shown, and the notice says that one cannot go back just now. A closed call returns the page to the live viewer. A page keeps the WebAssembly that it has loaded, and a viewer hands the relays that it knows to the next.
+
+A page's first *Go back* still needs the address that the player came from, since the replay's code is loaded only then. The live picture goes on if that fails.
+
+**Tests.** `a viewer who has gone back joins a call that is ended and opened again` and `Live returns to the call after the relay of the page's link has died`.
