@@ -13,6 +13,7 @@ import hmac
 import itertools
 import json
 import os
+import sys
 import time
 import uuid
 from http.client import HTTPException
@@ -50,6 +51,7 @@ def post(path: str, body: Any = None) -> Any:
         except (OSError, HTTPException) as error:
             if isinstance(error, HTTPError) and error.code != 503:
                 raise SystemExit(f"{path}: {json.load(error)['error']}") from None
+            print(f"{relay}: {error}", file=sys.stderr)
             time.sleep(0.3)
 
 

@@ -113,15 +113,26 @@ export class Snapshot {
     const longer = Math.max(wide, tall);
     const side = clamp((longer * pixelsAround) / (2 * Math.PI), SIDE_PX.least, SIDE_PX.most);
     const pixels = (span: number) => Math.round((side * span) / longer);
-    const canvas = new OffscreenCanvas(pixels(wide), pixels(tall));
-    const gl = canvas.getContext("webgl2", { alpha: false, antialias: false, depth: false });
+    // WebKitGTK has no WebGL 2 on an `OffscreenCanvas`.
+    const canvas = document.createElement("canvas");
+    [canvas.width, canvas.height] = [pixels(wide), pixels(tall)];
+    const gl = canvas.getContext("webgl2", {
+      alpha: false,
+      antialias: false,
+      depth: false,
+      preserveDrawingBuffer: true,
+    });
     if (!gl) throw new Error("the browser has no canvas to spare");
     const renderer = new Renderer(gl, this.take.layout);
     renderer.show(picture);
     renderer.draw(cameraOf(gaze, fov), false);
     try {
       await finished(gl);
-      return await canvas.convertToBlob({ type: "image/jpeg", quality: JPEG_QUALITY });
+      const image = await new Promise<Blob | null>((it) =>
+        canvas.toBlob(it, "image/jpeg", JPEG_QUALITY),
+      );
+      if (!image) throw new Error("the browser cannot make a JPEG of that size");
+      return image;
     } finally {
       gl.getExtension("WEBGL_lose_context")?.loseContext();
     }

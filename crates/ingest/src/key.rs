@@ -83,7 +83,9 @@ impl Admission {
         }
         match is_open {
             true => Ok(Self { text: text.into(), key, voucher }),
-            false => Err("the call has been deleted, or ended until it is opened again"),
+            false => Err(
+                "the call has been deleted, was never made, or is ended until it is opened again",
+            ),
         }
     }
 

@@ -385,7 +385,9 @@ impl Keys {
                 ErrorKind::InvalidSignature => continue,
                 ErrorKind::ExpiredSignature => EXPIRED,
                 ErrorKind::ImmatureSignature => "the token is not valid yet",
-                _ => "the token is not a JWT signed with HS256 that has call, right and exp",
+                _ => {
+                    "the token is not a JWT signed with HS256 that has call, right and exp, or a claim has the wrong type"
+                }
             });
         }
         Err("the token is not signed with a key of this cluster")

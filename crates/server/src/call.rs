@@ -27,6 +27,9 @@ pub struct Call {
     pub record: bool,
     /// Seconds since 1970.
     pub created_s: u64,
+    /// The same in milliseconds. The records of 979a6056 and earlier lack it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub created_ms: Option<u64>,
     /// When its stream key and its links stop working.
     pub expires_s: u64,
     /// What its links bear, without the signatures.
@@ -101,6 +104,11 @@ pub enum ClosedBy {
 }
 
 impl Call {
+    /// When it was made, as exactly as is known.
+    pub fn creation_ms(&self) -> u64 {
+        self.created_ms.unwrap_or(self.created_s.saturating_mul(1000))
+    }
+
     pub fn closed_by(&self) -> Option<ClosedBy> {
         self.closure.map(|it| it.by)
     }

@@ -82,24 +82,40 @@ const TIMEOUT_MS = 60_000;
 
 /** Makes requests with one token. A failure is an `Error` whose message is for people. */
 export class Api {
+  /** The last change that was asked for, if it makes something and may or may not have done so. */
+  private unanswered: { request: string; key: string } | undefined;
+
   constructor(public token: string) {}
+
+  /** Makes something. If no answer comes and the same is asked for next, only one is made. */
+  async create(path: string, body: object): Promise<void> {
+    const request = JSON.stringify([path, body]);
+    if (this.unanswered?.request !== request) {
+      this.unanswered = { request, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    }
+    await this.request("POST", path, { body, key: this.unanswered.key });
+  }
 
   async request<Answer = void>(
     method: string,
     path: string,
-    { body, timeoutMs = TIMEOUT_MS }: { body?: object; timeoutMs?: number } = {},
+    { body, key, timeoutMs = TIMEOUT_MS }: { body?: object; key?: string; timeoutMs?: number } = {},
   ): Promise<Answer> {
+    if (method !== "GET" && !key) this.unanswered = undefined;
     const response = await fetch(`api/${path}`, {
       method,
       // A link that was cut short may end in an ellipsis, which no header can hold.
       headers: {
         Authorization: `Bearer ${encodeURIComponent(this.token)}`,
         "Content-Type": "application/json",
+        ...(key && { "Idempotency-Key": key }),
       },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(timeoutMs),
     }).catch(() => undefined);
     const answer = await response?.json().catch(() => undefined);
+    const isSettled = response && answer && response.status < 500;
+    if (isSettled && key === this.unanswered?.key) this.unanswered = undefined;
     if (response?.status === 204 || (response?.ok && answer)) return answer;
     const why = sentence(answer?.error ?? "the server does not answer");
     if (response?.status === 404) throw new NotFound(why);

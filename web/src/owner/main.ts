@@ -107,7 +107,7 @@ function bindNewCall(api: Api, form: HTMLFormElement): void {
     setText(form, ".problem", "");
     try {
       const body = { title: title.value, record: new FormData(form).has("record") };
-      await api.request("POST", "calls", { body });
+      await api.create("calls", body);
       title.value = "";
     } catch (error) {
       setText(form, ".problem", (error as Error).message);
@@ -154,7 +154,7 @@ function actionsOf(api: Api, { title }: Call, path: string): Actions {
 
 function cardOf(api: Api, call: Call, open: boolean): CallCard {
   const path = `calls/${call.name}`;
-  const question = `Delete "${call.title}"? Everyone is put out, and its key and links stop working. Its recordings stay.`;
+  const question = `Delete "${call.title}"? Everyone is put out, and its key and the guide's and viewers' links stop working. Its recordings stay, and shared links to them go on working until you revoke them.`;
   const owner = {
     // The next refresh tries again, and says what is wrong.
     loadCodes: () =>
@@ -169,16 +169,17 @@ function cardOf(api: Api, call: Call, open: boolean): CallCard {
 }
 
 function rowOf(api: Api, recording: Recording): RecordingRow {
-  const question = `Delete this recording of "${recording.title}" for good?`;
+  const question = (which: string) =>
+    `Delete this recording of "${recording.title}" for good?\n${which}`;
   const [shares, revoke] = [
     `${pathOf(recording)}/shares`,
     "Revoke this link? It stops working at once.",
   ];
   return new RecordingRow({
-    share: (valid_s) => act(api.request("POST", shares, { body: { valid_s } })),
+    share: (valid_s) => act(api.create(shares, { valid_s })),
     revoke: ({ id }) => confirm(revoke) && act(api.request("DELETE", `${shares}/${id}`)),
     makeFile: () => act(api.request("POST", `${pathOf(recording)}/export`)),
-    remove: () => confirm(question) && act(api.request("DELETE", pathOf(recording))),
+    remove: (which) => confirm(question(which)) && act(api.request("DELETE", pathOf(recording))),
   });
 }
 

@@ -9,10 +9,11 @@ export class RecordingRow implements View<Recording> {
   readonly element = instantiate("recording");
   private readonly shares: ReturnType<typeof bindShares>;
 
-  constructor(actions: ShareActions & { makeFile(): void; remove(): void }) {
+  constructor(actions: ShareActions & { makeFile(): void; remove(which: string): void }) {
     this.shares = bindShares(this.element, actions);
     find(this.element, ".export").onclick = actions.makeFile;
-    find(this.element, ".delete").onclick = actions.remove;
+    find(this.element, ".delete").onclick = () =>
+      actions.remove(find(this.element, ".hint").textContent);
   }
 
   show(

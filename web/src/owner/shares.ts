@@ -15,8 +15,9 @@ export function bindShares(row: HTMLElement, actions: ShareActions): List<Share>
     panel.hidden = !panel.hidden;
     button.ariaExpanded = String(!panel.hidden);
   };
-  find(panel, ".make").onclick = () =>
-    actions.share(Number(find<HTMLSelectElement>(panel, "select").value));
+  find(panel, ".make").onclick = ({ detail: clicks }) => {
+    if (clicks < 2) actions.share(Number(find<HTMLSelectElement>(panel, "select").value));
+  };
   return new List(
     find(panel, ".links"),
     (share) => share.id,

@@ -239,3 +239,44 @@ test("an owner's link that was cut off leaves the good one in use", async () => 
   await sees(owner, "Block A");
   expect(await owner.getByText("does not work").isVisible()).toBe(false);
 });
+
+test("New call makes one call if its answer is lost, and another once it has been answered", async () => {
+  const owner = await site.makeCall("Block A");
+  await owner.evaluate(() => {
+    const send = fetch;
+    window.fetch = async (url, request) => {
+      const answer = await send(url, request);
+      if (request?.method !== "POST") return answer;
+      window.fetch = send;
+      throw new TypeError("the answer is lost");
+    };
+  });
+  const title = owner.getByLabel("Title");
+  const make = async (text: string) => {
+    await title.fill(text);
+    await press(owner, "New call");
+    await owner.locator("form[aria-busy=false]").waitFor();
+  };
+  await make("Block B");
+  await owner.locator("form").getByText("The server does not answer.").waitFor();
+  for (const text of ["Block B", "Block B", "Block C"]) await make(text);
+  await sees(owner, "Block C");
+  expect(await owner.getByRole("heading", { name: "Block B" }).count()).toBe(2);
+});
+
+test("a double click makes one link, and each question says what a deletion takes and leaves", async () => {
+  const owner = await site.makeCall("Block A");
+  await push(owner);
+  await owner.getByText("so far").waitFor();
+  await pressAndAnswer(owner, "End now", "accept");
+  await owner.getByRole("button", { name: "Make an MP4" }).waitFor();
+  await press(owner, "Share");
+  const made: string[] = [];
+  owner.on("request", (it) => it.method() === "POST" && made.push(it.url()));
+  await owner.getByRole("button", { name: "Make a link" }).dblclick({ delay: 100 });
+  await sees(owner, "Shared (1)");
+  expect(await pressAndAnswer(owner, "Delete call", "dismiss")).toContain("go on working");
+  const [began] = (await owner.locator("#recordings li .hint").first().innerText()).split(" · ");
+  expect(await pressAndAnswer(owner, "Delete", "dismiss")).toContain(`${began} · 0:`);
+  expect(made.length).toBe(1);
+});

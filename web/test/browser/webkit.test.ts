@@ -79,3 +79,13 @@ test("WebKit is sharp before and after a turn, and no screen mixes two frames", 
   }
   judgeShots(await evaluate(() => shots));
 });
+
+test("WebKit takes a snapshot that shows the picture", async () => {
+  const shades = await evaluate(async () => {
+    const image = await createImageBitmap(await viewer.snapshot());
+    const context = document.createElement("canvas").getContext("2d");
+    context?.drawImage(image, 0, 0, 100, 100);
+    return new Set(context?.getImageData(0, 0, 100, 100).data).size;
+  });
+  expect(shades).toBeGreaterThan(50);
+});

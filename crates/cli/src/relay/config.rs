@@ -49,7 +49,9 @@ pub fn arguments(program: &Command) -> anyhow::Result<Vec<OsString>> {
 /// A misspelt variable would otherwise be a setting that silently has no effect.
 fn check_variables(program: &Command) -> anyhow::Result<()> {
     let flags = program.get_subcommands().flat_map(Command::get_arguments);
-    let known: Vec<_> = flags.filter_map(Arg::get_env).collect();
+    // That one is no flag, and is for the programs on this machine that decode.
+    let known: Vec<_> =
+        flags.filter_map(Arg::get_env).chain(["PANORELAY_HWACCEL".as_ref()]).collect();
     for (name, _) in env::vars_os() {
         if name.to_string_lossy().starts_with(VARIABLE_PREFIX) && !known.contains(&&*name) {
             bail!("{} is not a setting (see --help)", name.display());

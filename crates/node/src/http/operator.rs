@@ -48,7 +48,9 @@ async fn testify(relay: Asked, path: Option<PathBuf>) -> Result<Json<SyncLogRepl
 /// The token that a request bears, or an empty one.
 pub fn bearer(headers: &HeaderMap) -> &str {
     let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default()
+    let credentials = header.and_then(|value| value.split_once(' '));
+    let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    bearer.map_or("", |(_, token)| token.trim_start())
 }
 
 async fn guard(relay: Asked, request: Request, next: Next) -> Response {

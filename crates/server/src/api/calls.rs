@@ -22,6 +22,7 @@ use crate::site::Site;
 
 const DAY_S: u64 = 86_400;
 const MAX_TITLE_CHARS: usize = 100;
+const ZERO_WIDTH: [char; 5] = ['\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'];
 /// The longest that anything is valid or kept for: ten years.
 pub const MAX_LIFE_S: u64 = 3650 * DAY_S;
 
@@ -37,18 +38,22 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[serde(default, deny_unknown_fields)]
 struct NewCall {
     /// Without one, it is made from the title, after the token's prefix.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
     name: Option<CallName>,
+    #[schema(min_length = 1, max_length = 100)]
     title: String,
     // Gains a recording. Off because nobody should be recorded unasked, and for its cost, which is
     // at `Args::record` in the cli crate's publish/args.rs. Turn it on for a call that is to be
     // kept. See journal/archive.md.
     record: bool,
     /// How long the stream key and the links work.
+    #[schema(minimum = 1, maximum = 3650)]
     valid_days: u64,
     /// The most viewers at a time. A guide always gets in.
+    #[schema(minimum = 1)]
     max_viewers: Option<u32>,
     /// How long after its end a recording is deleted.
+    #[schema(minimum = 1, maximum = 315360000)]
     keep_s: Option<u64>,
 }
 
@@ -63,11 +68,14 @@ impl Default for NewCall {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct CallChange {
+    #[schema(min_length = 1, max_length = 100)]
     title: Option<String>,
     /// A lower limit puts nobody out.
     #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = Option<u32>, minimum = 1)]
     max_viewers: Option<Option<u32>>,
     #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = Option<u64>, minimum = 1, maximum = 315360000)]
     keep_s: Option<Option<u64>>,
 }
 
@@ -77,9 +85,12 @@ fn given<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Opti
 
 impl CallChange {
     fn check(&self) -> Answer<()> {
-        match self.title.as_ref().map(|title| title.trim().chars().count()) {
-            Some(0) => return Err(invalid("a call needs a title that is more than spaces")),
-            Some(chars) if chars > MAX_TITLE_CHARS => {
+        let is_blank = |it: char| it.is_whitespace() || it.is_control() || ZERO_WIDTH.contains(&it);
+        match &self.title {
+            Some(title) if title.chars().all(is_blank) => {
+                return Err(invalid("a call needs a title that is more than spaces"));
+            }
+            Some(title) if title.trim().chars().count() > MAX_TITLE_CHARS => {
                 return Err(invalid(format!("a title has at most {MAX_TITLE_CHARS} characters")));
             }
             _ => {}
@@ -100,6 +111,7 @@ impl CallChange {
 #[serde(deny_unknown_fields)]
 struct CallQuery {
     /// The most calls in the answer, up to 1,000. Without it, all are listed.
+    #[param(minimum = 1, maximum = 1000)]
     limit: Option<usize>,
     /// The `next` of the page before.
     #[param(value_type = Option<String>)]
@@ -125,12 +137,12 @@ async fn list_calls(
     site.directory.sync().await?;
     let place = |name: CallName| {
         let call = site.directory.cached(&name).filter(|_| owner.check(&name).is_ok());
-        call.map(|it| (Reverse(it.created_s), name))
+        call.map(|it| (Reverse(it.creation_ms()), name))
             .ok_or(invalid("after is not the next of a page"))
     };
     let after = after.map(place).transpose()?;
     let all = site.directory.within(&owner.scope).into_iter();
-    let mut places: Vec<_> = all.map(|(name, created_s)| (Reverse(created_s), name)).collect();
+    let mut places: Vec<_> = all.map(|(name, created_ms)| (Reverse(created_ms), name)).collect();
     places.retain(|place| Some(place) > after.as_ref());
     let limit = limit.filter(|&limit| limit < places.len());
     if let Some(limit) = limit {
@@ -161,7 +173,8 @@ async fn create_call(
         CallChange { title: Some(title), max_viewers: Some(max_viewers), keep_s: Some(keep_s) };
     settings.check()?;
     check_range("valid_days", Some(valid_days), 1..=MAX_LIFE_S / DAY_S)?;
-    let created_s = site.keys.calendar_s();
+    let created_ms = site.keys.calendar_ms();
+    let created_s = created_ms / 1000;
     let expires_s = created_s + valid_days * DAY_S;
     let make = |name: &CallName| {
         let [viewer_token, guide_token] = [Right::Speak, Right::Guide]
@@ -171,6 +184,7 @@ async fn create_call(
         let mut call = Call {
             record,
             created_s,
+            created_ms: Some(created_ms),
             expires_s,
             viewer_token,
             guide_token,

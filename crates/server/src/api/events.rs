@@ -26,9 +26,10 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[serde(deny_unknown_fields)]
 struct EventQuery {
     /// Only this call's.
-    #[param(value_type = Option<String>)]
+    #[param(value_type = Option<String>, pattern = "^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
     call: Option<CallName>,
     /// How many events a page looks at, up to 1,000. The default is 100.
+    #[param(minimum = 1, maximum = 1000)]
     limit: Option<usize>,
     /// An event's `id`, or the `next` of the page before.
     after: Option<String>,

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::answer::{Answer, Failure, Shared, check_range, not_found, unauthorized};
+use super::answer::{Answer, Failure, Shared, check_range, conflict, not_found, unauthorized};
 use super::calls::MAX_LIFE_S;
 use super::description::{Description, describe_one};
 use super::owner::{DELETED, Guided, IdempotencyKey, Named, Target};
@@ -35,10 +35,12 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[serde(deny_unknown_fields)]
 struct NewToken {
     /// Your own name for its one viewer.
+    #[schema(min_length = 1, max_length = 100)]
     viewer: String,
     #[serde(default)]
     right: ViewerRight,
     /// For how long it admits its bearer, by default an hour. Whoever is in by then may stay.
+    #[schema(minimum = 1, maximum = 315360000)]
     valid_s: Option<u64>,
 }
 
@@ -60,6 +62,9 @@ struct Summary {
 #[utoipa::path(post, path = "/api/calls/{name}/replace-link", params(Named, IdempotencyKey),
     responses((status = OK, body = Description), Failure))]
 async fn replace_link(target: Target) -> Answer<Json<Description>> {
+    if target.has_expired() {
+        return Err(conflict("the call has expired, so no link to it would work: make a new call"));
+    }
     target.commit(|call| call.replace_link(&target.name, Right::Speak, &target.site.keys)).await?;
     describe_one(&target.site, &target.name).await
 }

@@ -3,6 +3,7 @@
 mod answer;
 mod calls;
 mod description;
+mod document;
 mod events;
 mod links;
 mod owner;
@@ -24,22 +25,16 @@ use panorelay_node::vital;
 use panorelay_proto::access::Right;
 use tower_http::services::ServeDir;
 use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
-use self::answer::{Answer, Shared, not_found, unauthorized};
+use self::answer::{Answer, Failure, Shared, not_found, unauthorized};
+use self::document::Document;
 use crate::directory::peers::{CHANGES_PATH, ChangePage, Cursor};
 use crate::export_jobs::REPORTS_PATH;
 use crate::exports::Report;
 use crate::retention;
 use crate::site::Site;
-
-#[derive(OpenApi)]
-#[openapi(
-    info(title = "panorelay", description = "Calls, their participants and their recordings."),
-    security(("token" = []))
-)]
-struct Document;
 
 /// Starts a site's background tasks on the current runtime, and returns what it serves.
 pub fn routes(site: Arc<Site>) -> Router {
@@ -54,7 +49,7 @@ pub fn routes(site: Arc<Site>) -> Router {
     }
     vital::task("ledger", site.keeper().run());
     vital::task("retention", retention::run(site.clone()));
-    let (mut router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+    let (mut router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(calls::routes())
         .merge(visits::routes())
         .merge(links::routes())
@@ -62,9 +57,8 @@ pub fn routes(site: Arc<Site>) -> Router {
         .merge(participants::routes())
         .merge(recordings::routes())
         .merge(shares::routes())
+        .routes(routes!(metrics))
         .split_for_parts();
-    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", scheme);
     if let Some(folder) = site.exports.folder() {
         let downloads = Router::new()
             .fallback_service(ServeDir::new(folder).append_index_html_on_directories(false))
@@ -72,8 +66,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         router = router.nest_service("/download", downloads);
     }
     router
-        .route("/api/openapi.json", get(Json(document)))
-        .route("/api/metrics", get(metrics))
+        .route("/api/openapi.json", get(Json(document::complete(document))))
         .route("/api/{*unknown}", any(async || not_found("the API has no such path")))
         .route(CHANGES_PATH, get(changes))
         .route(REPORTS_PATH, get(reports))
@@ -82,6 +75,9 @@ pub fn routes(site: Arc<Site>) -> Router {
         .with_state(site)
 }
 
+/// Gives the metrics of the ingest of `serve`, to a token with the right `monitor`.
+#[utoipa::path(get, path = "/api/metrics",
+    responses((status = OK, body = String, content_type = "application/openmetrics-text"), Failure))]
 async fn metrics(site: Shared, headers: HeaderMap) -> Answer<impl IntoResponse> {
     site.keys.verify(bearer(&headers), None, Right::Monitor).map_err(unauthorized)?;
     let (ingest, _) = site.ingest.as_ref().ok_or(not_found("a relay's metrics are at /metrics"))?;

@@ -9,7 +9,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use panorelay_node::http::bearer;
 use panorelay_node::keys::{Scope, claimed_call, signed_part};
-use panorelay_proto::access::Right;
+use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::MAX_RULED;
 use panorelay_proto::room::Order;
@@ -39,7 +39,7 @@ pub struct IdempotencyKey(
 #[into_params(parameter_in = Path)]
 pub struct Named {
     /// The call's name.
-    #[param(value_type = String)]
+    #[param(value_type = String, pattern = "^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
     pub name: CallName,
 }
 
@@ -143,6 +143,11 @@ impl FromRequestParts<Arc<Site>> for Guided {
 }
 
 impl Target {
+    /// Whether its stream key and its links have stopped working.
+    pub fn has_expired(&self) -> bool {
+        self.call.expires_s < self.site.keys.calendar_s()
+    }
+
     /// Whether the request has been carried out before.
     pub fn is_retry(&self) -> bool {
         self.has_changed(&self.call)

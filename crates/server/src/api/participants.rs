@@ -87,6 +87,7 @@ impl From<Occupant> for Participant {
 #[serde(deny_unknown_fields)]
 struct ParticipantQuery {
     /// The most participants in the answer: up to 1,000, and by default 100.
+    #[param(minimum = 1, maximum = 1000)]
     limit: Option<usize>,
     /// The `next` of the page before.
     after: Option<u64>,
@@ -108,6 +109,7 @@ struct Who {
     /// The name in its token. It need not have come yet.
     viewer: Option<String>,
     /// The number of its seat.
+    #[schema(minimum = 1)]
     id: Option<u64>,
 }
 

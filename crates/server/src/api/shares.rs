@@ -40,7 +40,7 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[into_params(parameter_in = Path)]
 pub struct RecordingPath {
     /// The call's name.
-    #[param(value_type = String)]
+    #[param(value_type = String, pattern = "^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
     pub name: CallName,
     /// The recording's `id`.
     pub id: u64,
@@ -57,6 +57,7 @@ struct SharePath {
 #[serde(deny_unknown_fields)]
 struct NewShare {
     /// For how long it works, by default 30 days. Playing stops then.
+    #[schema(minimum = 1, maximum = 315360000)]
     valid_s: Option<u64>,
 }
 

@@ -134,7 +134,7 @@ impl Directory {
         let calls = calls.iter().filter(|(name, it)| {
             scope.covers(Some(name)) && !it.rules.deleted && !it.is_only_shared
         });
-        calls.map(|(name, call)| (name.clone(), call.created_s)).collect()
+        calls.map(|(name, call)| (name.clone(), call.creation_ms())).collect()
     }
 
     /// The shortest time for which any call has been set to keep its recordings.
