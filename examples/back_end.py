@@ -91,8 +91,10 @@ def main() -> None:
 
     usage = await_events(server, name, "call.ended")[0]["usage"]
     recording = await_events(server, name, "recording.finished")[0]["recording"]
-    while (export := post(f"recordings/{name}/{recording['id']}/export"))["state"] != "ready":
+    while (export := post(f"recordings/{name}/{recording['id']}/export"))["state"] == "working":
         time.sleep(1)
+    if export["state"] == "failed":
+        raise SystemExit(export["error"])
     own = [event for _, event in sorted(events.items()) if event["call"] == name]
     stays = [stay for it in own if it["type"] == "participants.left" for stay in it["participants"]]
     # A relay that was out of reach reports late. Later additions belong on the next bill.

@@ -5,7 +5,7 @@
 
 import { find, List, setText } from "../dom";
 import { keep, kept } from "../storage";
-import { Api, type Call, type Recording, STATE_TIMEOUT_MS, Unauthorized } from "./api";
+import { Api, type Call, type Export, type Recording, STATE_TIMEOUT_MS, Unauthorized } from "./api";
 import { type Actions, CallCard } from "./call";
 import { Pager } from "./pager";
 import { RecordingRow } from "./recording";
@@ -175,10 +175,13 @@ function rowOf(api: Api, recording: Recording): RecordingRow {
     `${pathOf(recording)}/shares`,
     "Revoke this link? It stops working at once.",
   ];
+  const askForFile = () => api.request<Export>("POST", `${pathOf(recording)}/export`);
   return new RecordingRow({
     share: (valid_s) => act(api.create(shares, { valid_s })),
     revoke: ({ id }) => confirm(revoke) && act(api.request("DELETE", `${shares}/${id}`)),
-    makeFile: () => act(api.request("POST", `${pathOf(recording)}/export`)),
+    // The first answer may only tell of an earlier failure, after which the server tries again.
+    makeFile: () =>
+      act(askForFile().then((file) => (file.state === "failed" ? askForFile() : file))),
     remove: (which) => confirm(question(which)) && act(api.request("DELETE", pathOf(recording))),
   });
 }

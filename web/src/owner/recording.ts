@@ -50,7 +50,8 @@ export class RecordingRow implements View<Recording> {
     link.hidden = file?.state !== "ready";
     button.hidden = !ended || !isCurrent || !link.hidden;
     if (file?.state === "ready") {
-      link.href = new URL(file.url).pathname;
+      // A proxy may have put the relay under a path.
+      link.href = file.url.slice(file.url.lastIndexOf("/download/") + 1);
       setText(element, "a[download]", `Download (${Math.ceil(file.bytes / 1e6)} MB)`);
     }
   }

@@ -5,10 +5,18 @@
 
 import { instantiate } from "../dom";
 import type { Notices, ViewerElement } from "../index";
-import { Api, type Call, type CallSummary, DELETED, NotFound } from "../owner/api";
+import {
+  Api,
+  type Call,
+  type CallSummary,
+  DELETED,
+  NotFound,
+  STATE_TIMEOUT_MS,
+  Unauthorized,
+} from "../owner/api";
 
-/** How often the guide of a closed call asks who may open it. */
-const CLOSED_REFRESH_MS = 2000;
+/** How often the guide asks how the camera stands, or who may open a closed call. */
+const GUIDE_REFRESH_MS = 2000;
 const RECORDED = "You are in. The call begins when the camera starts, and it will be recorded.";
 const deleted = { title: "This call has been deleted", text: "Its links no longer work." };
 const WHEN_DELETED: Notices = {
@@ -40,7 +48,7 @@ export function followServer(player: ViewerElement): void {
   };
   player.addEventListener("status", refresh);
   void refresh();
-  if (player.hasAttribute("guide")) offerReopening(player, api, () => isKnown);
+  if (player.hasAttribute("guide")) informGuide(player, api, () => isKnown);
 }
 
 async function showSummary(player: ViewerElement, api: Api): Promise<void> {
@@ -51,17 +59,30 @@ async function showSummary(player: ViewerElement, api: Api): Promise<void> {
   if (record) player.notices = { waiting: { text: RECORDED } };
 }
 
-/** Gives the guide a button to open a call that it has ended. */
-function offerReopening(player: ViewerElement, api: Api, hasServer: () => boolean): void {
+/**
+ * Gives the guide a button to open a call that it has ended, and an ingest's word on its camera. That
+ * replaces the uplink which relays measure, since they see only the link from the ingest.
+ */
+function informGuide(player: ViewerElement, api: Api, hasServer: () => boolean): void {
   const button = player.appendChild(instantiate("reopen"));
+  const line = Object.assign(document.createElement("span"), { slot: "camera" });
+  const onFailure = (error: Error) => {
+    // Only the token of the guide's link may ask.
+    if (error instanceof Unauthorized) clearInterval(timer);
+    return undefined;
+  };
   const refresh = async () => {
-    const isClosed = hasServer() && player.viewer?.reason === "closed";
-    const call = isClosed
-      ? await api.request<Call>("GET", "guide").catch(() => undefined)
+    const { reason, status } = player.viewer ?? {};
+    const isDue = hasServer() && (reason === "closed" || status === "live");
+    const options = { timeoutMs: STATE_TIMEOUT_MS };
+    const call = isDue
+      ? await api.request<Call>("GET", "guide", options).catch(onFailure)
       : undefined;
     button.hidden = call?.closed_by !== "guide";
+    if (!call?.camera || call.camera.state === "ended") return line.remove();
+    player.appendChild(line).textContent = `Camera: ${call.camera.problem ?? "sending"}`;
   };
   button.onclick = () =>
     api.request("POST", "guide/open").then(refresh, (error: Error) => alert(error.message));
-  setInterval(refresh, CLOSED_REFRESH_MS);
+  const timer = setInterval(refresh, GUIDE_REFRESH_MS);
 }

@@ -77,8 +77,12 @@ export class Room {
 
   /** Whether the camera is recording, and so everyone's voices too. */
   get isRecorded(): boolean {
-    const hasCamera = this.status !== "waiting" && this.status !== "ended";
-    return this.isInformed && hasCamera && this.call.recorded;
+    return this.isInformed && this.hasCamera && this.call.recorded;
+  }
+
+  /** @internal Whether a camera has begun, and has not finished. */
+  get hasCamera(): boolean {
+    return this.status !== "waiting" && this.status !== "ended";
   }
 
   /** Whether newcomers must ask the guide. It is known before the camera starts. */
@@ -206,13 +210,16 @@ export class Room {
     const hasMissedEnd = this.wasLive && status === "waiting";
     this.wasLive = status === "live" || (this.wasLive && !hasMissedEnd);
     if ((this.isOut || hasMissedEnd) && this.own.microphone) void this.setMicrophone(false);
+    if ((status === "ended" || hasMissedEnd) && this.own.hand) this.raiseHand(false);
     this.emit("call", undefined);
   }
 
   /** @internal Takes what the network's thread has heard. */
   hear(output: RoomOutput): void {
     if (output.type === "room") {
+      const wasListener = this.view?.role === "listener";
       this.view = output.view;
+      if (wasListener && this.maySpeak && this.own.hand) this.raiseHand(false);
       if (this.own.microphone && !this.maySpeak) void this.setMicrophone(false);
       this.emit("change", undefined);
     } else if (output.type === "call") {

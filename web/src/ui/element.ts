@@ -32,6 +32,13 @@ const SHORTCUTS: Record<string, string> = {
 /** Loads what plays recordings, which lies beside this script. */
 export const loadReplay = () => import("../replay/replay");
 
+function transportOf(text: string | null): "websocket" | "webtransport" | undefined {
+  if (text === "websocket" || text === "webtransport") return text;
+  if (text)
+    complain(`transport is ignored, since it must be websocket or webtransport, and not ${text}`);
+  return undefined;
+}
+
 /**
  * Attributes: `call`; `call-title`; `relay`, the page's own origin if absent; `token`; `transport`;
  * `delay`; `name`; `guide`; `video="off"`; `details`, which opens the overlay; and `recording`, with `take`, `at`,
@@ -49,6 +56,13 @@ export class ViewerElement extends HTMLElement {
   /** A recording's words, while one is played. */
   private replayNotices: Notices | undefined;
 
+  constructor() {
+    super();
+    // A script that ran before this one has set a plain property, which would hide the setter.
+    const early = Object.getOwnPropertyDescriptor(this, "notices");
+    if (early && Reflect.deleteProperty(this, "notices")) this.notices = early.value;
+  }
+
   connectedCallback(): void {
     if (this.getAttribute("recording")) this.openReplay();
     else this.open();
@@ -64,6 +78,8 @@ export class ViewerElement extends HTMLElement {
   /** Shows the live call, or a recording if it is given what plays those, in place of what it has shown. */
   private open(replay?: Awaited<ReturnType<typeof loadReplay>>): void {
     const [before, hadSound] = [this.viewer, this.viewer?.sound];
+    const hasCutMicrophone =
+      before && (before.room.presence.microphone || !this.find(".microphone-cut").hidden);
     const seat = before?.handOver();
     this.disconnectedCallback();
     if (!this.render()) return;
@@ -71,13 +87,12 @@ export class ViewerElement extends HTMLElement {
     this.find(".player").classList.toggle("no-video", !video);
     this.find(".people").hidden = video;
     if (!video) this.keepAwake();
-    const transport = this.getAttribute("transport");
     const canvas = this.find<HTMLCanvasElement>("canvas");
     const invitation = {
       relay: this.getAttribute("relay") ?? location.origin,
       call: this.getAttribute("call") ?? "",
       token: this.getAttribute("token") ?? undefined,
-      transport: transport === "websocket" || transport === "webtransport" ? transport : undefined,
+      transport: transportOf(this.getAttribute("transport")),
       delay: this.getAttribute("delay") === "shortest" ? "shortest" : "auto",
       name: before?.room.presence.name ?? this.getAttribute("name") ?? undefined,
       guide: this.hasAttribute("guide"),
@@ -98,10 +113,11 @@ export class ViewerElement extends HTMLElement {
     this.replayNotices = played && replay?.bindReplay(this, this.root, played, toast);
     this.find("#back").onclick = () => {
       if (played && !this.getAttribute("recording")) this.open();
-      else if (viewer.room.isRecorded) this.openReplay();
+      else if (video && viewer.room.isRecorded) this.openReplay();
     };
     if (before) {
       viewer.takeOver(seat);
+      this.find(".microphone-cut").hidden = !hasCutMicrophone;
       if (before.room.presence.hand) viewer.room.raiseHand(true);
       viewer.eye.gaze = before.eye.gaze;
       if (hadSound) this.find("#sound").click();
@@ -234,9 +250,9 @@ export class ViewerElement extends HTMLElement {
   /** Shortcuts, and hiding what is not needed while the user only watches. */
   private bindPresence({ canvas }: Viewer): void {
     const player = this.find(".player");
-    bindFading(player, [this.find("nav"), this.find(".room-bar")]);
+    bindFading(player, "nav, .room-bar, .replay");
     player.onkeydown = ({ key, ctrlKey, metaKey, target }) => {
-      const button = target instanceof HTMLInputElement ? undefined : SHORTCUTS[key];
+      const button = target instanceof HTMLInputElement ? undefined : SHORTCUTS[key.toLowerCase()];
       if (button && !ctrlKey && !metaKey) this.find(`#${button}`).click();
     };
     // A click must not take the arrow keys away from the picture.

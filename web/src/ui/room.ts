@@ -23,6 +23,7 @@ export function bindRoom(
 ): void {
   const [{ room }, panel] = [viewer, find(player, ".people")];
   bindButtons(player, viewer, toast);
+  bindPointer(player, viewer, toast);
   bindName(find(panel, "[name=name]"), room, onName);
   bindPeople(player, room);
   showPointers(find(player, ".markers"), find(panel, ".spots"), viewer);
@@ -36,7 +37,11 @@ export function bindRoom(
     const { status, link } = viewer;
     // In any other status a notice says how the camera stands.
     find(panel, ".camera").hidden = room.view?.role !== "guide" || status !== "live";
-    setText(panel, ".camera", `Camera: ${link.uplink ? describeUplink(link.uplink) : "sending"}`);
+    setText(
+      panel,
+      ".camera slot",
+      `Camera: ${link.uplink ? describeUplink(link.uplink) : "sending"}`,
+    );
   });
   const timer = setInterval(() => {
     if (!panel.isConnected) clearInterval(timer);
@@ -49,10 +54,6 @@ function bindButtons(player: HTMLElement, viewer: Viewer, toast: Toast): void {
   const { room, eye } = viewer;
   const part = (selector: string) => find(player, selector);
   const isPressed = (selector: string) => part(selector).ariaPressed === "true";
-  const setPointing = (on: boolean) => {
-    part("#pointer").ariaPressed = String(on);
-    player.classList.toggle("pointing", on);
-  };
   part("#people").onclick = () => {
     part(".people").hidden = isPressed("#people");
     part("#people").ariaPressed = String(!isPressed("#people"));
@@ -62,7 +63,6 @@ function bindButtons(player: HTMLElement, viewer: Viewer, toast: Toast): void {
   part("#microphone").onclick = () =>
     room.setMicrophone(!room.presence.microphone).catch((error) => toast(explainFailure(error)));
   part("#hand").onclick = () => room.raiseHand(!room.presence.hand);
-  part("#pointer").onclick = () => setPointing(!isPressed("#pointer"));
   part("#look-here").onclick = () => room.lookHere(eye.gaze);
   part("#lock").onclick = () => room.lock(!room.view?.locked);
   part("#end").onclick = async () => (await askIn(find(player, ".ending"))) && room.end();
@@ -71,7 +71,31 @@ function bindButtons(player: HTMLElement, viewer: Viewer, toast: Toast): void {
     if (room.view?.role === "guide") room.lookHere(gaze(x * 180, y * 90));
     else eye.gaze = gaze(x * 180, y * 90);
   };
-  bindPointing(part(".markers"), viewer, () => setPointing(false));
+}
+
+/** The button arms the pointer for one drag, or for Enter, which points at the middle of the view. */
+function bindPointer(player: HTMLElement, viewer: Viewer, toast: Toast): void {
+  const [{ room, eye, canvas }, button] = [viewer, find(player, "#pointer")];
+  const isArmed = () => button.ariaPressed === "true";
+  const arm = (on: boolean) => {
+    button.ariaPressed = String(on);
+    player.classList.toggle("pointing", on);
+  };
+  button.onclick = ({ detail: clicks }) => {
+    arm(!isArmed());
+    if (clicks > 0 || !isArmed()) return;
+    canvas.focus({ preventScroll: true });
+    toast("Enter points at the middle of the view, and Escape cancels.");
+  };
+  player.addEventListener("keydown", ({ key, target }) => {
+    const points = isArmed() && key === "Enter" && target === canvas;
+    if (points) room.point(eye.gaze);
+    if (points || key === "Escape") arm(false);
+  });
+  for (const type of ["change", "call"] as const) {
+    room.on(type, () => (room.isOut || !room.maySpeak) && arm(false));
+  }
+  bindPointing(find(player, ".markers"), viewer, () => arm(false));
 }
 
 function bindName(input: HTMLInputElement, room: Room, onName: (name: string) => void): void {
@@ -99,6 +123,10 @@ function showButtons(player: HTMLElement, room: Room): void {
   setText(player, ".pending", view?.pending ? "Your decision is not in effect yet." : "");
   for (const selector of [".recording", "#back"]) show(selector, room.isRecorded);
   show(".locked", room.isLocked);
+  show(".knocks", Boolean(view?.knocks));
+  setText(player, ".knocks", `${view?.knocks.toLocaleString() ?? 0} knocking`);
+  show(".muted", Boolean(view?.muted) && !isOut);
+  if (presence.microphone || view?.muted || isOut) show(".microphone-cut", false);
   // A microphone that is on can always be seen, and turned off.
   show(
     "#microphone",
@@ -119,7 +147,8 @@ function showButtons(player: HTMLElement, room: Room): void {
 }
 
 function showOverview(panel: HTMLElement, room: Room, view: RoomView): void {
-  setText(panel, "h2", `${view.audience.toLocaleString()} watching`);
+  // Those who wait for the camera are listed, and are not yet counted as watching.
+  setText(panel, "h2", room.hasCamera ? `${view.audience.toLocaleString()} watching` : "People");
   find(panel, "#lock").ariaPressed = String(view.locked);
   const limit = view.saturated ? "No more can be muted or removed: lock the call." : "";
   setText(panel, ".caveat", limit);

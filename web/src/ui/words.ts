@@ -50,7 +50,10 @@ const NOTICES: Record<Exclude<Status, "live"> | Reason, Notice> = {
     "You are out of the call",
     "The guide has removed you. If the guide lets you back in, this page joins again.",
   ),
-  declined: stopped("You were not let in", "The call is locked, and the guide has declined."),
+  declined: stopped(
+    "You were not let in",
+    "The guide has declined. If the guide lets you in after all, this page joins.",
+  ),
   outdated: stopped("This player is out of date", "Reload the page to get the new one."),
   undecodable: stopped("Nothing to show", "This camera sends no video that a browser can play."),
   codec: stopped(

@@ -235,3 +235,17 @@ test("a wrong address or a missing file is named, and a relay that is down is no
     (await visit(down)).getByText("Connection lost").waitFor(),
   ]);
 });
+
+test("notices that an ordinary script has set are shown, and a bad transport is named", async () => {
+  const tags = snippet().replace('call="hall"', 'call="nowhere" transport="udp"');
+  const set = (title: string) =>
+    `document.querySelector("panorelay-viewer").notices = Object.fromEntries(
+      ["waiting", "denied"].map((status) => [status, { title: "${title}" }]))`;
+  const prepare = "() => { window.errors = []; console.error = (text) => errors.push(text); }";
+  const site = await siteWith(`${tags}<script>${set("Soon")}</script>`);
+  const page = await openPage(browser, site, { prepare });
+  await page.getByRole("heading", { name: "Soon" }).waitFor();
+  await page.evaluate(set("Later"));
+  await page.getByRole("heading", { name: "Later" }).waitFor();
+  expect(await page.evaluate("errors.join()")).toContain("not udp");
+});

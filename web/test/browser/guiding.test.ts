@@ -5,6 +5,8 @@ import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vi
 import {
   Cluster,
   FAKE_MICROPHONE,
+  isInWindow,
+  isUncovered,
   launch,
   openPage,
   PATIENCE_MS,
@@ -119,6 +121,7 @@ test("a mute outlasts a reload and a second tab, until the guide answers a raise
   for (const it of [page, tab]) {
     await it.getByTitle("Ask to speak").waitFor();
     expect(await it.getByTitle("Microphone").isVisible()).toBe(false);
+    expect(await it.locator("header").innerText()).toContain("MUTED");
   }
   await tab.close();
   await page.getByTitle("Ask to speak").click();
@@ -126,6 +129,49 @@ test("a mute outlasts a reload and a second tab, until the guide answers a raise
   // The focus is still on the button that muted.
   await guide.keyboard.press("Enter");
   await page.getByTitle("Microphone").waitFor();
+  await rowOf(guide, NAME).getByText("hand up").waitFor({ state: "hidden" });
+  expect(await page.locator("header").innerText()).not.toContain("MUTED");
+});
+
+test("the pointer is placed and cancelled by keys, a mute disarms it, and an end lowers a hand", async () => {
+  const { camera, guide, join } = await startCall();
+  const page = await join("name=Ann");
+  await settled(page);
+  const pointer = page.getByTitle("Point at something");
+  const pointed = await page.evaluateHandle(() => {
+    const spots: unknown[] = [];
+    viewer.room.on("pointer", ({ spot }) => spots.push(spot));
+    return spots;
+  });
+  for (const key of ["Escape", "Enter"]) {
+    await pointer.press("Enter");
+    await page.keyboard.press(key);
+    expect(await pointer.getAttribute("aria-pressed")).toBe("false");
+    expect(await pointed.evaluate((it) => it.length > 0)).toBe(key === "Enter");
+  }
+  await pointer.press("Enter");
+  await pressOn(guide, "Ann", "Mute");
+  await page.getByTitle("Ask to speak").click();
+  expect(await isUncovered(page.locator("canvas"))).toBe(true);
+  await camera.stop();
+  await page.getByText("The call has ended").waitFor();
+  expect(await page.getByTitle("Ask to speak").getAttribute("aria-pressed")).toBe("false");
+});
+
+test("a guide's small screen marks a knock until it is answered, and B leaves its list alone", async () => {
+  const { guide, join } = await startCall("--record");
+  await guide.setViewportSize({ width: 320, height: 480 });
+  await guide.locator(".recording").waitFor();
+  await guide.getByRole("button", { name: "Lock call" }).click();
+  await guide.getByRole("button", { name: "Locked" }).press("b");
+  await guide.waitForFunction(() => viewer.room.view?.pending === false);
+  await join("name=Ann");
+  const mark = guide.getByText("1 knocking");
+  await mark.waitFor();
+  expect(await isInWindow(mark)).toBe(true);
+  expect(await guide.locator(".replay").count()).toBe(0);
+  await pressOn(guide, "Ann", "Let in");
+  await guide.getByText("knocking").waitFor({ state: "hidden" });
 });
 
 test("a removal is told truly and can be undone, and a lock leaves newcomers to the guide", async () => {

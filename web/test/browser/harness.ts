@@ -204,6 +204,14 @@ export function isUncovered(locator: Locator): Promise<boolean> {
   });
 }
 
+/** Whether none of an element is beyond the window's edges. */
+export function isInWindow(locator: Locator): Promise<boolean> {
+  return locator.evaluate((element) => {
+    const { left, top, right, bottom } = element.getBoundingClientRect();
+    return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight;
+  });
+}
+
 /** Returns what gives the state of each microphone that a page opens from now on. */
 export async function spyOnMicrophone(page: Page): Promise<() => Promise<string[]>> {
   const tracks = await page.evaluateHandle(() => {

@@ -109,6 +109,7 @@ test("all three see a lock from before the camera starts, and the guide lets in 
   const { owner, card, guide, page } = await openCall();
   for (const it of [page, guide]) await sees(it, "Waiting for the camera");
   await guide.getByRole("button", { name: /^Remove: / }).waitFor();
+  expect(await guide.getByText("0 watching").count()).toBe(0);
   await press(guide, "Lock call");
   await guide.getByRole("button", { name: "Locked", pressed: true }).waitFor();
   for (const it of [owner, card, page]) await it.locator(".locked").waitFor();

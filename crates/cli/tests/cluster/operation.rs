@@ -132,6 +132,7 @@ fn unknown_and_wrong_settings_are_refused() {
         ("id = 'one'", "PANORELAY_ZONE", "--id"),
         ("\nsecret secret", "PANORELAY_ZONE", "line 2"),
         ("", "PANORELAY_PROT", "PANORELAY_PROT is not a setting"),
+        ("", "PANORELAY_HWACCEL", "--port leaves no room"),
         (&example, "PANORELAY_ZONE", "--port leaves no room"),
     ] {
         let (mut command, _file) = relay(file, &[(variable, "1"), ("PANORELAY_PORT", "65535")]);
