@@ -239,6 +239,9 @@ impl PageWork {
             let mendable = Shortfall::to_repair(record, roster, context.config.replicas);
             self.prompt(key, record, mendable.repairable(), context);
         }
+        if record.deleted && !manifest.archived.erased && is_older(params().heartbeat) {
+            counts.short_takes += u64::from(self.spread_tombstone(key, record, context));
+        }
         // A holder that is not listed would never hear of a deletion.
         let is_needed = |holder| roster.of_holder(holder).is_some_and(RelayRecord::may_be_needed);
         if context.config.has_archive
@@ -251,6 +254,18 @@ impl PageWork {
             self.retirements
                 .push(Event::Retire(Manifest { rank: Some(manifest.order()), ..manifest }));
         }
+    }
+
+    /// Gives a tombstone to more disks if too few have it, as after disks were replaced. Says whether it did.
+    fn spread_tombstone(&mut self, key: &Key, record: &Record, context: &Context<'_>) -> bool {
+        let keepers = record.keepers.iter().filter(|&&it| context.roster.is_open(it));
+        let keepers = Vec::from_iter(keepers.map(|it| it.relay));
+        let mut others = context.roster.those(RelayRecord::accepts_copies);
+        others.retain(|relay| !keepers.contains(relay));
+        let (lacking, before) =
+            (context.config.replicas.saturating_sub(keepers.len()), self.ops.len());
+        self.ops.extend(others.into_iter().take(lacking).map(|relay| update::notify(relay, key)));
+        self.ops.len() > before
     }
 
     /// Prompts one holder of each frame. They take turns, in case one cannot do it.

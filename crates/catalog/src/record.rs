@@ -37,6 +37,9 @@ pub struct Record {
     pub unreadable: Copies,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub belonging: Belonging,
+    /// The disks that have its tombstone.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub keepers: BTreeSet<Holder>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -98,6 +101,7 @@ impl Record {
             deleted: false,
             unreadable: Copies::default(),
             belonging: Belonging::default(),
+            keepers: BTreeSet::new(),
             is_retired: false,
         }
     }

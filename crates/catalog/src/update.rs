@@ -127,6 +127,10 @@ impl Update<'_> {
         record.progress.copies.remove(own.relay);
         record.unreadable.remove(own.relay);
         let has_erased = self.stored.as_ref().is_some_and(|stored| stored.manifest.deleted);
+        if has_erased {
+            record.keepers.retain(|keeper| keeper.relay != own.relay);
+            record.keepers.insert(own);
+        }
         if self.may_have_more && !has_erased {
             record.progress.copies.add(own, &listed);
             let found = self.stored.as_ref().map(|stored| stored.frames.clone());

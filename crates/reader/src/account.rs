@@ -49,7 +49,8 @@ pub struct Claimant {
 impl Account {
     /// Whether every frame that was saved is known to be present.
     pub fn is_whole(&self) -> bool {
-        self.unreachable.is_empty()
+        !self.manifest.deleted
+            && self.unreachable.is_empty()
             && self.lost.is_empty()
             && !self.tail_unknown
             && self.differing.is_empty()
@@ -72,7 +73,8 @@ impl Listing {
             manifest.holders.intersection(&self.silent).copied().collect()
         };
         silent.extend(&copies.has_more);
-        let missing = manifest.saved.without(&present);
+        let missing =
+            if manifest.deleted { FrameSet::default() } else { manifest.saved.without(&present) };
         let has_heard_all = silent.is_empty() && self.archive != ArchiveAnswer::Silent;
         let unreachable =
             if has_heard_all { missing.common(&manifest.archived.frames) } else { missing.clone() };

@@ -108,7 +108,10 @@ impl AdminClient {
             Stage::Deleting(deletion) => {
                 match deletion.poll(now, &self.listing, &mut self.links, net)? {
                     Ok(deleted) => self.findings.push_back(Ok(deleted)),
-                    Err(error @ AdminError::ArchivedElsewhere(_)) => self.last_word = Some(error),
+                    Err(
+                        error
+                        @ (AdminError::ArchivedElsewhere(_) | AdminError::ArchiveNotErased(_)),
+                    ) => self.last_word = Some(error),
                     Err(error) => return Some(Err(error)),
                 }
                 self.begin_next(now, net);

@@ -51,7 +51,8 @@ impl Listing {
             others.any(|it| it.rank() > copies.rank() && it.manifest.began_ms > Some(heard_ms))
         };
         // The archive's manifest of an open take is that of its first seconds, and so is its date.
-        let is_over = manifest.is_closed() || is_in_catalog && !has_camera && is_superseded();
+        let is_over = manifest.is_closed()
+            || is_in_catalog && !has_camera && (copies.is_closed_in_catalog || is_superseded());
         Age { began_ms, end_ms, quiet, is_over, is_stuck: !is_over && !is_in_catalog }
     }
 }

@@ -75,6 +75,8 @@ pub struct Copies {
     /// Whether its camera is saving to a relay that answered.
     pub(crate) has_camera: bool,
     pub(crate) is_in_catalog: bool,
+    /// Whether it has ended there. A restored catalog may end it before frames that the archive has.
+    pub(crate) is_closed_in_catalog: bool,
     /// Whether the archive has a manifest of it, be that damaged.
     pub(crate) is_in_archive: bool,
     /// The frames that the archive has.
@@ -96,6 +98,7 @@ impl Copies {
             is_doubtful: false,
             has_camera: false,
             is_in_catalog: false,
+            is_closed_in_catalog: false,
             is_in_archive: false,
             archived: FrameSet::default(),
             is_mirrored: false,
@@ -167,6 +170,7 @@ impl Listing {
     pub(crate) fn add_from_catalog(&mut self, found: Found) {
         let copies = self.merge(&found.manifest);
         (copies.is_in_catalog, copies.has_camera) = (true, found.has_camera);
+        copies.is_closed_in_catalog = found.manifest.is_closed();
         for holding in found.copies {
             copies.listed.entry(holding.relay).or_default().add(&holding.frames);
         }

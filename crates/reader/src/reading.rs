@@ -112,6 +112,7 @@ impl Reading {
     pub fn redirect(&mut self, copies: Copies, gateways: Vec<RelayId>) {
         let mut manifest = self.copies.manifest.clone();
         manifest.archived.merge(&copies.manifest.archived);
+        manifest.deleted |= copies.manifest.deleted;
         self.to_read = readable(&copies).common(&self.to_read.union(&manifest.saved));
         if !self.every_copy {
             self.twice.add(&copies.once_and_twice().1);

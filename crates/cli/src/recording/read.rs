@@ -119,7 +119,8 @@ pub fn warnings(listing: &Listing) -> impl Iterator<Item = String> {
 /// The ways in which a take falls short of all that was saved.
 pub fn gaps(account: &Account) -> Vec<String> {
     let Account { unreachable, lost, silent, manifest, .. } = account;
-    let mut gaps = Vec::new();
+    let mut gaps =
+        Vec::from_iter(manifest.deleted.then(|| "it was deleted while it was being read".into()));
     let on_relays = if silent.is_empty() {
         FrameSet::default()
     } else {

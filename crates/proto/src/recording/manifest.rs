@@ -82,6 +82,10 @@ pub struct Manifest {
     /// The latest end that relays gave it for a camera that was away, and that may come back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub presumed_end: Option<Frame>,
+    /// Only from a camera: its end, while it waits for nothing but the catalog's confirmation of frames. The
+    /// camera may not be there any more when that comes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_end: Option<Frame>,
     /// Whether its camera has ended it after relays had done so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_end_confirmed: bool,
@@ -164,6 +168,7 @@ impl Manifest {
             settled: 0,
             ended: None,
             presumed_end: None,
+            unconfirmed_end: None,
             is_end_confirmed: false,
             unsaved_end: None,
             doubted_end: None,
@@ -227,7 +232,8 @@ impl Manifest {
 
     /// For how long its camera filmed.
     pub fn length_ms(&self) -> u64 {
-        let played_ms = f64::from(self.settled.max(self.saved.end())) / self.take.fps * 1000.0;
+        let frames = self.settled.max(self.saved.end()).max(self.archived.frames.end());
+        let played_ms = f64::from(frames) / self.take.fps * 1000.0;
         self.span_ms.unwrap_or(0).max(played_ms as u64)
     }
 
@@ -235,8 +241,9 @@ impl Manifest {
     /// it, and otherwise by its camera's. That a camera is heard later, as from a spool, changes nothing.
     pub fn captured_ms(&self) -> Range<u64> {
         let start = self.began_ms.unwrap_or(self.take.id.0);
-        // A file may be sent faster than it plays.
-        let latest = self.camera.and(self.began_ms).and(self.heard_ms).unwrap_or(u64::MAX);
+        // A file may be sent faster than it plays. A manifest from a backup has not heard of the last frames.
+        let heard_ms = self.heard_ms.filter(|_| self.archived.frames.end() <= self.settled);
+        let latest = self.camera.and(self.began_ms).and(heard_ms).unwrap_or(u64::MAX);
         start..start.saturating_add(self.length_ms()).min(latest).max(start)
     }
 

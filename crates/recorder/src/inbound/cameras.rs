@@ -67,10 +67,16 @@ impl Camera<'_> {
         };
         if said.is_closed() && (said.saved.is_empty() || take.is_some_and(knows_all)) {
             manifest.ended = said.ended;
-            manifest.is_end_confirmed = take.is_some_and(|it| it.manifest().is_end_presumed());
             manifest.unsaved_end = said.ended.filter(|_| said.ends_unsaved());
         }
         let known = take.map(TakeState::manifest);
+        // Once receipts have proven every frame, the catalog cannot learn of the end before it learns of those.
+        let is_proven = |&end: &Frame| {
+            end == said.saved.end() && known.is_some_and(|it| it.saved.covers(&said.saved))
+        };
+        manifest.ended = manifest.ended.or(said.unconfirmed_end.filter(is_proven));
+        manifest.is_end_confirmed =
+            manifest.ended.is_some() && known.is_some_and(Manifest::is_end_presumed);
         if known.is_none_or(|known| known.began_ms.is_none()) {
             manifest.began_ms = age_ms.map(|age_ms| self.wall_clock_ms - age_ms);
         }

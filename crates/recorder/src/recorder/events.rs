@@ -142,6 +142,9 @@ impl Recorder {
                     self.server(now, net).refuse(conn, Refusal::new(Reason::Full, why));
                 }
             }
+            CatalogEvent::Record(Found { manifest, .. }) if manifest.deleted => {
+                self.takes.learn(now, &manifest);
+            }
             CatalogEvent::Record(Found { manifest, .. }) => {
                 self.takes.edit(now, &manifest.key(), |own| own.merge(&manifest));
             }

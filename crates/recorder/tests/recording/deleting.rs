@@ -1,7 +1,8 @@
 //! A take is said to be deleted only once every archive within reach has erased it.
 
+use panorelay_proto::access::Right;
 use panorelay_proto::machine::Event;
-use panorelay_proto::recording::{Key, Listed, Manifest, RecorderMessage};
+use panorelay_proto::recording::{Key, Listed, Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Message;
 use panorelay_reader::{AdminError, Finding, Task};
@@ -117,4 +118,60 @@ fn a_deletion_needs_two_disks_although_a_holder_is_no_longer_a_member() {
     site.run(5.0);
     let error = site.operate(Task::Delete, "").err();
     assert_eq!(error, Some(AdminError::DeletionUnsafe(site.key.clone())));
+}
+
+#[test]
+fn a_deletion_goes_on_past_takes_whose_archive_has_been_given_up() {
+    let mut site = Site::with_archive(3);
+    record(&mut site);
+    site.begin_take(TakeId(9_000_000), &[0, 1]);
+    record(&mut site);
+    site.archive_mode = ArchiveMode::Off;
+    site.start_all();
+    site.run(10.0);
+    assert!(matches!(site.operate(Task::Delete, ""), Err(AdminError::ArchiveNotErased(_))));
+    assert_eq!(site.listing().kept().count(), 0);
+}
+
+#[test]
+fn a_tombstone_outlasts_the_replacement_of_every_disk_and_a_restore_of_the_catalog() {
+    let mut site = Site::new(3);
+    site.record(1.0);
+    let backup = site.store.clone();
+    site.operate(Task::Delete, "").unwrap();
+    for relay in 0..3 {
+        site.replace_disks(&[relay]);
+        site.run(8.0);
+    }
+    site.store = backup;
+    site.run(10.0);
+    assert_eq!(site.listing().kept().count(), 0);
+}
+
+#[test]
+#[should_panic(expected = "the deletion is undone")]
+fn known_issue_putting_back_the_catalog_with_every_disk_undoes_a_deletion() {
+    let mut site = Site::new(2);
+    site.record(1.0);
+    let (store, disks) = (site.store.clone(), [0, 1].map(|it| site.relays[it].disk.clone()));
+    site.operate(Task::Delete, "").unwrap();
+    site.store = store;
+    site.relays.iter_mut().zip(disks).for_each(|(relay, disk)| relay.disk = disk);
+    site.start_all();
+    site.run(10.0);
+    assert_eq!(site.listing().kept().count(), 0, "the deletion is undone");
+}
+
+#[test]
+fn a_take_that_is_deleted_during_a_read_is_not_called_lost() {
+    let mut site = Site::new(3);
+    site.record(60.0);
+    let hello = RecorderHello::new(String::new(), Right::Administer, Some(site.key.call.clone()));
+    let delete = RecorderMessage::Delete { key: site.key.clone(), extent: Default::default() };
+    let account = site.verify_while(|site| {
+        site.run(0.5);
+        site.pester(0, 1, &[RecorderMessage::Hello(hello), delete]);
+        site.run(2.0);
+    });
+    assert!(account.manifest.deleted && !account.is_whole() && account.lost.is_empty());
 }

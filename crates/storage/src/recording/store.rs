@@ -26,6 +26,8 @@ use super::sync_log::SyncLog;
 pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
 /// Once there is room again, a sync writes so many of the manifests that have waited for it.
 const DEFERRED_PER_SYNC: usize = 16;
+/// The file that is about to replace a take's log.
+const NEW_MANIFEST: &str = "manifest.new";
 /// Frames are refused when less than this is free, so that manifests and tombstones still fit.
 const RESERVE_BYTES: u64 = 64 << 20;
 
@@ -98,6 +100,8 @@ impl Store {
         let path = config.directory.canonicalize()?;
         let directory = File::open(&path)?;
         directory.try_lock().map_err(|_| io::Error::other("another relay is using it"))?;
+        // A crash may have left one.
+        fs::remove_file(path.join(NEW_MANIFEST)).ok();
         // The directory may be new, and must itself outlast a loss of power.
         for parent in path.ancestors().skip(1).filter_map(|parent| File::open(parent).ok()) {
             parent.sync_all().ok();
@@ -152,7 +156,7 @@ impl Store {
         self.adopt_old_log(&manifest.key());
         self.deferred.remove(&manifest.key());
         let outcome = if manifest.deleted {
-            self.replace(manifest)
+            self.erase(manifest)
         } else if self.has_room_for_manifests() {
             self.append(manifest)
         } else {
@@ -357,9 +361,27 @@ impl Store {
         }
     }
 
+    /// Replaces a take's log with its tombstone. On a full disk the frames go first, to make room for that.
+    /// The catalog has the tombstone by then.
+    fn erase(&mut self, tombstone: Box<Manifest>) -> io::Result<()> {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        match self.replace(tombstone.clone()) {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                let key = tombstone.key();
+                self.index.lock().remove(&key);
+                for &(segment, _) in self.segments.get(&key).iter().flat_map(|it| it.entries()) {
+                    // A file that is only unlinked keeps its room while a reader has it open.
+                    File::create(self.index.path(&key, segment))?;
+                }
+                self.replace(tombstone)
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Leaves nothing of a take's log but a manifest. Whenever the power fails, a manifest is there.
     fn replace(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
-        let (key, fresh) = (manifest.key(), self.index.directory.join("manifest.new"));
+        let (key, fresh) = (manifest.key(), self.index.directory.join(NEW_MANIFEST));
         // Should the other segments outlast it, they must still fit its mark.
         let mark = self.mark_for(&key)?;
         let file = File::create(&fresh)?;

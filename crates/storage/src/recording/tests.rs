@@ -279,3 +279,16 @@ fn manifests_keep_within_the_limit_and_are_written_once_there_is_room() {
     assert_eq!(reopen(&config).1, (0..1).into());
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 1, "the tombstone is forgotten");
 }
+
+#[test]
+fn a_tombstone_for_which_there_is_no_room_frees_its_takes_room_all_the_same() {
+    let folder = TempDir::new().unwrap();
+    let mut store = Store::open(&config(&folder)).unwrap();
+    store.write_manifest(manifest());
+    store.write(&key(), frame(0)).unwrap();
+    store.sync().unwrap();
+    std::os::unix::fs::symlink("/dev/full", folder.path().join("manifest.new")).unwrap();
+    store.write_manifest(Box::new(Manifest { deleted: true, ..*manifest() }));
+    assert_eq!(fs::metadata(path_of(folder.path(), &key(), 0)).unwrap().len(), 0);
+    assert!(store.sync().is_err(), "the tombstone is not on the disk");
+}

@@ -66,6 +66,8 @@ pub struct Uploader {
     /// When the recorders were last sent those, and whether more frames have been held since.
     commit_sent_at: Time,
     has_new_receipts: bool,
+    /// Since when the take has ended, and two relays have held all its frames.
+    held_all_since: Option<Time>,
     /// Whether the catalog has the take's end.
     is_end_saved: bool,
     /// How often each holder has been given a part of the backlog.
@@ -136,6 +138,7 @@ impl Uploader {
             receipts: Receipts::default(),
             commit_sent_at: now,
             has_new_receipts: false,
+            held_all_since: None,
             is_end_saved: false,
             backlog_turns: [0; 2],
             manifest_sent_at: now,

@@ -79,6 +79,11 @@ impl Uploader {
         if may_go && self.buffer.unsaved_count() == 0 && self.receipts.held.is_empty() {
             self.manifest.close(self.buffer.end());
         }
+        let has_waited = self.stays_until.is_some()
+            && self.buffer.unsaved_count() == 0
+            && now - *self.held_all_since.get_or_insert(now) >= params().manifest_interval * 2.0;
+        let unconfirmed_end =
+            (has_waited && may_go && !self.manifest.is_closed()).then(|| self.buffer.end());
         let (from, levels) =
             (self.buffer.oldest_needed(), self.buffer.levels_to_tell(self.oldest_wanted()));
         (self.levels_sent, self.told) = ((now, levels.end()), levels.frames());
@@ -91,8 +96,10 @@ impl Uploader {
             if let Some(conn) = replica.connect(now, &self.hello, net)
                 && self.cluster.is_own()
             {
-                let (manifest, levels) =
-                    (Manifest { span_ms, ..self.manifest.clone() }, levels.clone());
+                let (manifest, levels) = (
+                    Manifest { span_ms, unconfirmed_end, ..self.manifest.clone() },
+                    levels.clone(),
+                );
                 RecorderMessage::Save { manifest, from, levels, age_ms }.send(conn, net);
             }
         }

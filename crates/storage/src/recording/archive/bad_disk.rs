@@ -26,6 +26,10 @@ struct Faulty<S>(S, Fault);
 enum Fault {
     /// It has no room for anything while it has any frames.
     Small,
+    /// The same, in the words of a bucket.
+    Quota,
+    /// It refuses each deletion as S3 does.
+    Undeletable,
     /// It cannot read the files whose paths have this in them.
     Unreadable(&'static str),
 }
@@ -44,6 +48,11 @@ impl<S: ObjectStore> ObjectStore for Faulty<S> {
         if matches!(self.1, Fault::Small) && self.list(None).any(is_frames).await {
             let source = io::Error::from(io::ErrorKind::StorageFull).into();
             return Err(Error::Generic { store: "small", source });
+        }
+        if matches!(self.1, Fault::Quota) && self.list(None).any(is_frames).await {
+            return Err(super::failure(
+                "Server returned non-2xx status code: 507 Insufficient Storage".into(),
+            ));
         }
         self.0.put_opts(path, bytes, how).await
     }
@@ -68,6 +77,11 @@ impl<S: ObjectStore> ObjectStore for Faulty<S> {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
+        if matches!(self.1, Fault::Undeletable) {
+            let why =
+                "DeleteObjects request failed for key probe: Access Denied (code: AccessDenied)";
+            return paths.map(move |_| Err(super::failure(why.into()))).boxed();
+        }
         self.0.delete_stream(paths)
     }
 
@@ -156,4 +170,18 @@ fn a_relay_starts_while_its_share_answers_with_errors() {
         ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true, says_apart: false };
     let archive = Archive::new(store, Some(folder.path().into())).used_by(user).unwrap();
     assert!(matches!(archive.probe(), Err(ArchiveError::Unreachable(_))));
+}
+
+#[tokio::test]
+async fn a_deletion_makes_room_in_a_bucket_that_has_reached_its_quota() {
+    let archive = Archive::new(Faulty(InMemory::new(), Fault::Quota), None);
+    upload(&archive, 0..6).await;
+    archive.erase(&Manifest { deleted: true, ..*manifest() }).await.unwrap();
+    assert!(archive.paths(&FRAMES.into()).await.unwrap().is_empty());
+}
+
+#[test]
+fn a_bucket_that_refuses_deletions_is_unusable() {
+    let archive = Archive::new(Faulty(InMemory::new(), Fault::Undeletable), None);
+    assert!(matches!(archive.probe(), Err(ArchiveError::Unusable(_))));
 }

@@ -10,7 +10,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreScheme, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
 use super::binding::Mismatch;
@@ -130,16 +130,14 @@ impl Archive {
             self.remove(std::slice::from_ref(&path)).await
         };
         let Err(error) = briefly(probe)? else { return Ok(()) };
-        let is_refused = matches!(
-            error,
-            Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. }
-        );
         let may_pass = match Mismatch::behind(&error) {
             // A share may yet be mounted.
             Some(Mismatch::Missing(_)) => self.folder.is_some(),
             Some(Mismatch::Other(_)) => false,
             None if requests::io_error(&error).is_some_and(requests::is_outage) => true,
-            None => requests::is_full(&error) || self.folder.is_none() && !is_refused,
+            None => {
+                requests::is_full(&error) || self.folder.is_none() && !requests::is_refusal(&error)
+            }
         };
         Err(if may_pass { ArchiveError::Unreachable(error.to_string()) } else { unusable(error) })
     }

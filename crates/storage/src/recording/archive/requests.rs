@@ -286,13 +286,32 @@ pub(super) fn is_outage(error: &io::Error) -> bool {
     E::from_io_error(error).is_some_and(|it| outages.contains(&it))
 }
 
+/// Whether a folder's disk is full, or a bucket has reached its quota.
 pub(super) fn is_full(error: &Error) -> bool {
     matches!(io_kind(error), Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        || says_any(error, &["507 Insufficient Storage", "QuotaExceeded"])
+}
+
+/// Whether a bucket has refused a request in a way that no later try will mend. S3 refuses a deletion
+/// within an answer of 200.
+pub(super) fn is_refusal(error: &Error) -> bool {
+    let is_denied = matches!(
+        error,
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. }
+    );
+    is_denied
+        || says_any(error, &["code: AccessDenied", "400 Bad Request", "405 Method Not Allowed"])
+}
+
+/// The store's client gives a bucket's status and code only as text.
+fn says_any(error: &Error, phrases: &[&str]) -> bool {
+    let text = error.to_string();
+    phrases.iter().any(|phrase| text.contains(phrase))
 }
 
 /// Whether the store cannot write on a condition: an old S3 server, or a disk without hard links.
 fn is_unconditional(error: &Error) -> bool {
     matches!(error, Error::NotImplemented { .. })
         || matches!(io_kind(error), Some(ErrorKind::Unsupported | ErrorKind::PermissionDenied))
-        || error.to_string().contains("501 Not Implemented")
+        || says_any(error, &["501 Not Implemented"])
 }
