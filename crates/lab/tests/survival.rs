@@ -278,9 +278,31 @@ fn known_issue_the_last_of_a_flash_crowd_wait_seconds_for_their_answer() {
     assert!(longest < TimeDelta::ms(1500), "an answer took {longest:?}");
 }
 
+/// They refuse once bases of 100 kbit/s take 43% of the egress that the loss of a zone would leave.
 #[test]
-#[should_panic(expected = "the guard fails")]
-fn known_issue_the_join_guard_takes_refusals_for_cpu_or_for_a_zones_reserve_as_wrong() {
-    let fails = [&FLASH_CROWD.report, &FULL_ZONES.report].map(refuses_with_room);
-    assert_ne!(fails, [true; 2], "the guard fails");
+#[should_panic(expected = "refused with room")]
+fn known_issue_small_relays_in_zones_refuse_viewers_of_a_thin_base_early() {
+    assert!(!refuses_with_room(&FULL_ZONES.report), "refused with room");
+}
+
+#[test]
+fn nobody_in_a_flash_crowd_is_refused_needlessly() {
+    assert!(!refuses_with_room(&FLASH_CROWD.report), "{}", FLASH_CROWD.report.summary());
+}
+
+/// Each shard has 25 calls, as when 3,000 share 60 relays of two threads.
+#[test]
+fn a_zone_loses_power_under_many_recorded_calls_and_every_guard_holds() {
+    let mut scenario =
+        Scenario::parse(include_str!("../../../scenarios/cluster/zone-power.toml")).unwrap();
+    let cluster = &mut scenario.cluster;
+    (cluster.relays, cluster.threads, cluster.core_speed) = (6, 1, Some(1.0));
+    scenario.calls.iter_mut().for_each(|calls| calls.count = 30);
+    scenario.duration_s = 45.0;
+    let population = Population::new(scenario, None).unwrap();
+    let history = sim::run(&population, &Options::default(), |_| {});
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
+    assert_eq!((report.viewers.admitted, report.viewers.refused), (600, 0));
+    let summary = report.summary();
+    assert!(summary.contains("No promise was broken. Every guard holds."), "{summary}");
 }

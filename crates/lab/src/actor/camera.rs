@@ -199,7 +199,9 @@ impl CameraActor {
                     level,
                     holders: holders.map(|holder| holder.0 as usize),
                 }),
-                Output::Denied(refusal) => self.log.was_refused |= refusal.reason == Reason::Full,
+                Output::Denied(refusal) => {
+                    self.log.refused.extend((refusal.reason == Reason::Full).then_some(now))
+                }
                 Output::Uplink(_)
                 | Output::GaveUp { .. }
                 | Output::NotSaving { .. }

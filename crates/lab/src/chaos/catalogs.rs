@@ -20,10 +20,11 @@ use crate::sim::{ArchiveOptions, EarlyRead, History, InjectedFault, Options};
 /// A frame that two disks hold is confirmed this soon after any trouble has ended.
 const CONFIRMED_WITHIN: TimeDelta = TimeDelta::ms(2000);
 
-/// The population and the options that a seed stands for.
-pub fn draw(seed: u64) -> (Population, Options) {
+/// The population and the options that a seed stands for. Unless it `is_busy`, its calls are few and light.
+pub fn draw(seed: u64, is_busy: bool) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "catalogs", 0));
-    let calls: Vec<_> = (0..dice.pick([1, 1, 2, 3])).map(|_| dice.small_recorded_calls()).collect();
+    let count = if is_busy { dice.pick([1, 2, 3]) } else { dice.pick([1, 1, 2, 3]) };
+    let calls: Vec<_> = (0..count).map(|_| dice.small_recorded_calls(is_busy)).collect();
     let (zones, relays) =
         dice.pick([(1, 2), (1, 3), (1, 5), (2, 4), (3, 3), (3, 6), (3, 6), (3, 8)]);
     let egress_mbps = 40.0 * calls.iter().map(|calls| calls.camera.top_mbps).sum::<f64>();
@@ -42,12 +43,15 @@ pub fn draw(seed: u64) -> (Population, Options) {
 }
 
 impl Dice {
-    fn small_recorded_calls(&mut self) -> Calls {
+    fn small_recorded_calls(&mut self, is_busy: bool) -> Calls {
         let mut calls = self.light_calls(1.0);
         calls.record = self.pick([Record::Top, Record::Fit]);
         (calls.camera.projection, calls.camera.grid) = (Calls::default().camera.projection, [2, 1]);
-        (calls.camera.top_mbps, calls.camera.fps) = (2.0, self.pick([15.0, 15.0, 30.0]));
-        calls.viewers = scenario::Range::exactly(self.pick([0.0, 0.0, 1.0]));
+        calls.camera.top_mbps = 3.0;
+        if !is_busy {
+            (calls.camera.top_mbps, calls.camera.fps) = (2.0, self.pick([15.0, 15.0, 30.0]));
+            calls.viewers = scenario::Range::exactly(self.pick([0.0, 0.0, 1.0]));
+        }
         calls.camera.uplink.mbps = Some(scenario::Range::exactly(20.0));
         calls
     }
@@ -130,13 +134,14 @@ pub fn counts(population: &Population, history: &History) -> [(&'static str, u64
     ]
 }
 
-/// How many reads in mid-run failed although they had the catalog throughout. A read needs it again if
-/// frames move meanwhile.
+/// How many reads in mid-run failed although they had the catalog when they needed it. A read needs it
+/// again only if frames move to the archive meanwhile.
 fn needless_failures(population: &Population, history: &History) -> u64 {
     let is_needless = |early: &&EarlyRead| {
         let mut faults = population.scenario.catalog_faults().map(|(during, _)| during);
         let met_fault = faults.any(|it| it.start <= early.until && early.read.at <= it.end);
-        !early.is_sure && !early.may_fail && !met_fault
+        let is_excused = early.may_fail || (met_fault && history.archive.dropped > 0);
+        !early.is_sure && !is_excused
     };
     history.early_reads.iter().filter(is_needless).count() as u64
 }

@@ -44,6 +44,8 @@ pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
 pub const FIRST_AILING_SEED: u64 = 10_000_000_000;
 /// Seeds from this one on have zones that fail, and a catalog whose store fails too.
 pub const FIRST_CATALOG_SEED: u64 = 11_000_000_000;
+/// Seeds from this one on do the same with more calls, each of 3 Mbit/s and with viewers.
+pub const FIRST_BUSY_CATALOG_SEED: u64 = 13_500_000_000;
 /// Seeds from this one on lose a zone, a region or both homes of a call, or have a slow relay.
 pub const FIRST_DISASTER_SEED: u64 = 14_000_000_000;
 /// Seeds from this one on offer more viewers or calls than the cores carry, and then lose a relay or a zone.
@@ -71,7 +73,9 @@ impl Trial {
             FIRST_LOSSLESS_SEED..FIRST_ARCHIVE_SEED => networks::lossless(seed),
             FIRST_ARCHIVE_SEED..FIRST_AILING_SEED => archives::draw(seed),
             FIRST_AILING_SEED..FIRST_CATALOG_SEED => ailments::draw(seed),
-            FIRST_CATALOG_SEED..FIRST_DISASTER_SEED => catalogs::draw(seed),
+            FIRST_CATALOG_SEED..FIRST_DISASTER_SEED => {
+                catalogs::draw(seed, seed >= FIRST_BUSY_CATALOG_SEED)
+            }
             FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED => disasters::draw(seed),
             FIRST_OVERLOAD_SEED..FIRST_LARGE_OVERLOAD_SEED => overloads::draw(seed, 0.3),
             FIRST_LARGE_OVERLOAD_SEED..FIRST_TREE_SEED => overloads::draw(seed, 0.8),
@@ -99,7 +103,8 @@ impl Trial {
 
     /// Simulates and judges the trial, and stores its history in `folder` if there is one.
     pub fn run(&self, folder: Option<&Path>) -> io::Result<TrialResult> {
-        let history = sim::run(&self.population, &self.options, |_| {});
+        let mut history = sim::run(&self.population, &self.options, |_| {});
+        history.run.count_in(&self.population, &history.viewers);
         let seed = self.population.scenario.seed;
         let is_overload = (FIRST_OVERLOAD_SEED..FIRST_TREE_SEED).contains(&seed);
         let stalls = stalls::counts(&self.population, &history, is_overload);

@@ -4,6 +4,7 @@
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::history::{CameraLog, ViewerLog};
+use crate::judge::room::is_rightly_kept_out;
 use crate::population::{ClientId, Population};
 use crate::scenario::Record;
 use crate::sim::History;
@@ -13,15 +14,17 @@ use crate::sim::History;
 const STALL_LIMIT: TimeDelta = TimeDelta::ms(5000);
 
 /// How many viewers were neither let in nor turned away, and how many recordings had stopped
-/// being saved by the end, each with its name. Only if the trial `is_overload` may cameras be refused.
+/// being saved by the end, each with its name.
+/// Only if the trial `is_overload` may cameras be refused, and only by a cluster that is full.
 pub fn counts(
     population: &Population,
     history: &History,
     is_overload: bool,
 ) -> [(&'static str, u64); 2] {
     let unanswered = history.viewers.iter().filter(|log| is_unanswered(population, history, log));
+    let (run, from) = (&history.run, population.scenario.end() - STALL_LIMIT);
     let due =
-        history.run.cameras.iter().filter(|log| !(is_overload && was_kept_out(population, log)));
+        run.cameras.iter().filter(|log| !(is_overload && is_rightly_kept_out(run, log, from)));
     let unsaved = due.filter(|log| is_unsaved(population, history, log));
     [("unanswered", unanswered.count() as u64), ("unsaved", unsaved.count() as u64)]
 }
@@ -45,12 +48,6 @@ fn is_unanswered(population: &Population, history: &History, log: &ViewerLog) ->
         && viewer.join <= from
         && population.outage(ClientId::Viewer(log.viewer())).end <= from
         && is_filming(population, camera, from, viewer.leave)
-}
-
-/// Whether a camera was refused for lack of room, and got no home in time to save anything.
-fn was_kept_out(population: &Population, log: &CameraLog) -> bool {
-    let from = population.scenario.end() - STALL_LIMIT;
-    log.was_refused && log.homes.first().is_none_or(|(at, _)| *at > from)
 }
 
 fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bool {

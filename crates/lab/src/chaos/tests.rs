@@ -97,6 +97,12 @@ fn no_saved_frame_is_lost_or_left_out_while_zones_and_the_catalog_fail() {
 }
 
 #[test]
+fn no_saved_frame_of_busier_calls_is_lost_or_left_out_while_zones_and_the_catalog_fail() {
+    let sweep = Sweep::run(FIRST_BUSY_CATALOG_SEED..FIRST_BUSY_CATALOG_SEED + 24, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.reads.iter().all(|&it| it > 12), "{sweep:#?}");
+}
+
+#[test]
 fn a_store_that_gives_stale_listings_is_caught() {
     let seeds = FIRST_CATALOG_SEED..FIRST_CATALOG_SEED + 4;
     let sweep = Sweep::run(seeds, Some(Sabotage::StaleListings), || {});

@@ -33,9 +33,9 @@ pub struct CameraLog {
     pub sent: ByteSeries,
     /// The camera's homes, from each moment on.
     pub homes: Vec<(Time, Vec<usize>)>,
-    /// Whether it was ever told that the cluster has no room for it.
+    /// When it was told that the cluster has no room for it.
     #[serde(default)]
-    pub was_refused: bool,
+    pub refused: Vec<Time>,
     /// When the camera found two disks to hold which frames, before the catalog had them.
     #[serde(default)]
     pub held: Vec<(Time, TakeId, Range<Frame>)>,

@@ -72,6 +72,9 @@ pub struct Crowd {
     pub links: Rate,
     /// The sum of the nominal rates of what the cluster's floor keeps for them.
     pub bases: Rate,
+    /// How many they are, with those who have asked and are about to be admitted.
+    #[serde(default)]
+    pub seated: u32,
 }
 
 impl Crowd {
@@ -97,10 +100,15 @@ impl Run {
         }
     }
 
-    /// Adds viewers to [`Self::crowd`]. Every viewer is added once, before any is judged.
+    /// Whether the simulator ran it.
+    pub fn is_simulated(&self) -> bool {
+        self.driver.starts_with("sim")
+    }
+
+    /// Makes [`Self::crowd`] from the logs of all viewers, before any is judged.
     pub fn count_in(&mut self, population: &Population, logs: &[ViewerLog]) {
         let slot = |at: Time| (at.0.max(0) as usize).div_ceil(Crowd::SPAN.0 as usize);
-        self.crowd.resize(slot(self.scenario.end()), Crowd::default());
+        self.crowd = vec![Crowd::default(); slot(self.scenario.end())];
         for log in logs {
             let Some(admitted) = log.admitted() else { continue };
             let (viewer, link) = (population.viewers[log.viewer()], population.link(log.viewer()));
@@ -109,6 +117,9 @@ impl Run {
                 Floor::Base => camera.base_rate(),
                 Floor::Low => camera.base_rate() + camera.level_rates()[0] * LOW_FLOOR_SHARE,
             };
+            let had_to_wait = log.notes().first().is_some_and(|&(at, _)| at < admitted);
+            let asked = if had_to_wait { admitted } else { viewer.join };
+            (slot(asked)..slot(viewer.leave)).for_each(|slot| self.crowd[slot].seated += 1);
             for slot in slot(admitted)..slot(viewer.leave) {
                 self.crowd[slot].links += link.rate.at(Time(slot as i64 * Crowd::SPAN.0)).0;
                 self.crowd[slot].bases += base;

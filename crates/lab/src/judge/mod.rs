@@ -14,6 +14,7 @@ mod pictures;
 mod psnr;
 mod psnr_tally;
 pub(crate) mod recording;
+pub(crate) mod room;
 mod scoring;
 mod setting;
 mod shares;

@@ -8,7 +8,8 @@ use panorelay_proto::unit::{Frame, Level, TakeId, Track, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::chains::{Chains, is_genuine};
-use super::setting::{call_used, follows, lowest_uplink, uplink_grade};
+use super::room::is_rightly_kept_out;
+use super::setting::{AFTER_FAULT, call_used, follows, lowest_uplink, uplink_grade};
 use super::tally::Share;
 use crate::history::{CameraLog, Kept, Run, Saved, Struck};
 use crate::scenario::{FaultKind, Record};
@@ -61,7 +62,9 @@ fn judged_frames<'a>(run: &Run, camera: &'a CameraLog) -> Vec<(Time, Option<&'a 
             let due = captured + SAVED_WITHIN;
             let saved = first_saved.get(&(take.take, frame)).copied();
             let until = saved.map_or(due, |saved| saved.at.min(due));
-            let excused = faults.iter().any(|fault| follows(fault, [captured, until]));
+            let excused = faults.iter().any(|fault| follows(fault, [captured, until]))
+                // A camera that has had to wait gets as long to catch up as after a fault.
+                || is_rightly_kept_out(run, camera, captured - AFTER_FAULT);
             if captured >= run.scenario.warm() && due <= run.scenario.end() && !excused {
                 frames.push((captured, saved));
             }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
+use super::room::{egress, relays_up};
 use super::scoring::Scoring;
 use super::sight::Sights;
 use crate::history::{CameraLog, Crowd, Note, Run, Struck, ViewerHistory};
@@ -18,8 +19,6 @@ pub const AFTER_FAULT: TimeDelta = TimeDelta::ms(2000);
 pub const OWED_PERCENT: i64 = 70;
 /// A focus that touches more tiles than usual must fit this share.
 pub const CROWDED_PERCENT: i64 = 90;
-/// Nobody may be refused while what cannot be cut takes less than this share of the egress.
-const REFUSAL_SHARE: f64 = 0.6;
 
 /// One cohort and the camera that it watches.
 #[derive(Clone)]
@@ -112,7 +111,7 @@ impl<'a> PreparedRun<'a> {
             settings.push(Setting { camera, cohort, sights, base, tile_rates, scoring });
         }
         let over = |(slot, crowd): (usize, &Crowd)| {
-            crowd.links > egress(run, relays_up(run, Time(slot as i64 * Crowd::SPAN.0)))
+            crowd.links > egress(run, relays_up(run, Time(slot as i64 * Crowd::SPAN.0)).count())
         };
         Self { run, settings, overloaded: run.crowd.iter().enumerate().map(over).collect() }
     }
@@ -131,24 +130,6 @@ impl<'a> PreparedRun<'a> {
     /// Whether the viewers' links add up to more than the egress of the relays that are up.
     pub fn is_overloaded(&self, at: Time) -> bool {
         self.overloaded.get((at.0 / Crowd::SPAN.0) as usize).is_some_and(|&over| over)
-    }
-
-    /// Whether the cluster is full enough to refuse a newcomer.
-    pub fn may_refuse(&self, at: Time) -> bool {
-        let (run, scenario) = (self.run, &self.run.scenario);
-        let crowd = run.crowd.get((at.0 / Crowd::SPAN.0) as usize).copied().unwrap_or_default();
-        let relays = relays_up(run, at);
-        let running =
-            scenario.calls.iter().filter(|calls| TimeDelta::secs(calls.start_s).0 <= at.0);
-        let copies = running.map(|calls| {
-            let levels = calls.camera.level_rates().map(|rate| rate.0);
-            (calls.camera.base_rate().0 + levels.iter().sum::<i64>())
-                * (calls.count * relays) as i64
-        });
-        let second = TimeDelta::ms(1000);
-        let seen = run.between_relays.as_ref().map(|meter| meter.rate(at - second, second));
-        let between = Rate(copies.sum()).min(seen.unwrap_or(Rate::UNLIMITED));
-        crowd.bases + between >= egress(run, relays.saturating_sub(1)) * REFUSAL_SHARE
     }
 
     /// The faults on a relay that a viewer, its call or its recording used, by their index.
@@ -184,13 +165,4 @@ pub fn call_used(camera: &CameraLog, fault: &Struck) -> bool {
     let saved = camera.saved[..camera.saved.partition_point(|saved| saved.at <= fault.at)].last();
     homes.is_some_and(|(_, homes)| homes.contains(&fault.relay))
         || saved.is_some_and(|saved| saved.holders.contains(&fault.relay))
-}
-
-fn relays_up(run: &Run, at: Time) -> usize {
-    let is_up = |&relay: &usize| !run.faults.iter().any(|f| f.relay == relay && f.is_down(at));
-    (0..run.scenario.cluster.relays).filter(is_up).count()
-}
-
-fn egress(run: &Run, relays: usize) -> Rate {
-    Rate::mbps(run.scenario.cluster.egress_mbps * relays as f64)
 }

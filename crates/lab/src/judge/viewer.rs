@@ -8,6 +8,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::merge::{Examples, Merge, Most};
 use super::pictures::Picture;
+use super::room::may_refuse_viewer;
 use super::setting::{AFTER_FAULT, OWED_PERCENT, PreparedRun, follows};
 use super::stay::{Moment, Stay};
 use super::tally::{CohortTally, Share, SharedTally, Tally};
@@ -89,7 +90,9 @@ impl ViewerCheck<'_> {
         let mut refusals = before_admission.filter(|(_, note)| *note == Note::Refused).peekable();
         cohort.admitted += u64::from(stay.admitted.is_some());
         if refusals.peek().is_some() {
-            let is_just = |at| prepared.may_refuse(at) || prepared.excuses(&stay.faults, [at, at]);
+            let is_just = |at| {
+                may_refuse_viewer(prepared.run, at) || prepared.excuses(&stay.faults, [at, at])
+            };
             cohort.refused += 1;
             cohort.wrongly_refused += u64::from(refusals.any(|&(at, _)| !is_just(at)));
             return;

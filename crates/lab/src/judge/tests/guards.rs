@@ -108,12 +108,45 @@ fn a_refusal_with_room_to_spare_fails_join() {
     world.viewer.notes = vec![(ms(40), Note::Refused)];
     world.viewer.shown.clear();
     // 60% of three relays is 3,600 Mbit/s, and four copies of the call take 372 of that.
-    world.run.crowd = vec![Crowd { links: Rate::ZERO, bases: Rate::mbps(3220.0) }];
+    world.run.crowd = vec![Crowd { bases: Rate::mbps(3220.0), ..Crowd::default() }];
     assert_eq!(world.expect(&[], &["refused_with_room"]).viewers.refused, 1);
     world.run.crowd[0].bases = Rate::mbps(3230.0);
     world.expect(&[], &[]);
     world.run.between_relays = Some(Default::default());
     world.expect(&[], &["refused_with_room"]);
+}
+
+#[test]
+fn room_is_kept_for_a_zone_and_cores_count_only_where_work_takes_time() {
+    let mut world = World::new();
+    world.viewer.notes = vec![(ms(40), Note::Refused)];
+    world.viewer.shown.clear();
+    (world.run.scenario.cluster.zones, world.run.scenario.cluster.threads) = (2, 1);
+    world.run.cameras[0].homes.clear();
+    // Two relays would be left. 60% of them is 2,400 Mbit/s, or 1,625 viewers.
+    for (driver, mbps, seated, has_room) in [
+        ("bench", 2020.0, 1620, true),
+        ("bench", 2030.0, 0, false),
+        ("bench", 0.0, 1630, false),
+        ("sim", 0.0, 100_000, true),
+    ] {
+        world.run.driver = driver.into();
+        world.run.crowd = vec![Crowd { links: Rate::ZERO, bases: Rate::mbps(mbps), seated }];
+        world.expect(&[], if has_room { &["refused_with_room"] } else { &[] });
+    }
+}
+
+#[test]
+fn a_camera_that_is_refused_fails_saving_unless_the_cluster_is_full() {
+    let mut world = World::new();
+    let camera = &mut world.run.cameras[0];
+    (camera.refused, camera.homes, camera.saved) = (vec![ms(40)], Vec::new(), Vec::new());
+    world.expect(&[], &["saved_within_1s"]);
+    world.run.crowd = vec![Crowd { bases: Rate::mbps(3230.0), ..Crowd::default() }];
+    world.expect(&[], &[]);
+    // By then the crowd has gone.
+    world.run.cameras[0].refused.push(ms(20_000));
+    world.expect(&[], &["saved_within_1s"]);
 }
 
 #[test]
@@ -166,7 +199,7 @@ fn guards_rest_for_two_seconds_after_a_fault_on_a_relay_in_use() {
 fn sharp_and_quality_are_waived_while_the_links_exceed_the_egress() {
     let mut world = World::new();
     world.blur(0..END_MS);
-    world.run.crowd = vec![Crowd { links: Rate::mbps(8000.0), bases: Rate::ZERO }; 400];
+    world.run.crowd = vec![Crowd { links: Rate::mbps(8000.0), ..Crowd::default() }; 400];
     world.expect(&[], &["focus_sharp", "viewport_above_base", "rate_displayed"]);
     world.run.crowd.iter_mut().for_each(|crowd| crowd.links += Rate(1));
     let report = world.expect(&[], &[]);
