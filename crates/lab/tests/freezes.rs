@@ -273,6 +273,13 @@ fn known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze() {
     assert_no_freeze_on_any(1..600, &joining.replace("mbps = 3.7", "mbps = 2.15"));
 }
 
+/// One seed in 40 to 100 has a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_who_share_a_thin_link_now_and_then_freeze_in_a_run_with_a_failure() {
+    assert_no_freeze_on_any(60_066..62_000, &SHALLOW.replace("mbps = 3.7", "mbps = 2.4"));
+}
+
 /// The farthest and thinnest link, which loses this share of its packets.
 fn farthest_and_thinnest(loss: &str) -> String {
     let scenario = far_and_thin("pause").replace("[0.4, 0.55]", "0.268");
@@ -306,6 +313,14 @@ fn known_issue_far_viewers_on_twice_the_base_freeze_in_pauses_and_very_heavy_los
 #[test]
 fn a_far_viewer_keeps_to_its_standby_until_that_can_have_answered() {
     assert!(freezes_on(1023..=1023, &far_and_thin("pause")) == 0, "viewers froze");
+}
+
+/// At most one seed in a few hundred has a freeze.
+#[test]
+#[ignore = "searches for over ten minutes"]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_far_viewer_now_and_then_gets_a_keyframe_from_two_relays_after_a_pause() {
+    assert_no_freeze_on_any(1023..2000, &far_and_thin("pause"));
 }
 
 const FULL_AND_SMALL: &str = "name = 'full-and-small'

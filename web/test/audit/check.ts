@@ -158,10 +158,18 @@ const countUnbroken = (frames: number[] = []) =>
 const OF_THE_CALL: Record<string, (history: History) => string[]> = {
   let_in: ({ outsiders, from }) =>
     outsiders.filter(([, status]) => status === "live").map(([at]) => `at ${at - from} ms`),
-  saved_lost: ({ saved, fetched }) =>
+  saved_lost: ({ saved, fetched, windows }) =>
     saved.flatMap(({ takes, count }) => {
       const kept = takes.reduce((sum, take) => sum + countUnbroken(fetched[take]), 0);
-      return kept < count ? [`takes ${takes} have ${kept} of ${count} frames`] : [];
+      if (kept < count) return [`takes ${takes} have ${kept} of ${count} frames`];
+      // The last take may have more than was confirmed, which must not make up for an earlier one's loss.
+      const screens = windows.flatMap((it) => it.screens);
+      return takes.slice(0, -1).flatMap((take) => {
+        const unbroken = countUnbroken(fetched[take]);
+        const isCut = screens.some((it) => it.take === take && it.frame >= unbroken);
+        const hasGap = unbroken < (fetched[take]?.length ?? 0);
+        return isCut || hasGap ? [`take ${take} lacks frame ${unbroken}`] : [];
+      });
     }),
   export: ({ saved, exported: { stamps } }) => {
     const numbers = stamps.map(([first = 0]) => first);

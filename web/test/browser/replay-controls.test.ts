@@ -141,7 +141,8 @@ test("on a phone every control is in reach, and a tap on the time line seeks", a
     await expect.poll(() => isUncovered(control)).toBe(true);
   await page.getByRole("slider", { name: "Time" }).tap();
   const frame = Math.round(FPS * (await page.evaluate(() => replay.currentTime)));
-  expect(await page.evaluate(() => replay.currentTime / replay.duration)).toBeCloseTo(0.5, 1);
+  const middle = (FPS * (await page.evaluate(() => replay.duration))) / 2;
+  expect(Math.abs(frame - middle)).toBeLessThan(5);
   await showsSharp(page, frame);
 });
 

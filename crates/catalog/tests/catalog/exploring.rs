@@ -279,19 +279,17 @@ fn a_report_whose_reply_was_lost_is_written_again() {
 }
 
 #[test]
-#[ignore = "takes about ten minutes"]
-fn no_two_faults_within_three_requests_break_a_promise() {
-    let later_than = |one: (usize, Fault)| {
-        single_faults().filter(move |other| (one.0 + 1..=one.0 + 3).contains(&other.0))
-    };
+#[ignore = "takes about half an hour"]
+fn no_two_faults_at_any_requests_break_a_promise() {
+    let later_than = |one: (usize, Fault)| single_faults().filter(move |other| other.0 > one.0);
     let pairs = single_faults().flat_map(|one| later_than(one).map(move |other| vec![one, other]));
     assert_eq!(first_failure(|_| {}, pairs), None);
 }
 
 #[test]
-#[ignore = "takes about five minutes"]
+#[ignore = "takes about a quarter of an hour"]
 fn no_further_random_series_breaks_a_promise() {
-    assert_eq!(first_failure(|_| {}, (1000..40_000).map(random_faults)), None);
+    assert_eq!(first_failure(|_| {}, (1000..200_000).map(random_faults)), None);
 }
 
 /// Applies a change to every operation, however deeply nested.

@@ -205,9 +205,7 @@ fn a_relay_that_was_down_does_not_undo_the_removal_of_another() {
 }
 
 /// Nothing within its reach shows that the cluster has run before.
-#[test]
-fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_says_that_it_cannot_know() {
-    let (mut site, frames) = Site::recorded();
+fn leave_a_lone_empty_relay(site: &mut Site) {
     site.cluster.kill(1).unwrap();
     site.cluster.wipe(0).unwrap();
     fs::remove_file(site.cluster.plan().folder.join("members-0.jsonl")).unwrap();
@@ -216,6 +214,22 @@ fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_says_that_it_cannot_know() 
     site.cluster.restart(0).unwrap();
     site.status_comes_to_say(0, "start a relay that has its old disk");
     eventually("the audit ends", || site.status(0).catalog.is_some_and(|it| it.is_audited));
+}
+
+#[test]
+#[should_panic(expected = "the take is not listed")]
+fn known_issue_a_lone_relay_with_an_empty_disk_and_an_empty_etcd_lists_nothing() {
+    let (mut site, _) = Site::recorded();
+    leave_a_lone_empty_relay(&mut site);
+    let listed = site.run(&format!("recording list --relay {}", site.cluster.entries()[0]));
+    let has_take = String::from_utf8_lossy(&listed.stdout).contains("yard");
+    assert!(has_take || !listed.status.success(), "the take is not listed");
+}
+
+#[test]
+fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_says_that_it_cannot_know() {
+    let (mut site, frames) = Site::recorded();
+    leave_a_lone_empty_relay(&mut site);
     assert!(!site.status(0).recordings_are_safe);
     let listed = site.run(&format!("recording list --relay {}", site.cluster.entries()[0]));
     assert!(String::from_utf8_lossy(&listed.stderr).contains("the catalog is new"), "{listed:?}");

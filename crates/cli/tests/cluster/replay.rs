@@ -4,8 +4,11 @@ mod playback;
 
 use std::fs;
 
+use panorelay_client::viewer::Output;
 use panorelay_client::viewer::replay::Command::{Paused, Seek, Speed};
+use panorelay_client::viewer::replay::ReplayEvent;
 use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_node::relay::write_members;
 use panorelay_proto::replay::Subject;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Rate;
@@ -142,6 +145,8 @@ fn a_replay_has_only_the_egress_that_live_viewers_leave() {
     let mut site = Site::with(2, "", |plan| Plan { egress: Rate::mbps(5.0), ..plan });
     let id = site.record(2);
     site.cluster.kill(1).unwrap();
+    // A full relay sends a replay to any other member, and refuses it only if there is none.
+    write_members(&site.folder.path().join("members.jsonl"), &site.cluster.members()[..1]).unwrap();
     let mut playback = site.open(id);
     playback.control(Paused(true));
     playback.control(Seek(id, 0));
@@ -149,6 +154,14 @@ fn a_replay_has_only_the_egress_that_live_viewers_leave() {
 
     let _camera = site.start(&CAMERA.replace(CALL, "yard"));
     let live = [(); 4].map(|()| site.start("watch --call yard --json"));
+    eventually("a new replay is turned away", || {
+        let mut newcomer = Playback::start(&site.cluster, CALL, Subject::Recording(id), "");
+        newcomer.until(|output| match output {
+            Output::Refused(it) => Some(it.detail.contains("live calls leave no room")),
+            Output::Replay(ReplayEvent::Outline(_)) => Some(false),
+            _ => None,
+        })
+    });
     let mut frames = [10, 30].into_iter().cycle();
     eventually("the replay has to wait", || !playback.finds_soon(id, frames.next().unwrap()));
     playback.control(Seek(id, 45));

@@ -27,20 +27,35 @@ fn disks_stay_flat_and_one_holder_uploads() {
     assert_eq!(site.verify().present, (0..site.frames).into());
 }
 
-#[test]
-fn a_bucket_is_written_without_looking_and_read_back_in_batches() {
+/// Records for two minutes. No disk may hold `most_s` of the take, nor any `emptied_s` after its end.
+fn recorded_to_a_bucket(most_s: usize, emptied_s: f64) -> Site {
     let mut site = Site::with_archive(3);
     for _ in 0..120 {
         for relay in 0..3 {
             site.survey(relay, Survey { is_bucket: true, ..folder(&[0, 1, 2], &[]) });
         }
         site.run(1.0);
-        assert!((0..3).all(|relay| site.on_disk(relay).len() < 50 * FPS));
+        assert!(
+            (0..3).all(|relay| site.on_disk(relay).len() < most_s * FPS),
+            "frames stay on disk"
+        );
     }
     assert!(site.checks.len() <= 3 * 5, "{:?}", site.checks);
     site.finish();
-    site.run(20.0);
-    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+    site.run(emptied_s);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()), "frames stay on disk");
+    site
+}
+
+#[test]
+#[should_panic(expected = "frames stay on disk")]
+fn known_issue_a_disk_holds_over_45_seconds_of_a_take_that_goes_to_a_bucket() {
+    recorded_to_a_bucket(45, 12.0);
+}
+
+#[test]
+fn a_bucket_is_written_without_looking_and_read_back_in_batches() {
+    let mut site = recorded_to_a_bucket(50, 20.0);
     assert_eq!(site.uploaded_frames, site.frames as usize);
     assert!(site.continued_uploads >= 28, "{}", site.continued_uploads);
     assert_eq!(site.verify().present, (0..site.frames).into());

@@ -225,8 +225,7 @@ fn an_end_that_an_earlier_release_presumed_does_not_pass_for_the_cameras() {
 }
 
 /// Its manifest and frames are those of a camera that ended its take there.
-#[test]
-fn an_end_that_an_earlier_release_may_have_presumed_for_an_idle_camera_is_marked_as_unsure() {
+fn ended_for_an_idle_camera_by_an_earlier_release() -> Site {
     let mut site = Site::with_archive(3);
     site.run(9.0);
     site.filming = false;
@@ -236,6 +235,19 @@ fn an_end_that_an_earlier_release_may_have_presumed_for_an_idle_camera_is_marked
     site.run(10.0);
     assert!(site.archive.frames(&site.key).end() < site.saved().end());
     unmark_end(&mut site);
+    site
+}
+
+#[test]
+#[should_panic(expected = "an unmarked end is believed")]
+fn known_issue_an_end_that_an_earlier_release_presumed_for_an_idle_camera_passes_for_its_own() {
+    let site = ended_for_an_idle_camera_by_an_earlier_release();
+    assert!(!is_whole_in_archive_alone(&site), "an unmarked end is believed");
+}
+
+#[test]
+fn an_end_that_an_earlier_release_may_have_presumed_for_an_idle_camera_is_marked_as_unsure() {
+    let site = ended_for_an_idle_camera_by_an_earlier_release();
     let Some(Finding::Read(account)) = site.read_archive_alone().pop() else { panic!() };
     assert!(account.manifest.is_end_unattributed(), "an unmarked end is believed");
 }

@@ -6,11 +6,11 @@ use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Finding, Task};
 
 use crate::ages::store;
-use crate::checks::assert_whole;
+use crate::checks::{assert_whole, honest_read};
 use crate::site::{Site, take};
 
-#[test]
-fn a_read_names_the_relays_that_could_tell_whether_the_catalog_is_an_old_copy() {
+/// The catalog's files are put back while the only relays that know more are down.
+fn with_restored_catalog() -> Site {
     let mut site = Site::new(3);
     site.run(3.0);
     site.kill(2);
@@ -20,6 +20,21 @@ fn a_read_names_the_relays_that_could_tell_whether_the_catalog_is_an_old_copy() 
     site.store = backup;
     site.start(2);
     site.run(10.0);
+    site
+}
+
+#[test]
+#[should_panic(expected = "saved frames are missing in silence")]
+fn known_issue_a_catalog_that_is_restored_without_a_rebuild_is_short_while_all_who_know_are_down() {
+    let mut site = with_restored_catalog();
+    if !site.listing().may_hide_takes() {
+        honest_read(&mut site);
+    }
+}
+
+#[test]
+fn a_read_names_the_relays_that_could_tell_whether_the_catalog_is_an_old_copy() {
+    let mut site = with_restored_catalog();
     let warning = site.listing().catalog_warning.expect("the read is short in silence");
     assert!(warning.starts_with("relays 0, 1 are down"), "{warning}");
     (0..2).for_each(|home| site.start(home));

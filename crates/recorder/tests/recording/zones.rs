@@ -130,3 +130,36 @@ fn relays_that_are_each_alone_in_a_region_still_make_three_copies() {
     site.record(3.0);
     assert_eq!(holders(&site), [0, 1, 2]);
 }
+
+/// Both homes are in one zone, and the only relay of the other has had a full disk for ten seconds.
+fn with_a_full_zone() -> Site {
+    let mut site =
+        placed(3, Redundancy::Three, |member| member.zone = (member.id.0 / 2).to_string());
+    site.relays[2].disk.full = true;
+    site.run(10.0);
+    site
+}
+
+#[test]
+fn a_take_that_ends_beside_a_full_zone_is_safe_only_once_that_has_room() {
+    let mut site = with_a_full_zone();
+    site.record(1.0);
+    for is_full in [true, false] {
+        site.relays[2].disk.full = is_full;
+        site.run(40.0);
+        assert_eq!(site.overview().status().is_clean(), !is_full);
+    }
+}
+
+#[test]
+fn a_zone_that_has_room_again_is_needed_again() {
+    let mut site = with_a_full_zone();
+    site.relays[2].disk.full = false;
+    site.run(20.0);
+    let before = site.saved().len();
+    for _ in 0..300 {
+        site.run(0.01);
+        assert!(site.on_disk(2).covers(&site.saved()));
+    }
+    assert!(site.saved().len() > before);
+}

@@ -113,8 +113,19 @@ mod tests {
 
     use super::*;
 
+    /// Whole ranges would come to a hundred times the keys.
     #[test]
     fn paging_gives_every_key_and_walks_few_others() {
+        assert_paging_walks_under(33);
+    }
+
+    #[test]
+    #[should_panic(expected = "keys were walked")]
+    fn known_issue_paging_walks_over_fifteen_times_the_keys() {
+        assert_paging_walks_under(15);
+    }
+
+    fn assert_paging_walks_under(times: usize) {
         let mut random = fastrand::Rng::with_seed(1);
         let mut name = |n| match n % 2 {
             0 => format!("takes/call-{n},0001"),
@@ -144,7 +155,6 @@ mod tests {
             has_more = page.has_more;
         }
         assert!(listed.iter().eq(&keys));
-        // Whole ranges would come to a hundred times the keys.
-        assert!(walked.get() < 33 * keys.len(), "{} keys were walked", walked.get());
+        assert!(walked.get() < times * keys.len(), "{} keys were walked", walked.get());
     }
 }
