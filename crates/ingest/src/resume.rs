@@ -92,7 +92,7 @@ fn scan(
             thread::sleep(SCAN_INTERVAL);
         }
     };
-    vital::thread("resume", run)
+    vital::thread("resume", run).map(drop)
 }
 
 /// Makes takes of what had arrived, and was not yet encoded, when an earlier process crashed.

@@ -6,10 +6,9 @@ pub mod http;
 pub mod local;
 pub mod pins;
 pub mod relay;
-pub mod vital;
 
 use panorelay_membership::members;
 pub use panorelay_membership::{etcd, keys, typed_file};
-pub use panorelay_storage::{private, recording, store};
+pub use panorelay_storage::{private, recording, store, vital};
 use panorelay_transport::websocket;
 pub use panorelay_transport::{clock, origin, ports, runner, socket, thread_stats, tls, transport};

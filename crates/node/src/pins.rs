@@ -39,5 +39,6 @@ pub fn follow(entries: Vec<SocketAddr>, keys: Arc<Keys>, trust: Trust) -> io::Re
             }
             thread::sleep(ASK_EVERY);
         }
-    })
+    })?;
+    Ok(())
 }

@@ -1,9 +1,9 @@
 //! A camera on its network thread, joined to its spool on another.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
-use std::{io, thread};
 
 use panorelay_client::camera::{Camera, Output, Unsaved};
 use panorelay_media::{Ingredients, VoiceInbox};
@@ -94,7 +94,7 @@ impl Link {
         if let Some(spool) = spool {
             let camera = camera.clone();
             let serve = move || spool::serve(spool, &jobs, &camera, &news);
-            thread::Builder::new().name("spool".into()).spawn(serve)?;
+            panorelay_node::vital::thread("spool", serve)?;
         }
         Ok(Self { camera, outlets })
     }

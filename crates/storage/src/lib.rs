@@ -3,3 +3,4 @@
 pub mod private;
 pub mod recording;
 pub mod store;
+pub mod vital;

@@ -82,7 +82,8 @@ impl Args {
                     *said = why;
                 }
             }
-        })
+        })?;
+        Ok(())
     }
 
     fn reload_keys(&self, keys: Option<&Keys>) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
@@ -56,8 +56,8 @@ impl StoreServer {
         let listener = UnixListener::bind(folder.socket())?;
         // Each connection bounds its own jobs.
         let (jobs, queue) = crossbeam_channel::unbounded();
-        let thread = thread::Builder::new().name("catalog-disk".into());
-        let committing = Some(thread.spawn(move || commit_all(database, &queue))?);
+        let committing =
+            Some(crate::vital::thread("catalog-disk", move || commit_all(database, &queue))?);
         let connections = Arc::new(());
         let counter = Arc::downgrade(&connections);
         let accepting = RUNTIME.spawn(accept_all(listener, jobs, counter)).abort_handle();

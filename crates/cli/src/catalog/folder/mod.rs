@@ -68,7 +68,7 @@ pub fn admit(
     if check.evidence.is_renumbered {
         check.folder.renumber().context("cannot give the recordings' folder to this relay")?;
     }
-    thread::Builder::new().name("cluster-id".into()).spawn(move || {
+    panorelay_node::vital::thread("cluster-id", move || {
         let ids = ids.unwrap_or_else(|| {
             check.settle_late(&answer.recv().expect("its reader ends only with an answer"))
         });

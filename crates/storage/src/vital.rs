@@ -32,12 +32,15 @@ pub fn task<T: Send + 'static>(
 }
 
 /// Starts such a thread.
-pub fn thread(name: &'static str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+pub fn thread(
+    name: &'static str,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<thread::JoinHandle<()>> {
     let guarded = move || {
         let _guard = Guard(name);
         work();
     };
-    thread::Builder::new().name(name.into()).spawn(guarded).map(drop)
+    thread::Builder::new().name(name.into()).spawn(guarded)
 }
 
 #[cfg(test)]
@@ -53,7 +56,7 @@ mod tests {
         if let Ok(kind) = std::env::var("FAILING_WORK") {
             match kind.as_str() {
                 "task" => drop(super::task("test", async { panic!("on purpose") })),
-                _ => super::thread("test", || panic!("on purpose")).unwrap(),
+                _ => drop(super::thread("test", || panic!("on purpose")).unwrap()),
             }
             return std::thread::sleep(Duration::from_secs(60));
         }
