@@ -1,7 +1,7 @@
 //! The audit, which one relay runs for the cluster. It marks relays as down, and goes through all records
 //! a page at a time: it counts what is short, prompts holders, seals takes and has them retired.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, Manifest};
@@ -13,13 +13,13 @@ use crate::ages::Ages;
 use crate::encoding::encode;
 use crate::interface::{CatalogError, Config, Event};
 use crate::keys;
-use crate::lookup::{Item, Lookup};
+use crate::lookup::{Item, Lookup, Page};
 use crate::params::{params, spacing};
 use crate::progress::ProgressByTake;
 use crate::record::Record;
 use crate::results::{Results, if_unchanged};
 use crate::roster::{DiskState, RelayRecord, Roster};
-use crate::shortfall::Shortfall;
+use crate::shortfall::{Shortfall, lacking_elsewhere};
 use crate::status::{AuditRecord, Counts};
 use crate::update::{self, MAX_BATCH};
 
@@ -49,6 +49,36 @@ struct Pass {
     lookup: Lookup,
     record: AuditRecord,
     has_found_work: bool,
+    /// The relays that stopped while closed, as long as two open disks have all their frames so far.
+    replaced: BTreeSet<RelayId>,
+    is_first_page: bool,
+}
+
+impl Pass {
+    /// Goes on with finding the relays whose drains repair has completed, as it must with two copies.
+    fn find_replaced(&mut self, page: &Page, roster: &Roster) {
+        if std::mem::take(&mut self.is_first_page)
+            && roster.those(RelayRecord::accepts_copies).len() > 1
+        {
+            self.replaced = roster.those(|it| {
+                it.state == DiskState::Closed && it.is_down && it.unwitnessed.is_none()
+            });
+        }
+        let is_current = self.record.counted_for.is_some_and(|(_, it)| it == roster.version());
+        self.replaced.retain(|&relay| {
+            let is_safe = |it: &Item| lacking_elsewhere(&it.record, roster, relay, 2).is_empty();
+            is_current && page.damaged.is_empty() && page.items.iter().all(is_safe)
+        });
+    }
+
+    /// Marks them as drained, so that no rebuild waits for them.
+    fn mark_replaced(&self, roster: &Roster) -> Option<Op> {
+        let records = roster.iter().filter(|(relay, _)| self.replaced.contains(relay));
+        let marked =
+            records.map(|(id, it)| (id, RelayRecord { state: DiskState::Drained, ..it.clone() }));
+        (!self.replaced.is_empty())
+            .then(|| if_unchanged(keys::ROSTER.into(), roster.version(), roster.write(marked)))
+    }
 }
 
 /// The auditor's state. It has one request under way at a time.
@@ -112,6 +142,8 @@ impl Auditor {
         let pass = self.pass.get_or_insert_with(|| Pass {
             lookup: Lookup::for_audit(None),
             has_found_work: false,
+            replaced: BTreeSet::new(),
+            is_first_page: true,
             record: AuditRecord { auditor, counted_for: Some(basis), counts: Counts::default() },
         });
         Some(pass.lookup.ops())
@@ -176,6 +208,7 @@ impl Auditor {
         let Some(pass) = &mut self.pass else { return Ok(()) };
         let Some(page) = pass.lookup.absorb(results)? else { return Ok(()) };
         pass.record.counts.short_takes += page.damaged.len() as u64;
+        pass.find_replaced(&page, context.roster);
         let mut work = PageWork::default();
         for item in &page.items {
             work.examine(item, context, &mut pass.record.counts);
@@ -193,6 +226,7 @@ impl Auditor {
         pass.lookup = Lookup::for_audit(page.next.as_ref());
         if page.next.is_none() {
             self.had_work = pass.has_found_work;
+            self.writes.extend(pass.mark_replaced(context.roster).map(|op| (vec![op], 0)));
             self.finished = self.pass.take().map(|pass| pass.record);
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::FrameSet;
 
 use crate::interface::Config;
@@ -142,14 +143,24 @@ pub fn handover_copies(roster: &Roster, replicas: usize) -> usize {
 
 /// The frames of a take that keep a closed relay from going, saved or not.
 pub fn not_handed_over(record: &Record, roster: &Roster, config: &Config) -> FrameSet {
+    lacking_elsewhere(record, roster, config.relay, handover_copies(roster, config.replicas))
+}
+
+/// The frames of a take on a closed relay that are neither archived nor on so many open disks.
+pub fn lacking_elsewhere(
+    record: &Record,
+    roster: &Roster,
+    relay: RelayId,
+    disks: usize,
+) -> FrameSet {
     if record.deleted {
         return FrameSet::default();
     }
     let copies = &record.progress.copies;
     let Protection { copies: sound, archived } = Protection::of(record, roster);
     let open = sound.iter().filter(|&(holder, _)| roster.is_open(holder)).map(|it| it.1);
-    let safe = in_at_least(handover_copies(roster, config.replicas), open);
-    copies.on(|holder| holder.relay == config.relay).without(&archived).without(&safe)
+    let safe = in_at_least(disks, open);
+    copies.on(|holder| holder.relay == relay).without(&archived).without(&safe)
 }
 
 /// The frames that are in at least `count` of the sets.

@@ -93,7 +93,7 @@ impl Link {
         let camera = runner.spawn("camera", move |now, camera, _| observer.drain(now, camera))?;
         if let Some(spool) = spool {
             let camera = camera.clone();
-            let serve = move || spool::serve(spool, &jobs, &camera, &news);
+            let serve = move || _ = spool::serve(spool, &jobs, &camera, &news);
             panorelay_node::vital::thread("spool", serve)?;
         }
         Ok(Self { camera, outlets })

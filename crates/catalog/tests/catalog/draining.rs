@@ -53,3 +53,20 @@ fn a_rebuild_waits_for_a_relay_that_drained_unless_two_others_took_its_frames() 
         assert_eq!(cluster.status().state, state);
     }
 }
+
+#[test]
+fn with_two_copies_no_rebuild_waits_for_a_relay_that_has_drained() {
+    let mut cluster = Cluster::new("aaa");
+    cluster.replicas = 2;
+    (0..3).for_each(|relay| cluster.restart(relay));
+    cluster.run(1.0);
+    let take = cluster.record("hall", [0, 1]);
+    cluster.relays[0].catalog.close(cluster.now);
+    run_until_drained(&mut cluster, 0);
+    cluster.relays.iter_mut().for_each(|it| it.catalog.set_members(&cluster.members[1..]));
+    cluster.run(15.0);
+    cluster.rebuild();
+    cluster.run(5.0);
+    assert_eq!(cluster.status().state, State::Ready);
+    assert_eq!(cluster.relays[2].disk.frames(&take.key()), (0..30).into());
+}
