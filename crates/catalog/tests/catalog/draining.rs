@@ -70,3 +70,17 @@ fn with_two_copies_no_rebuild_waits_for_a_relay_that_has_drained() {
     assert_eq!(cluster.status().state, State::Ready);
     assert_eq!(cluster.relays[2].disk.frames(&take.key()), (0..30).into());
 }
+
+#[test]
+#[should_panic(expected = "the rebuild waits for it")]
+fn known_issue_a_backup_from_before_a_relay_was_given_up_waits_for_it() {
+    let mut cluster = Cluster::new("aaaa");
+    let backup = cluster.store.clone();
+    cluster.kill(3);
+    cluster.remove_relay(3);
+    cluster.relays.iter_mut().for_each(|it| it.catalog.set_members(&cluster.members[..3]));
+    cluster.run(5.0);
+    cluster.store = backup;
+    cluster.run(10.0);
+    assert_eq!(cluster.status().state, State::Ready, "the rebuild waits for it");
+}

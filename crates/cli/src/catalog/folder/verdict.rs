@@ -153,6 +153,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the import brings its calls and members")]
+    fn known_issue_an_imported_folder_founds_a_cluster_that_has_no_relay_yet() {
+        let verdict = Evidence { is_renumbered: true, ..folder() }.verdict(&Cluster::default());
+        assert_eq!(verdict, Foreign, "the import brings its calls and members");
+    }
+
+    #[test]
     fn a_relay_whose_catalog_was_replaced_is_never_taken_for_foreign() {
         let folder = Evidence { has_same_address: true, ..folder() };
         assert_eq!(folder.verdict(&Cluster { has_calls: false, ..used(2) }), Own);
