@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, SystemTime};
 use std::{fmt, thread};
@@ -17,6 +17,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use panorelay_proto::access::{Authority, EXPIRED, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::room::Role;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,9 @@ pub struct Keys {
     file: RwLock<KeyFile>,
     /// Only of the calls that have any.
     rules: RwLock<BTreeMap<String, CallRules>>,
+    /// What lasts of the calls' rooms, and whether this node has yet to get a copy of the calls.
+    rooms: RwLock<BTreeMap<CallName, Decisions>>,
+    lacks_calls: AtomicBool,
     /// Counts the changes of the file and of the rules.
     generation: AtomicU64,
 }
@@ -186,6 +190,8 @@ impl Keys {
                     unchanged_reads: 0,
                 }),
                 rules: RwLock::default(),
+                rooms: RwLock::default(),
+                lacks_calls: false.into(),
                 generation: 0.into(),
             }),
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
@@ -246,6 +252,25 @@ impl Keys {
         // A new generation has every session's token checked again, which a cap does not need.
         let before = CallRules { max_viewers: rules.max_viewers, ..before.unwrap_or_default() };
         self.generation.fetch_add((before != *rules).into(), Ordering::SeqCst);
+    }
+
+    /// Goes by these lasting decisions of a call while the catalog is out of reach.
+    pub fn keep_decisions(&self, call: &CallName, lasting: &Decisions) {
+        let mut rooms = self.rooms.write().unwrap_or_else(PoisonError::into_inner);
+        match lasting.has_any() {
+            true => rooms.insert(call.clone(), lasting.clone()),
+            false => rooms.remove(call),
+        };
+    }
+
+    /// Notes whether it has been told of all the cluster's calls, as of any time.
+    pub fn set_has_calls(&self, has_calls: bool) {
+        self.lacks_calls.store(!has_calls, Ordering::SeqCst);
+    }
+
+    /// What [`Self::set_has_calls`] has noted.
+    pub fn has_calls(&self) -> bool {
+        !self.lacks_calls.load(Ordering::SeqCst)
     }
 
     /// A token that gives rights in one call, or in every call.
@@ -443,6 +468,11 @@ impl Authority for Keys {
 
     fn max_viewers(&self, call: &CallName) -> Option<u32> {
         self.rules.read().unwrap_or_else(PoisonError::into_inner).get(call.as_str())?.max_viewers
+    }
+
+    fn kept_decisions(&self, call: &CallName) -> Option<Decisions> {
+        let rooms = || self.rooms.read().unwrap_or_else(PoisonError::into_inner);
+        self.has_calls().then(|| rooms().get(call).cloned().unwrap_or_default())
     }
 
     fn generation(&self) -> u64 {

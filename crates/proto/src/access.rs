@@ -100,6 +100,11 @@ pub trait Authority: Send + Sync {
     fn is_deleted(&self, _call: &CallName) -> bool {
         false
     }
+    /// What [lasts](Decisions::lasting) of a call's decisions by this node's copy of the cluster's calls.
+    /// None if it should have such a copy, and has never had one.
+    fn kept_decisions(&self, _call: &CallName) -> Option<Decisions> {
+        Some(Decisions::default())
+    }
     /// A number that changes whenever [`Self::withdrawal`] may answer otherwise. It is far cheaper.
     fn generation(&self) -> u64 {
         0

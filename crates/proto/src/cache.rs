@@ -102,6 +102,8 @@ pub struct Cache {
     base_keyframes: (f32, u32),
     inflow: Inflow,
     walked: Cell<u64>,
+    /// Units of earlier frames count as not held.
+    visible_from: Cell<Frame>,
 }
 
 impl Cache {
@@ -110,7 +112,7 @@ impl Cache {
         let buffers = (0..take.track_count()).map(|_| TrackBuffer::default()).collect();
         let catalog = Arc::new(Catalog::nominal(&take));
         let reach = ((REACH / take.frame_interval()) as Frame).clamp(2, MAX_CHAIN_FRAMES);
-        let (base_keyframes, inflow, walked) = Default::default();
+        let (base_keyframes, inflow, walked, visible_from) = Default::default();
         Self {
             take,
             catalog,
@@ -121,6 +123,7 @@ impl Cache {
             base_keyframes,
             inflow,
             walked,
+            visible_from,
         }
     }
 
@@ -254,9 +257,18 @@ impl Cache {
         count > 0
     }
 
+    /// Has `read` find no unit of a frame before `first`, and so no whole chain that begins there.
+    pub fn starting_at<T>(&self, first: Frame, read: impl FnOnce(&Self) -> T) -> T {
+        let before = self.visible_from.replace(first);
+        let found = read(self);
+        self.visible_from.set(before);
+        found
+    }
+
     /// One unit, if held.
     pub fn get(&self, id: UnitId) -> Option<&Arc<Unit>> {
-        Some(&self.buffers.get(id.track.index())?.get(id.frame)?.unit)
+        let held = self.buffers.get(id.track.index())?.get(id.frame)?;
+        (id.frame >= self.visible_from.get()).then_some(&held.unit)
     }
 
     /// Asks the processor for the [`Step`]s of a track's newest frames: two lines of its cache.
@@ -273,7 +285,7 @@ impl Cache {
     pub fn steps(&self, id: UnitId) -> impl Iterator<Item = Step> {
         let (buffer, mut next) = (self.buffers.get(id.track.index()), Some(id.frame));
         std::iter::from_fn(move || {
-            let frame = next?;
+            let frame = next.filter(|&frame| frame >= self.visible_from.get())?;
             self.walked.set(self.walked.get() + 1);
             let &CachedUnit { size, back, .. } = buffer?.get(frame)?;
             next = (back > 0).then(|| frame - back);

@@ -230,6 +230,8 @@ pub struct Budget {
     pub bitrate: Rate,
     /// The tracks worth encoding. One that the camera has had to drop is missing for a moment.
     pub tracks: Tracks,
+    /// Each track whose last keyframe is before this frame should have another soon.
+    pub keyframes_from: crate::unit::Frame,
 }
 
 /// What the camera's uplink carries, and what is left out.

@@ -103,6 +103,7 @@ impl Publisher {
                     self.link.inlet().push(units, live.take_ingredients())?;
                     let budget = self.link.camera.ask(|_, camera, _| camera.budget())?;
                     live.encoder().set_budget(budget.bitrate, |it| budget.tracks.contains(it));
+                    live.encoder().renew_chains(budget.keyframes_from);
                 }
                 // A stall is reported at every step for as long as it lasts.
                 Step::Notice(notice) if last_notice.replace(notice) == Some(notice) => {}

@@ -259,7 +259,9 @@ impl Credentials {
         run: Run,
         cx: &Context<'_>,
     ) -> Result<(), Refusal> {
-        if run.voids(self.run, self.terms.take) {
+        let has_waited_through = self.terms.take.is_none()
+            && run.has_passed(self.run, self.expiry_s.saturating_sub(Ticket::LIFE_S));
+        if has_waited_through || run.voids(self.run, self.terms.take) {
             cx.shard.config.authority.check(&self.token, call, Right::Watch).map_err(denial)?;
             (self.run, self.void_take, self.renew_at) = (run, self.terms.take.take(), cx.now);
             self.terms.stays = Stays::default();
@@ -292,6 +294,12 @@ impl Credentials {
             self.terms.waiting = true;
             self.send(to, decisions, cx);
         }
+    }
+
+    /// Sends a viewer whose place has been given away a ticket with which it must be admitted again.
+    pub fn unseat(&mut self, to: (&CallName, ConnId), decisions: &Decisions, cx: &mut Context<'_>) {
+        self.renew_at = cx.now;
+        self.renew_waiting(to, decisions, cx);
     }
 
     /// Sends a viewer that is in the call a fresh ticket, if that is due. `take` is the call's, if known.

@@ -22,6 +22,7 @@ impl Shard {
     /// Has a new shard keep the rooms in the cluster's catalog too. Every shard should be told.
     pub fn use_catalog(&mut self) {
         self.state.catalog = Some(Requests::default());
+        self.calls.lasting_memory = Some(params().lasting_memory);
         if self.state.config.shard == 0 {
             self.sweepers = Sweeper::both(self.tick_at);
         }
@@ -109,6 +110,11 @@ impl Shard {
         routers
             .filter_map(|(call, it)| Some((call.clone(), it.keeper.take_decisions(now)?)))
             .collect()
+    }
+
+    /// For how long what [lasts](Decisions::lasting) of saved decisions is needed. None is for good.
+    pub fn lasting_memory(&self) -> Option<TimeDelta> {
+        self.calls.lasting_memory
     }
 
     /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.

@@ -1,6 +1,7 @@
 //! What a viewer may ask of a shard, and the check that comes before any of it is done.
 
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::unit::Frame;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Constraints, Message, Reason, Refusal, misbehaved};
 
@@ -9,7 +10,7 @@ use super::credentials::for_now;
 use super::events::{EventKind, RelayEvent};
 use super::limits::RateLimit;
 use super::room_decisions::Request;
-use super::session::{ViewerSession, out_of_turn};
+use super::session::{Entrance, ViewerSession, out_of_turn};
 use super::shard_message::ShardMessage;
 use super::subscribers::Subscribers;
 use crate::admission::params::params as admission_params;
@@ -34,6 +35,9 @@ impl ViewerSession {
             (&subscribers.room.decided, self.is_in.then_some(true).or(is_held));
         if decided.clock.is_none() && !decided.decisions.is_ended() {
             return Ok(());
+        }
+        if !self.is_in {
+            self.entrance = Entrance::new(decided.decisions.let_in_ms(self.credentials.seat()));
         }
         self.is_in = self.credentials.check_viewer(&self.call, &decided.decisions, is_held, cx)?;
         let mut deferred = std::mem::take(&mut self.deferred).into_iter();
@@ -144,6 +148,7 @@ impl ViewerSession {
         subscribers: &mut Subscribers,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
+        let first = self.first_frame(cx.now, subscribers).unwrap_or(Frame::MAX);
         let Subscribers { room, cache, snapshots, .. } = subscribers;
         match (Request::of(&request), request) {
             (_, Message::FindSeats(query)) => {
@@ -158,7 +163,7 @@ impl ViewerSession {
             }
             (Some(request), _) if self.is_in => room.on_request(conn, &self.call, request, cx),
             (_, Message::Snapshot(request)) if self.is_in => {
-                self.snapshot = snapshots.ask(conn, request, cache.as_ref(), cx);
+                self.snapshot = snapshots.ask(conn, (request, first), cache.as_ref(), cx);
             }
             _ if self.deferred.len() >= MAX_DEFERRED => {
                 return Err(for_now(

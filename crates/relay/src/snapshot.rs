@@ -37,7 +37,8 @@ const COST_BURST: TimeDelta = TimeDelta::ms(200);
 
 /// One call's requests, which take turns so that they cannot keep a shard from other calls.
 pub(super) struct SnapshotQueue {
-    waiting: VecDeque<(ConnId, SnapshotRequest)>,
+    /// Each with the first frame that its viewer may have.
+    waiting: VecDeque<(ConnId, (SnapshotRequest, Frame))>,
     work: RateLimit,
 }
 
@@ -50,7 +51,7 @@ impl SnapshotQueue {
     pub fn ask(
         &mut self,
         conn: ConnId,
-        request: SnapshotRequest,
+        request: (SnapshotRequest, Frame),
         cache: Option<&Cache>,
         cx: &mut Context<'_>,
     ) -> Option<Box<SnapshotSender>> {
@@ -75,8 +76,9 @@ impl SnapshotQueue {
         if self.work.free_at() > cx.now {
             return None;
         }
-        let ((conn, request), mut walked) = (self.waiting.pop_front()?, 0);
-        let units = cache.map(|cache| chains(&request, cache, &mut walked)).unwrap_or_default();
+        let ((conn, (request, first)), mut walked) = (self.waiting.pop_front()?, 0);
+        let read = |cache: &Cache| chains(&request, cache, &mut walked);
+        let units = cache.map(|cache| cache.starting_at(first, read)).unwrap_or_default();
         self.work.spend(cx.now, UNIT_COST * walked as f64);
         let bytes = units.iter().map(|unit| u64::from(unit.header.size)).sum();
         cx.net.send(conn, Message::SnapshotSize { bytes });

@@ -8,12 +8,14 @@ use panorelay_proto::member::Endpoint;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::room::{ParticipantId, Role};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Message, Migration, MigrationCause, SeatUse, Verdict};
+use panorelay_proto::wire::{
+    Datagram, Message, Migration, MigrationCause, Reason, Refusal, SeatUse, Verdict,
+};
 use rustc_hash::FxHashMap;
 
 use super::clock::CallClock;
 use super::context::Context;
-use super::credentials::Credentials;
+use super::credentials::{Credentials, for_now};
 use super::session::{ViewerSession, out_of_turn};
 use super::shard_message::ShardMessage;
 use super::subscribers::Subscribers;
@@ -185,16 +187,23 @@ impl Viewers {
         let mut answers = FxHashMap::default();
         for &(seat, verdict) in verdicts {
             subscribers.leases.on_verdict(cx.now, seat, verdict);
-            if matches!(verdict, Verdict::Held | Verdict::Lapsed) {
-                answers.insert(seat, verdict == Verdict::Held);
+            if matches!(verdict, Verdict::Held | Verdict::Lapsed | Verdict::Excess) {
+                answers.insert(seat, verdict);
             }
         }
         let conns = subscribers.conns.iter().take_while(|_| !answers.is_empty());
         let answered =
             conns.filter_map(|&(viewer, conn)| Some((conn, *answers.get(&viewer.into())?)));
-        for (conn, is_held) in answered.collect::<Vec<_>>() {
+        for (conn, verdict) in answered.collect::<Vec<_>>() {
             let Some(session) = self.sessions.get_mut(&conn) else { continue };
-            if let Err(refusal) = session.check(conn, Some(is_held), subscribers, cx) {
+            let outcome = if verdict == Verdict::Excess && session.credentials.role() != Role::Guide
+            {
+                session.credentials.unseat((call, conn), &subscribers.room.decided.decisions, cx);
+                Err(for_now(Refusal::new(Reason::Full, "the call is full"), cx))
+            } else {
+                session.check(conn, Some(verdict == Verdict::Held), subscribers, cx)
+            };
+            if let Err(refusal) = outcome {
                 session.put_out(conn, refusal, subscribers, cx);
             }
         }
@@ -239,7 +248,7 @@ impl Viewers {
             subscribers.room.forget(conn);
             let usage = session.seat_use(now).min(SeatUse::Connected);
             let credentials = &session.credentials;
-            subscribers.leases.count(credentials.seat(), conn, usage, credentials.passes_lock());
+            subscribers.leases.count(credentials.newcomer(), conn, usage);
             subscribers.work.on_leave(now, session.credentials.viewer, &session.work);
             let is_brief = now - session.since < room_params().refresh_interval * 3.0;
             if let Some(passer) = session.attendance(now).filter(|_| is_brief) {

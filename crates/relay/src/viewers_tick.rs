@@ -7,6 +7,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::prefetch::{ahead, prefetch};
 use panorelay_proto::room::Role;
+use panorelay_proto::unit::Track;
 use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Constraints;
 use rustc_hash::FxHashMap;
@@ -176,6 +177,8 @@ impl ViewerSession {
                 && homes.record.is_on()
                 && cache.take().id == homes.take.id
                 && self.credentials.role() != Role::Guide
+                // A replay of the stay begins with the base's last keyframe.
+                && self.first_frame(cx.now, subscribers).is_some_and(|first| first <= cache.keyframes(Track::BASE)[0])
             {
                 self.credentials.witness(cx.now, &homes.take, newest);
                 if self.active_feed(cx.now).is_some() {
@@ -203,8 +206,7 @@ impl ViewerSession {
         }
         // A home is asked about a seat only once the answer can be acted on.
         if subscribers.room.decided.clock.is_some() {
-            let (seat, passes_lock) = (self.credentials.seat(), self.credentials.passes_lock());
-            subscribers.leases.count(seat, conn, self.seat_use(cx.now), passes_lock);
+            subscribers.leases.count(self.credentials.newcomer(), conn, self.seat_use(cx.now));
         }
         subscribers.counted.has_guide |=
             self.credentials.role() == Role::Guide && subscribers.room.is_guide(conn);

@@ -17,7 +17,7 @@ pub(crate) struct Watched {
 impl Watched {
     /// What a [`Message::Watched`] says. Any other message says that nothing is watched.
     pub fn from_message(message: Message) -> Self {
-        let Message::Watched { tracks, mut viewers, wanted } = message else {
+        let Message::Watched { tracks, mut viewers, wanted, .. } = message else {
             return Self::default();
         };
         viewers.truncate(Layout::MAX_TILES);
@@ -51,8 +51,9 @@ impl Watched {
         }
     }
 
-    pub fn to_message(&self) -> Message {
+    pub fn to_message(&self, keyframes_from: panorelay_proto::unit::Frame) -> Message {
         Message::Watched {
+            keyframes_from,
             tracks: self.tracks.to_vec(),
             viewers: self.viewers.clone(),
             wanted: self.wanted.to_vec(),

@@ -235,7 +235,8 @@ impl Camera {
                 let voices = self.voices.new_voices(signal);
                 self.outputs.extend(voices.map(|voice| Output::Voice(now, voice)));
             }
-            Event::Message(Message::Watched { tracks, viewers, wanted }) => {
+            Event::Message(Message::Watched { tracks, viewers, wanted, keyframes_from }) => {
+                self.tracks.keyframes_from = self.tracks.keyframes_from.max(keyframes_from);
                 self.tracks.demand.of_viewers = wanted.into_iter().collect();
                 self.tracks.popularity.viewers = viewers;
                 self.watched = tracks.into_iter().collect();

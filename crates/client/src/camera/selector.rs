@@ -31,6 +31,8 @@ pub(super) struct TrackSelector {
     pub backpressure: Backpressure,
     /// The tile tracks that are not being sent, for whatever reason.
     pub left_out: Tracks,
+    /// The frame from which a viewer that has been let in needs new chains.
+    pub keyframes_from: panorelay_proto::unit::Frame,
     bandwidth: Bandwidth,
     record: RecordMode,
     /// The tile tracks that the encoder is making.
@@ -48,6 +50,7 @@ impl TrackSelector {
             demand: Demand::new(now, take.track_count()),
             backpressure: Backpressure::default(),
             left_out: Tracks::default(),
+            keyframes_from: 0,
             bandwidth: Bandwidth::new(now),
             record,
             encoded: Tracks::default(),
@@ -58,18 +61,19 @@ impl TrackSelector {
 
     /// What the encoder should make. A recording of the top level needs that in full.
     pub fn budget(&self) -> Budget {
+        let keyframes_from = self.keyframes_from;
         let tracks = (0..self.vetoed_until.len() as u16)
             .map(Track)
             .filter(|&it| !self.demand.idle.contains(it));
         let Some(bandwidth) = self.bandwidth.get().filter(|_| self.record != RecordMode::Top)
         else {
-            return Budget { bitrate: Rate::UNLIMITED, tracks: tracks.collect() };
+            return Budget { bitrate: Rate::UNLIMITED, tracks: tracks.collect(), keyframes_from };
         };
         let usable = bandwidth * params().encoder_load;
         // The second home's copy of the essentials comes off, and is at most half of all that is sent.
         let bitrate = usable - self.essentials_bitrate().min(usable * 0.5);
         let is_allowed = |track: &Track| self.vetoed_until[track.index()] <= self.updated;
-        Budget { bitrate, tracks: tracks.filter(is_allowed).collect() }
+        Budget { bitrate, tracks: tracks.filter(is_allowed).collect(), keyframes_from }
     }
 
     /// The bandwidth that the live tracks leave unused, once the uplink has been measured.

@@ -101,6 +101,7 @@ pub struct SphereEncoder {
     /// Pictures to paint again, as fresh memory of this size is slow to touch.
     spares: Vec<RawFrame>,
     next: Frame,
+    keyframes_from: Frame,
 }
 
 impl SphereEncoder {
@@ -166,6 +167,7 @@ impl SphereEncoder {
             pending: VecDeque::new(),
             spares: Vec::new(),
             next: 0,
+            keyframes_from: 0,
             take,
         })
     }
@@ -188,6 +190,11 @@ impl SphereEncoder {
         for slot in &mut self.slots {
             slot.is_allowed = slot.track == Track::BASE || allowed(slot.track);
         }
+    }
+
+    /// Soon gives a keyframe to each track whose last is before this frame: first the base, then the tiles in turn.
+    pub fn renew_chains(&mut self, from: Frame) {
+        self.keyframes_from = from;
     }
 
     /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
@@ -241,7 +248,13 @@ impl SphereEncoder {
             if bytes > 0.0 {
                 let qp = controller.next_qp(bytes, ladder::min_qp(&self.ladder, rung, self.codec));
                 let plain_qp = ladder::plain_qp(qp, controller.spare_qp(bytes), self.codec);
-                orders[rung] = Some(Order { frame, qp, plain_qp, max_keyframe_bytes });
+                orders[rung] = Some(Order {
+                    frame,
+                    qp,
+                    plain_qp,
+                    max_keyframe_bytes,
+                    keyframes_from: self.keyframes_from,
+                });
             }
         }
         // The slowest go first, so that no thread is left alone with a long job at the end.

@@ -82,7 +82,8 @@ impl OldPart {
 #[derive(Clone)]
 pub(super) struct DecisionFile {
     calls: Arc<Mutex<Calls>>,
-    changed: Sender<()>,
+    /// Wakes the thread, with a shard's [`Shard::lasting_memory`].
+    changed: Sender<Option<TimeDelta>>,
 }
 
 impl DecisionFile {
@@ -115,7 +116,7 @@ impl DecisionFile {
                 .lock()
                 .expect("no holder panics")
                 .insert(call, (decisions, SystemTime::now()));
-            self.changed.try_send(()).ok();
+            self.changed.try_send(shard.lasting_memory()).ok();
         }
     }
 }
@@ -124,13 +125,14 @@ fn age(at: SystemTime) -> TimeDelta {
     TimeDelta::secs(at.elapsed().unwrap_or_default().as_secs_f64())
 }
 
-fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
+fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<Option<TimeDelta>>) {
     let mut has_failed = false;
-    for () in changes {
+    for lasting_memory in changes {
         let mut calls = calls.lock().expect("no holder panics");
         calls.retain(|_, (decisions, at)| {
             age(*at) < params().memory * 2.0
-                || (age(*at) < params().lasting_memory && !decisions.lasting().is_empty())
+                || (lasting_memory.is_none_or(|it| age(*at) < it)
+                    && !decisions.lasting().is_empty())
         });
         let copy = calls.clone();
         drop(calls);

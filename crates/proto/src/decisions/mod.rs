@@ -12,16 +12,20 @@
 
 mod act;
 mod next_run;
+mod omitted;
+mod removal_filter;
 mod run;
 mod seat_set;
 mod text;
+mod threshold;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use self::act::{Act, Subject};
 pub use self::act::{Author, Decision, LockId};
-pub use self::run::{Finish, Run};
+use self::removal_filter::OmittedRemovals;
+pub use self::run::{Finish, Run, Threshold};
 use self::seat_set::NamedSeats;
 pub use self::seat_set::SeatSet;
 use crate::room::{ParticipantId, Ruling, Turn};
@@ -61,6 +65,8 @@ pub struct Decisions {
     named: BTreeMap<LockId, NamedSeats>,
     /// Each removal (true) and each undoing of one that has not fallen, by participant and time.
     removals: BTreeMap<(ParticipantId, Author), bool>,
+    threshold: Option<Threshold>,
+    omitted: Option<Box<OmittedRemovals>>,
 }
 
 impl Decisions {
@@ -78,7 +84,7 @@ impl Decisions {
 
     /// Whether it says nothing at all.
     pub fn is_empty(&self) -> bool {
-        !self.has_any() && self.named.is_empty() && self.run == Run::default()
+        *self == Self::default()
     }
 
     /// Whether anything has been decided in this run.
@@ -117,8 +123,10 @@ impl Decisions {
     pub fn inherited_seats(&self) -> SeatSet {
         let standing = self.standing(Subject::Lock);
         let locks = self.acts.get(&Subject::Lock).into_iter().flatten().copied();
-        let earlier =
-            Vec::from_iter(locks.filter(|&it| Some(it) < standing && it.lock() != self.lock()));
+        // A lock that was replaced before it had named its seats says nothing of them.
+        let is_telling = |act: Act| act.lock().is_none_or(|it| self.named.contains_key(&it));
+        let earlier = locks.filter(|&it| Some(it) < standing && it.lock() != self.lock());
+        let earlier = Vec::from_iter(earlier.filter(|&it| is_telling(it)));
         let before = self.best(&earlier);
         let Some(named) = before.and_then(|it| self.named.get(&it.lock()?)) else {
             return SeatSet::default();
@@ -169,7 +177,10 @@ impl Decisions {
 
     /// Whether a guide has put a participant out of the call.
     pub fn is_removed(&self, participant: ParticipantId) -> bool {
-        self.standing(Subject::Entry(participant)).and_then(Act::ruling) == Some(Ruling::Removed)
+        match self.standing(Subject::Entry(participant)) {
+            Some(act) => act.ruling() == Some(Ruling::Removed),
+            None => self.omitted.as_ref().is_some_and(|it| it.contains(participant)),
+        }
     }
 
     /// Whether there is any ruling about a participant.
@@ -242,6 +253,7 @@ impl Decisions {
             news.run = self.run;
             self.acts.values_mut().for_each(|acts| acts.retain(|it| self.run.has(it.by)));
             self.acts.retain(|_, acts| !acts.is_empty());
+            self.threshold = self.threshold_after(self.run.since_ms);
         }
         for act in other.all().filter(|&act| self.insert(act)) {
             news.acts.entry(act.subject()).or_default().push(act);
@@ -268,6 +280,10 @@ impl Decisions {
                 news.named.insert(lock, named.clone());
             }
         }
+        if self.lacks_threshold_of(other) {
+            (self.threshold, news.threshold) = (other.threshold, other.threshold);
+        }
+        news.omitted = self.adopt_omitted(other);
         news
     }
 
@@ -276,6 +292,8 @@ impl Decisions {
         self.run.merge(other.run) == self.run
             && !other.all().any(|act| self.lacks(act))
             && !other.named.iter().any(|(&lock, named)| self.lacks_seats(lock, named))
+            && !self.lacks_threshold_of(other)
+            && !self.lacks_omitted_of(other)
     }
 
     /// The earliest time that is later than all it knows of.
@@ -342,9 +360,13 @@ impl Decisions {
     fn trim(&mut self, subject: Subject) -> &[Act] {
         let mut all = self.acts.remove(&subject).unwrap_or_default();
         all.sort_by_key(|&act| (self.has_fallen(act), Reverse(act)));
-        let (void, valid): (Vec<_>, Vec<_>) = all.iter().partition(|&&it| self.is_void(it, &all));
+        let (void, valid): (Vec<Act>, Vec<Act>) =
+            all.iter().partition(|&&it| self.is_void(it, &all));
+        // The newest lock with seats is kept until a later one has inherited them.
+        let has_seats = |act: &Act| act.lock().is_some_and(|it| self.named.contains_key(&it));
+        let named = valid.iter().position(has_seats).filter(|&at| at >= KEPT).map(|at| valid[at]);
         let kept = [valid, void].into_iter().flat_map(|acts| acts.into_iter().take(KEPT));
-        self.acts.entry(subject).or_insert(kept.collect())
+        self.acts.entry(subject).or_insert(kept.chain(named).collect())
     }
 
     /// Takes the removals in their order, so that of two guides who have removed each other the first wins.

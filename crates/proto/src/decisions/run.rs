@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::act::Author;
 use crate::room::{ParticipantId, Turn, is_default};
-use crate::unit::TakeId;
+use crate::unit::{Frame, TakeId};
 use crate::units::TimeDelta;
 
 /// That a take has come to its end.
@@ -19,6 +19,17 @@ pub struct Finish {
     pub(super) rank: u64,
     /// The take.
     pub take: TakeId,
+}
+
+/// A frame that reached the ingest after every decision up to some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Threshold {
+    /// That time, in the order of [`Author::at_ms`].
+    pub after_ms: u64,
+    /// The take that was live.
+    pub take: TakeId,
+    /// The frame.
+    pub frame: Frame,
 }
 
 /// Where the present run of a call begins.
@@ -104,6 +115,13 @@ impl Run {
             Some(take) => issued.void.rank < self.void.rank && self.follows(take),
             None => issued.opened_ms < self.opened_ms,
         }
+    }
+
+    /// Whether a whole run has come and gone since a ticket that names no take was `issued`, at `issued_s`. Its
+    /// relay may not have known of the last finish, and a wall clock may be wrong, so both must show that.
+    pub fn has_passed(self, issued: Self, issued_s: u64) -> bool {
+        issued.void.rank.max(issued.finish.rank) < self.void.rank
+            && issued_s < self.finished_s.max(self.void.take.0 / 1000)
     }
 
     /// Whether a take belongs to an earlier run.

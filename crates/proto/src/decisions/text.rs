@@ -6,12 +6,15 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::act::{Act, Author, Decision, LockId, Subject};
+use super::removal_filter::OmittedRemovals;
 use super::seat_set::NamedSeats;
-use super::{Decisions, MAX_RULED, Run, SeatSet};
+use super::{Decisions, MAX_RULED, Run, SeatSet, Threshold};
 use crate::room::{ParticipantId, Ruling, Turn, is_default};
 
 /// The most rulings in a ticket. They fit in a first message beside the longest token.
 const TICKET_RULINGS: usize = 180;
+/// How many fit beside the filter of the removals that are left out.
+const RULINGS_BESIDE_FILTER: usize = 80;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -24,24 +27,29 @@ struct Packed {
     /// Each lock's seats, and whether they are exact.
     #[serde(skip_serializing_if = "is_default")]
     named: Vec<(LockId, SeatSet, bool)>,
+    #[serde(skip_serializing_if = "is_default")]
+    threshold: Option<Threshold>,
+    #[serde(skip_serializing_if = "is_default")]
+    omitted: Option<Box<OmittedRemovals>>,
 }
 
 impl Serialize for Decisions {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let made = self.all().map(|act| format!("{act}/")).collect();
         let named = self.named.iter().map(|(&lock, it)| (lock, it.seats().clone(), it.is_exact));
-        Packed { run: self.run, made, named: named.collect() }.serialize(out)
+        let (threshold, omitted) = (self.threshold, self.omitted.clone());
+        Packed { run: self.run, made, named: named.collect(), threshold, omitted }.serialize(out)
     }
 }
 
 impl<'de> Deserialize<'de> for Decisions {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Packed { run, made, named } = Packed::deserialize(from)?;
+        let Packed { run, made, named, threshold, omitted } = Packed::deserialize(from)?;
         let acts: Option<Vec<_>> = made.split_terminator('/').map(Act::parse).collect();
         let acts = acts.ok_or_else(|| serde::de::Error::custom("a decision is malformed"))?;
         let named =
             named.into_iter().map(|(lock, it, is_exact)| (lock, NamedSeats::new(it, is_exact)));
-        Ok(Self { named: named.collect(), ..Self::new(run, acts) })
+        Ok(Self { named: named.collect(), threshold, omitted, ..Self::new(run, acts) })
     }
 }
 
@@ -96,9 +104,8 @@ impl Decisions {
         acts.sort_by_key(|act| (!matches!(act.subject(), Subject::Entry(_)), act.by));
         let parts = acts.chunks(MAX_RULED).map(|acts| Self::new(self.run, acts.iter().copied()));
         let mut parts: Vec<_> = parts.collect();
-        if parts.is_empty() {
-            parts.push(Self::new(self.run, []));
-        }
+        let last = parts.pop().unwrap_or_else(|| Self::new(self.run, []));
+        parts.push(self.completing(last));
         parts.extend(self.named.keys().map(|&lock| self.seats_of(Some(lock))));
         parts
     }
@@ -108,24 +115,34 @@ impl Decisions {
         let guides: std::collections::BTreeSet<_> = self.guides().collect();
         let about_guides = guides.into_iter().filter_map(|it| self.acts.get(&Subject::Entry(it)));
         let acts = self.all_standing().chain(about_guides.flatten().copied());
-        [Self::new(self.run, acts), self.seats_of(self.lock())]
+        [self.completing(Self::new(self.run, acts)), self.seats_of(self.lock())]
     }
 
     /// What the ticket of `bearer` holds, so that it outlives all relays: the run, the lock with an
     /// outline of its seats and, if asked for, the removals and then the newest rulings.
     pub fn for_ticket(&self, bearer: ParticipantId, with_rulings: bool) -> Self {
-        let mut rulings = Vec::new();
+        let (mut rulings, mut omitted) = (Vec::new(), None);
         if with_rulings {
             rulings.extend(self.all_standing().filter(|act| act.subject().is_participant()));
             rulings
                 .sort_by_key(|act| Reverse((matches!(act.subject(), Subject::Entry(_)), act.by)));
+            let is_entry = |act: &Act| matches!(act.subject(), Subject::Entry(_));
+            if self.omitted.is_some() || rulings.get(TICKET_RULINGS).is_some_and(is_entry) {
+                omitted =
+                    self.omitting(&rulings.split_off(rulings.len().min(RULINGS_BESIDE_FILTER)));
+            }
             rulings.truncate(TICKET_RULINGS);
         }
         let mut excerpt =
             Self::new(self.run, self.standing(Subject::Lock).into_iter().chain(rulings));
         let named = self.lock().and_then(|lock| self.named.get_key_value(&lock));
         excerpt.named.extend(named.map(|(&lock, named)| (lock, named.for_ticket(bearer))));
-        excerpt
+        Self { omitted, ..excerpt }
+    }
+
+    /// A `part` of this, with all that is neither a decision nor a lock's seats.
+    fn completing(&self, part: Self) -> Self {
+        Self { threshold: self.threshold, omitted: self.omitted.clone(), ..part }
     }
 
     fn seats_of(&self, lock: Option<LockId>) -> Self {

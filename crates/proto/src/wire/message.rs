@@ -266,6 +266,9 @@ pub enum Message {
     Verdicts {
         /// Each with its shard and its seat.
         verdicts: Vec<(usize, ParticipantId, Verdict)>,
+        /// Those that are [`Verdict::Excess`], which not every relay of this version can read.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        excess: Vec<(usize, ParticipantId, Verdict)>,
     },
     /// From a guide's relay to a home. Answered by `Census`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
@@ -345,6 +348,9 @@ pub enum Message {
         viewers: Vec<u32>,
         /// The tracks above the low level that any viewer may soon want. The camera need not encode others.
         wanted: Vec<Track>,
+        /// To a camera: each track whose last keyframe is before this frame should have another soon.
+        #[serde(default, skip_serializing_if = "crate::room::is_default")]
+        keyframes_from: crate::unit::Frame,
     },
 
     /// From a relay that is about to pull, and from the second home to the camera: the frames that

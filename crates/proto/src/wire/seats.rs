@@ -74,6 +74,9 @@ pub struct SeatChange {
     /// As in [`Newcomer`].
     #[serde(skip_serializing_if = "is_default")]
     pub passes_lock: bool,
+    /// Whether its viewer is a guide, whom no limit keeps out.
+    #[serde(default, skip_serializing_if = "crate::room::is_default")]
+    pub is_guide: bool,
     /// The name that its viewer has given.
     #[serde(skip_serializing_if = "is_default")]
     pub name: String,
@@ -93,6 +96,8 @@ pub enum Verdict {
     Held,
     /// To [`SeatUse::Asking`]: it is no longer held.
     Lapsed,
+    /// Its place has been given away, in a call that has as many viewers as its owner allows.
+    Excess,
 }
 
 /// What a home knows of a call, for a guide's relay.

@@ -153,7 +153,7 @@ impl ReplaySession {
     /// Begins a snapshot, from the frames around the playhead.
     pub fn ask_snapshot(&mut self, conn: ConnId, request: SnapshotRequest, cx: &mut Context<'_>) {
         self.snapshot =
-            self.snapshots.ask(conn, request, self.playhead.as_ref().map(|it| &it.cache), cx);
+            self.snapshots.ask(conn, (request, 0), self.playhead.as_ref().map(|it| &it.cache), cx);
     }
 
     /// Sends a burst. Unlike a live feed it keeps even its base within `cap`, and waits while any tile would.

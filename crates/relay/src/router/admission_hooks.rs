@@ -55,7 +55,9 @@ impl CallRouter {
             }
             Message::Migrate(migration) => self.on_migration(migration, cx),
             Message::Seats { changes } => self.on_seats(conn, &changes, cx),
-            Message::Verdicts { verdicts } => self.on_verdicts(verdicts, cx),
+            Message::Verdicts { verdicts, excess } => {
+                self.on_verdicts([verdicts, excess].concat(), cx)
+            }
             Message::Find { asker, query } => {
                 let page = self.with_ledger(cx.now, |ledger, setting| ledger.find(query, setting));
                 cx.net.send(conn, Message::Found { asker, page: Box::new(page) });

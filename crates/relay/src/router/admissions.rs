@@ -138,7 +138,9 @@ impl CallRouter {
             }
         } else if let Some(outcome) = self.answer_from_stock(&request, cx) {
             return self.answer(&request, outcome, cx);
-        } else if self.decides(&request, cx) {
+        } else if self.decides(&request, cx)
+            && !request.newcomer.is_some_and(|it| self.keeper.doubts(it.passes_lock, cx))
+        {
             if request.applicant.constraints.only_near.is_some() {
                 let endpoints = Vec::from_iter(self.choose_better(&request, cx));
                 return self.answer(&request, AssignOutcome::Assigned(endpoints, None), cx);
@@ -207,11 +209,7 @@ impl CallRouter {
         let hears_ingest = || ingest.is_some_and(|it| self.call.links.is_alive(cx.now, it));
         let is_early = request.is_local() && age < params().home_timeout;
         let defers = (is_early || self.is_capped(request, cx)) && hears_ingest();
-        // A new second home has yet to hear from the edges, which may know more of the room.
-        let is_settled = self
-            .call
-            .home_since
-            .is_some_and(|at| cx.now - at > room_params().refresh_interval * 2.0);
+        let is_settled = self.is_settled(cx.now);
         // A home without the camera may have been replaced while it was cut off. One that is
         // partitioned soon will be, unless the camera finds none better.
         let is_trusted = !cx.shard.summary.partitioned || age >= params().answer_timeout;
@@ -219,6 +217,11 @@ impl CallRouter {
         let timeout = self.standbys.answer_timeout(&request.applicant.constraints);
         (self.call.is_home(cx) && !defers && (is_sure || is_mover))
             || (request.is_local() && is_mover && age >= timeout)
+    }
+
+    /// Whether it has been a home for long enough to hear from the edges, which may know more of the room.
+    pub(super) fn is_settled(&self, now: Time) -> bool {
+        self.call.home_since.is_some_and(|at| now - at > room_params().refresh_interval * 2.0)
     }
 
     /// Whether it has the camera, and has heard all decisions.
@@ -245,7 +248,7 @@ impl CallRouter {
         let Some(newcomer) = request.newcomer.filter(|it| !it.is_guide) else { return false };
         let cap = cx.shard.config.authority.max_viewers(&self.call.name);
         let left = cap.map(|cap| (cap as usize).saturating_sub(self.seats.ledger.in_blocks()));
-        left.is_some_and(|left| self.seats.ledger.has_others(cx.now, newcomer.seat, left))
+        left.is_some_and(|left| self.seats.ledger.has_others(newcomer.seat, left))
     }
 
     /// Whether another ingest may have given assignments that no load shows yet.

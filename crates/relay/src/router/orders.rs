@@ -75,6 +75,7 @@ impl CallRouter {
 
     /// Sees that the homes and the catalog have the decisions.
     pub(super) fn tend_decisions(&mut self, cx: &mut Context<'_>) {
+        self.keeper.tend_threshold(&mut self.call, cx);
         self.tend_census(cx);
         self.tend_stored(cx);
         self.keeper.confirm_decisions(&self.call, &self.censuses, cx);

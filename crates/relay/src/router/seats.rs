@@ -73,7 +73,7 @@ impl CallRouter {
         let name = request.presence.as_ref().map(|it| it.name.clone()).unwrap_or_default();
         let passes_lock = request.newcomer.is_some_and(|it| it.passes_lock);
         let change =
-            SeatChange { seat, shard: NO_SHARD, usage, has_lease: false, passes_lock, name };
+            SeatChange { seat, shard: NO_SHARD, usage, passes_lock, name, ..SeatChange::default() };
         self.seats.newcomers.insert(seat, now);
         if self.seats.own.get(&(seat, NO_SHARD)) != Some(&change) {
             self.seats.note(now, change);
@@ -188,6 +188,8 @@ impl CallRouter {
     /// Reviews the ledger, and sends its verdicts. Ledgers differ for a moment, so only the ingest's
     /// gives or takes anything but the word that a seat is held.
     fn review_seats(&mut self, cx: &mut Context<'_>) {
+        let limit = || cx.shard.config.authority.max_viewers(&self.call.name);
+        self.seats.ledger.limit = self.is_settled(cx.now).then(limit).flatten();
         let state @ (_, is_ingest) = (self.keeper.decisions.lock(), self.call.is_ingest(cx));
         if std::mem::replace(&mut self.seats.reviewed, state) != state {
             self.with_ledger(cx.now, Ledger::reconsider);
@@ -199,7 +201,9 @@ impl CallRouter {
                 None => self.on_verdicts(verdicts, cx),
                 Some(conn) if self.call.links.open.contains_key(&conn) => {
                     for part in verdicts.chunks(MAX_CHANGES) {
-                        cx.net.send(conn, Message::Verdicts { verdicts: part.to_vec() });
+                        let (excess, verdicts) =
+                            part.iter().partition(|it| it.2 == Verdict::Excess);
+                        cx.net.send(conn, Message::Verdicts { verdicts, excess });
                     }
                 }
                 Some(_) => {}

@@ -48,6 +48,8 @@ pub(super) struct Source {
     pub heard: Time,
     /// What it was last told is being watched.
     pub watched: Watched,
+    /// The frame from which it was last asked for keyframes.
+    pub keyframes_from: panorelay_proto::unit::Frame,
     /// Whether it was last told that this relay is cut off.
     partitioned: bool,
     pub credentials: Credentials,
@@ -68,6 +70,7 @@ impl Source {
             backlog: None,
             heard: cx.now,
             watched: Watched::default(),
+            keyframes_from: 0,
             partitioned: false,
             credentials,
             members: cx.shard.members.clone(),

@@ -3,7 +3,7 @@
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{SeatChange, SeatUse, Verdict};
+use panorelay_proto::wire::{Newcomer, SeatChange, SeatUse, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::params::session::params;
@@ -22,6 +22,7 @@ struct LocalSeat {
     /// What the router was last told, unless its name has changed since.
     told: Option<(SeatUse, bool)>,
     passes_lock: bool,
+    is_guide: bool,
     name: String,
 }
 
@@ -66,6 +67,8 @@ impl Leases {
     pub fn give_up(&mut self, id: ParticipantId) {
         if let Some(seat) = self.0.get_mut(&id) {
             (seat.has_lease, seat.feed, seat.reserved_until) = (false, None, None);
+            // Another session of the seat is then news, however soon it comes.
+            seat.told = None;
         }
     }
 
@@ -75,7 +78,7 @@ impl Leases {
             Verdict::Lease => seat.offer_lease(now),
             Verdict::NoLease => seat.end_lease(now),
             Verdict::Moved => seat.reserved_until = None,
-            Verdict::Held | Verdict::Lapsed => {}
+            Verdict::Held | Verdict::Lapsed | Verdict::Excess => {}
         }
     }
 
@@ -87,9 +90,10 @@ impl Leases {
     }
 
     /// Counts one connection: in each tick, and as it closes.
-    pub fn count(&mut self, id: ParticipantId, conn: ConnId, usage: SeatUse, passes_lock: bool) {
-        let seat = self.0.entry(id).or_default();
-        (seat.counted, seat.passes_lock) = (seat.counted.max(usage), passes_lock);
+    pub fn count(&mut self, viewer: Newcomer, conn: ConnId, usage: SeatUse) {
+        let seat = self.0.entry(viewer.seat).or_default();
+        (seat.passes_lock, seat.is_guide) = (viewer.passes_lock, viewer.is_guide);
+        seat.counted = seat.counted.max(usage);
         seat.feed.take_if(|feed| *feed == conn && usage != SeatUse::Fed);
     }
 
@@ -108,10 +112,18 @@ impl Leases {
                 };
                 absent += 1;
             }
-            let LocalSeat { has_lease, passes_lock, .. } = *seat;
+            let LocalSeat { has_lease, passes_lock, is_guide, .. } = *seat;
             if seat.told.replace((usage, has_lease)) != Some((usage, has_lease)) {
                 let name = seat.name.clone();
-                changes.push(SeatChange { seat: id, shard, usage, has_lease, passes_lock, name });
+                changes.push(SeatChange {
+                    seat: id,
+                    shard,
+                    usage,
+                    has_lease,
+                    passes_lock,
+                    is_guide,
+                    name,
+                });
             }
             usage != SeatUse::Gone
         });

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use panorelay_proto::decisions::{Decisions, Entry, SeatSet};
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::Member;
 use panorelay_proto::room::{ParticipantId, Seat, SeatState};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
@@ -42,6 +43,7 @@ struct Record {
     passes_lock: bool,
     /// Whether its viewer has been let in, and does not just wait for the camera.
     is_admitted: bool,
+    is_guide: bool,
     name: Box<str>,
 }
 
@@ -56,6 +58,7 @@ impl Record {
             doubled_since: None,
             passes_lock: false,
             is_admitted: false,
+            is_guide: false,
             name,
         }
     }
@@ -86,6 +89,11 @@ pub(crate) struct Ledger {
     reporters: BTreeMap<ConnId, Option<Time>>,
     /// For each link, until when each seat of its blocks may yet be reported as given.
     blocks: BTreeMap<ConnId, VecDeque<Time>>,
+    /// The seats that count towards the call's limit, and the guides' among them.
+    places: BTreeSet<ParticipantId>,
+    guides: BTreeSet<ParticipantId>,
+    /// How many may, if there is a limit and all who are in the call have had time to be reported.
+    pub limit: Option<u32>,
     /// What shards have yet to be told.
     pub verdicts: BTreeMap<Reporter, Vec<(usize, ParticipantId, Verdict)>>,
 }
@@ -99,6 +107,7 @@ impl Ledger {
         record.held_until = record.held_until.max(times[0]);
         record.leased_until = record.leased_until.max(times[1]);
         (record.passes_lock, record.is_admitted) = (passes_lock, true);
+        self.places.insert(id);
         self.due.extend(times.map(|at| (at, id)));
     }
 
@@ -129,8 +138,8 @@ impl Ledger {
         }
         if usage > SeatUse::Unused {
             record.holders.push(Holder { reporter, shard, usage, has_lease });
-            record.passes_lock = passes_lock;
-            record.is_admitted |= usage > SeatUse::Connected;
+            (record.passes_lock, record.is_guide) = (passes_lock, change.is_guide);
+            record.is_admitted |= usage >= SeatUse::Connected && shard < Member::MAX_SHARDS;
         }
         if !change.name.is_empty() {
             record.name = change.name.as_str().into();
@@ -199,7 +208,20 @@ impl Ledger {
         record.doubled_since = (feeds.count() > 1).then(since);
         let has_lease =
             now < record.leased_until && record.doubled_since.is_none_or(|at| now - at < overlap);
-        for (holder, verdict) in verdicts(record, has_lease, setting) {
+        let needs_place = now < record.leased_until || (record.is_admitted && record.is_present());
+        // A guide comes on top of the limit, so its place is not one that an absent viewer has left.
+        let taken = self.places.len() - self.guides.len();
+        if !needs_place {
+            self.places.remove(&id);
+            self.guides.remove(&id);
+        } else if record.is_guide || self.limit.is_none_or(|limit| taken < limit as usize) {
+            self.places.insert(id);
+            self.guides.extend(record.is_guide.then_some(id));
+        }
+        let is_excess = needs_place && !self.places.contains(&id);
+        let excess = record.holders.iter().filter(|it| is_excess && PRESENT.contains(&it.usage));
+        let excess = excess.map(|&holder| (holder, Verdict::Excess));
+        for (holder, verdict) in verdicts(record, has_lease, setting).chain(excess) {
             self.verdicts.entry(holder.reporter).or_default().push((holder.shard, id, verdict));
         }
         if record.has(&[SeatUse::Knocking]) {
@@ -223,10 +245,8 @@ impl Ledger {
     }
 
     /// Whether at least so many seats other than this one have a lease, or are in the call without one.
-    pub fn has_others(&self, now: Time, seat: ParticipantId, count: usize) -> bool {
-        let counts = |it: &Record| now < it.leased_until || (it.is_admitted && it.is_present());
-        let others = self.records.iter().filter(|&(&id, it)| id != seat && counts(it));
-        self.records.len() >= count && others.take(count).count() == count
+    pub fn has_others(&self, seat: ParticipantId, count: usize) -> bool {
+        self.places.len() - usize::from(self.places.contains(&seat)) >= count
     }
 
     /// The seats that a lock would have to name now.

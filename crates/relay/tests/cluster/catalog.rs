@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Order;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Reason;
 
@@ -12,6 +13,7 @@ use crate::decisions::{assert_guarded, guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
 use crate::locks::{GUS, lock, show, stay};
 use crate::returns::guide_at;
+use crate::runs::order;
 use crate::tickets::{LINK, knock};
 use crate::world::{World, take};
 
@@ -142,24 +144,49 @@ fn a_call_whose_relays_cannot_reach_the_catalog_is_not_ended_by_one_that_can() {
     assert_guarded(&mut world);
 }
 
-/// Restarts a locked call's camera and relays while the catalog is out of reach. Returns whether a
-/// stranger saw it before the catalog was back.
-fn is_seen_after_a_restart_without_the_catalog() -> bool {
-    let (mut world, guide) = guard(running_with_catalog(2));
-    leave(&mut world, guide);
-    cut_off_from_catalog(&mut world, 0..2);
-    restart_everything(&mut world);
-    let ticket = knock(&mut world, 0, LINK).ticket(&world);
-    let stranger = show(&mut world, 0, ticket);
-    stay(&mut world, &[stranger], 1000);
-    cut_off_from_catalog(&mut world, []);
-    stay(&mut world, &[stranger], 4000);
-    assert_eq!(stranger.refusal(&world), Some(Reason::Locked));
-    stranger.was_fed(&world)
+#[test]
+fn relays_without_a_folder_that_restart_with_the_camera_admit_no_stranger() {
+    for is_locked in [true, false] {
+        let mut world = running_with_catalog(2);
+        if is_locked {
+            let guide;
+            (world, guide) = guard(world);
+            leave(&mut world, guide);
+        }
+        cut_off_from_catalog(&mut world, 0..2);
+        world.keys.has_lost_copies.store(true, Ordering::Relaxed);
+        restart_everything(&mut world);
+        let ticket = knock(&mut world, 0, LINK).ticket(&world);
+        let stranger = show(&mut world, 0, ticket);
+        stay(&mut world, &[stranger], 1000);
+        assert!(!stranger.is_assigned(&world));
+        assert!(knock(&mut world, 0, "good for ann").is_assigned(&world));
+        cut_off_from_catalog(&mut world, []);
+        stay(&mut world, &[stranger], 4000);
+        assert_eq!(stranger.refusal(&world), is_locked.then_some(Reason::Locked));
+        assert!(!stranger.was_fed(&world), "the stranger saw the call");
+        assert_eq!(stranger.is_assigned(&world), !is_locked);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the stranger saw the call")]
-fn known_issue_relays_without_a_folder_that_restart_with_the_camera_admit_no_stranger() {
-    assert!(!is_seen_after_a_restart_without_the_catalog(), "the stranger saw the call");
+fn relays_that_have_forgotten_a_call_go_by_their_copy_of_it_while_the_catalog_is_down() {
+    let ann = "good for ann";
+    for (given, token, reason) in
+        [(Order::Lock, LINK, Reason::Locked), (Order::End, ann, Reason::Ended)]
+    {
+        let mut world = running_with_catalog(2);
+        world.disks = Some(Default::default());
+        order(&mut world, 0, Some(given));
+        let disk = world.disks.take().unwrap().remove(&RelayId(0)).unwrap();
+        *world.keys.kept.lock().unwrap() = disk.values().next().unwrap().0.lasting();
+        cut_off_from_catalog(&mut world, 0..2);
+        stop_camera(&mut world);
+        restart(&mut world, &[0, 1]);
+        world.add_camera(0, take(2));
+        let strangers = Vec::from_iter((0..10).map(|it| knock(&mut world, it % 2, token)));
+        world.run(2000);
+        assert!(strangers.iter().all(|it| !it.is_assigned(&world)));
+        assert_eq!(strangers[9].refusal(&world), Some(reason));
+    }
 }

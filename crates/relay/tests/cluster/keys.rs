@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Role;
 
@@ -32,6 +33,9 @@ pub struct Keys {
     pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
     pub deleted: AtomicBool,
     pub max_viewers: Mutex<Option<u32>>,
+    /// What the relays' copies of the calls say, unless they have lost those.
+    pub kept: Mutex<Decisions>,
+    pub has_lost_copies: AtomicBool,
 }
 
 /// The keys as one relay has them, with its own calendar.
@@ -46,6 +50,10 @@ impl Authority for KeysOf {
     }
     fn is_deleted(&self, _: &CallName) -> bool {
         self.1.deleted.load(Ordering::Relaxed)
+    }
+    fn kept_decisions(&self, _: &CallName) -> Option<Decisions> {
+        (!self.1.has_lost_copies.load(Ordering::Relaxed))
+            .then(|| self.1.kept.lock().unwrap().clone())
     }
     fn max_viewers(&self, _: &CallName) -> Option<u32> {
         *self.1.max_viewers.lock().unwrap()

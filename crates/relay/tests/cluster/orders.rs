@@ -2,14 +2,16 @@
 
 use std::sync::atomic::Ordering;
 
+use panorelay_proto::access::ViewerId;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::placement::router_shard;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::{Order, ParticipantId, Presence, Ruling, SeatState};
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Hello, Message, Reason};
 
 use crate::calls::{ingest, running, running_with_catalog};
-use crate::decisions::{assert_guarded, guard, leave, stop_camera};
+use crate::decisions::{assert_guarded, guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
 use crate::locks::{GUS, cut_off, not_homes, show, stay};
 use crate::room::{join, room, talk, voices};
@@ -202,8 +204,7 @@ fn the_owners_mute_silences_a_guide() {
 }
 
 #[test]
-#[should_panic(expected = "both watch")]
-fn known_issue_one_who_returns_does_not_exceed_the_limit() {
+fn one_who_returns_does_not_exceed_the_limit() {
     let mut world = running(2, 1000.0, 0);
     *world.keys.max_viewers.lock().unwrap() = Some(1);
     let ann = open_page(&mut world, "ann", None);
@@ -214,5 +215,133 @@ fn known_issue_one_who_returns_does_not_exceed_the_limit() {
     world.run(2000);
     let ann = open_page(&mut world, "ann", ticket);
     world.run(5000);
-    assert!(!(is_watching(&world, ann) && is_watching(&world, bob)), "both watch");
+    for _ in 0..300 {
+        world.run(100);
+        assert_eq!([ann, bob].map(|it| is_watching(&world, it)), [false, true]);
+    }
+    assert_eq!(last_refusal(&world, ann), Some(Reason::Full));
+    leave(&mut world, bob);
+    world.run(30_000);
+    assert!(is_watching(&world, ann));
+}
+
+#[test]
+fn neither_a_guide_nor_a_lower_limit_nor_a_new_ingest_costs_a_viewer_its_place() {
+    let mut world = running(4, 1000.0, 0);
+    *world.keys.max_viewers.lock().unwrap() = Some(2);
+    let [ann, bob] = ["ann", "bob"].map(|name| open_page(&mut world, name, None));
+    world.run(2000);
+    let guide = join(&mut world, "guide", "gus");
+    let ticket = close_page(&mut world, ann);
+    world.run(45_000);
+    let ann = open_page(&mut world, "ann", ticket);
+    world.run(2000);
+    *world.keys.max_viewers.lock().unwrap() = Some(1);
+    for _ in 0..2 {
+        world.kill(ingest(&world));
+        world.run(40_000);
+        assert_eq!(last_refusal(&world, guide), None);
+        for viewer in [ann, bob] {
+            assert_eq!((is_watching(&world, viewer), last_refusal(&world, viewer)), (true, None));
+        }
+    }
+}
+
+#[test]
+fn one_who_is_fed_by_two_relays_counts_towards_the_limit() {
+    let mut world = running(2, 1000.0, 0);
+    *world.keys.max_viewers.lock().unwrap() = Some(1);
+    let ticket = admitted(&mut world, LINK);
+    let feeds = [0, 1].map(|relay| show(&mut world, relay, ticket.clone()));
+    stay(&mut world, &feeds, 15_000);
+    assert!(feeds.iter().all(|it| it.was_fed(&world)));
+    assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Full));
+}
+
+#[test]
+fn those_who_ask_at_once_at_every_relay_do_not_exceed_the_limit() {
+    let mut world = running(6, 1000.0, 0);
+    *world.keys.max_viewers.lock().unwrap() = Some(2);
+    world.run(5000);
+    // The second home's links then open before the ingest's.
+    world.pause(ingest(&world));
+    let doors = Vec::from_iter((0..6).map(|relay| door(&world, relay)));
+    let all = Vec::from_iter(doors.iter().map(|&it| Puppet::join(&mut world, it, LINK, None)));
+    world.run(60);
+    world.resume(true);
+    world.run(2000);
+    assert_eq!(all.iter().filter(|it| it.is_assigned(&world)).count(), 2);
+}
+
+#[test]
+fn a_relay_that_saw_a_call_ended_admits_once_another_has_opened_it() {
+    let mut world = running_with_catalog(4);
+    let ([first, second], home) = (not_homes(&world), ingest(&world).0);
+    assert!(order(&mut world, first.0, Some(Order::End)).ended);
+    stop_camera(&mut world);
+    world.run(8000);
+    assert!(!order(&mut world, second.0, Some(Order::Open)).ended);
+    world.add_camera(home as usize, take(1 << 40));
+    world.run(5000);
+    let viewer = knock(&mut world, first.0, LINK);
+    world.run(1000);
+    assert_eq!((viewer.is_assigned(&world), viewer.refusal(&world)), (true, None));
+}
+
+#[test]
+fn without_a_catalog_the_owners_word_outlasts_idle_days() {
+    for given in [Order::Lock, Order::End] {
+        let mut world = running(2, 1000.0, 0);
+        order(&mut world, 0, Some(given));
+        stop_camera(&mut world);
+        world.run(60_000);
+        world.skip(TimeDelta::secs(3.0 * 86_400.0));
+        world.run(2000);
+        let state = order(&mut world, 1, None);
+        assert_eq!((state.locked, state.ended), (given == Order::Lock, given == Order::End));
+    }
+}
+
+#[test]
+fn a_cameras_ticket_keeps_more_removals_than_it_can_list() {
+    let mut world = running(2, 1000.0, 0);
+    let seat = |number: u32| ViewerId::named(&format!("v{number}")).into();
+    for number in 0..250 {
+        order(&mut world, 0, Some(Order::Rule(seat(number), Ruling::Removed)));
+    }
+    for _ in 0..2 {
+        world.run(2000);
+        restart(&mut world, &[0, 1]);
+        for number in (0..300).step_by(10) {
+            let viewer = knock(&mut world, 0, &format!("good for v{number}"));
+            assert_eq!(viewer.refusal(&world), (number < 250).then_some(Reason::Removed));
+        }
+    }
+    order(&mut world, 0, Some(Order::Rule(seat(1), Ruling::Admitted)));
+    assert!(knock(&mut world, 0, "good for v1").is_assigned(&world));
+}
+
+#[test]
+fn locks_that_are_given_at_once_keep_the_seat_of_one_who_is_away() {
+    for locks in [2, 9] {
+        let mut world = running_with_catalog(2);
+        let ann = open_page(&mut world, "ann", None);
+        world.run(2000);
+        order(&mut world, 0, Some(Order::Lock));
+        let ticket = close_page(&mut world, ann);
+        world.run(70_000);
+        let call = "hall".parse().unwrap();
+        for relay in (0..locks).map(|it| it % 3 / 2) {
+            let (router, mut shards) = (router_shard(&call, &world.members[relay]), 0..);
+            world.each_shard(RelayId(relay as u32), |now, shard, net| {
+                if shards.next() == Some(router) {
+                    assert!(shard.order(now, (&call, Some(Order::Lock)), net).is_some());
+                }
+            });
+        }
+        world.run(5000);
+        let ann = open_page(&mut world, "ann", ticket);
+        world.run(2000);
+        assert!(is_watching(&world, ann));
+    }
 }

@@ -401,3 +401,26 @@ fn the_owners_order_at_a_relay_that_hears_only_the_catalog_is_pending_and_a_lock
         assert!(!knock(&mut world, home, LINK).is_assigned(&world));
     }
 }
+
+#[test]
+fn the_ticket_with_which_one_waited_for_the_camera_ends_with_the_run() {
+    let mut world = World::new(2, 1000.0);
+    let early = knock(&mut world, 0, LINK);
+    world.run(3000);
+    let ticket = early.ticket(&world);
+    assert!(ticket.is_some() && !early.is_assigned(&world));
+    world.keys.calendar_s.store(10, Ordering::Relaxed);
+    world.add_camera(0, take(10_000));
+    let page = world.add_viewer(0);
+    world.run(3000);
+    finish_take(&mut world, page);
+    world.keys.expired_tokens.lock().unwrap().push(LINK.into());
+    world.run(130_000);
+    world.keys.calendar_s.store(150, Ordering::Relaxed);
+    world.add_camera(0, take(150_000));
+    world.run(2000);
+    let address = door(&world, 0);
+    let late = Puppet::join(&mut world, address, LINK, ticket);
+    world.run(1000);
+    assert_eq!(late.refusal(&world), Some(Reason::Denied));
+}

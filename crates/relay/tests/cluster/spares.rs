@@ -178,3 +178,23 @@ fn the_guide_of_a_large_call_finds_whoever_keeps_a_spare_ticket_good() {
     spare.watch(&mut world, 1000);
     assert!(!spare.was_fed(&world), "the spare ticket got in unseen");
 }
+
+/// To the relays it is one more viewer who was in the call at the lock, and may be away for any time.
+#[test]
+#[should_panic(expected = "the second window got in")]
+fn known_issue_a_removed_viewers_second_window_stays_out_of_a_locked_call() {
+    let mut world = running(2, 1000.0, 0);
+    let guide = guide_at(&mut world, 0, GUS);
+    let [first, second] =
+        [(); 2].map(|()| admitted(&mut world, LINK)).map(|ticket| show(&mut world, 0, ticket));
+    give_name(&mut world, first, "Mallory");
+    stay(&mut world, &[guide, first, second], 60_000);
+    world.wires.close(second.conn);
+    lock(&mut world, guide);
+    let seat = find(&mut world, guide, "Mallory", None).seats[0].id;
+    remove(&mut world, guide, seat);
+    let ticket = second.ticket(&world);
+    let refusal = after_long(&mut world, guide, ticket);
+    assert_eq!(first.refusal(&world), Some(Reason::Removed));
+    assert!(refusal.is_some(), "the second window got in");
+}

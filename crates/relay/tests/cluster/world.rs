@@ -118,6 +118,8 @@ pub struct Wires {
     pub messages: BTreeMap<usize, usize>,
     /// By puppet, the signals that it got, and when.
     pub signals: BTreeMap<usize, Vec<(Time, Signal)>>,
+    /// By puppet, the oldest frame of which it has been sent any byte in a datagram.
+    pub oldest: BTreeMap<usize, Frame>,
     /// For each puppet that acknowledges packets, their arrivals.
     pub receivers: BTreeMap<usize, Receiver>,
     /// A relay that does not run, and the messages that wait for it.
@@ -548,6 +550,14 @@ impl World {
             (Node::Puppet(got, _), Packet::Message(message)) => got.push((**message).clone()),
             (Node::Puppet(_, total), Packet::Datagram(bytes)) => {
                 *total += bytes.len();
+                if let Event::Datagram(Datagram::Media(media)) = &event {
+                    for frame in media.fragments.iter().map(|it| it.header.frame) {
+                        net.oldest
+                            .entry(owner)
+                            .and_modify(|it| *it = frame.min(*it))
+                            .or_insert(frame);
+                    }
+                }
                 match (event, net.receivers.get_mut(&owner)) {
                     (Event::Datagram(Datagram::Signal(signal)), _) => {
                         net.signals.entry(owner).or_default().push((now, signal))

@@ -43,6 +43,11 @@ impl CallFile {
 
     pub fn append(&self, name: &CallName, call: Arc<Call>) {
         self.waiting.lock().insert(name.clone(), call);
+        self.create();
+    }
+
+    /// Has the file written soon, even if there is no call to put in it.
+    pub fn create(&self) {
         self.wake.try_send(()).ok();
     }
 }

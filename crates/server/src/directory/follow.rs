@@ -67,6 +67,7 @@ impl Directory {
         while !is_level {
             is_level = self.reload().await?;
         }
+        self.note_whole_copy();
         if last.is_none() {
             self.give_rooms_back().await?;
             self.report(now.epoch.clone()).await?;

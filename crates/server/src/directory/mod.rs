@@ -87,6 +87,7 @@ pub struct Directory {
 impl Directory {
     /// Reads the calls that an earlier run has left in `file`, and has `keys` obey their rules.
     pub fn open(store: StoreClient, keys: Arc<Keys>, file: Option<PathBuf>) -> io::Result<Self> {
+        keys.set_has_calls(file.as_deref().is_some_and(Path::exists));
         let (file, kept) = file.map(CallFile::open).transpose()?.unzip();
         let (calls, role, position, listener, shortest_keep_s) = Default::default();
         let directory = Self {
@@ -149,8 +150,8 @@ impl Directory {
     }
 
     /// Adds the call that `make` returns under the first of these names that is free, unless one of
-    /// those before it was made by the same request. If there is a choice, a name that has recordings
-    /// is not free: the new call's time to keep would erase them.
+    /// those before it was made by the same request. If there is a choice, a name that has been used
+    /// is not free: the new call would erase its recordings in time, and would have its lock or its end.
     pub(crate) async fn create(
         &self,
         names: Vec<CallName>,
@@ -160,14 +161,15 @@ impl Directory {
         let has_choice = names.len() > 1;
         for name in names {
             let is_known = self.cached(&name).is_some() || self.read(&name).await?.is_some();
-            let is_taken = is_known || has_choice && self.has_recordings(&name).await?;
+            let is_taken = is_known || has_choice && self.has_been_used(&name).await?;
             if !is_taken {
                 let take_name = |call: &mut Call| {
                     if call.is_only_shared {
                         let new = Call { made_by: request.into(), ..make(&name) };
-                        let Call { shares, mut rules, .. } = std::mem::take(call);
+                        let Call { shares, revoked_shares, room, mut rules, .. } =
+                            std::mem::take(call);
                         rules.max_viewers = new.rules.max_viewers;
-                        *call = Call { shares, rules, ..new };
+                        *call = Call { shares, revoked_shares, room, rules, ..new };
                     }
                     io::Result::Ok(())
                 };
@@ -180,7 +182,11 @@ impl Directory {
         Ok(None)
     }
 
-    async fn has_recordings(&self, name: &CallName) -> io::Result<bool> {
+    async fn has_been_used(&self, name: &CallName) -> io::Result<bool> {
+        let room = stored::get(&self.store, &panorelay_relay::room_key(name.as_str())).await?;
+        if room.is_some() || self.any_cached(name).is_some() {
+            return Ok(true);
+        }
         let found = stored::transact(&self.store, panorelay_catalog::admin::any_take(name)).await?;
         let has_take =
             |it: &Outcome| matches!(it, Outcome::Listed(page) if !page.entries.is_empty());
@@ -257,6 +263,7 @@ impl Directory {
             return;
         }
         self.keys.set_rules(name, &call.rules);
+        self.keys.keep_decisions(name, &call.room);
         self.file.iter().for_each(|file| file.append(name, call.clone()));
         let before = calls.insert(name.clone(), call.clone()).unwrap_or_default();
         drop(calls);
@@ -265,6 +272,14 @@ impl Directory {
         *shortest = shortest.iter().chain(&call.keep_s).copied().min();
         drop(shortest);
         self.listener.get().inspect(|tell| tell(name, &before, &call));
+    }
+
+    /// Notes that it has had all calls once. That its file exists says the same to the next start.
+    fn note_whole_copy(&self) {
+        if !self.keys.has_calls() {
+            self.keys.set_has_calls(true);
+            self.file.iter().for_each(CallFile::create);
+        }
     }
 
     /// Has the one `listener` told of every change from now on.

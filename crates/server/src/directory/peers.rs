@@ -42,6 +42,9 @@ pub(crate) struct Cursor {
     next: usize,
     /// For how long the node has been behind. It has all that is older.
     behind_ms: Option<u64>,
+    /// In an answer: the relay has a copy of all calls, and no more of them to tell of.
+    #[serde(default)]
+    is_whole: bool,
 }
 
 /// Some records, and where the next page begins.
@@ -55,6 +58,7 @@ impl Directory {
 
     /// The records that another node may lack.
     pub(crate) fn changes_after(&self, cursor: Cursor) -> ChangePage {
+        let has_calls = self.keys.has_calls();
         let changes = self.changes.lock();
         if changes.may_be_foreign && changes.level_at.is_none() {
             return (Vec::new(), Cursor::default());
@@ -65,7 +69,9 @@ impl Directory {
         let first = if cursor.start == changes.start { cursor.next.max(old) } else { old };
         let names =
             Vec::from_iter(changes.names.iter().skip(first).take(PAGE).map(|it| it.1.clone()));
-        let next = Cursor { start: changes.start, next: first + names.len(), behind_ms: None };
+        let is_whole = has_calls && names.len() < PAGE;
+        let next =
+            Cursor { start: changes.start, next: first + names.len(), behind_ms: None, is_whole };
         drop(changes);
         let record = |name| self.any_cached(&name).map(|call| (name, Call::clone(&call)));
         (names.into_iter().filter_map(record).collect(), next)
@@ -137,6 +143,9 @@ impl Directory {
         let answer = client.get((relay.host, web.http_port).into(), &path).await?;
         let (calls, next): ChangePage = serde_json::from_str(&answer)?;
         calls.into_iter().for_each(|(name, call)| self.absorb(&name, call));
+        if next.is_whole {
+            self.note_whole_copy();
+        }
         Ok(next)
     }
 }

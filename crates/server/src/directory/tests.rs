@@ -172,3 +172,35 @@ fn asking_relays_for_changes_adds_to_the_certificates_that_a_node_believes() {
         Client { trust, token: String::new(), timeout: stay }.get(pinned, "/").await
     });
 }
+
+#[test]
+fn a_name_with_an_ended_room_is_not_chosen_and_keeps_all_that_was_decided_if_it_is_asked_for() {
+    let catalog = Catalog::new();
+    let (node, name): (_, CallName) = (catalog.node(None), "site".parse().unwrap());
+    let end = |call: &mut Call| {
+        call.room = serde_json::from_str(r#"{"made": "E0-1-0/"}"#)?;
+        call.revoked_shares.insert("link".into());
+        io::Result::Ok(())
+    };
+    run(node.update_or_add(&name, end));
+    assert_eq!(run(create(&node, "a")).as_str(), "site2");
+    run(node.create(vec![name.clone()], |_| Call::default(), "b"));
+    let other = catalog.node(None);
+    run(other.sync());
+    assert!(other.cached(&name).unwrap().revoked_shares.contains("link"));
+    assert!(other.keys.kept_decisions(&name).unwrap().is_ended());
+}
+
+#[test]
+fn a_node_has_a_copy_of_the_calls_once_it_has_read_the_catalog_even_if_there_are_none() {
+    let (catalog, name) = (Catalog::new(), "site".parse().unwrap());
+    let path = catalog.folder.path().join("calls.jsonl");
+    let node = catalog.node(Some(path.clone()));
+    assert_eq!(node.keys.kept_decisions(&name), None);
+    run(node.sync());
+    assert!(node.keys.kept_decisions(&name).is_some());
+    while !path.exists() {
+        std::thread::yield_now();
+    }
+    assert!(catalog.node(Some(path)).keys.kept_decisions(&name).is_some());
+}

@@ -108,6 +108,7 @@ impl DecisionKeeper {
     /// Briefs the new links, and stops waiting to be briefed if no relay knows more. A relay that hears
     /// nobody may just be cut off from the call, so it gives up on the silent only if it is a home.
     pub fn tend_briefings(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        self.recall_kept(call, cx);
         for (&conn, link) in &mut call.links.open {
             if !std::mem::replace(&mut link.is_briefed, true) {
                 brief(conn, &self.decisions, self.clock, cx);

@@ -7,6 +7,7 @@ mod confirmation;
 mod runs;
 mod state;
 mod stored;
+mod threshold;
 
 use std::sync::Arc;
 

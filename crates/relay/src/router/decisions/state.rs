@@ -58,7 +58,11 @@ pub(super) struct Stored {
     pub is_behind: bool,
     /// Whether the catalog answered the last request. None before the first has ended.
     pub has_answered: Option<bool>,
-    /// When that request was made.
+    /// Whether the catalog has ever answered, or else this node's copy of the calls has been read.
+    pub is_informed: bool,
+    /// Since when that copy has been known to hold a lock or an end.
+    pub kept_since: Option<Time>,
+    /// When the last request was made.
     pub answers: Option<Time>,
     pub under_way: Option<(RequestId, Exchange)>,
     pub asked_at: Option<Time>,

@@ -1,6 +1,6 @@
 //! Keeps a router's decisions and the catalog's in step.
 //!
-//! The catalog is one more party that is briefed, and the one that never forgets. Nothing waits for
+//! The catalog is one more party that is briefed, and the one that never forgets. Nobody who is in waits for
 //! it: what it says is merged whenever it comes, and what it lacks is written by compare-and-swap.
 
 use std::sync::Arc;
@@ -74,6 +74,7 @@ impl DecisionKeeper {
         (self.stored.has_answered, self.stored.answers) =
             (Some(applied.is_some()), self.stored.asked_at);
         let Some(Applied { revision, outcomes }) = applied else { return };
+        self.stored.is_informed = true;
         if let [Outcome::Otherwise(room)] = &outcomes[..] {
             let (decisions, revision) = room_store::read(room);
             self.on_decisions(call, None, &decisions, cx);
@@ -87,6 +88,28 @@ impl DecisionKeeper {
         }
         let stored = &self.stored.decisions;
         self.stored.is_behind = !self.decisions.essence().iter().all(|part| stored.includes(part));
+    }
+
+    /// Goes by this node's copy of the calls, unless the catalog answers soon. The copy may lag behind an opening.
+    pub fn recall_kept(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        if !self.doubts(false, cx) {
+            return;
+        }
+        let Some(kept) = cx.shard.config.authority.kept_decisions(&call.name) else { return };
+        if kept.is_locked() || kept.is_ended() {
+            if cx.now - *self.stored.kept_since.get_or_insert(cx.now) < params().briefing_timeout {
+                return;
+            }
+            self.on_decisions(call, None, &kept, cx);
+        }
+        self.stored.is_informed = true;
+    }
+
+    /// Whether a newcomer must wait, because all running relays may have forgotten what keeps it out.
+    pub fn doubts(&self, passes_lock: bool, cx: &Context<'_>) -> bool {
+        cx.shard.catalog.is_some()
+            && !self.stored.is_informed
+            && (!passes_lock || self.stored.kept_since.is_some())
     }
 
     /// Whether the catalog answered the last request.

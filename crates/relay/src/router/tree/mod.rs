@@ -191,7 +191,7 @@ impl Tree {
         for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
             if is_news(&watched, told) {
                 told.clone_from(&watched);
-                cx.net.send(conn, watched.to_message());
+                cx.net.send(conn, watched.to_message(0));
             }
         }
     }

@@ -1,17 +1,21 @@
 //! One viewer's connection to a shard: a newcomer awaiting admission, a standby, or a viewer being
 //! sent media.
 
+mod entrance;
+
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Presence;
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
     Constraints, Datagram, Message, Refusal, RelayHeartbeat, Report, SeatUse, misbehaved,
 };
 
+pub(super) use self::entrance::Entrance;
 use super::context::Context;
 use super::credentials::Credentials;
 use super::fallbacks::Told;
@@ -42,6 +46,7 @@ pub(super) struct ViewerSession {
     pub is_in: bool,
     /// What it has asked for meanwhile.
     pub deferred: Vec<Message>,
+    pub entrance: Entrance,
     /// Who it says that it is, if it came without a ticket.
     pub newcomer: Option<Box<Presence>>,
     /// When to ask again whether it is let in, while it knocks.
@@ -106,6 +111,7 @@ impl ViewerSession {
             admitted,
             is_in: false,
             deferred: Vec::new(),
+            entrance: Entrance::Free,
             newcomer: None,
             knock_at: None,
             is_assigned: false,
@@ -146,6 +152,12 @@ impl ViewerSession {
     pub fn active_feed(&self, now: Time) -> Option<&Feed> {
         let may_send = self.started.is_some() && self.is_heard(now);
         self.feed.as_deref().filter(|feed| feed.is_active() && may_send)
+    }
+
+    /// The first cached frame that it may have. None while it may have none.
+    pub fn first_frame(&mut self, now: Time, subscribers: &Subscribers) -> Option<Frame> {
+        let cache = subscribers.cache.as_ref()?;
+        self.entrance.first_frame(now, &subscribers.room.decided.decisions, cache)
     }
 
     /// How it uses its seat.
@@ -361,9 +373,11 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) -> usize {
         let has_waited = self.turn.take().is_some();
+        let first = self.first_frame(cx.now, subscribers);
         let Some(feed) = &mut self.feed else { return 0 };
         let may_send = self.is_in && !subscribers.is_stale();
-        let Some(cache) = subscribers.cache.as_ref().filter(|_| may_send) else {
+        let Some((cache, first)) = subscribers.cache.as_ref().filter(|_| may_send).zip(first)
+        else {
             feed.idle(cx.now);
             return 0;
         };
@@ -375,7 +389,8 @@ impl ViewerSession {
         feed.space_bursts(gap.max(cx.shard.stall));
         feed.expect_signals(subscribers.room.signal_rate(cx.now));
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
-        let mut sent = feed.wake(cx.now, cache, cap, conn, cx.net);
+        let mut sent =
+            cache.starting_at(first, |cache| feed.wake(cx.now, cache, cap, conn, cx.net));
         let steps = feed.take_steps();
         subscribers.work.charge(cx.now, &mut self.work, steps, is_cpu_scarce);
         cx.shard.counters.steps += steps;
