@@ -8,6 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use hyper::Response;
+use hyper::body::Incoming;
+use hyper::http::request::Parts;
 use panorelay_node::http::Client;
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::Trust;
@@ -25,6 +28,8 @@ const EXPORT_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long another node has to say what it knows.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it has to begin sending a file. It first asks the cluster whether that has been deleted.
+const FILE_TIMEOUT: Duration = Duration::from_secs(45);
 /// How many relays are tried for what any one can do.
 const ENTRIES: usize = 3;
 
@@ -98,6 +103,18 @@ impl Cluster {
     ) -> io::Result<T> {
         let answer = self.client(READ_TIMEOUT).get(http_address(member), path).await?;
         Ok(serde_json::from_str(&answer)?)
+    }
+
+    /// A relay's answer to a stranger's request, which is lent no token.
+    pub(crate) async fn pass_on(
+        &self,
+        member: &Member,
+        path: &str,
+        request: &Parts,
+    ) -> io::Result<Response<Incoming>> {
+        let client =
+            Client { trust: self.trust.clone(), token: String::new(), timeout: FILE_TIMEOUT };
+        client.pass_on(http_address(member), path, request).await
     }
 
     /// A client that may only monitor, for a node that is not a member.

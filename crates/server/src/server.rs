@@ -71,7 +71,6 @@ impl Server {
         let address = IngestAddress::new(host.clone(), &ingest);
         let site = Arc::new(Site {
             origin: origin(&host, https_port),
-            own_origin: origin(&host, https_port),
             is_self_signed: config.acme.is_none(),
             keys,
             directory: directory.clone(),

@@ -31,9 +31,8 @@ pub const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::
 
 /// What the API's handlers share.
 pub struct Site {
-    /// The start of links to the pages, and of links to this very node.
+    /// The start of links.
     pub(crate) origin: String,
-    pub(crate) own_origin: String,
     pub(crate) is_self_signed: bool,
     pub(crate) keys: Arc<Keys>,
     pub(crate) directory: Arc<Directory>,
@@ -62,8 +61,7 @@ impl Site {
             member.proxy_port.unwrap_or(port),
         );
         Ok(Self {
-            origin: links_origin.unwrap_or_else(|| own_origin.clone()),
-            own_origin,
+            origin: links_origin.unwrap_or(own_origin),
             is_self_signed,
             keys: cluster.keys.clone(),
             directory,

@@ -2,6 +2,7 @@
 
 mod calls;
 mod events;
+mod exports;
 mod imports;
 mod participants;
 mod pool;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
-use hyper::header::{AUTHORIZATION, CONNECTION, HOST, UPGRADE};
-use hyper::http::request::Builder;
+use hyper::header::{AUTHORIZATION, CONNECTION, HOST, IF_RANGE, RANGE, UPGRADE};
+use hyper::http::request::{Builder, Parts};
 use hyper::upgrade::Upgraded;
 use hyper::{Method, Request, Response};
 use hyper_util::rt::TokioIo;
@@ -49,6 +49,19 @@ impl Client {
         let request = Request::get(path).header(CONNECTION, "upgrade").header(UPGRADE, "panorelay");
         let answer = tokio::time::timeout(self.timeout, self.send(node, request)).await??;
         hyper::upgrade::on(answer).await.map(TokioIo::new).map_err(io::Error::other)
+    }
+
+    /// Asks a relay for the same part of a file as a `request` does, and returns its answer unread.
+    pub async fn pass_on(
+        &self,
+        relay: SocketAddr,
+        path: &str,
+        request: &Parts,
+    ) -> io::Result<Response<Incoming>> {
+        let ranges = request.headers.iter().filter(|(name, _)| [RANGE, IF_RANGE].contains(name));
+        let start = Request::builder().method(&request.method).uri(path);
+        let request = ranges.fold(start, |request, (name, value)| request.header(name, value));
+        tokio::time::timeout(self.timeout, self.send(relay, request)).await?
     }
 
     /// The body of a relay's answer. If that is not a success, it is the text of the error.

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -36,6 +36,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 32 << 10;
 /// A connection that is sent less than this in a whole stay is not a download.
 const LEAST_PROGRESS_BYTES: usize = 256 << 10;
+/// For so many stays a [`Download`] may make no progress. A proxy that has read 1 GB ahead waits for its client.
+const DOWNLOAD_IDLE_STAYS: u32 = 120;
 /// The first byte of a TLS handshake. No HTTP method starts with it.
 const TLS_HANDSHAKE: u8 = 0x16;
 /// The pause after running out of file descriptors.
@@ -51,6 +53,10 @@ const WAIT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A client's connection, without TLS or with it.
 pub type Stream = Either<Fair<TcpStream>, Box<TlsStream<Fair<TcpStream>>>>;
+
+/// Marks a response, in its extensions, as a large file whose secret the client has shown.
+#[derive(Clone, Copy)]
+pub struct Download;
 
 /// What is served to whom.
 #[derive(Clone)]
@@ -155,9 +161,16 @@ async fn converse(
 ) -> io::Result<()> {
     // Not by `Router::layer`, which would copy every route for each connection.
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<Incoming>| {
+    let is_download = Arc::new(AtomicBool::new(false));
+    let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
-        router.call(request)
+        let (answer, is_download) = (router.call(request), is_download.clone());
+        async move {
+            answer.await.inspect(|response| {
+                is_download
+                    .store(response.extensions().get::<Download>().is_some(), Ordering::Relaxed);
+            })
+        }
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -165,11 +178,14 @@ async fn converse(
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
-    let (mut connection, mut is_ending) = (pin!(connection), false);
+    let (mut connection, mut is_ending, mut idle_stays) = (pin!(connection), false, 0);
     loop {
         match timeout(max_stay, connection.as_mut()).await {
             Ok(outcome) => return outcome.map_err(io::Error::other),
-            Err(_) if has_progressed() => {}
+            Err(_) if has_progressed() => idle_stays = 0,
+            Err(_) if is_download.load(Ordering::Relaxed) && idle_stays < DOWNLOAD_IDLE_STAYS => {
+                idle_stays += 1;
+            }
             Err(elapsed) if std::mem::replace(&mut is_ending, true) => return Err(elapsed.into()),
             Err(_) => connection.as_mut().graceful_shutdown(),
         }
@@ -236,6 +252,22 @@ mod tests {
         )
         .await;
         assert_eq!((outcome.unwrap_err().kind(), stays.get()), (io::ErrorKind::TimedOut, 7));
+    }
+
+    #[tokio::test]
+    async fn a_download_outlasts_a_proxy_that_has_read_ahead_but_not_for_ever() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let (stream, peer) = listener.accept().await.unwrap();
+        stream.readable().await.unwrap();
+        let file =
+            Router::new().fallback(async || (axum::Extension(Download), vec![0_u8; 1 << 28]));
+        let stays = std::cell::Cell::new(0);
+        let has_progressed = || stays.replace(stays.get() + 1) == 0;
+        let (stream, stay) = (Either::Left(Fair::new(stream)), Duration::from_millis(1));
+        converse(stream, peer, file, stay, has_progressed).await.unwrap_err();
+        assert_eq!(stays.get(), 1 + DOWNLOAD_IDLE_STAYS + 2);
     }
 
     #[test]

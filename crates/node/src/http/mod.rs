@@ -28,7 +28,7 @@ use panorelay_proto::member::Endpoint;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-pub use self::listener::{Routers, serve};
+pub use self::listener::{Download, Routers, serve};
 pub use self::operator::{OPEN_METRICS, bearer};
 pub use self::room::{Permit, Room};
 pub use self::splice::splice;

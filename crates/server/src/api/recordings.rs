@@ -1,5 +1,7 @@
 //! The requests about recordings and their MP4s.
 
+mod downloads;
+
 use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
@@ -89,7 +91,7 @@ pub async fn refuse_deleted(site: Shared, request: Request, next: Next) -> Answe
         return Err(not_found("there is no such file"));
     }
     block_in_place(|| site.exports.remove_deleted(Some(secret)))?;
-    Ok(next.run(request).await)
+    downloads::from_maker(site, request, next).await
 }
 
 /// Lists recordings. Pages go by the calls' names, and no call is split between two.
