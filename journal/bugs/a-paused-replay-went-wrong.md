@@ -8,4 +8,4 @@ Found by an independent test of the player (viewer-5, viewer-6, viewer-7, viewer
 
 **Fix.** A picture counts as drawn while the canvas shows the frame that is due. A refusal is over once a relay serves the viewer. A restored canvas has its still decoded again. A still drops the pictures that are under way.
 
-**Tests.** `a paused replay is live again after an outage, and stays so`, `a paused picture is drawn again once its canvas is restored` and `a_paused_replay_is_no_longer_refused_once_a_relay_serves_it`.
+**Tests.** `a paused replay is live again after an outage, and stays so`, `a paused picture is drawn again once its canvas is restored`, `a paused picture ends sharp after steps 1 ms apart` and `a_paused_replay_is_no_longer_refused_once_a_relay_serves_it`.

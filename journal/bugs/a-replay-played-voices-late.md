@@ -8,4 +8,4 @@ Found by an independent test of the player (viewer-9, viewer-10).
 
 **Fix.** A frame that carries such a backlog stands while its share is heard, with silences cut to a second. A take is left only when its voices are over. Each seek stops the soundtrack, which also begins anew once it has drifted by 70 ms.
 
-**Tests.** `a_frame_stands_while_its_backlog_of_speech_is_heard`.
+**Tests.** `a_frame_stands_while_its_backlog_of_speech_is_heard`, `speech that has waited for a frame holds that frame until it has been heard` and `a short seek takes the sound along`.

@@ -10,4 +10,4 @@ Found by independent tests of the player (viewer-13), the pages (pages-3) and th
 
 A page's first *Go back* still needs the address that the player came from, since the replay's code is loaded only then. The live picture goes on if that fails.
 
-**Tests.** `a viewer who has gone back joins a call that is ended and opened again` and `Live returns to the call after the relay of the page's link has died`.
+**Tests.** `without the catalog, Go back says so and Live leads back`, `a viewer who has gone back joins a call that is ended and opened again` and `Live returns to the call after the relay of the page's link has died`.

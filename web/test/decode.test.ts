@@ -6,6 +6,7 @@ import { type Device, limitsOf, NO_DECODER_LIMIT, NO_SPEED_LIMIT } from "../src/
 import { imagesOf, Pipeline } from "../src/decode/pipeline";
 import { UnitBuffer } from "../src/decode/units";
 import { BASE, type Level, trackOf } from "../src/media";
+import { ReplayPipeline } from "../src/replay/pipeline";
 import { TAKE } from "./take";
 
 const TILES = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
@@ -66,7 +67,8 @@ class FakeDecoder {
       await new Promise((resolve) => setTimeout(resolve, doneMs - performance.now()));
       if (this.state === "closed") return;
       if (platform.broken.has(name)) return this.fail("EncodingError");
-      this.kept.push({ timestamp, name, displayWidth: 1000, displayHeight: 1000, close() {} });
+      const image = { timestamp, name, displayWidth: 1000, displayHeight: 1000, close() {} };
+      this.kept.push({ ...image, clone: () => image });
       if (this.kept.length > platform.keptBack) this.init.output(this.kept.shift() as object);
     });
   }
@@ -398,4 +400,29 @@ test("a track's units go once the picture has reached its next keyframe", () => 
   expect(units.chain(BASE, 15)).toBeDefined();
   units.advance(17);
   expect([units.get(BASE, 12), units.chain(BASE, 17)?.length]).toEqual([undefined, 2]);
+});
+
+test.each([0, 1, 3, 10])("a paused picture ends sharp after steps %d ms apart", async (gapMs) => {
+  const shown: string[][] = [];
+  const pipeline: Pipeline = new ReplayPipeline(
+    TAKE,
+    "avc1",
+    { decoders: NO_DECODER_LIMIT, speed: NO_SPEED_LIMIT },
+    () => ({ inView: [1], near: [], far: [] }),
+    (decoded) => {
+      shown.push(imagesOf(decoded).map(nameOf));
+      setTimeout(() => pipeline.onTaken(), 100);
+    },
+    () => {},
+  );
+  for (let frame = 0; frame <= 8; frame++) {
+    stock(pipeline.units, frame);
+    pipeline.offer({ frame, dueMs: 0 });
+    await vi.advanceTimersByTimeAsync(frame === 0 ? 1000 : gapMs);
+  }
+  pipeline.offer({ frame: 8, dueMs: 0 });
+  await vi.advanceTimersByTimeAsync(20);
+  platform.slow.add(`${TOP_OF_1}/8`);
+  await vi.advanceTimersByTimeAsync(3000);
+  expect(shown.at(-1)).toEqual([`${BASE}/8`, `${TOP_OF_1}/8`]);
 });

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { speechOf } from "../src/replay/speech";
 import { Timeline } from "../src/replay/timeline";
 
 const timeline = new Timeline({
@@ -40,4 +41,20 @@ test("a moment in a take stays put however much of earlier takes is saved", () =
   for (const it of [timeline, new Timeline({ takes: [later], ended: true })])
     expect(it.placeIn(9, 1.2)).toEqual({ take: 9, frame: 12 });
   expect(timeline.placeIn(8, 1.2)?.take, "a deleted take leads to the next").toBe(9);
+});
+
+test("speech that has waited for a frame holds that frame until it has been heard", () => {
+  const unitOf = (packets: number, firstMs: number) => {
+    const view = new DataView(new ArrayBuffer(4 + 13 * packets));
+    for (let nth = 0, at = 4; nth < packets; nth++, at += 13) {
+      view.setUint16(at, 0x8000 + 11);
+      view.setUint32(at + 6, nth);
+      view.setInt16(at + 10, firstMs + 20 * nth);
+    }
+    return new Uint8Array(view.buffer);
+  };
+  expect(speechOf(unitOf(5, -80), 0.1).holdS).toBe(0);
+  const { voices, holdS } = speechOf(unitOf(50, -8000), 0.1);
+  expect(holdS).toBeCloseTo(0.9);
+  expect(voices.map((it) => Math.round(50 * it.afterS))).toEqual([...voices.keys()]);
 });

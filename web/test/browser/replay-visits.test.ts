@@ -1,5 +1,6 @@
 /** One participant lasts for a whole visit to a page, whatever it watches. */
 
+import { readFileSync } from "node:fs";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
 import { Cluster, launch, openPage, PATIENCE_MS, SMALL, settled } from "./harness";
@@ -124,4 +125,21 @@ test("a viewer who has gone back has one stay through a pause, and what it plays
   await expect
     .poll(() => eventsOf("recording.played"), { timeout: 2 * PATIENCE_MS })
     .not.toEqual([]);
+});
+
+test("without the catalog, Go back says so and Live leads back", async () => {
+  film();
+  const page = await join();
+  // The relays' parent keeps their catalog.
+  const status = readFileSync(`/proc/${cluster.relays[0]?.pid}/status`, "utf8");
+  const keeper = Number(status.match(/^PPid:\s+(\d+)/m)?.[1]);
+  process.kill(keeper, "SIGSTOP");
+  try {
+    await page.locator("canvas").first().press("b");
+    await page.getByText("You cannot go back just now").waitFor();
+    await page.locator("#to-live").click();
+    await showsLive(page);
+  } finally {
+    process.kill(keeper, "SIGCONT");
+  }
 });

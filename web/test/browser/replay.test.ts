@@ -56,3 +56,31 @@ test("it plays to the end in order, pauses, steps, and starts again", async () =
   await page.getByTitle("Play or pause").click();
   await page.waitForFunction(() => replay.currentTime > 1 && replay.currentTime < 9);
 });
+
+test("a short seek takes the sound along", async () => {
+  const page = await openReplay(browser, link("paused"));
+  await showsSharp(page, 0);
+  const outputs = await page.evaluateHandle(() => {
+    const [open, { connect, disconnect }] = [new Set<AudioNode>(), GainNode.prototype];
+    Object.assign(GainNode.prototype, {
+      connect(this: GainNode, to: AudioNode) {
+        open.add(this);
+        return Reflect.apply(connect, this, [to]);
+      },
+      disconnect(this: GainNode) {
+        open.delete(this);
+        Reflect.apply(disconnect, this, []);
+      },
+    });
+    return open;
+  });
+  await page.getByTitle("Sound").click();
+  await page.getByTitle("Play or pause").click();
+  const stillHeard = await page.waitForFunction((open) => {
+    if (open.size === 0) return undefined;
+    replay.currentTime += 0.2;
+    return [open.size];
+  }, outputs);
+  expect(await stillHeard.jsonValue(), "sound from before the seek plays on").toEqual([0]);
+  await page.waitForFunction((open) => open.size > 0, outputs);
+});
