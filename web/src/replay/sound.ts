@@ -9,8 +9,8 @@ import { PACKET_S, type Spoken, speechOf } from "./speech";
 const RATE_HZ = 48_000;
 /** Sound is decoded this far ahead of the picture. */
 const AHEAD_S = 0.25;
-/** It begins anew once the two are this far apart, by a mean in which each frame has this weight. */
-const DRIFT = { maxS: 0.07, weight: 0.2 };
+/** It begins anew once the two are this far apart, by the most punctual frame of so long a time. */
+const DRIFT = { maxS: 0.07, windowS: 1 };
 /** The most packets that wait for a decoder. One unit may have seconds of a voice. */
 const MAX_UNDECODED = 4096;
 /** A voice that lacks more packets than this in a row has paused. */
@@ -26,8 +26,8 @@ interface Run {
   /** How much longer than recorded the frames that have been decoded stand: all, and those before each. */
   heldS: number;
   readonly heldBefore: Map<number, number>;
-  /** How far the picture is behind. */
-  driftS: number;
+  /** The least by which the picture has been behind since a time. A busy page hears of frames late. */
+  drift: { leastS: number; sinceS: number };
 }
 
 /** The camera's sound, or one voice. Packet `n` is heard `n` times 20 ms after the run's origin. */
@@ -127,13 +127,21 @@ export class Soundtrack {
     }
     const { context } = this;
     if (context?.state !== "running") return;
-    const originS = context.currentTime + PACKET_S - frame / fps;
+    const nowS = context.currentTime;
+    const drift = { leastS: Number.POSITIVE_INFINITY, sinceS: nowS };
+    let originS = nowS + PACKET_S - frame / fps;
     if (this.run) {
-      const { heldBefore, heldS, driftS } = this.run;
+      const { heldBefore, heldS, drift: seen } = this.run;
       const apartS = originS - this.run.originS - (heldBefore.get(frame) ?? heldS) / speed;
       heldBefore.delete(frame - 1);
-      this.run.driftS += DRIFT.weight * (apartS - driftS);
-      if (Math.abs(apartS) > AHEAD_S || Math.abs(this.run.driftS) > DRIFT.maxS) this.stop();
+      seen.leastS = Math.min(seen.leastS, apartS);
+      if (nowS - seen.sinceS >= DRIFT.windowS || apartS < -AHEAD_S) {
+        this.run.drift = drift;
+        if (Math.abs(seen.leastS) > DRIFT.maxS) {
+          originS -= apartS - seen.leastS;
+          this.stop();
+        }
+      }
     }
     if (!this.run) {
       const output = new GainNode(context);
@@ -145,7 +153,7 @@ export class Soundtrack {
         first: frame,
         heldS: 0,
         heldBefore: new Map(),
-        driftS: 0,
+        drift,
       };
       const earlier = [...this.units.keys()].filter((it) => it < frame).sort((a, b) => a - b);
       for (const old of earlier) this.decode(old, speed / fps, this.run);
