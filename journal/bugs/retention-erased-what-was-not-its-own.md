@@ -6,6 +6,6 @@
 
 **Cause.** Nothing said whose a recording was.
 
-**Fix.** A visit notes its cluster's id, and when its call was made. Expiry leaves another cluster's visits and says so. A `keep_s` covers only those of its own call. Takes of earlier releases that only the archive has name no cluster, and are not protected.
+**Fix.** A visit notes its cluster's id, and when its call was made. Expiry leaves another cluster's visits and says so. A `keep_s` covers only those of its own call, and a name that is made from a title is first looked for in the archive, which costs a listing. Takes of earlier releases that only the archive has name no cluster, and are not protected.
 
-**Test.** `a_cluster_expires_nothing_that_another_has_put_in_their_archive`, `a_call_does_not_own_what_was_recorded_earlier_under_its_name`.
+**Test.** `a_cluster_expires_nothing_that_another_has_put_in_their_archive`, `a_call_does_not_own_what_was_recorded_earlier_under_its_name`, `a_new_call_is_not_named_as_a_recording_that_only_the_archive_has`.

@@ -27,6 +27,8 @@ pub struct Spool {
     pub(super) is_shared: bool,
     /// The takes that this process has found it cannot resume.
     pub(super) set_aside: Arc<Mutex<BTreeSet<PathBuf>>>,
+    /// Those of them that are meant for another cluster.
+    foreign: Arc<Mutex<BTreeSet<PathBuf>>>,
     pub(super) cluster: Arc<Mutex<MetCluster>>,
 }
 
@@ -72,6 +74,7 @@ impl Spool {
             limit_bytes,
             is_shared: false,
             set_aside: Arc::default(),
+            foreign: Arc::default(),
             cluster: Arc::default(),
         })
     }
@@ -87,6 +90,7 @@ impl Spool {
             limit_bytes,
             is_shared: true,
             set_aside: Arc::default(),
+            foreign: Arc::default(),
             cluster: Arc::default(),
         }
     }
@@ -106,7 +110,7 @@ impl Spool {
     pub fn beginnings_ms(&self, call: &CallName) -> Vec<u64> {
         let of_take = |path: &Path| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
         let mut folders = list(&self.folder.join(call.as_str())).unwrap_or_default();
-        folders.retain(|it| !self.set_aside.lock().contains(it));
+        folders.retain(|it| !self.foreign.lock().contains(it));
         folders.iter().filter_map(|it| of_take(it).or_else(|| stream_began_ms(it))).collect()
     }
 
@@ -123,6 +127,7 @@ impl Spool {
             path.display(),
             self.folder.display()
         );
+        self.foreign.lock().insert(path.clone());
         self.set_aside.lock().insert(path);
         notice
     }
@@ -166,4 +171,20 @@ pub(super) fn create_private(folder: &Path) -> io::Result<()> {
 /// What a folder has, in the order of the names.
 pub(super) fn list(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_set_aside_counts_as_unsaved_unless_it_is_another_clusters() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let spool = Spool::open(folder.path().into(), u64::MAX).unwrap();
+        let [own, foreign] = ["hall/1-0", "hall/2-0"].map(|it| folder.path().join(it));
+        create_private(&own).and(create_private(&foreign)).unwrap();
+        spool.set_aside.lock().insert(own);
+        spool.leave_to_other_cluster(foreign);
+        assert_eq!(spool.beginnings_ms(&"hall".parse().unwrap()), [1]);
+    }
 }

@@ -270,3 +270,22 @@ fn viewers_find_the_call_again_after_losing_both_relays_at_once() {
     world.run(3500);
     world.assert_all_well(3000);
 }
+
+#[test]
+#[should_panic(expected = "the viewer stays dark")]
+fn known_issue_a_camera_whose_clock_was_set_back_is_refused_while_a_viewer_waits() {
+    let mut world = World::new(3, 1000.0);
+    world.add_viewer(1);
+    let camera = world.add_camera(0, take(9));
+    world.run(3000);
+    let shown = |world: &World| world.viewers().next().unwrap().last_picture.unwrap().1;
+    assert_eq!(shown(&world), TakeId(9));
+    let now = world.now();
+    if let Node::Camera(camera, ..) = &mut world.nodes[camera] {
+        camera.finish(now);
+    }
+    world.run(20_000);
+    world.add_camera(2, take(5));
+    world.run(3000);
+    assert_ne!(shown(&world), TakeId(9), "the viewer stays dark");
+}

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Query;
@@ -21,6 +22,8 @@ use crate::call::{self, Call};
 use crate::site::Site;
 
 const DAY_S: u64 = 86_400;
+/// How long a new call waits to hear whether the archive has recordings under its name.
+const ARCHIVE_WAIT: Duration = Duration::from_secs(2);
 const MAX_TITLE_CHARS: usize = 100;
 const ZERO_WIDTH: [char; 5] = ['\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'];
 /// The longest that anything is valid or kept for: ten years.
@@ -194,9 +197,26 @@ async fn create_call(
         settings.apply(&mut call);
         call
     };
+    let names = without_archived(&site, names).await;
     let name = site.directory.create(names, make, &request).await?;
     let name = name.ok_or(conflict("that name is taken, or was that of a deleted call"))?;
     Ok((StatusCode::CREATED, describe_one(&site, &name).await?))
+}
+
+/// Leaves out the first free names for as long as they have recordings. The archive may have some that a
+/// catalog from a backup lacks. If it does not answer in time, the catalog alone decides.
+async fn without_archived(site: &Site, mut names: Vec<CallName>) -> Vec<CallName> {
+    while names.len() > 1
+        && let Some(at) = names.iter().position(|it| site.directory.cached(it).is_none())
+    {
+        let (recordings, name) = (site.recordings(), names[at].clone());
+        let list = tokio::task::spawn_blocking(move || recordings.of_call(&name));
+        match tokio::time::timeout(ARCHIVE_WAIT, list).await {
+            Ok(Ok(Ok(found))) if !found.is_empty() => names.remove(at),
+            _ => break,
+        };
+    }
+    names
 }
 
 /// Describes a call.

@@ -144,3 +144,17 @@ fn only_a_runs_own_recording_is_announced_and_only_once_all_of_it_is_known() {
     assert_eq!(told(&both[..1], false, true), None, "all of it is in a spool");
     assert_eq!(told(&both[..1], false, false), Some(vec![]), "it has been deleted");
 }
+
+#[test]
+#[should_panic(expected = "a repeat is counted twice")]
+fn known_issue_seconds_count_twice_what_a_new_tiler_has_repeated() {
+    let of_stream = |from_s: u64, to_s: u64| {
+        let mut take = take(1 + 1000 * from_s, 1, false);
+        let frames = ((to_s - from_s) as f64 * take.take.fps) as u32;
+        (take.saved, take.archived.frames) = ((0..frames).into(), (0..frames).into());
+        take
+    };
+    let second = Manifest { continues: Some(TakeId(1)), ..of_stream(10, 24) };
+    let visit = visits(&[of_stream(0, 18), second], 0).remove(0);
+    assert_eq!(visit.seconds().round(), 24.0, "a repeat is counted twice");
+}

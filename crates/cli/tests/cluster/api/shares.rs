@@ -1,6 +1,8 @@
 //! Who may play what of a recording.
 
+use panorelay_client::viewer::Output;
 use panorelay_client::viewer::replay::Command::Seek;
+use panorelay_client::viewer::replay::ReplayEvent;
 use panorelay_proto::replay::Subject;
 use panorelay_proto::unit::TakeId;
 
@@ -151,4 +153,19 @@ fn links_and_their_revocations_outlive_restarts_and_one_that_expires_stops_playi
     assert_eq!(service.ask(0, "GET recordings", NONE)["recordings"][0]["shares"], json!([kept]));
     service.play("site", id, &kept).outline();
     assert!(service.play("site", id, &revoked).refusal().contains("revoked"));
+}
+
+#[test]
+#[should_panic(expected = "another recording")]
+fn known_issue_a_link_does_not_play_its_recording_by_the_number_of_a_later_take() {
+    let service = Service::new();
+    let [id, _] = [(); 2].map(|()| service.record_one("site"));
+    let later = service.ask(0, "GET recordings", NONE)["recordings"][0]["takes"][1].as_u64();
+    let share = service.ask(1, &format!("POST recordings/site/{id}/shares"), NONE);
+    let takes = service.play("site", later.unwrap(), &share).until(|output| match output {
+        Output::Replay(ReplayEvent::Outline(it)) => Some(Ok(it.takes.len())),
+        Output::Refused(it) | Output::Dropped(it) => Some(Err(it.detail)),
+        _ => None,
+    });
+    assert_eq!(takes, Ok(2));
 }

@@ -14,6 +14,7 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use url::Url;
 
 use super::binding::Mismatch;
+use super::versions::{SharedClient, Versions};
 use super::{Archive, ArchiveError, Bucket, Threads, requests};
 
 /// The recorder tries again by itself, and says meanwhile what is wrong. So the client gives up soon.
@@ -90,7 +91,7 @@ impl Archive {
                 let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
                 let builder =
                     if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
-                (endpoint, Arc::new(builder.build().map_err(unusable)?))
+                return Ok(Self { endpoint, ..Self::in_s3(builder, prefix)? });
             }
             ObjectStoreScheme::GoogleCloudStorage => {
                 let builder = GoogleCloudStorageBuilder::from_env()
@@ -118,6 +119,19 @@ impl Archive {
         let (bucket, store): (_, Arc<dyn ObjectStore>) =
             (Some((store.clone(), prefix.clone())), store);
         Ok(Self { bucket, endpoint, ..Self::new(PrefixStore::new(store, prefix), None) })
+    }
+
+    pub(super) fn in_s3(builder: AmazonS3Builder, prefix: Path) -> Result<Self, ArchiveError> {
+        let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
+        let (region, client) = (region.unwrap_or("us-east-1".into()), SharedClient::default());
+        let bucket =
+            Arc::new(builder.with_http_connector(client.clone()).build().map_err(unusable)?);
+        let store = PrefixStore::new(bucket.clone() as Arc<dyn ObjectStore>, prefix.clone());
+        Ok(Self {
+            bucket: Some((bucket.clone(), prefix.clone())),
+            versions: Some(Versions { bucket, prefix, region, client }.into()),
+            ..Self::new(store, None)
+        })
     }
 
     /// Signs in, and writes, looks at and removes a small object, as a relay must be able to. It

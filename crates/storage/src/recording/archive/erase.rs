@@ -3,12 +3,16 @@
 use std::{fs, io};
 
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::Result;
 use object_store::path::Path;
 use panorelay_proto::recording::{Archived, Key, Manifest};
 
 use super::layout::{Folders, TOMBSTONE, is_tombstone};
 use super::{Archive, json_of, requests};
+
+/// How many objects have their versions deleted at a time.
+const VERSIONS_AT_ONCE: usize = 16;
 
 impl Archive {
     /// Keeps a tombstone, and removes all else of its take.
@@ -53,10 +57,23 @@ impl Archive {
         Ok(())
     }
 
+    /// Erases these objects of one take for good, if the bucket has given the last of them a version.
+    async fn erase_versions(&self, paths: &[Path]) -> Result<()> {
+        let Some((versions, last)) = self.versions.as_deref().zip(paths.last()) else {
+            return Ok(());
+        };
+        if !self.promptly(versions.clone().has_any(last.clone())).await? {
+            return Ok(());
+        }
+        let erase = |path| self.promptly(versions.clone().erase(path));
+        stream::iter(paths.to_vec()).map(Ok).try_for_each_concurrent(VERSIONS_AT_ONCE, erase).await
+    }
+
     /// Removes all under `prefix` but a tombstone.
     async fn remove_all(&self, prefix: Path) -> Result<()> {
         let mut paths = self.paths(&prefix).await?;
         paths.retain(|path| !is_tombstone(path));
+        self.erase_versions(&paths).await?;
         self.remove(&paths).await?;
         let Some(folder) = &self.folder else { return Ok(()) };
         let folder = folder.join(prefix.as_ref());

@@ -32,6 +32,9 @@ mod stretch;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod versions;
+#[cfg(test)]
+mod versions_tests;
 mod walk;
 
 use std::fmt;
@@ -82,6 +85,8 @@ pub struct Archive {
     folder: Option<std::path::PathBuf>,
     /// The bucket that it is in, if it is, and its prefix there.
     bucket: Option<(Arc<dyn Bucket>, Path)>,
+    /// What erases versions, if that bucket is one of S3.
+    versions: Option<Box<versions::Versions>>,
     /// The URL of a bucket's server, unless that is its provider's own.
     endpoint: Option<String>,
     /// The relay that uses it, unless a command does.
@@ -95,8 +100,17 @@ pub struct Archive {
 impl Archive {
     fn new(store: impl ObjectStore, folder: Option<std::path::PathBuf>) -> Self {
         let calls = Arc::new(Semaphore::new(MAX_FOLDER_CALLS));
-        let (bucket, endpoint, binding, doublings) = Default::default();
-        Self { store: Arc::new(store), folder, bucket, endpoint, binding, calls, doublings }
+        let (bucket, versions, endpoint, binding, doublings) = Default::default();
+        Self {
+            store: Arc::new(store),
+            folder,
+            bucket,
+            versions,
+            endpoint,
+            binding,
+            calls,
+            doublings,
+        }
     }
 }
 
