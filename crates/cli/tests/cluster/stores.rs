@@ -191,6 +191,9 @@ fn status_names_a_member_that_was_given_another_catalog() {
 #[test]
 fn status_shows_a_relay_without_a_catalog_as_ready() {
     let (_relay, member) = Process::relay("--id 0");
+    // Its recorder looks for a catalog only once it is running.
+    let list = format!("recording list --relay {}", member.endpoint(0).address);
+    assert!(!Process::start(&list).succeeds());
     eventually("it is ready", || {
         let trust = panorelay_node::tls::Trust::loopback();
         let status = crate::live_call::ask(&member, "/status", trust).unwrap();

@@ -155,9 +155,9 @@ fn a_call_whose_tiles_do_not_fit_makes_no_relay_report_more_room_than_an_idle_on
         world.each_shard(RelayId(0), |_, shard, _| _ = first.get_or_insert(shard.status().room));
         first.unwrap()
     };
-    let (mut world, take) = (cluster(8.0), rates(0.2, [1.0, 4.0, 12.0]));
-    let mut idle = World::new(world.members.len() as u32, 8.0);
-    idle.run(1000);
+    let (mut world, take) = (World::new(3, 8.0), rates(0.2, [1.0, 4.0, 12.0]));
+    world.run(1000);
+    let idle = room(&mut world);
     Hog::new(&mut world, &take, take.clone()).run(&mut world, 6000);
-    assert!(room(&mut world) <= room(&mut idle), "{:?}", room(&mut world));
+    assert!(room(&mut world) < idle, "{:?} against {idle:?}", room(&mut world));
 }
