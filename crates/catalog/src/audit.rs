@@ -11,6 +11,7 @@ use panorelay_store::{Op, Revision};
 use crate::adoption::Adoption;
 use crate::ages::Ages;
 use crate::encoding::encode;
+use crate::inspector::Inspector;
 use crate::interface::{CatalogError, Config, Event};
 use crate::keys;
 use crate::lookup::{Item, Lookup, Page};
@@ -42,6 +43,7 @@ enum Step {
     Page,
     Write,
     Adoption,
+    Sweep,
 }
 
 #[derive(Clone, Debug)]
@@ -89,6 +91,7 @@ pub struct Auditor {
     /// The outcome of the last whole pass.
     pub finished: Option<AuditRecord>,
     pub adoption: Adoption,
+    inspector: Inspector,
     /// Whether the store has gone on without this relay, which then vouches only for what it has followed.
     pub was_absent: bool,
     had_work: bool,
@@ -99,13 +102,14 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, has_archive: bool) -> Self {
         let writes = VecDeque::new();
         Self {
             step: None,
             pass: None,
             finished: None,
             adoption: Adoption::default(),
+            inspector: Inspector::new(now, has_archive),
             was_absent: false,
             had_work: false,
             writes,
@@ -115,7 +119,11 @@ impl Auditor {
     }
 
     pub fn deadline(&self) -> Time {
-        let due = self.due.min(self.heartbeats_due).min(self.adoption.deadline());
+        let due = self
+            .due
+            .min(self.heartbeats_due)
+            .min(self.adoption.deadline())
+            .min(self.inspector.sweep_due);
         if self.step.is_some() { Time::NEVER } else { due }
     }
 
@@ -130,6 +138,10 @@ impl Auditor {
             let heartbeats = keys::list_relays(keys::PROGRESS, Revision::ABSENT);
             return Some(heartbeats.chain([Op::Get(keys::ADOPTED.into())]).collect());
         }
+        if now >= self.inspector.sweep_due {
+            self.step = Some(Step::Sweep);
+            return Some(self.inspector.sweep(now));
+        }
         if now < self.due {
             return self.adoption.next_write(now).inspect(|_| self.step = Some(Step::Adoption));
         }
@@ -139,6 +151,9 @@ impl Auditor {
             return Some(ops);
         }
         self.step = Some(Step::Page);
+        if self.pass.is_none() {
+            self.inspector.begin_pass(now);
+        }
         let pass = self.pass.get_or_insert_with(|| Pass {
             lookup: Lookup::for_audit(None),
             has_found_work: false,
@@ -170,6 +185,7 @@ impl Auditor {
                 Ok(())
             }
             Some(Step::Page) => self.audit_page(now, results, context, events),
+            Some(Step::Sweep) => self.inspector.absorb(now, results).map(|it| events.extend(it)),
             Some(Step::Write | Step::Adoption) | None => Ok(()),
         });
         if outcome.is_err() {
@@ -212,6 +228,7 @@ impl Auditor {
         let mut work = PageWork::default();
         for item in &page.items {
             work.examine(item, context, &mut pass.record.counts);
+            events.extend(self.inspector.recheck(item));
         }
         events.extend(work.retirements.drain(..).take(MAX_BATCH));
         pass.has_found_work |= !work.ops.is_empty();

@@ -13,7 +13,7 @@ use crate::ages::Ages;
 use crate::audit::{self, Auditor};
 use crate::encoding::decode;
 use crate::handover::Handover;
-use crate::interface::{CatalogError, Config, Drain, Event, Inventory, QueryId, Scope};
+use crate::interface::{CatalogError, Config, Drain, Event, Inspection, Inventory, QueryId, Scope};
 use crate::job::Placement;
 use crate::lease::Lease;
 use crate::lookup::Lookup;
@@ -112,6 +112,7 @@ impl Catalog {
     /// Says whether disks forget the takes that the archive has, so that a rebuild does not bring those back.
     pub fn rely_on_archive(&mut self, relies: bool) {
         self.placer.relies_on_archive = relies;
+        self.registration.rely_on_archive(relies);
     }
 
     /// Enters frames that two disks hold, and what `manifest` says of their take, such as its end. The
@@ -171,6 +172,11 @@ impl Catalog {
         let key = manifest.key();
         self.writer.job(&key).demands.retired = Some(manifest);
         self.schedule.hurry(now);
+    }
+
+    /// Notes which of a take's archived frames the archive has lost, or has again.
+    pub fn inspected(&mut self, key: &Key, inspection: Inspection) {
+        self.writer.job(key).demands.inspection = Some(inspection);
     }
 
     /// Answers the [`Event::ListArchive`] that named `after`. A page has the archive's manifests, and a
@@ -239,9 +245,15 @@ impl Catalog {
         self.view.roster.get(relay).is_some_and(RelayRecord::accepts_copies)
     }
 
-    /// Whether any relay had an archive when the store last answered.
-    pub fn has_archive(&self) -> bool {
-        self.view.roster.has_archive()
+    /// Whether any relay relied on an archive when the store last answered.
+    pub fn relies_on_archive(&self) -> bool {
+        self.view.roster.relies_on_archive()
+    }
+
+    /// Whether this relay's region has another that has not been given up, be it down.
+    pub fn expects_neighbour(&self) -> bool {
+        let mut others = self.view.roster.iter().filter(|&(relay, _)| relay != self.config.relay);
+        others.any(|(_, it)| it.is_expected() && it.region == self.config.region)
     }
 
     /// The state of the cluster's catalog, as of the relay's last heartbeat.

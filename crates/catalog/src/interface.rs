@@ -8,6 +8,8 @@ use panorelay_proto::recording::{DiskId, Found, FrameSet, Key, Manifest};
 use panorelay_proto::unit::Frame;
 use panorelay_store::StoreError;
 
+use crate::fingerprint::Fingerprint;
+
 /// What stays fixed while a relay runs.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -51,7 +53,7 @@ pub trait Inventory {
     /// As [`Self::key_after`], among the takes of which it can read nothing but the name.
     fn unread_after(&self, after: Option<&Key>) -> Option<Key>;
     /// A hash of the keys of all its takes.
-    fn fingerprint(&self) -> u64;
+    fn fingerprint(&self) -> Fingerprint;
 }
 
 /// Which takes to list.
@@ -86,6 +88,15 @@ pub struct Listing {
     pub doubt: Option<String>,
 }
 
+/// What a durable archive has of some frames of a take.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Inspection {
+    /// The frames that were looked for.
+    pub sought: FrameSet,
+    /// The frames that are there.
+    pub found: FrameSet,
+}
+
 /// What the catalog has to tell its recorder.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
@@ -114,6 +125,16 @@ pub enum Event {
     /// A take needs no more audits. Once a durable archive has this manifest and all its frames,
     /// pass it to [`Catalog::retire`](crate::Catalog::retire).
     Retire(Manifest),
+    /// A durable archive should have these frames. Pass what it has to
+    /// [`Catalog::inspected`](crate::Catalog::inspected), unless it does not answer.
+    Inspect {
+        /// The take.
+        key: Key,
+        /// The frames.
+        frames: FrameSet,
+        /// One that was lacking. It counts as found only if it can be read.
+        suspect: Option<Frame>,
+    },
     /// The catalog may lack takes that only a durable archive has. Answer this once, with
     /// [`Catalog::adopt`](crate::Catalog::adopt).
     ListArchive {

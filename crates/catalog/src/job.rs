@@ -6,7 +6,7 @@ use panorelay_proto::recording::{Extent, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::Revision;
 
-use crate::interface::QueryId;
+use crate::interface::{Inspection, QueryId};
 use crate::params::params;
 use crate::progress::Holder;
 use crate::record::Record;
@@ -32,6 +32,7 @@ pub struct Demands {
     pub placed: Option<Box<Manifest>>,
     /// The final manifest that the archive has.
     pub retired: Option<Manifest>,
+    pub inspection: Option<Inspection>,
 }
 
 impl Demands {
@@ -46,6 +47,7 @@ impl Demands {
         self.deletions.append(&mut older.deletions);
         self.placed = self.placed.take().or(older.placed);
         self.retired = self.retired.take().or(older.retired);
+        self.inspection = self.inspection.take().or(older.inspection);
     }
 }
 
@@ -102,7 +104,10 @@ impl Job {
     }
 
     pub fn needs_record(&self, ready: bool) -> bool {
-        self.is_urgent(ready) || self.demands.report || self.demands.retired.is_some()
+        self.is_urgent(ready)
+            || self.demands.report
+            || self.demands.retired.is_some()
+            || self.demands.inspection.is_some()
     }
 
     /// Takes the demands that a write of the record can meet now.

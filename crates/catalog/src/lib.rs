@@ -14,7 +14,9 @@ mod audit;
 mod catalog;
 pub mod cluster_id;
 mod encoding;
+mod fingerprint;
 mod handover;
+mod inspector;
 mod interface;
 mod job;
 mod keys;
@@ -42,8 +44,9 @@ mod view;
 mod writer;
 
 pub use catalog::Catalog;
+pub use fingerprint::Fingerprint;
 pub use interface::{
-    CatalogError, Config, Drain, Event, Inventory, Listing, QueryId, Scope, Stored,
+    CatalogError, Config, Drain, Event, Inspection, Inventory, Listing, QueryId, Scope, Stored,
 };
 pub use keys::EPOCH as EPOCH_KEY;
 pub use lookup::MAX_PAGE;

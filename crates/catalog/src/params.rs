@@ -30,6 +30,8 @@ panorelay_proto::params! {
         retire_after: TimeDelta = TimeDelta::ms(3_600_000),
         /// The time from one comparison of a whole disk with the catalog to the next.
         scan_interval: TimeDelta = TimeDelta::ms(3_600_000),
+        /// The pause between two comparisons of the whole archive with the catalog.
+        inspection_interval: TimeDelta = TimeDelta::ms(86_400_000),
     }
 }
 

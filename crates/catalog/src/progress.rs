@@ -17,6 +17,11 @@ pub struct Holder {
     pub disk: u64,
 }
 
+impl Holder {
+    /// Stands for the archive, among the holders of unreadable copies.
+    pub const ARCHIVE: Self = Self { relay: RelayId(u32::MAX), disk: 0 };
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Frames(#[serde(with = "runs")] FrameSet);
 

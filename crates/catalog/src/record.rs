@@ -11,6 +11,7 @@ use panorelay_proto::unit::{Frame, TakeId};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{json, runs};
+use crate::interface::Inspection;
 use crate::progress::{Copies, Holder, Progress};
 
 /// All that the catalog knows of a take. Fields without a comment are those of a [`Manifest`].
@@ -27,7 +28,7 @@ pub struct Record {
     /// The frames that a rebuild found on some disk, and which may have been confirmed before it.
     #[serde(with = "runs")]
     found: FrameSet,
-    /// Where its copies belong.
+    /// Where it began.
     pub region: String,
     ends: Ends,
     archive: InArchive,
@@ -130,6 +131,17 @@ impl Record {
     /// The frames that a durable archive has.
     pub fn archived(&self) -> &FrameSet {
         &self.archive.frames
+    }
+
+    /// Those of them that it did not supply when it was last asked.
+    pub fn lost_by_archive(&self) -> FrameSet {
+        self.unreadable.on(|holder| holder == Holder::ARCHIVE)
+    }
+
+    pub fn note_inspection(&mut self, Inspection { sought, found }: &Inspection) {
+        let lost = self.lost_by_archive().without(sought).union(&sought.without(found));
+        self.unreadable.remove(Holder::ARCHIVE.relay);
+        self.unreadable.add(Holder::ARCHIVE, &lost.common(&self.archive.frames));
     }
 
     /// The relays that it lists for frames.
@@ -279,6 +291,7 @@ impl Record {
             return manifest.deleted;
         }
         self.writers.is_empty()
+            && self.lost_by_archive().is_empty()
             && self.ends == Ends::of(manifest)
             && manifest.saved.covers(&self.owed())
             && manifest.archived.frames.covers(&self.all_frames())

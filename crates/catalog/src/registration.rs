@@ -62,7 +62,7 @@ impl Registration {
         let report = Report { epoch: epoch.number, is_done, is_blank, is_partial: false, awaits };
         self.wanted.report = stored.map_or(report, |stored| stored.report.clone());
         self.joined_at = now;
-        if has_takes && inventory.fingerprint() != view.memory.fingerprint && !is_blank {
+        if has_takes && inventory.fingerprint().whole() != view.memory.fingerprint && !is_blank {
             self.wanted.unchecked = Unchecked::Takes;
         }
         if !inventory.hides_takes() {
@@ -107,6 +107,15 @@ impl Registration {
             self.wanted.unentered.clone_from(unentered);
         }
         has_changed
+    }
+
+    /// Notes that the catalog has all takes of the disk, whether or not their copies are checked.
+    pub fn set_entered(&mut self) {
+        self.wanted.unchecked = self.wanted.unchecked.min(Unchecked::Copies);
+    }
+
+    pub fn rely_on_archive(&mut self, relies: bool) {
+        self.wanted.doubts_archive = self.wanted.has_archive && !relies;
     }
 
     pub fn state(&self) -> DiskState {

@@ -74,6 +74,9 @@ pub struct RelayRecord {
     /// The calls that listings lack a take of, because it cannot read that.
     #[serde(deserialize_with = "encoding::or_default")]
     pub unentered: Unentered,
+    /// Whether it has an archive, and does not rely on that to outlive any one relay.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub doubts_archive: bool,
 }
 
 impl RelayRecord {
@@ -124,9 +127,10 @@ impl Roster {
         self.iter().filter(|(_, record)| condition(record)).map(|(relay, _)| relay).collect()
     }
 
-    /// Whether any relay has an archive.
-    pub fn has_archive(&self) -> bool {
-        self.iter().any(|(_, it)| it.has_archive && it.state != DiskState::Removed)
+    /// Whether any relay that is up relies on an archive.
+    pub fn relies_on_archive(&self) -> bool {
+        let mut up = self.iter().filter(|(_, it)| !it.is_down && it.state != DiskState::Removed);
+        up.any(|(_, it)| it.has_archive && !it.doubts_archive)
     }
 
     /// Why a listing may lack takes, if it may.

@@ -28,6 +28,8 @@ enum Phase {
 pub struct Scan {
     phase: Phase,
     after: Option<Key>,
+    /// What remains of the takes that may have come while the relay was stopped, if those are known.
+    new_takes: Option<Vec<Key>>,
     /// What remains of the last page of the index.
     indexed: Vec<Key>,
     due: Option<Time>,
@@ -50,6 +52,19 @@ impl Scan {
     /// Whether the disk has been gone through since the last reason to doubt it.
     pub fn has_checked(&self) -> bool {
         (self.is_done() || self.is_routine) && !self.must_repeat
+    }
+
+    /// Puts first the takes that may have come since the disk's fingerprint had these parts, if they are few.
+    pub fn begin_with_new_takes(&mut self, inventory: &dyn Inventory, earlier: &[u32]) {
+        let (keys, fingerprint) = (keys_after(inventory, None), inventory.fingerprint());
+        let (new, old): (Vec<_>, Vec<_>) =
+            keys.partition(|key| fingerprint.may_be_new(key, earlier));
+        self.new_takes = (new.len() < old.len()).then_some(new);
+    }
+
+    /// Whether the writer has been given all of those.
+    pub fn has_entered_new_takes(&self) -> bool {
+        self.new_takes.as_ref().is_some_and(Vec::is_empty)
     }
 
     /// Notes a write of the relay's progress key that it does not remember. Its machine may have been
@@ -98,9 +113,11 @@ impl Scan {
     }
 
     fn next_batch(&mut self, inventory: &dyn Inventory) -> Vec<Key> {
+        if let Some(new) = self.new_takes.as_mut().filter(|it| !it.is_empty()) {
+            return new.split_off(new.len().saturating_sub(MAX_BATCH));
+        }
         if self.phase == Phase::Disk {
-            let first = inventory.key_after(self.after.as_ref());
-            let keys = std::iter::successors(first, |key| inventory.key_after(Some(key)));
+            let keys = keys_after(inventory, self.after.as_ref());
             let batch: Vec<_> = keys.take(MAX_BATCH).collect();
             self.after = batch.last().cloned();
             if batch.is_empty() {
@@ -125,4 +142,11 @@ impl Scan {
             self.phase = Phase::Ending;
         }
     }
+}
+
+fn keys_after<'a>(
+    inventory: &'a dyn Inventory,
+    after: Option<&Key>,
+) -> impl Iterator<Item = Key> + use<'a> {
+    std::iter::successors(inventory.key_after(after), |key| inventory.key_after(Some(key)))
 }

@@ -17,7 +17,7 @@ const REPORT_LAG_SECONDS: f64 = 60.0;
 struct Protection {
     /// The copies that relays which are up can read.
     copies: Copies,
-    /// The frames that were uploaded, as long as the cluster has an archive.
+    /// The frames that were uploaded, and have not been missed since, while a relay relies on an archive.
     archived: FrameSet,
 }
 
@@ -27,9 +27,13 @@ impl Protection {
         for (holder, listed) in record.progress.copies.iter().filter(|it| roster.is_up(it.0)) {
             copies.add(holder, &listed.without(&record.unreadable.on(|it| it == holder)));
         }
-        let archived = if roster.has_archive() { record.archived() } else { &FrameSet::default() };
-        Self { copies, archived: archived.clone() }
+        let archived = roster.relies_on_archive().then(|| still_archived(record));
+        Self { copies, archived: archived.unwrap_or_default() }
     }
+}
+
+fn still_archived(record: &Record) -> FrameSet {
+    record.archived().without(&record.lost_by_archive())
 }
 
 /// The frames of one take that are neither archived nor as safe as the cluster allows.
@@ -107,7 +111,7 @@ impl Shortfall {
         let unreachable = record.owed().without(&archived).without(&present);
         Self {
             lost: unreachable
-                .without(record.archived())
+                .without(&still_archived(record))
                 .without(&copies.on(|holder| roster.may_exist(holder))),
             unreachable,
             few_copies,

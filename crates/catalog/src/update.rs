@@ -5,7 +5,7 @@ use panorelay_proto::recording::{Extent, Key, Manifest};
 use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
-use crate::interface::{CatalogError, Config, Stored};
+use crate::interface::{CatalogError, Config, Inspection, Stored};
 use crate::keys;
 use crate::progress::{Holder, Progress};
 use crate::record::{Belonging, Record};
@@ -50,6 +50,7 @@ pub struct Update<'a> {
     pub deletes: Option<Extent>,
     /// The final manifest that it has put in the archive.
     pub retired: Option<&'a Manifest>,
+    pub inspection: Option<&'a Inspection>,
 }
 
 /// The commit would make the record too large.
@@ -81,6 +82,9 @@ impl Update<'_> {
         record.writers.extend((self.is_writer && !record.deleted).then_some(self.config.relay));
         let mut reported = record.clone();
         self.report(&mut reported);
+        if let Some(inspection) = self.inspection.filter(|_| !record.deleted) {
+            reported.note_inspection(inspection);
+        }
         if encode(&reported).len() <= MAX_RECORD_BYTES {
             record = reported;
         } else if self.is_recovery {

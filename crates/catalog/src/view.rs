@@ -30,6 +30,8 @@ pub struct Memory {
     /// The disk's [fingerprint](crate::Inventory::fingerprint) when the catalog last knew all its takes.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub fingerprint: u64,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub fingerprint_parts: Vec<u32>,
 }
 
 /// What a reply shows of the store.

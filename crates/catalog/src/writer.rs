@@ -210,6 +210,7 @@ impl Writer {
                 .map_or(job.stays_attached(turn.now), |commit| !commit.manifest.is_closed()),
             deletes: demands.deletions.iter().map(|&(_, extent, _)| extent).max(),
             retired: demands.retired.as_ref(),
+            inspection: demands.inspection.as_ref(),
         };
         let record = match update.apply(old.as_ref()) {
             Ok(record) => record,

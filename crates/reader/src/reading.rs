@@ -289,5 +289,7 @@ fn readable(copies: &Copies) -> FrameSet {
         // The manifest may be from before the damage, and know of none of them.
         frames.add(&unconfirmed.since(manifest.saved.end()).before(end));
     }
-    frames
+    // A relay that fails to read a frame from the archive tells the catalog of the loss.
+    let lost = manifest.archived.frames.common(&manifest.saved).without(&frames);
+    frames.union(&FrameSet::from_iter(lost.first()))
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use panorelay_catalog::{Catalog, Event, Inventory, Stored};
+use panorelay_catalog::{Catalog, Event, Fingerprint, Inventory, Stored};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
 use panorelay_proto::units::Time;
@@ -113,7 +113,7 @@ impl Inventory for Takes {
         unread.find(|key| self.get(key).is_none()).cloned()
     }
 
-    fn fingerprint(&self) -> u64 {
-        self.fingerprint
+    fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint.clone()
     }
 }

@@ -41,6 +41,9 @@ pub(crate) struct Spread {
 #[derive(Debug)]
 pub(crate) struct Members {
     pub list: Arc<[Member]>,
+    /// Whether no other member is in this relay's region, and whether copies may then leave that.
+    pub is_alone: bool,
+    pub may_go_abroad: bool,
     places: BTreeMap<RelayId, usize>,
     /// The members to which copies may go, and this relay.
     region: Vec<Member>,
@@ -50,15 +53,15 @@ pub(crate) struct Members {
 
 impl Members {
     /// The list as `me` sees it. A relay that is alone in its region cannot record within it, so
-    /// its copies go anywhere.
-    pub fn new(me: &Member, list: Arc<[Member]>) -> Self {
+    /// its copies go anywhere, if they `may_go_abroad`.
+    pub fn new(me: &Member, list: Arc<[Member]>, may_go_abroad: bool) -> Self {
         let others = list.iter().filter(|it| it.id != me.id);
         let is_alone = others.clone().all(|it| it.region != me.region);
-        let near = others.filter(|it| is_alone || it.region == me.region);
+        let near = others.filter(|it| is_alone && may_go_abroad || it.region == me.region);
         let region = Vec::from_iter(near.chain([me]).cloned());
         let zone_count = BTreeSet::from_iter(region.iter().map(|it| &it.zone)).len();
         let places = list.iter().enumerate().map(|(place, it)| (it.id, place)).collect();
-        Self { list, places, region, zone_count, small_zones: Vec::new() }
+        Self { list, is_alone, may_go_abroad, places, region, zone_count, small_zones: Vec::new() }
     }
 
     pub fn me(&self) -> &Member {

@@ -70,7 +70,7 @@ impl Recorder {
             clocks: Clocks { ticked_at: now, next_heartbeat: now, ..Clocks::default() },
             takes,
             inbound: Inbound::default(),
-            peers: Peers::new(Members::new(member, Arc::new([member.clone()]))),
+            peers: Peers::new(Members::new(member, Arc::new([member.clone()]), false)),
             outbox: Outbox::new(member.capacity),
             claim: Claim::default(),
             archiver: Archiver::default(),
@@ -94,9 +94,28 @@ impl Recorder {
         if std::mem::replace(&mut self.peers.has_members, true) && list == self.peers.members.list {
             return;
         }
+        self.adopt_members(list);
+    }
+
+    /// The member list forgets relays that have long been down, but their region still expects them.
+    fn review_region(&mut self) {
+        if self.peers.members.is_alone && self.peers.members.may_go_abroad != self.may_go_abroad() {
+            self.adopt_members(self.peers.members.list.clone());
+        }
+    }
+
+    fn may_go_abroad(&self) -> bool {
+        self.catalog.get().is_some_and(|it| it.is_registered() && !it.expects_neighbour())
+    }
+
+    fn adopt_members(&mut self, list: Arc<[Member]>) {
         let spread = self.peers.members.spread(self.policy.redundancy);
         let listed = list.iter().find(|member| member.id == self.me.relay);
-        let members = Members::new(listed.unwrap_or(self.peers.members.me()), list.clone());
+        let members = Members::new(
+            listed.unwrap_or(self.peers.members.me()),
+            list.clone(),
+            self.may_go_abroad(),
+        );
         if members.spread(self.policy.redundancy) != spread {
             self.takes.stale.extend(self.takes.all.keys().cloned());
         }
@@ -270,11 +289,11 @@ impl Recorder {
         }
     }
 
-    /// Settles whether archived frames need replicas. They do once no relay has an archive. A relay that
+    /// Settles whether archived frames need replicas. They do once no relay relies on an archive. A relay that
     /// drains also hands over what it has not read back, if its archive fails.
     fn review_archive(&mut self, now: Time) {
-        let has_archive = self.archiver.mode != ArchiveMode::Off
-            || self.catalog.get().is_some_and(Catalog::has_archive);
+        let has_archive = self.archiver.mode == ArchiveMode::Durable
+            || self.catalog.get().is_some_and(Catalog::relies_on_archive);
         let counts =
             has_archive && !(self.policy.is_draining && self.archiver.trouble(now).is_some());
         if std::mem::replace(&mut self.policy.counts_archive, counts) != counts {

@@ -68,6 +68,9 @@ impl Catalog {
         if !std::mem::replace(&mut self.schedule.has_joined, true) {
             let members = self.members.clone().unwrap_or_default();
             self.registration.join(now, &self.view, &members, inventory);
+            if self.registration.may_have_unlisted_takes() {
+                self.scan.begin_with_new_takes(inventory, &self.view.memory.fingerprint_parts);
+            }
         }
         let mut ops = Vec::from_iter(self.advance_scan(now, inventory));
         let (relays, mut output) = (self.relay_count(), Output::default());
@@ -131,8 +134,13 @@ impl Catalog {
             self.registration.finish_report(inventory);
         }
         self.registration.set_checked(self.scan.has_checked());
+        if self.scan.has_entered_new_takes() && !self.writer.is_scanning() {
+            self.registration.set_entered();
+        }
         if !self.registration.may_have_unlisted_takes() {
-            self.view.memory.fingerprint = inventory.fingerprint();
+            let fingerprint = inventory.fingerprint();
+            self.view.memory.fingerprint = fingerprint.whole();
+            fingerprint.parts().clone_into(&mut self.view.memory.fingerprint_parts);
         }
         if let Some(handover) = &mut self.handover {
             handover.lacked_disks |=
@@ -177,7 +185,7 @@ impl Catalog {
             self.auditor = None;
             self.sent.retain(|_, (sent, _)| !matches!(sent.asker, Asker::Auditor));
         } else if self.auditor.is_none() {
-            self.auditor = Some(Auditor::new(now));
+            self.auditor = Some(Auditor::new(now, self.config.has_archive));
         }
         self.auditor.iter_mut().for_each(|it| it.was_absent = self.queries.outage.was_absent);
     }

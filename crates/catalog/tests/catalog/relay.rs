@@ -66,8 +66,10 @@ impl Inventory for Disk {
         self.hidden.keys().find(|&key| Some(key) > after).cloned()
     }
 
-    fn fingerprint(&self) -> u64 {
-        self.takes.len() as u64
+    fn fingerprint(&self) -> panorelay_catalog::Fingerprint {
+        let mut fingerprint = panorelay_catalog::Fingerprint::default();
+        self.takes.keys().for_each(|key| fingerprint.toggle(key));
+        fingerprint
     }
 }
 

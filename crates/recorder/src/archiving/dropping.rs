@@ -25,8 +25,8 @@ impl Archiver {
         if self.checking.contains_key(&key) {
             return true;
         }
-        let frames =
-            (self.mode == ArchiveMode::Durable).then(|| droppable(take, &progress.refuted));
+        let frames = (self.mode == ArchiveMode::Durable)
+            .then(|| droppable(take, &progress.refuted, now < self.full_until));
         let frames = frames.unwrap_or_default();
         let Some(first) = frames.first() else {
             (progress.check_error, progress.checkable_since) = (None, None);
@@ -72,10 +72,14 @@ impl Archiver {
         progress.check_error = found.as_ref().err().cloned();
         let Ok(found) = found else { return };
         progress.refuted.add(&sought.without(&found));
-        if found == sought && !droppable(take, &progress.refuted).without(&sought).is_empty() {
+        if found == sought
+            && !droppable(take, &progress.refuted, now < self.full_until)
+                .without(&sought)
+                .is_empty()
+        {
             (progress.trim_at, self.next_check) = (now, now);
         }
-        let frames = droppable(take, &progress.refuted).common(&sought);
+        let frames = droppable(take, &progress.refuted, now < self.full_until).common(&sought);
         // An upload of frames that another holder has meanwhile archived is still reading them.
         let frames = frames.without(&self.uploading.get(key).cloned().unwrap_or_default().into());
         if !frames.is_empty() && self.mode == ArchiveMode::Durable {

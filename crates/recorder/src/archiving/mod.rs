@@ -5,6 +5,7 @@
 //! Before it drops any of that, each makes sure of the archive that it has itself (`dropping`).
 
 mod dropping;
+mod inspection;
 mod reliance;
 mod retirement;
 mod segments;
@@ -12,11 +13,13 @@ mod segments;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use panorelay_catalog::Inspection;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::{ArchiveReport, Archived, FrameSet, Key, Manifest, Mirrored};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 
+use self::inspection::Inspections;
 use self::reliance::Reliance;
 use self::retirement::{CatalogPages, Retirements, Step};
 pub use self::segments::stretch_frames;
@@ -51,11 +54,14 @@ pub(crate) struct Archiver {
     /// The takes that were copied to each folder that has been there before.
     left_behind: BTreeMap<String, BTreeMap<Key, Archived>>,
     retirements: Retirements,
+    pub inspections: Inspections,
     pub catalog_pages: CatalogPages,
     /// The takes that are wholly archived, oldest first, and since when.
     finished: VecDeque<(Time, Key)>,
     /// When the catalog was last out of reach.
     catalog_missed_at: Time,
+    /// Until when the disk counts as full.
+    full_until: Time,
     /// When the takes are next looked at.
     next_check: Time,
 }
@@ -162,6 +168,10 @@ impl Archiver {
             return None;
         };
         match self.retirements.on_found(key, found.as_deref())? {
+            Step::Inspect(frames) => {
+                self.inspections.ask(key, frames, None);
+                None
+            }
             Step::Retire(manifest) => Some(*manifest),
             Step::Store(request) => {
                 self.uploading.insert(key.clone(), 0..0);
@@ -169,6 +179,15 @@ impl Archiver {
                 None
             }
         }
+    }
+
+    /// Moves inspections on, and returns those that have ended. A mirror need not have everything.
+    pub fn inspect(&mut self) -> Vec<(Key, Inspection)> {
+        if self.mode != ArchiveMode::Durable {
+            self.inspections = Inspections::default();
+        }
+        self.requests.extend(self.inspections.begin());
+        std::mem::take(&mut self.inspections.finished)
     }
 
     /// Forgets a take that has long been wholly in the archive, so that the relay's memory does not grow
@@ -256,7 +275,8 @@ impl Archiver {
         let frames = match lacks.reopening {
             true => 0..0,
             false => {
-                next_stretch(now, take, due.as_ref().unwrap_or(&lacks.frames), self.is_flushing)
+                let is_flushing = self.is_flushing || now < self.full_until && take.has_backlog();
+                next_stretch(now, take, due.as_ref().unwrap_or(&lacks.frames), is_flushing)
             }
         };
         if frames.is_empty() && !lacks.end && !lacks.reopening && !lacks.tombstone {
@@ -362,6 +382,9 @@ impl Archiver {
             return;
         }
         self.next_check = now + params().heartbeat_interval;
+        if takes.syncs.refusal().is_some() {
+            self.full_until = now + params().archive_stretch;
+        }
         let mut keys: Vec<_> = self.pending.keys().cloned().collect();
         let served = keys.partition_point(|key| Some(key) <= self.served.as_ref());
         keys.rotate_left(served);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use panorelay_catalog::MAX_PAGE;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
+use panorelay_proto::recording::{FrameSet, Key, ListRequest, ListSource, Manifest};
 
 use crate::archive::{ArchiveRequest, Upload};
 use crate::params::params;
@@ -14,6 +14,8 @@ use crate::params::params;
 pub(crate) enum Step {
     /// The archive lacks the final manifest. It is looked into again once this is done.
     Store(ArchiveRequest),
+    /// The archive lacks some of these frames.
+    Inspect(FrameSet),
     /// The archive has this manifest, and the frames that it calls archived.
     Retire(Box<Manifest>),
 }
@@ -49,7 +51,7 @@ impl Retirements {
         let frames = found.map(|it| it.archived.frames.clone()).unwrap_or_default();
         if !last.deleted && !frames.covers(&last.saved.union(&last.archived.frames)) {
             // The record stays, so that a read fails for what the archive has lost.
-            return None;
+            return Some(Step::Inspect(last.archived.frames));
         }
         let is_final = |found: &Manifest| match last.deleted {
             true => found.deleted && frames.is_empty(),

@@ -51,7 +51,7 @@ pub(crate) fn rank(manifest: &Manifest, me: RelayId) -> usize {
 }
 
 /// The frames that a holder may drop: the archive has them, and all that their chains can need.
-pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
+pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet, is_full: bool) -> FrameSet {
     let manifest = take.manifest();
     let archived = manifest.archived.frames.without(&refuted.common(&take.held));
     let mut frames = take.held.common(&archived);
@@ -62,7 +62,11 @@ pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
         // Whole stretches, so that each object is read back once.
         let (ahead, round_down) =
             (take.archived_ahead(), |end: Frame| end - end % stretch_frames(manifest));
-        let ahead = frames.common(&ahead.before(round_down(ahead.end())));
+        // A full disk would refuse the backlog for ever. The camera has the chains that later gaps need.
+        let ahead = match is_full && take.has_backlog() {
+            true => frames.since(manifest.settled).common(&manifest.saved),
+            false => frames.common(&ahead.before(round_down(ahead.end()))),
+        };
         frames = frames.before(round_down(end)).union(&ahead);
     }
     let mut existing = manifest.saved.clone();

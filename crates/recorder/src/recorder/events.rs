@@ -72,6 +72,7 @@ impl Recorder {
                 self.archiver.on_checked(now, &key, found, &mut self.takes)
             }
             ArchiveEvent::Found(key, found) => {
+                self.archiver.requests.extend(self.archiver.inspections.on_found(&key, &found));
                 let retired = self.archiver.on_found(&key, found);
                 if let Some((manifest, catalog)) = retired.zip(self.catalog.ask()) {
                     catalog.retire(now, manifest);
@@ -100,10 +101,12 @@ impl Recorder {
                 self.inbound.listings.on_archive(conn, listed, self.archiver.report(self.me.relay));
                 self.server(now, net).advance_listings();
             }
-            ArchiveEvent::Read(key, _, Some(whole)) => {
+            ArchiveEvent::Read(key, frame, Some(whole)) => {
+                self.archiver.inspections.on_read(&key, frame, true);
                 self.outbox.on_read(Source::Archive, &key, &whole)
             }
             ArchiveEvent::Read(key, frame, None) => {
+                self.archiver.inspections.on_read(&key, frame, false);
                 self.on_unreadable(now, Source::Archive, (&key, frame), net)
             }
         }
@@ -151,6 +154,9 @@ impl Recorder {
             CatalogEvent::Repair { take: Found { manifest, .. }, .. } => {
                 self.takes.edit(now, &manifest.key(), |own| own.merge(&manifest));
                 self.takes.stale.insert(manifest.key());
+            }
+            CatalogEvent::Inspect { key, frames, suspect } => {
+                self.archiver.inspections.ask(&key, frames, suspect)
             }
             CatalogEvent::Retire(manifest) => self.archiver.retire(manifest),
             CatalogEvent::ListArchive { after } if self.archiver.mode == ArchiveMode::Durable => {
@@ -218,6 +224,7 @@ impl Recorder {
             self.peers.send_heartbeats(net);
         }
         self.review_archive(now);
+        self.review_region();
         replication::revisit_changed_peers(&mut self.takes, &mut self.peers);
         let mut queue = ReplicationQueue::default();
         for key in self.takes.begin_tick(now) {
@@ -231,6 +238,11 @@ impl Recorder {
         self.claim.update(now, &queue, &mut self.outbox);
         queue.run(now, self.claim.is_late, &mut self.takes, &mut self.peers, &mut self.outbox);
         self.archiver.tick(now, &mut self.takes);
+        for (key, inspection) in self.archiver.inspect() {
+            if let Some(catalog) = self.catalog.ask() {
+                catalog.inspected(&key, inspection);
+            }
+        }
         let reaches_catalog = self.catalog.get().is_some_and(|it| it.is_reachable());
         self.archiver.forget_finished(now, &mut self.takes, reaches_catalog);
         self.server(now, net).tick();

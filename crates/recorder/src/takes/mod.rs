@@ -11,8 +11,8 @@ mod take;
 mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use panorelay_catalog::Fingerprint;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{DiskId, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
@@ -33,8 +33,7 @@ pub(crate) struct Takes {
     pub me: RelayId,
     pub disk: Option<DiskId>,
     pub all: BTreeMap<Key, Box<TakeState>>,
-    /// The hashes of all their keys, combined by XOR.
-    pub fingerprint: u64,
+    pub fingerprint: Fingerprint,
     /// The takes that are looked at in the next tick.
     pub active: BTreeSet<Key>,
     /// The takes that are to be looked at and compared once, a few in each tick.
@@ -76,7 +75,7 @@ impl Takes {
         let mut lacking = Vec::with_capacity(found.len());
         for (manifest, frames) in found {
             let new = || {
-                self.fingerprint ^= hash(&manifest.key());
+                self.fingerprint.toggle(&manifest.key());
                 Box::new(TakeState::found(now, manifest.clone()))
             };
             let take = self.all.entry(manifest.key()).or_insert_with(new);
@@ -103,7 +102,7 @@ impl Takes {
         if !self.all.contains_key(&key) {
             let take = Box::new(TakeState::new(now, manifest.clone()));
             self.all.entry(key.clone()).or_insert(take).compare();
-            self.fingerprint ^= hash(&key);
+            self.fingerprint.toggle(&key);
             self.unreported.insert(key.clone());
         }
         self.edit(now, &key, |own| own.merge(manifest));
@@ -224,7 +223,7 @@ impl Takes {
             |it: &TakeState| !it.has_frames() && !it.is_busy() && it.followers.is_empty();
         if self.get(key).is_some_and(is_unused) && !self.has_more(key) {
             self.all.remove(key);
-            self.fingerprint ^= hash(key);
+            self.fingerprint.toggle(key);
             self.tombstones.remove(key);
             self.shortfalls.remove(key);
             self.requests.push(DiskRequest::Forget(key.clone()));
@@ -417,9 +416,4 @@ impl Takes {
             && self.tombstones.is_idle()
             && self.syncs.is_idle()
     }
-}
-
-/// Another release may hash differently, which only hastens one scan of the disk.
-fn hash(key: &Key) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(key)
 }

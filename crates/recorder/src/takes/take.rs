@@ -176,6 +176,11 @@ impl TakeState {
             && self.session.as_ref().is_none_or(|session| session.confirmation.awaits_end)
     }
 
+    /// Whether frames are saved beyond some that its camera has yet to send.
+    pub fn has_backlog(&self) -> bool {
+        self.manifest.saved.end() > self.manifest.settled
+    }
+
     /// The archived frames beyond a backlog that no unsaved frame can need. Live frames are saved first.
     pub fn archived_ahead(&self) -> FrameSet {
         let Manifest { saved, settled, take, archived, .. } = self.manifest();

@@ -66,6 +66,11 @@ fn frames_that_are_archived_ahead_of_a_backlog_leave_the_disks() {
     site.run(90.0);
     assert!(site.saved().runs().count() > 1, "there is no backlog");
     assert!((0..3).all(|relay| site.on_disk(relay).len() < 20 * FPS), "{}", site.on_disk(0));
+    (0..3).for_each(|relay| site.relays[relay].disk.full = true);
+    site.run(15.0);
+    let ahead = site.saved().since(15 * FPS as u32);
+    assert!(site.on_disk(0).common(&ahead).is_empty(), "a full disk keeps {}", site.on_disk(0));
+    (0..3).for_each(|relay| site.relays[relay].disk.full = false);
     site.backlog_bytes = 20_000;
     assert_eq!(site.record(10.0).len(), site.frames as usize);
     assert_whole(&mut site);

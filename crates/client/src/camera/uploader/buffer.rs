@@ -52,6 +52,8 @@ pub(super) struct Buffer {
     dropped: FrameSet,
     /// Frames that can never be saved, and have yet to be named.
     lost: FrameSet,
+    /// Frames that an earlier process left neither in the spool nor noted as saved. They may be saved.
+    pub missing: FrameSet,
 }
 
 impl Buffer {
@@ -74,10 +76,11 @@ impl Buffer {
             begun: FrameSet::default(),
             dropped: FrameSet::default(),
             lost: FrameSet::default(),
+            missing: FrameSet::default(),
         }
     }
 
-    /// The frames that an earlier process has left. Those that it had failed to spool are lost.
+    /// The frames that an earlier process has left.
     pub fn resume(now: Time, SpooledTake { state, frames }: &SpooledTake) -> Self {
         let mut storage = Storage::default();
         for &info in frames {
@@ -94,9 +97,21 @@ impl Buffer {
             ..Self::with_levels(&state.manifest.take, levels)
         };
         buffer.unsaved = buffer.spooled();
-        buffer.lost = owed.without(&buffer.unsaved);
+        buffer.missing = owed.without(&buffer.unsaved);
         buffer.update_needed();
         buffer
+    }
+
+    /// Takes in what the earlier process had saved. After a power cut, its spool does not know of all that.
+    pub fn learn_saved(&mut self, saved: &FrameSet) {
+        let unknown = FrameSet::from(self.end()..saved.end().max(self.end()));
+        self.missing = self.missing.union(&unknown).without(saved);
+        self.captured.add(&unknown);
+    }
+
+    /// One more than the newest frame of which it has had a unit.
+    pub fn pushed_end(&self) -> Frame {
+        self.end().max(self.begun.end())
     }
 
     /// The levels of all frames that it keeps.

@@ -306,7 +306,10 @@ impl Uploader {
 
     /// What has happened since this was last called.
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
-        let (take, lost) = (self.take(), self.buffer.take_lost());
+        let (take, mut lost) = (self.take(), self.buffer.take_lost());
+        if self.is_end_saved {
+            lost.add(&std::mem::take(&mut self.buffer.missing));
+        }
         self.outputs.extend(lost.runs().map(|frames| Output::GaveUp { take, frames }));
         self.outputs.drain(..)
     }
@@ -342,7 +345,7 @@ impl Machine for Uploader {
             // A take from the spool may lack its last frames, which a relay then has.
             RecorderMessage::Status(status)
                 if self.began.is_some()
-                    && status.held.end() > self.buffer.end()
+                    && status.held.end() > self.buffer.pushed_end()
                     && !self.abandoned =>
             {
                 self.abandon();
@@ -365,6 +368,9 @@ impl Machine for Uploader {
             }
             RecorderMessage::Manifest { manifest } if manifest.deleted => {
                 self.on_deleted(now, relay, manifest.extent, net)
+            }
+            RecorderMessage::Manifest { manifest } if self.began.is_none() => {
+                self.buffer.learn_saved(&manifest.saved)
             }
             _ => {}
         }

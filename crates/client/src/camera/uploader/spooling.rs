@@ -86,7 +86,7 @@ impl Uploader {
             ticket: self.hello.ticket.clone(),
             cluster: self.cluster.ids.clone(),
             end: self.buffer.end(),
-            unsaved: self.buffer.unsaved().clone(),
+            unsaved: self.buffer.unsaved().union(&self.buffer.missing),
             unconfirmed: self.receipts.held.clone(),
             unconfirmed_by_level: self.receipts.by_level.clone(),
         }

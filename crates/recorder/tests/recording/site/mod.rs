@@ -10,7 +10,7 @@ mod wires;
 
 use std::sync::Arc;
 
-use panorelay_client::camera::{Config, Output, Uploader};
+use panorelay_client::camera::{Config, Output, SpooledTake, Uploader};
 use panorelay_proto::access::{Authority, Open};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{Event, Machine, Net};
@@ -245,6 +245,15 @@ impl Site {
         let uploader = self.uploader.insert(Uploader::new(self.now, &config));
         (self.key, self.frames, self.filming) = (uploader.key(), 0, true);
         self.set_homes(homes);
+    }
+
+    /// A new process takes up what the last camera has left in its spool.
+    pub fn resume_camera(&mut self, take: SpooledTake) {
+        self.kill_camera();
+        self.outputs.clear();
+        (self.uploader, self.filming) =
+            (Some(Uploader::resume(self.now, "publish".into(), take)), false);
+        self.set_homes(&self.homes.clone());
     }
 
     pub fn set_homes(&mut self, homes: &[usize]) {

@@ -1,0 +1,73 @@
+//! When the auditor has the archive compared with the catalog.
+//!
+//! Requests to a bucket have a price, so on average no more than two takes are inspected in a second.
+
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_store::Op;
+
+use crate::interface::{CatalogError, Event, Scope};
+use crate::lookup::{Item, Lookup};
+use crate::params::params;
+use crate::results::Results;
+use crate::update::MAX_BATCH;
+
+const TIME_PER_TAKE: TimeDelta = TimeDelta::ms(1000);
+/// The least time before takes that lack frames are inspected again.
+const RECHECK_AFTER: TimeDelta = TimeDelta::ms(30_000);
+
+/// Sweeps over all records, retired ones included, and picks from the audit's those that lack frames.
+#[derive(Clone, Debug)]
+pub struct Inspector {
+    lookup: Lookup,
+    pub sweep_due: Time,
+    recheck_due: Time,
+    /// Whether the audit's present pass picks any, and how many it has.
+    picked: Option<usize>,
+}
+
+impl Inspector {
+    pub fn new(now: Time, has_archive: bool) -> Self {
+        Self {
+            lookup: Lookup::new(&Scope::All, None, MAX_BATCH),
+            sweep_due: if has_archive { now + params().scan_interval } else { Time::NEVER },
+            recheck_due: now,
+            picked: None,
+        }
+    }
+
+    /// The read of the sweep's next page. It is repeated later unless it is absorbed.
+    pub fn sweep(&mut self, now: Time) -> Vec<Op> {
+        self.sweep_due = now + params().patience;
+        self.lookup.ops()
+    }
+
+    pub fn absorb(&mut self, now: Time, results: &Results) -> Result<Vec<Event>, CatalogError> {
+        let Some(page) = self.lookup.absorb(results)? else { return Ok(Vec::new()) };
+        self.lookup = Lookup::new(&Scope::All, page.next.as_ref(), MAX_BATCH);
+        let pause = page.next.map(|_| TIME_PER_TAKE * page.items.len() as f64);
+        self.sweep_due = now + pause.unwrap_or(params().inspection_interval);
+        Ok(page.items.iter().filter_map(inspection).collect())
+    }
+
+    /// Notes that the audit begins another pass.
+    pub fn begin_pass(&mut self, now: Time) {
+        if let Some(picked @ 1..) = self.picked {
+            self.recheck_due = now + RECHECK_AFTER + TIME_PER_TAKE * picked as f64;
+        }
+        self.picked = (now >= self.recheck_due).then_some(0);
+    }
+
+    /// Has an audited take inspected, if it lacks frames that the archive may have been given back.
+    pub fn recheck(&mut self, item: &Item) -> Option<Event> {
+        let picked = self.picked.as_mut().filter(|_| !item.record.lost_by_archive().is_empty())?;
+        inspection(item).inspect(|_| *picked += 1)
+    }
+}
+
+fn inspection(Item { key, record, .. }: &Item) -> Option<Event> {
+    (!record.deleted && !record.archived().is_empty()).then(|| Event::Inspect {
+        key: key.clone(),
+        frames: record.archived().clone(),
+        suspect: record.lost_by_archive().first(),
+    })
+}
