@@ -11,3 +11,5 @@
 **Test.** `a_holder_keeps_the_frames_of_an_object_that_was_damaged_after_another_read_it_back`.
 
 **Cost.** A take is downloaded from a bucket once by each holder, usually three times in place of once.
+
+**The script,** without its wait for a receipt, fails on 979a6056 and passed six times of seven. In the other run frames 118 and 119 were gone. The third holder probably never had them, since repair passes over what is archived, but that run did not record what it held.
