@@ -143,3 +143,14 @@ test("without the catalog, Go back says so and Live leads back", async () => {
     process.kill(keeper, "SIGCONT");
   }
 });
+
+test("known_issue_the_first_go_back_needs_the_relay_of_the_link", async () => {
+  film();
+  const page = await join();
+  process.kill(cluster.relays[0]?.pid ?? Number.NaN, "SIGKILL");
+  await page.waitForFunction(() => viewer.status === "live" && viewer.link.relay?.id);
+  await page.locator("canvas").first().press("b");
+  const goesBack = page.waitForFunction("viewer.duration > 0", undefined, { timeout: 10_000 });
+  await expect(goesBack, "it passes now, so remove the known issue").rejects.toThrow("Timeout");
+  await showsLive(page);
+});
