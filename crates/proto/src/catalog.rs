@@ -223,6 +223,9 @@ impl CatalogSender {
     }
 }
 
+/// After the keyframe of the base that [`Budget::keyframes_from`] asks for, all tiles have one within so many frames.
+pub const RENEWAL_FRAMES: crate::unit::Frame = 16;
+
 /// What a camera asks of its encoder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {

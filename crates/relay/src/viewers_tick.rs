@@ -7,7 +7,6 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::prefetch::{ahead, prefetch};
 use panorelay_proto::room::Role;
-use panorelay_proto::unit::Track;
 use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Constraints;
 use rustc_hash::FxHashMap;
@@ -177,8 +176,7 @@ impl ViewerSession {
                 && homes.record.is_on()
                 && cache.take().id == homes.take.id
                 && self.credentials.role() != Role::Guide
-                // A replay of the stay begins with the base's last keyframe.
-                && self.first_frame(cx.now, subscribers).is_some_and(|first| first <= cache.keyframes(Track::BASE)[0])
+                && self.entrance.may_go_back(cx.now, &subscribers.room.decided.decisions, cache)
             {
                 self.credentials.witness(cx.now, &homes.take, newest);
                 if self.active_feed(cx.now).is_some() {

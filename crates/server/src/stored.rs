@@ -145,4 +145,17 @@ mod tests {
         let entries = list_from(read, "calls/", Revision::ABSENT, 1..=SMALL_PAGE).await;
         assert_eq!(entries.unwrap().len(), 2000);
     }
+
+    #[test]
+    fn no_page_of_calls_outlasts_the_shortest_timeout_and_a_fast_link_gets_whole_pages() {
+        for (mbps, gets_whole_pages) in [(1, false), (4, false), (8, false), (1000, true)] {
+            let mut limit = SMALL_PAGE;
+            for _ in 0..20 {
+                let took = Duration::from_micros(20_000 + limit as u64 * 700 * 8 / mbps);
+                assert!(took < Duration::from_millis(500), "{limit} calls at {mbps} Mbit/s");
+                limit = next_limit(limit, SMALL_PAGE, took);
+            }
+            assert_eq!(limit == MAX_LIST, gets_whole_pages);
+        }
+    }
 }

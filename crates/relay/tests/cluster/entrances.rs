@@ -1,7 +1,9 @@
 //! Whoever is let into a locked call, or back in, gets nothing from before that.
 
 use panorelay_proto::access::ViewerId;
+use panorelay_proto::catalog::RENEWAL_FRAMES;
 use panorelay_proto::machine::Net;
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::{Order, Ruling};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::{Message, SnapshotRequest};
@@ -9,7 +11,7 @@ use panorelay_proto::wire::{Message, SnapshotRequest};
 use crate::calls::running;
 use crate::runs::order;
 use crate::tickets::{LINK, Puppet, admitted, shards};
-use crate::world::{Node, World};
+use crate::world::{Node, World, take};
 
 /// The camera's next frame, and the one from which it has been asked for keyframes.
 fn camera(world: &World) -> (Frame, Frame) {
@@ -76,4 +78,20 @@ fn one_who_comes_as_the_call_is_unlocked_gets_no_frame_from_the_time_of_the_lock
     eve.watch(&mut world, 2000);
     assert!(world.wires.oldest[&eve.node] >= first);
     world.assert_all_well(100);
+}
+
+#[test]
+fn one_who_is_let_in_can_go_back_only_to_frames_whose_chains_begin_after_that() {
+    let (token, seat) = ("good for eve", ViewerId::named("eve").into());
+    let mut world = World::new(2, 1000.0);
+    world.add_camera_of("hall", 0, take(1), RecordMode::Fit);
+    world.run(3000);
+    let keyframe = begin_chain(&mut world).next_multiple_of(16);
+    order(&mut world, 0, Some(Order::Rule(seat, Ruling::Admitted)));
+    let (ticket, address) = (admitted(&mut world, token), shards(&world)[0]);
+    let eve = Puppet::join(&mut world, address, token, ticket);
+    eve.watch(&mut world, 3000);
+    let pass = eve.ticket(&world).unwrap().open(&*world.keys, &"hall".parse().unwrap(), token);
+    let stay = pass.unwrap().terms.stays.in_take(take(1).id).next().unwrap();
+    assert!(stay.start >= keyframe + RENEWAL_FRAMES, "{stay:?}");
 }

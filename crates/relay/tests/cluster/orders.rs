@@ -6,6 +6,7 @@ use panorelay_proto::access::ViewerId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::recording::RecordMode;
+use panorelay_proto::replay::Subject;
 use panorelay_proto::room::{Order, ParticipantId, Presence, Ruling, SeatState};
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Hello, Message, Reason};
@@ -344,4 +345,41 @@ fn locks_that_are_given_at_once_keep_the_seat_of_one_who_is_away() {
         world.run(2000);
         assert!(is_watching(&world, ann));
     }
+}
+
+#[test]
+fn a_guide_can_go_back_in_the_last_take_only_until_the_call_is_ended_and_opened() {
+    for is_reopened in [false, true] {
+        let mut world = World::new(2, 1000.0);
+        world.add_camera_of("hall", 0, take(1), RecordMode::Fit);
+        open_page(&mut world, "ann", None);
+        world.run(3000);
+        stop_camera(&mut world);
+        if is_reopened {
+            [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
+        }
+        let newcomer = Some(Box::new(Presence { guide: true, ..Presence::default() }));
+        let (address, first) = (door(&world, 0), Hello { newcomer, ..hello(GUS) });
+        let early = Puppet::dial(&mut world, address, Message::Join { hello: first, ticket: None });
+        world.run(8000);
+        let hello = Hello { replay: Some(Subject::Live), ..hello(GUS) };
+        let ticket = early.ticket(&world);
+        let guide = Puppet::dial(&mut world, address, Message::Join { hello, ticket });
+        stay(&mut world, &[guide], 1000);
+        let mut lookups = 0;
+        world.each_shard(RelayId(0), |_, shard, _| lookups += shard.replay_requests().count());
+        assert_eq!((guide.refusal(&world), lookups == 0), (None, is_reopened));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the closed visit goes on")]
+fn known_issue_a_camera_with_a_fast_clock_does_not_outlast_a_close() {
+    let (mut world, take) = (World::new(2, 1000.0).with_catalog(), 3_600_000);
+    let ticket = publish(&mut world, TOKEN, None, take).ticket(&world);
+    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    restart(&mut world, &[0, 1]);
+    [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
+    let refusal = publish(&mut world, TOKEN, ticket, take).refusal(&world);
+    assert_eq!(refusal, Some(Reason::Ended), "the closed visit goes on");
 }

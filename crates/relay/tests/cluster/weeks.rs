@@ -175,3 +175,20 @@ fn play(seed: u64, mut world: World) {
 fn the_owners_word_holds_for_weeks_with_a_catalog() {
     (0..6).for_each(|seed| play(seed, World::new(RELAYS, 1000.0).with_catalog()));
 }
+
+#[test]
+fn the_owners_word_holds_for_weeks_in_the_relays_folders() {
+    (0..7).for_each(|seed| play(seed, World::new(RELAYS, 1000.0)));
+}
+
+#[test]
+#[should_panic(expected = "ended: false")]
+fn known_issue_without_a_catalog_a_call_that_has_just_been_opened_admits() {
+    play(7, World::new(RELAYS, 1000.0));
+}
+
+#[test]
+#[should_panic(expected = "ended: true")]
+fn known_issue_without_a_catalog_an_end_outlasts_a_restart_of_all_relays_just_after_it() {
+    play(13, World::new(RELAYS, 1000.0));
+}

@@ -126,3 +126,37 @@ fn a_share_link_lasts_as_asked_can_be_revoked_once_expired_and_stays_revoked() {
     assert_eq!([text(&brief["id"]), text(&link["id"]), "unknown"].map(revoke), [204, 204, 404]);
     assert_eq!(service.retry(1, &request, &NONE).0, 409);
 }
+
+#[test]
+fn the_owners_lock_outlasts_the_loss_of_etcd_together_with_a_relays_folder() {
+    let mut service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    service.ask(0, "POST calls/site/lock", NONE);
+    (0..3).for_each(|relay| _ = service.ask(relay, "GET calls", NONE));
+    service.etcd.signal(Signal::KILL);
+    service.cluster.wipe(0).unwrap();
+    service.etcd.start("empty");
+    service.cluster.restart(0).unwrap();
+    (0..3).for_each(|relay| assert_eq!(service.ask(relay, "GET calls/site", NONE)["locked"], true));
+}
+
+#[test]
+fn a_viewer_is_revoked_although_the_camera_and_a_home_are_dead() {
+    let mut service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let keys = Keys::load(&service.cluster.plan().keys_file().unwrap()).unwrap();
+    let eve =
+        keys.issue_to(Some("eve".into()), &"site".parse().unwrap(), &[Right::Watch], 9 * TIMEOUT);
+    let (camera, _viewer) = (service.publish("site", "--record"), service.watch(&eve));
+    eventually("the viewer watches", || {
+        service.ask(0, "GET calls/site/participants", NONE)["participants"][0]["viewer"] == "eve"
+            && service.ask(0, "GET recordings", NONE)["recordings"][0].is_object()
+    });
+    let is_home = |&it: &usize| service.cluster.status(it).unwrap().calls().any(|it| it.camera);
+    let home = (0..3).find(is_home).unwrap();
+    drop(camera);
+    (0..3).filter(|&it| it != home).for_each(|relay| service.cluster.kill(relay).unwrap());
+    service.ask(home, "POST calls/site/revoke", json!({ "viewer": "eve" }));
+    let hello = panorelay_proto::wire::Hello::new(&"site".parse().unwrap(), &eve);
+    assert!(crate::decisions::is_denied(&service.cluster.members()[home], &hello));
+}

@@ -98,7 +98,7 @@ fn the_server_follows_its_key_file_and_shows_only_links_that_work() {
     let second = server.ask("POST", "/api/calls/site/replace-link");
     write_keys(folder, &format!("{new_key}\n{old_key}"));
     eventually("the old key is back", || admits(folder, old_guide));
-    eventually("the old link is not", || !admits(folder, old_link));
+    assert!(!admits(folder, old_link));
 
     write_keys(folder, &format!("{new_key}\nrevoked {old_guide}"));
     eventually("a revoked link is renewed", || {
@@ -109,7 +109,7 @@ fn the_server_follows_its_key_file_and_shows_only_links_that_work() {
     // A replacement does not depend on the key file.
     write_keys(folder, &format!("{new_key}\nRevoked"));
     server.ask("POST", "/api/calls/site/replace-link");
-    eventually("it takes effect", || !admits(folder, token_of(&second, "viewer_link")));
+    assert!(!admits(folder, token_of(&second, "viewer_link")));
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn after_the_key_file_is_deleted_a_call_has_links_that_work_and_can_be_replaced(
             && admits(folder, token_of(&call, "talk_link"))
     );
     let replaced = server.ask("POST", "/api/calls/site/replace-link");
-    eventually("the old link is refused", || !admits(folder, token_of(&call, "viewer_link")));
+    assert!(!admits(folder, token_of(&call, "viewer_link")));
     assert!(admits(folder, token_of(&replaced, "viewer_link")));
 }
 
@@ -144,7 +144,7 @@ fn a_stream_key_only_publishes_and_a_deleted_call_has_no_links() {
     let call = server.ask("GET", "/api/calls/site");
     server.ask("DELETE", "/api/calls/site");
     for link in ["viewer_link", "guide_link", "talk_link"] {
-        eventually(link, || !admits(folder, token_of(&call, link)));
+        assert!(!admits(folder, token_of(&call, link)));
     }
 }
 
@@ -331,4 +331,27 @@ fn an_export_is_not_as_huge_as_a_take_of_small_pictures_declares() {
     let said = run("recording export site --archive copy --partial", &[]);
     let width = said.split("Wrote site.mp4: ").nth(1).and_then(|rest| rest.split('x').next());
     assert!(width.unwrap().parse::<u32>().unwrap() <= 4096, "{said}");
+}
+
+#[test]
+fn a_guide_who_replaces_the_link_without_end_leaves_the_owner_room_to_revoke_it() {
+    let folder = TempDir::new().unwrap();
+    let server = start(folder.path());
+    let call = server.make_call();
+    let guide = token_of(&call, "guide_link");
+    server.stop();
+    let path = folder.path().join("data/calls.jsonl");
+    let lines = fs::read_to_string(&path).unwrap();
+    let mut line: Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
+    line[1]["version"] = (line[1]["version"].as_u64().unwrap() + 1).into();
+    for number in 1..panorelay_proto::decisions::MAX_RULED / 2 {
+        line[1]["rules"]["withdrawn"][number.to_string()] = "replaced".into();
+    }
+    fs::write(path, line.to_string()).unwrap();
+    let server = start(folder.path());
+    let replace = |()| server.status(guide, "POST", "/api/guide/replace-link");
+    assert_eq!([(); 2].map(replace), [200, 409]);
+    let body = serde_json::json!({ "token": guide });
+    assert_eq!(server.request(&server.token, "POST", "/api/calls/site/revoke", &body).0, 204);
+    assert!(!admits(folder.path(), guide));
 }

@@ -42,11 +42,16 @@ impl DecisionKeeper {
         cx: &Context<'_>,
     ) -> bool {
         let hears_all = call.links.hears_all_sought(cx.now);
-        let Some(homes) = &call.homes else {
-            return hears_all || (cx.shard.catalog.is_some() && !call.may_miss_homes(cx.now));
-        };
         let echoes: Vec<_> =
             censuses.since(since).filter(|it| it.digest == self.decisions.digest()).collect();
+        let Some(homes) = &call.homes else {
+            if cx.shard.catalog.is_some() {
+                return hears_all || !call.may_miss_homes(cx.now);
+            }
+            // The next order and the next camera go by what the call's best relays know.
+            let asked = call.links.listed().filter(|&it| call.links.is_sought(it));
+            return hears_all && echoes.len() >= asked.count();
+        };
         if call.has_heard_camera_since(since, cx) || echoes.iter().any(|census| census.has_camera) {
             let has_frames = call.cache.as_ref().and_then(Cache::newest).is_some();
             return call.shards.is_empty() || (has_frames && call.advanced > since);
