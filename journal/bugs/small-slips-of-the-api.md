@@ -8,4 +8,4 @@
 
 **Fix.** The scheme is compared without case, a title needs a visible character, and an expired call's link cannot be replaced. The relay knows the variable. The refusals list those causes, and the example prints each failure. `/api/guide` still refuses a named guide's token, since its answer has the stream key and the guide's link, which would outlast that token's revocation.
 
-**Test.** `openapi.test.ts` and `unknown_and_wrong_settings_are_refused`. The expired call and the wordings have none.
+**Test.** `openapi.test.ts`, `an_expired_call_gets_no_new_link` and `unknown_and_wrong_settings_are_refused`. The wordings have none.

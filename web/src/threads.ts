@@ -121,7 +121,7 @@ export class Threads {
     if (event.type === "status") this.isLost = event.status === "lost";
     if (event.type === "ticket") this.seat = event;
     this.tickets?.onEvent(event);
-    this.onEvent(event);
+    this.onEvent(this.tickets?.recallKnock(event) ?? event);
   }
 
   private setCause(stage: "workers" | "module", cause: string | undefined): void {

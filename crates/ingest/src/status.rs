@@ -56,6 +56,9 @@ pub struct CallStatus {
     pub dropped: u64,
     /// How many seconds of stream have arrived and are not yet published live.
     pub behind_s: f64,
+    /// The share of real time at which the stream arrives, while that is too little. `problem` says so.
+    #[serde(skip)]
+    pub slowed_to: Option<f64>,
     /// The latest faults of the camera's timestamps, for people, oldest first.
     pub jumps: Vec<String>,
     /// All that is wrong with it, for people, until that is put right.
@@ -118,11 +121,18 @@ impl Troubles {
             };
             format!("the picture is lowered from {wanted} to {} wide, because {why}", call.width)
         });
+        let slowness = call.slowed_to.filter(|_| call.state == CallState::Live).map(|speed| {
+            format!(
+                "the stream arrives at {:.0}% of its speed, so the picture falls behind: lower the camera's bitrate",
+                100.0 * speed
+            )
+        });
         let problems = [
             (self.is_carried == Some(false)).then(|| outage.into()),
             call.problem.clone(),
             self.warning.clone(),
             self.loss.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE).map(|(_, why)| why),
+            slowness,
             self.fisheye.map(|guess| guess.to_string()),
             narrowing,
         ];

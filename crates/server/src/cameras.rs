@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 use crate::directory::Directory;
-use crate::pool::Membership;
+use crate::pool::{self, Membership};
 use crate::spools::SpoolReporter;
 use crate::stored::AT_ONCE;
 use crate::{rooms, stored};
@@ -225,15 +225,19 @@ pub(crate) async fn statuses(
     };
     let answers: BTreeMap<_, _> =
         stream::iter(ingests).map(ask).buffer_unordered(AT_ONCE).collect().await;
-    let lost = || {
-        let problem =
-            Some("the ingest that had the camera has restarted or does not answer".into());
+    let is_any_silent = answers.values().any(Option::is_none);
+    let peers = if is_any_silent { pool::everyone(&directory.store).await? } else { Vec::new() };
+    // An ingest that has restarted knows nothing of the camera, and may have a new certificate.
+    let lost = |ingest: &StatusAddress| {
+        let is_back = answers.get(ingest).is_some_and(Option::is_some)
+            || peers.iter().any(|it| it.address == ingest.address && it.pin != ingest.pin);
+        let problem = (!is_back).then(|| "the ingest that had the camera does not answer".into());
         json!(CallStatus { problem, ..CallStatus::default() })
     };
     let status = |(name, holder): (&CallName, Option<Holder>)| {
         let Holder { ingest, ended, .. } = holder?;
         let asked = || answers.get(&ingest)?.as_ref()?["calls"].get(name.as_str()).cloned();
-        Some(ended.or_else(asked).unwrap_or_else(lost))
+        Some(ended.or_else(asked).unwrap_or_else(|| lost(&ingest)))
     };
     Ok(names.iter().zip(holders).map(status).collect())
 }

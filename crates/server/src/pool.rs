@@ -13,10 +13,17 @@ use panorelay_store::{Entry, List, Op, Revision};
 
 use crate::stored;
 
+const POOLS: &str = "pools/";
 /// How many others an ingest knows of.
 const MAX_PEERS: usize = 32;
 /// An entry that is not written for this long is of an ingest that has gone.
 const LIFE: Duration = Duration::from_secs(5);
+
+/// The ingests of all pools, as they have last described themselves.
+pub async fn everyone(store: &StoreClient) -> io::Result<Vec<Peer>> {
+    let page = stored::page(store, List::under(POOLS, panorelay_store::MAX_LIST)).await?;
+    page.entries.iter().filter_map(|entry| stored::value(Some(entry)).transpose()).collect()
+}
 
 /// One ingest's place in a pool.
 pub struct Membership {
@@ -29,7 +36,7 @@ pub struct Membership {
 
 impl Membership {
     pub fn new(pool: &str) -> Self {
-        Self { prefix: format!("pools/{pool}/"), written: None, seen: BTreeMap::new() }
+        Self { prefix: format!("{POOLS}{pool}/"), written: None, seen: BTreeMap::new() }
     }
 
     /// Says how this ingest stands, and returns how the others do.

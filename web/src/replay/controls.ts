@@ -180,8 +180,10 @@ function showHolds(panel: HTMLElement, replay: Replay): void {
   const show = () => {
     const { missing, loading } = replay;
     if (!loading) loadedMs = performance.now();
-    const wait = performance.now() - loadedMs > PATIENCE_MS ? "Loading…" : "";
-    setText(panel, "p", missing ? describeMissing(missing) : wait);
+    const wait = performance.now() - loadedMs > PATIENCE_MS ? describeWait(replay) : "";
+    const end =
+      replay.isInCall && replay.ended && "The recording ends here. Live returns to the call.";
+    setText(panel, "p", missing ? describeMissing(missing) : end || wait);
     skip.hidden = !missing || missing.endS >= replay.duration;
   };
   skip.onclick = () => {
@@ -189,6 +191,13 @@ function showHolds(panel: HTMLElement, replay: Replay): void {
   };
   replay.on("time", show);
   replay.on("change", show);
+}
+
+function describeWait({ isComplete, duration, currentTime, take }: Replay): string {
+  const isAtLastFrame = (duration - currentTime) * (take?.fps ?? 1) < 1.5;
+  return isAtLastFrame && !isComplete
+    ? "Nothing more is saved yet. Waiting for the camera…"
+    : "Loading…";
 }
 
 function describeMissing({ startS, endS, cause }: Gap): string {

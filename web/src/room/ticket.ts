@@ -48,6 +48,16 @@ export class TicketStore {
     else if (wasRestricted) forget("localStorage", key);
   }
 
+  /** Relays call a declined knock a removal. This tells the two apart after a reload, and in another tab. */
+  recallKnock(event: NetEvent): NetEvent {
+    if (event.type !== "status" || !this.latest) return event;
+    const key = `${this.latest.key}:declined`;
+    if (event.status === "declined") keep("localStorage", key, "yes");
+    if (event.status === "live" || event.status === "waiting") forget("localStorage", key);
+    const wasDeclined = event.status === "removed" && kept("localStorage", key);
+    return wasDeclined ? { ...event, status: "declined" } : event;
+  }
+
   /** A ticket is good only with its token, which the end of its signature tells from any other. */
   private keyOf(token: string): string {
     return this.prefix + token.slice(-16);

@@ -71,7 +71,11 @@ export class ViewerElement extends HTMLElement {
   private openReplay(): void {
     loadReplay().then(
       (replay) => this.isConnected && this.open(replay),
-      () => this.viewer ?? this.fail("The player's file replay.js could not be loaded."),
+      () => {
+        const why = "The player's file replay.js could not be loaded.";
+        if (this.viewer) toastIn(this.find(".toast"))(why);
+        else this.fail(why);
+      },
     );
   }
 

@@ -193,11 +193,16 @@ test("a removal is told truly and can be undone, and a lock leaves newcomers to 
   await dee.getByText("This call is locked").waitFor();
   await pressOn(guide, "Cyril", "Decline");
   await cy.getByText("You were not let in").waitFor();
+  await cy.reload();
+  await cy.getByText("You were not let in").waitFor();
   await pressOn(guide, "Cyril", "Let back in");
   await settled(cy);
   expect(await dee.evaluate(() => viewer.status)).toBe("locked");
   await guide.getByRole("button", { name: "Locked" }).click();
   await settled(dee);
+  await pressOn(guide, "Cyril", "Remove");
+  await guide.getByText("Only remove").click();
+  await cy.getByText("The guide has removed you").waitFor();
 });
 
 test("in a large call the guide finds any seat, by paging or by name or number", async () => {

@@ -281,3 +281,9 @@ test("a double click makes one link, and each question says what a deletion take
   expect(await pressAndAnswer(owner, "Delete", "dismiss")).toContain(`${began} · 0:`);
   expect(made.length).toBe(1);
 });
+
+test("the owner and the guide are told of a stream that arrives too slowly", async () => {
+  const { owner, guide } = await openCall();
+  await site.push(owner, "RTMP", SOURCE.replace("-re ", "-readrate 0.5 "), { stdio: "ignore" });
+  for (const it of [owner, guide]) await it.getByText("the picture falls behind").waitFor();
+});

@@ -78,3 +78,26 @@ test("a tap on a faded time line only brings it back, and the next one seeks", a
   await page.touchscreen.tap(x + 150, y + 15);
   await page.waitForFunction("seeks > 0");
 });
+
+test("at the last saved frame it says that it waits for the camera, and then that the recording is over", async () => {
+  const camera = cluster.publish("yard", ...SMALL, "--record");
+  const page = await join("name=Ann", false, "yard");
+  await goBack(page);
+  camera.signal("SIGSTOP");
+  const hold = page.locator(".hold");
+  await hold
+    .getByText("Waiting for the camera")
+    .waitFor()
+    .finally(() => camera.signal("SIGCONT"));
+  await camera.stop();
+  await hold.getByText("The recording ends here").waitFor();
+});
+
+test("it says so if what plays recordings cannot be loaded", async () => {
+  const page = await join("name=Ann");
+  await page.route("**/replay.js*", (it) => it.abort());
+  await stopTimers(page);
+  await page.locator("canvas").press("b");
+  await page.getByText("replay.js could not be loaded").waitFor();
+  expect(await page.evaluate(() => viewer.status)).toBe("live");
+});

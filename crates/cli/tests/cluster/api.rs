@@ -139,10 +139,14 @@ impl Service {
     }
 
     fn ingest_with(&self, name: &str, more: &str) -> Ingest {
+        self.ingest_at("0", name, more)
+    }
+
+    fn ingest_at(&self, port: &str, name: &str, more: &str) -> Ingest {
         let (keys, spool) =
             (self.cluster.plan().keys_file().unwrap(), self.etcd.folder.path().join(name));
         let process = Process::start(&format!(
-            "ingest --rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port 0 --keep-size --keys {} \
+            "ingest --rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port {port} --keep-size --keys {} \
              --spool {} --relay {} --etcd {} {} {more}",
             keys.display(),
             spool.display(),

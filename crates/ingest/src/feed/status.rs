@@ -1,6 +1,6 @@
 //! What a call's status says of its input: its pictures, its losses, its jumps and how far behind it is.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use panorelay_media::{Fisheye, Input, JumpLog, Losses, Size, Source};
 use panorelay_proto::call::CallName;
@@ -10,6 +10,10 @@ use crate::status::CallState;
 
 /// How many jumps of timestamps the status lists.
 const LISTED_JUMPS: usize = 8;
+/// A stream's speed is measured over this long, which evens out its keyframes.
+const PACE_WINDOW: Duration = Duration::from_secs(5);
+/// A stream that arrives more slowly than this share of real time is falling behind.
+const SLOW_SPEED: f64 = 0.85;
 
 /// What has been said of one take.
 #[derive(Default)]
@@ -20,6 +24,30 @@ pub struct FeedStatus {
     losses: Option<(Instant, Losses)>,
     played_s: f64,
     jumps: JumpLog,
+    pace: Pace,
+}
+
+/// How fast a stream arrives. What a thin link holds back waits at the camera, where nothing else shows it.
+#[derive(Default)]
+struct Pace {
+    /// When the present window began, and how many seconds of the stream had arrived.
+    start: Option<(Instant, f64)>,
+    was_slow: bool,
+    /// Its share of real time, if two windows in a row were slow. One outage slows only one.
+    slowed_to: Option<f64>,
+}
+
+impl Pace {
+    fn note(&mut self, now: Instant, arrived_s: f64) -> Option<f64> {
+        let (began, before_s) = *self.start.get_or_insert((now, arrived_s));
+        if now - began >= PACE_WINDOW {
+            let speed = (arrived_s - before_s).max(0.0) / (now - began).as_secs_f64();
+            let is_slow = speed < SLOW_SPEED;
+            self.slowed_to = (is_slow && self.was_slow).then_some(speed);
+            (self.start, self.was_slow) = (Some((now, arrived_s)), is_slow);
+        }
+        self.slowed_to
+    }
 }
 
 impl FeedStatus {
@@ -37,7 +65,11 @@ impl FeedStatus {
         if self.picture.replace(picture) != Some(picture) {
             registry.set_picture(call, picture.0, picture.1);
         }
-        registry.update(call, |status| status.behind_s = (input.behind_s() * 10.0).round() / 10.0);
+        let behind_s = input.behind_s();
+        let slowed_to = self.pace.note(Instant::now(), self.played_s + behind_s);
+        registry.update(call, |status| {
+            (status.behind_s, status.slowed_to) = ((behind_s * 10.0).round() / 10.0, slowed_to);
+        });
         for &jump in input.origin().iter().flat_map(|origin| &origin.jumps) {
             let listed = self.jumps.jumps().len();
             if self.jumps.add(self.played_s, jump) {
@@ -87,5 +119,19 @@ impl FeedStatus {
             status.problem = Some(problem.clone());
         });
         Some(problem)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thin_link_is_told_while_it_lasts_and_one_outage_is_not() {
+        let (start, mut pace) = (Instant::now(), Pace::default());
+        let mut note = |(at_s, arrived_s)| pace.note(start + Duration::from_secs(at_s), arrived_s);
+        assert_eq!([(0, 0.0), (5, 5.0), (40, 6.0), (45, 11.0)].map(&mut note), [None; 4]);
+        let thin = [(50, 13.5), (55, 16.0), (56, 17.0), (60, 21.0)].map(note);
+        assert_eq!(thin, [None, Some(0.5), Some(0.5), None]);
     }
 }

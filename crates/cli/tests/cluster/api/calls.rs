@@ -191,3 +191,26 @@ fn relays_behind_nat_send_only_their_clients_to_the_public_address() {
     let _camera = service.publish("site", "");
     eventually("the camera is sent there", is_dialled);
 }
+
+#[test]
+fn a_crashed_ingest_is_no_problem_once_it_is_back() {
+    let service = Service::new();
+    let call = service.ask(0, "POST calls", json!({ "title": "Site" }));
+    let ingest = service.ingest_with("a", "--cores 8");
+    let status = || service.ask(1, "GET calls/site", NONE)["camera"].clone();
+    let push = || camera(PATTERN, &ingest.url("rtmp", text(&call["stream_key"])));
+    let mut pushing = push();
+    eventually("the camera is live", || {
+        if !pushing.is_running() {
+            pushing = push();
+        }
+        status()["state"] == "live"
+    });
+    let (address, mut process) = (ingest.address("http"), ingest.process);
+    process.signal(Signal::KILL);
+    assert!(!process.succeeds());
+    assert!(text(&status()["problem"]).contains("does not answer"));
+    let _again = service.ingest_at(address.split_once(':').unwrap().1, "a", "--cores 8");
+    eventually("the problem is gone", || status()["problem"].is_null());
+    assert_eq!(status()["state"], "ended");
+}

@@ -355,3 +355,18 @@ fn a_guide_who_replaces_the_link_without_end_leaves_the_owner_room_to_revoke_it(
     assert_eq!(server.request(&server.token, "POST", "/api/calls/site/revoke", &body).0, 204);
     assert!(!admits(folder.path(), guide));
 }
+
+#[test]
+fn an_expired_call_gets_no_new_link() {
+    let folder = TempDir::new().unwrap();
+    let (folder, key) = (folder.path(), Keys::generate());
+    let token = Keys::parse(&key).unwrap().issue_link(&"site".parse().unwrap(), Right::Guide, 2);
+    let calls = json!({ "site": { "title": "Site", "record": true, "created_s": 1, "expires_s": 2,
+        "viewer_token": token, "guide_token": token, "former_tokens": [], "deleted": false } });
+    fs::create_dir(folder.join("data")).unwrap();
+    fs::write(folder.join("data/calls.json"), calls.to_string()).unwrap();
+    write_keys(folder, &key);
+    let server = start(folder);
+    let path = "/api/calls/site/replace-link";
+    assert_eq!(server.request(&server.token, "POST", path, &Value::Null).0, 409);
+}
