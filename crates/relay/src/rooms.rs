@@ -84,6 +84,7 @@ impl Shard {
         sessions.sort_by_key(|(_, it)| (it.credentials.seat(), it.active_feed(now).is_none()));
         sessions.dedup_by_key(|(_, it)| it.credentials.seat());
         let room = self.viewers.by_call.get(call).map(|it| &it.room);
+        let has_ended = self.viewers.by_call.get(call).is_some_and(|it| it.has_ended());
         let describe = |(&conn, session): (&ConnId, &ViewerSession)| {
             let id = session.credentials.seat();
             let presence = room.and_then(|it| it.presence(conn)).or(session.newcomer.as_deref());
@@ -97,7 +98,7 @@ impl Shard {
                 },
                 viewer: self.state.config.authority.viewer(session.credentials.token()),
                 role: session.credentials.role(),
-                is_fed: session.active_feed(now).is_some(),
+                is_fed: session.active_feed(now).is_some() && !has_ended,
             }
         };
         sessions.into_iter().take(limit).map(|(conn, session)| describe((conn, session))).collect()
