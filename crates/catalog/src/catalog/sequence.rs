@@ -123,6 +123,9 @@ impl Catalog {
             self.registration.redo_partial_report();
         }
         self.scan.is_partial |= inventory.hides_takes();
+        if self.scan.has_entered_new_takes() && !self.writer.is_scanning() {
+            self.registration.set_entered();
+        }
         let delays_reads =
             self.registration.owes_report() || self.registration.may_have_unlisted_takes();
         let pace = match delays_reads || is_closed {
@@ -134,9 +137,6 @@ impl Catalog {
             self.registration.finish_report(inventory);
         }
         self.registration.set_checked(self.scan.has_checked());
-        if self.scan.has_entered_new_takes() && !self.writer.is_scanning() {
-            self.registration.set_entered();
-        }
         if !self.registration.may_have_unlisted_takes() {
             let fingerprint = inventory.fingerprint();
             self.view.memory.fingerprint = fingerprint.whole();

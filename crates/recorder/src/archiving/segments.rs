@@ -62,9 +62,9 @@ pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet, is_full: bool) -> 
         // Whole stretches, so that each object is read back once.
         let (ahead, round_down) =
             (take.archived_ahead(), |end: Frame| end - end % stretch_frames(manifest));
-        // A full disk would refuse the backlog for ever. The camera has the chains that later gaps need.
+        // A full disk would refuse the backlog for ever. The camera has all that later gaps need.
         let ahead = match is_full && take.has_backlog() {
-            true => frames.since(manifest.settled).common(&manifest.saved),
+            true => frames.since(manifest.settled),
             false => frames.common(&ahead.before(round_down(ahead.end()))),
         };
         frames = frames.before(round_down(end)).union(&ahead);

@@ -101,7 +101,7 @@ fn a_crash_just_after_a_take_began_holds_up_no_read_for_a_whole_scan() {
     site.start(0);
     let crashed_at = site.now;
     assert!(!site.listing().may_hide_takes());
-    assert!((site.now - crashed_at).as_secs() < 1.5, "{:?}", site.now - crashed_at);
+    assert!((site.now - crashed_at).as_secs() < 0.5, "{:?}", site.now - crashed_at);
 }
 
 #[test]

@@ -192,7 +192,9 @@ impl Store {
     /// Notes in the index whether the disk is too full for another call. The last of its room is
     /// for the takes that are running.
     pub(super) fn review_room(&mut self) {
-        let has_room = self.has_room(RESERVE_BYTES.min(self.limit_bytes / 10));
+        let spare_bytes = self.free_bytes().unwrap_or(0).saturating_sub(RESERVE_BYTES);
+        let size_bytes = self.limit_bytes.min(self.used_bytes.saturating_add(spare_bytes));
+        let has_room = self.has_room(RESERVE_BYTES.min(size_bytes / 10));
         self.index.is_full.store(has_room.is_ok_and(|it| !it), Ordering::Relaxed);
         self.free_bytes = None;
     }
