@@ -98,6 +98,15 @@ fn viewers_cross_a_cut_between_the_relays_of_two_regions_and_come_back() {
 }
 
 #[test]
+#[should_panic(expected = "newcomers stay dark")]
+fn known_issue_newcomers_in_a_region_that_is_cut_off_wait_for_a_camera_that_is_live() {
+    let cut = (Target::Region(1), Ailment::CutFromOtherRegions, 60.0);
+    let calls = call(24).replace("join_over_s = 2", "join_over_s = 12");
+    let outcome = run(&format!("{REGIONS}{calls}"), &[cut]);
+    assert!(outcome.viewers.iter().all(|it| !it.shown.is_empty()), "newcomers stay dark");
+}
+
+#[test]
 fn cameras_that_begin_together_stay_in_the_region_that_they_dial() {
     let text = "name = 'survival'\nwarmup_s = 0\nduration_s = 3
         cluster = { relays = 8, regions = 2, threads = 1, region_rtt_ms = 2 }

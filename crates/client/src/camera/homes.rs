@@ -29,12 +29,12 @@ impl Camera {
         let is_vacant = |&index: &usize| have_failed || !self.homes.get(index).is_some_and(is_kept);
         let free = (self.homes.len() < 2).then_some(self.homes.len());
         let index = same.or(free).or([1, 0].into_iter().find(is_vacant));
-        let spreads = || {
-            (!partitioned && self.search.spreads_homes(now, &self.homes, endpoint.relay))
+        let vacancy = index.filter(is_vacant);
+        let improves = || {
+            (!partitioned && self.search.improves_homes(now, &mut self.homes, endpoint.relay))
                 .then_some(1)
         };
-        let vacancy = index.filter(is_vacant);
-        let Some(index) = vacancy.or_else(spreads) else {
+        let Some(index) = vacancy.or_else(improves) else {
             return net.close(conn);
         };
         // A home that is only leaving has the base, and one that has just fallen silent may be dead.

@@ -268,6 +268,9 @@ impl CallRouter {
         let may_wait = cx.now - request.since < params().dial_wait;
         if self.admissions.load_table.is_crowded(&homes.take, &request.applicant.region) {
             self.widen(params().crowded_width, cx);
+            if self.awaits_region(request, cx) {
+                return None;
+            }
         }
         // At the start of a call the camera names its second home a moment after its first.
         let half_named =
@@ -296,6 +299,27 @@ impl CallRouter {
             self.admissions.refused_at = Some(cx.now);
         }
         Some(endpoints)
+    }
+
+    /// Asks more relays of a newcomer's region, if that is another. Returns whether they may yet answer.
+    /// Until it has viewers, only the relay that the newcomer dialled is known there, which may be draining.
+    fn awaits_region(&mut self, request: &Request, cx: &mut Context<'_>) -> bool {
+        let region = &request.applicant.region;
+        if !request.applicant.newcomer || *region == cx.shard.config.member.region {
+            return false;
+        }
+        let is_sought = self.admissions.widths(cx.now).any(|(it, _)| it == region);
+        self.admissions.awaited_regions.insert(region.clone(), cx.now);
+        if !is_sought {
+            self.reconcile(cx);
+        }
+        let is_unheard = |relay| {
+            cx.shard.member(relay).is_some_and(|it| it.region == *region && !it.draining)
+                && !self.call.links.is_alive(cx.now, relay)
+        };
+        !self.admissions.load_table.regions().contains(region.as_str())
+            && cx.now - request.since < params().answer_timeout - params().dial_wait
+            && self.call.links.open.values().map(|link| link.relay).any(is_unheard)
     }
 
     /// A well-placed relay for a viewer that has a badly placed one. Only a home knows enough loads.

@@ -8,7 +8,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Rate;
 
-use crate::calls::running;
+use crate::calls::{ingest, running};
 use crate::world::{World, take};
 
 /// So many equal relays, the best for the call first.
@@ -101,5 +101,90 @@ fn a_larger_take_is_refused_only_if_its_base_would_not_reach_those_who_are_watch
             assert_eq!(take, TakeId(shown));
             assert!(viewer.longest_gap.max(world.now() - at).as_ms() <= 500.0);
         }
+    }
+}
+
+const NEAR: [RelayId; 3] = [RelayId(0), RelayId(1), RelayId(2)];
+
+fn near_homes(world: &World) -> usize {
+    let hall = world.hall();
+    let mut named =
+        hall.iter().filter(|(_, call)| call.camera).map(|(_, it)| [it.ingest, it.second]);
+    named.next().into_iter().flatten().flatten().filter(|home| NEAR.contains(home)).count()
+}
+
+fn filming_near() -> (World, usize) {
+    let mut world = with_region(6, &NEAR);
+    let camera = world.add_camera(0, take(1));
+    world.run(3000);
+    assert_eq!(near_homes(&world), 2);
+    (world, camera)
+}
+
+#[test]
+fn a_camera_never_leaves_its_region_for_an_outage_of_its_own() {
+    for outage_ms in (35_000..36_500).step_by(130) {
+        let (mut world, camera) = filming_near();
+        (world.wires.far.node, world.wires.far.is_cut) = (Some(camera), true);
+        world.run(outage_ms);
+        world.wires.far.is_cut = false;
+        for _ in 0..50 {
+            world.run(100);
+            let mut named = world.hall().into_iter().flat_map(|(_, it)| [it.ingest, it.second]);
+            assert!(named.all(|it| it.is_none_or(|it| NEAR.contains(&it))), "after {outage_ms} ms");
+        }
+        assert_eq!(near_homes(&world), 2, "after {outage_ms} ms");
+    }
+}
+
+#[test]
+fn a_camera_returns_to_its_region_when_that_is_back() {
+    let (mut world, _) = filming_near();
+    NEAR.into_iter().for_each(|relay| world.kill(relay));
+    world.run(5000);
+    assert_eq!((homes(&world), near_homes(&world)), (2, 0));
+    world.add_viewer(3);
+    world.run(2000);
+    let list = world.members.clone().into();
+    NEAR.into_iter().for_each(|relay| world.start(relay, &list));
+    world.run(15_000);
+    assert_eq!(near_homes(&world), 2);
+    world.assert_all_well(500);
+}
+
+#[test]
+fn the_first_viewer_of_a_region_stays_there_though_it_dials_a_draining_relay() {
+    let all = ranking(9);
+    let own = &all[6..];
+    for &entry in own {
+        let mut world = with_region(9, own);
+        let entries = vec![world.members[entry.0 as usize].endpoint(0).address];
+        world.add_camera(all[0].0 as usize, take(1));
+        world.run(5000);
+        assert!(!own.contains(&ingest(&world)));
+        world.each_shard(entry, |now, shard, net| shard.drain(now, net));
+        world.add_viewer_with(0, |it| panorelay_client::viewer::Config { entries, ..it });
+        world.run(3000);
+        let edges = world.hall().into_iter().filter(|(_, call)| call.viewers > 0);
+        assert_eq!(Vec::from_iter(edges.map(|(edge, _)| own.contains(&edge))), [true]);
+        world.assert_all_well(500);
+    }
+}
+
+#[test]
+fn a_camera_replaces_a_home_that_is_cut_off_from_only_the_other() {
+    for (is_down_cut, is_up_cut) in [(true, true), (true, false), (false, true)] {
+        let mut world = running(4, 1000.0, 4);
+        let first = ingest(&world);
+        let second = world.hall().iter().find_map(|(_, call)| call.second).unwrap();
+        world.is_cut = Box::new(move |from, to| {
+            (is_down_cut && (from, to) == (first, second))
+                || (is_up_cut && (from, to) == (second, first))
+        });
+        world.run(8000);
+        let is_old = |relay: &RelayId| [first, second].contains(relay);
+        let kept = world.hall().iter().filter(|(relay, it)| it.camera && is_old(relay)).count();
+        assert_eq!((homes(&world), kept), (2, 1), "down {is_down_cut}, up {is_up_cut}");
+        world.assert_all_well(500);
     }
 }

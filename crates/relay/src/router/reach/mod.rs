@@ -21,12 +21,14 @@ pub(super) struct Reach {
     was_partitioned: bool,
     /// Whether neither home answered, at the last tick.
     misses_homes: bool,
+    /// Since when it has been a home that misses the other.
+    apart_since: Option<Time>,
 }
 
 impl Reach {
     pub fn new(now: Time) -> Self {
         let (absence, partition) = (Absence::new(now), PartitionDetector::default());
-        Self { absence, partition, was_partitioned: false, misses_homes: false }
+        Self { absence, partition, was_partitioned: false, misses_homes: false, apart_since: None }
     }
 
     /// Notes that another relay has answered.
@@ -74,6 +76,19 @@ impl Reach {
         }
     }
 
+    /// Whether the camera should replace this home, because no tiles can pass between it and the other.
+    /// The second goes first. The ingest follows only if that has not helped, as when the cut is one-way.
+    fn should_make_way(&mut self, call: &Call, cx: &Context<'_>) -> bool {
+        let mut homes = call.homes.iter().flat_map(|homes| homes.relays());
+        // Where more relays are cut off, a home on each side carries the base and the decisions to both.
+        let is_apart = call.is_home(cx)
+            && homes.any(|home| home != cx.shard.id() && call.links.is_missing(cx.now, home))
+            && call.links.lost(cx.now).len() <= 1;
+        self.apart_since = self.apart_since.or(Some(cx.now)).filter(|_| is_apart);
+        let patience = params().suspect_after * if call.is_ingest(cx) { 4.0 } else { 1.0 };
+        self.apart_since.is_some_and(|since| cx.now - since >= patience)
+    }
+
     /// Tells the cameras and the operator whether it is partitioned, if that has changed.
     pub fn report_partition(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         let partitioned = self.is_partitioned(cx);
@@ -81,6 +96,7 @@ impl Reach {
             let kind = if partitioned { EventKind::Partitioned } else { EventKind::Rejoined };
             cx.shard.events.push(RelayEvent::of_call(kind, &call.name, None));
         }
+        let partitioned = self.should_make_way(call, cx) || partitioned;
         call.sources
             .iter_mut()
             .for_each(|(&conn, source)| source.send_partitioned(conn, partitioned, cx));

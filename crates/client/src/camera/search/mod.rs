@@ -1,5 +1,8 @@
 //! A camera's search for homes, among candidates of which some may be dead.
 
+mod moves;
+mod region;
+
 use std::collections::BTreeMap;
 
 use panorelay_proto::access::Ticket;
@@ -8,6 +11,7 @@ use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Hello, Message, Reason, Refusal};
 
+use self::region::Region;
 use super::backoff::Backoff;
 use super::home::Home;
 use super::interface::Config;
@@ -30,16 +34,19 @@ pub(super) struct Search {
     dialer: Dialer,
     candidates: Vec<Endpoint>,
     zones: Zones,
-    /// When it was first given candidates.
+    region: Region,
+    /// Whether even another region has left a dial unanswered, so that its own uplink seems to be out.
+    is_uplink_out: bool,
+    /// When it was first given candidates, or its uplink came back.
     began: Option<Time>,
     /// Whether a relay has put it off since then, as one does when many cameras begin together.
     was_put_off: bool,
     attempts: Vec<Attempt>,
     /// When each relay was last left for holding up the call or its recording.
     blamed: BTreeMap<RelayId, Time>,
-    /// Spaces the moves of a sound home into another zone, and the earliest that one is next tried.
-    spreads: Backoff,
-    spread_at: Time,
+    /// Spaces the moves of a sound home to a better place, and the earliest that one is next tried.
+    moves: Backoff,
+    move_at: Time,
     tried: BTreeMap<RelayId, Time>,
     /// Whether the take has had a home, after which even a full relay must take it.
     is_running: bool,
@@ -91,8 +98,10 @@ impl Search {
             zones: Zones::default(),
             attempts: Vec::new(),
             blamed: BTreeMap::new(),
-            spreads: Backoff::default(),
-            spread_at: now,
+            region: Region::default(),
+            is_uplink_out: false,
+            moves: Backoff::default(),
+            move_at: now,
             tried: BTreeMap::new(),
             began: None,
             was_put_off: false,
@@ -115,6 +124,8 @@ impl Search {
         self.began.get_or_insert(now);
         self.tried.retain(|&relay, _| endpoints.iter().any(|endpoint| endpoint.relay == relay));
         self.blamed.retain(|relay, _| self.tried.contains_key(relay));
+        let (near, far) = endpoints.split_at(zones.len().min(endpoints.len()));
+        self.region.learn(near, far);
         self.zones = Zones::new(endpoints.iter().map(|endpoint| endpoint.relay).zip(zones));
         let address = self.dialer.address(conn);
         // At an address that shards share, any of them may have answered.
@@ -172,39 +183,6 @@ impl Search {
         self.blamed.insert(relay, now);
     }
 
-    /// Whether a relay should take the place of the sound second home, which is in the ingest's zone.
-    pub fn spreads_homes(&mut self, now: Time, homes: &[Home], relay: RelayId) -> bool {
-        let does_spread = self.would_spread(homes, relay)
-            && self.spreads.allows(now, params().candidates_timeout, params().max_move_backoff);
-        self.spread_at = self.spread_at.max(self.spreads.next().unwrap_or(now));
-        does_spread
-    }
-
-    fn would_spread(&self, homes: &[Home], relay: RelayId) -> bool {
-        let [ingest, second] = homes else { return false };
-        self.zones.are_together(ingest.endpoint.relay, second.endpoint.relay)
-            && self.zones.are_apart(ingest.endpoint.relay, relay)
-    }
-
-    /// Tries the candidates of other zones in turn, while both homes are in one.
-    fn seek_other_zone(&mut self, now: Time, homes: &[Home], spare: Rate, net: &mut dyn Net) {
-        let is_fit = |endpoint: &&Endpoint| {
-            let blamed = self.blamed.get(&endpoint.relay);
-            self.would_spread(homes, endpoint.relay)
-                && blamed.is_none_or(|&at| now - at > params().max_move_backoff)
-                && self.attempts.iter().all(|attempt| attempt.endpoint.relay != endpoint.relay)
-        };
-        let next = self.candidates.iter().filter(is_fit).min_by_key(|it| self.tried.get(&it.relay));
-        if let Some(endpoint) = next.filter(|_| now >= self.spread_at).cloned() {
-            // This may go on for hours, so it takes as little of a thin uplink as the recorders do.
-            let share = params().recorder_share / params().dial_share;
-            self.spread_at =
-                now + (spare * share).time_for(DIAL_BYTES).max(params().retry_interval);
-            self.tried.insert(endpoint.relay, now);
-            self.attempts.push(Attempt::new(now, net.dial_endpoint(&endpoint), endpoint));
-        }
-    }
-
     /// Tries candidates until, with those of `homes` that are healthy, there may be two. A take that
     /// is `running` goes even to a busy relay. Handshakes take no more of the uplink than is `spare`.
     /// If the homes `have_failed`, none counts as healthy.
@@ -222,18 +200,25 @@ impl Search {
             homes.iter().for_each(|home| self.pass_over(now, home.endpoint.relay));
         }
         let healthy = homes.iter().filter(|home| home.is_healthy(now) && !have_failed).count();
+        let is_cut_off = have_failed || !homes.iter().any(|home| home.is_reachable(now));
+        let known = || self.candidates.iter().chain(homes.iter().map(|home| &home.endpoint));
+        self.region.retain(|relay| known().any(|it| it.relay == relay));
+        if !is_cut_off {
+            self.on_answer(now, net);
+        }
         for attempt in std::mem::take(&mut self.attempts) {
-            let is_of_use = healthy < 2 || self.would_spread(homes, attempt.endpoint.relay);
+            let is_of_use = healthy < 2 || self.worse_home(homes, attempt.endpoint.relay).is_some();
             if is_of_use && now - attempt.since <= params().attempt_timeout {
                 self.attempts.push(attempt);
             } else {
+                let is_far = !self.zones.is_near(attempt.endpoint.relay);
+                self.is_uplink_out |= is_cut_off && is_far && !attempt.is_open;
                 net.close(attempt.conn);
             }
         }
         if healthy == 2 && spare > Rate::ZERO {
-            self.seek_other_zone(now, homes, spare, net);
+            self.seek_better(now, homes, spare, net);
         }
-        let is_cut_off = have_failed || !homes.iter().any(|home| home.is_reachable(now));
         // A home that has fallen silent alone is most likely dead, so another is tried beside it.
         let is_doubtful = |endpoint: &Endpoint| {
             !is_cut_off && homes.iter().any(|home| home.endpoint.relay == endpoint.relay)
@@ -273,6 +258,9 @@ impl Search {
         event: &Event<'_>,
         net: &mut dyn Net,
     ) -> Option<Found> {
+        if matches!(event, Event::Opened) {
+            self.on_answer(now, net);
+        }
         let attempt = self.attempts.iter().position(|attempt| attempt.conn == conn);
         match (event, attempt) {
             (Event::Opened, Some(index)) => {
@@ -332,6 +320,16 @@ impl Search {
         self.showing.take().into_iter().for_each(|conn| net.close(conn));
         self.attempts.drain(..).for_each(|attempt| net.close(attempt.conn));
         self.dialer.shut(net);
+    }
+
+    /// Begins anew in its region if the uplink was out. Which relay answers first is then mere chance.
+    fn on_answer(&mut self, now: Time, net: &mut dyn Net) {
+        if std::mem::take(&mut self.is_uplink_out) {
+            (self.began, self.was_put_off) = (Some(now), false);
+            self.tried.clear();
+            let is_far = |it: &mut Attempt| !self.zones.is_near(it.endpoint.relay);
+            self.attempts.extract_if(.., is_far).for_each(|far| net.close(far.conn));
+        }
     }
 
     /// Whether other regions may be tried. A take and its recording stay where they begin, so its own
