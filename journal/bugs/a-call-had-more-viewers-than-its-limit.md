@@ -11,3 +11,5 @@ A viewer who returns after its place was given away is put out by the ingest's v
 Keeping its place for as long as its ticket is good would let one closed laptop block a place for a whole take.
 
 **Test.** `those_who_take_no_video_count_towards_the_limit`, `one_who_returns_does_not_exceed_the_limit` and the three after it, in `crates/relay/tests/cluster/orders.rs`.
+
+**Cost.** Seat reports say who is a guide, in calls with a limit. At first they did in all calls, and with those few bytes more the trial `chaos --replay 20000088` froze a viewer, as it does at 1d990442. Leaving them out does not mend the cause of that freeze.

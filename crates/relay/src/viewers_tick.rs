@@ -294,7 +294,8 @@ fn settle_seats(
     if subscribers.room.decided.clock.is_none() && !subscribers.conns.is_empty() {
         return;
     }
-    let (changes, absent) = subscribers.leases.settle(cx.now, cx.shard.config.shard);
+    let has_limit = cx.shard.config.authority.max_viewers(call).is_some();
+    let (changes, absent) = subscribers.leases.settle(cx.now, cx.shard.config.shard, has_limit);
     if !changes.is_empty() {
         cx.shard.post_to_router(call, ShardMessage::Seats(call.clone(), changes));
     }

@@ -20,7 +20,7 @@ struct LocalSeat {
     /// The greatest use of its connections that have been counted in this tick.
     counted: SeatUse,
     /// What the router was last told, unless its name has changed since.
-    told: Option<(SeatUse, bool)>,
+    told: Option<(SeatUse, bool, bool)>,
     passes_lock: bool,
     is_guide: bool,
     name: String,
@@ -98,7 +98,8 @@ impl Leases {
     }
 
     /// Ends the tick of a `shard`. Returns what has changed, and for how many absent viewers room is kept.
-    pub fn settle(&mut self, now: Time, shard: usize) -> (Vec<SeatChange>, u32) {
+    /// Homes need to know who is a guide only if the call `has_limit`.
+    pub fn settle(&mut self, now: Time, shard: usize, has_limit: bool) -> (Vec<SeatChange>, u32) {
         let (mut changes, mut absent) = (Vec::new(), 0);
         self.0.retain(|&id, seat| {
             let mut usage = std::mem::take(&mut seat.counted);
@@ -112,8 +113,10 @@ impl Leases {
                 };
                 absent += 1;
             }
-            let LocalSeat { has_lease, passes_lock, is_guide, .. } = *seat;
-            if seat.told.replace((usage, has_lease)) != Some((usage, has_lease)) {
+            let LocalSeat { has_lease, passes_lock, .. } = *seat;
+            let is_guide = seat.is_guide && has_limit;
+            let state = (usage, has_lease, is_guide);
+            if seat.told.replace(state) != Some(state) {
                 let name = seat.name.clone();
                 changes.push(SeatChange {
                     seat: id,
