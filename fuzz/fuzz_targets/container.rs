@@ -88,7 +88,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Splice>, Vec<Run>)| {
         window.span_s();
         let last = window.times(Kind::Picture).next_back();
         if let Some(last) = last {
-            window.replay().inspect(|(start, _)| _ = container.needs_no_parser(start));
+            window.replay();
             window.forget_before(last);
         }
     });

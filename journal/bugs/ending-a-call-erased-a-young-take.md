@@ -6,4 +6,4 @@ An independent test of the camera's side found it (camera-21). 206 frames were e
 
 **Fix.** Only that of a first take does, and never the end of a call.
 
-**Test.** The suites have none yet.
+**Test.** `a_refusal_drops_the_frames_only_of_a_first_take_whose_token_is_wrong`

@@ -145,7 +145,8 @@ fn take_id(registry: &Registry, call: &CallName, stream: &Stream, last: Option<T
     let next = last.map(|TakeId(id)| TakeId(id + 1));
     // The camera may be live elsewhere by now, and a later take would put it out.
     next.filter(|_| is_rest).unwrap_or_else(|| {
-        stream.closer.sent_until_ms().map_or_else(new_take_id, TakeId).max(next.unwrap_or_default())
+        let heard_ms = || new_take_id().0.saturating_sub(stream.closer.silent_ms());
+        TakeId(stream.closer.sent_until_ms().unwrap_or_else(heard_ms)).max(next.unwrap_or_default())
     })
 }
 

@@ -1,7 +1,7 @@
 //! What both ends of a camera's connection know of it.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -19,6 +19,7 @@ struct Progress {
     written_bytes: u64,
     /// How long after its start the last of them came.
     written_after: Duration,
+    written_at: Option<Instant>,
     moved_ms: Option<u64>,
     /// Whether a call of this process has cores for it.
     is_accepted: bool,
@@ -40,7 +41,12 @@ impl Closer {
     pub fn note_written(&self, bytes: usize, after: Duration) {
         let mut progress = self.progress.lock();
         progress.written_bytes += bytes as u64;
-        progress.written_after = after;
+        (progress.written_after, progress.written_at) = (after, Some(Instant::now()));
+    }
+
+    /// For how many milliseconds it has brought nothing.
+    pub fn silent_ms(&self) -> u64 {
+        self.progress.lock().written_at.map_or(0, |at| at.elapsed().as_millis() as u64)
     }
 
     /// Notes [when it lost its last tiler](crate::connection::Offer::moved_ms).

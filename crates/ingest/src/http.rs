@@ -30,6 +30,7 @@ pub async fn serve(listener: TcpListener, registry: Arc<Registry>) {
     let private = probes
         .clone()
         .route(link::PATH, get(link::accept))
+        .route(link::HOLD_PATH, get(link::accept_hold))
         .route("/status", get(async |it: Shared, headers| status(&it, &headers).map(Json)))
         .route("/metrics", get(async |it: Shared, headers| status(&it, &headers).map(metrics)));
     let identity = registry.config.identity.clone();

@@ -38,6 +38,8 @@ pub struct Lineage {
     provenance: Option<Provenance>,
     /// What is added to this tiler's times to make the whole stream's.
     shift_s: OnceLock<f64>,
+    /// Whether a process that has crashed had made frames of it.
+    pub(crate) is_resumed: bool,
 }
 
 impl Default for Lineage {
@@ -57,7 +59,14 @@ impl fmt::Debug for Lineage {
 impl Lineage {
     pub(crate) fn with_seed(seed: [u8; 32]) -> Self {
         let key = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any seed is a key");
-        Self { seed, key, takes: Mutex::default(), provenance: None, shift_s: OnceLock::new() }
+        Self {
+            seed,
+            key,
+            takes: Mutex::default(),
+            provenance: None,
+            shift_s: OnceLock::new(),
+            is_resumed: false,
+        }
     }
 
     /// That of a stream which has yet to be [aligned](Self::align).
@@ -67,7 +76,7 @@ impl Lineage {
 
     /// That of a stream of which a process that has crashed had made frames.
     pub(crate) fn resumed(seed: [u8; 32], shift_s: f64, provenance: Option<Provenance>) -> Self {
-        Self { provenance, shift_s: shift_s.into(), ..Self::with_seed(seed) }
+        Self { provenance, shift_s: shift_s.into(), is_resumed: true, ..Self::with_seed(seed) }
     }
 
     /// Takes this tiler's time of a keyframe. Only the first counts.

@@ -20,6 +20,11 @@ pub(crate) enum Note {
     Pause(f64),
     /// The voices that follow in this unit are so many seconds later than they say. Kind 5.
     VoicesLater(f64),
+    /// This frame was made of a stream's log, which a power cut may have left unaware of an earlier take's last
+    /// frames. So it may be a repeat. Kind 8.
+    Recovered,
+    /// This frame's picture was taken so many seconds after the frame's own time. Kind 9.
+    PictureLater(f64),
 }
 
 impl Note {
@@ -36,6 +41,8 @@ impl Note {
             }
             Self::Pause(seconds) => (4, seconds),
             Self::VoicesLater(seconds) => (5, seconds),
+            Self::Recovered => (8, 0.0),
+            Self::PictureLater(seconds) => (9, seconds),
         };
         unit.put_u16(VOICE_FLAG | (1 + TIME_BYTES) as u16);
         unit.put_u8(kind);
@@ -53,6 +60,8 @@ impl Note {
             4 => Some(Self::Pause(size_s)),
             5 => Some(Self::VoicesLater(size_s)),
             6 | 7 => jump(Reading::Scatter),
+            8 => Some(Self::Recovered),
+            9 => Some(Self::PictureLater(size_s)),
             _ => None,
         }
     }

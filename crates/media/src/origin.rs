@@ -10,7 +10,7 @@
 //!   bytes), and 20 ms of stereo Opus.
 //! - A *proof* is like late sound whose time is all ones, and then names [the stream's takes](crate::lineage).
 //!   After a stream's first take, each repeat and each frame with late sound has one. A stream that may move
-//!   to another tiler also has one in each second.
+//!   to another tiler, or is recovered from its log, also has one in each second.
 
 use std::sync::Arc;
 
@@ -37,6 +37,8 @@ pub struct Origin {
     pub stream: Arc<Lineage>,
     /// The frame's time in that stream.
     pub time_s: f64,
+    /// How much later than that its picture was taken. The two drift apart by up to most of a frame.
+    pub picture_offset_s: f64,
     /// Whether an earlier frame had this time. Viewers then hear its sound beside a still of the last picture.
     pub is_repeat: bool,
     /// Sound that earlier frames lack, each piece after its time.
@@ -50,6 +52,8 @@ pub struct Origin {
 pub(crate) struct Mark {
     pub stream: Name,
     pub time_s: f64,
+    /// The time of its picture, on which all takes of the stream agree.
+    pub picture_s: f64,
     pub is_repeat: bool,
 }
 
@@ -59,7 +63,10 @@ impl Mark {
         let stream = flagged(unit, VOICE_FLAG).find_map(|it| it.try_into().ok())?;
         let word =
             flagged(unit, VOICE_FLAG).find(|it| it.len() == TIME_BYTES)?.get_uint(TIME_BYTES);
-        Some(Self { stream, time_s: (word / 2) as f64 / 1e3, is_repeat: word % 2 == 1 })
+        let time_s = (word / 2) as f64 / 1e3;
+        let offset_s = |note| if let Note::PictureLater(it) = note { Some(it) } else { None };
+        let picture_s = time_s + Note::all(unit).find_map(offset_s).unwrap_or(0.0);
+        Some(Self { stream, time_s, picture_s, is_repeat: word % 2 == 1 })
     }
 }
 
@@ -118,12 +125,19 @@ impl Writer {
         self.frame_s = origin.time_s;
         let (second, shift_s) =
             ((origin.stream.name(), origin.time_s as i64), origin.stream.shift_s());
-        let is_proof_due = self.second.replace(second) != Some(second) && origin.stream.may_move();
+        let is_proof_due = self.second.replace(second) != Some(second)
+            && (origin.stream.may_move() || origin.stream.is_resumed);
         unit.put_u16(VOICE_FLAG | size_of::<Name>() as u16);
         unit.put_slice(&origin.stream.name());
         unit.put_u16(VOICE_FLAG | TIME_BYTES as u16);
         unit.put_uint(ms(origin.time_s + shift_s) << 1 | u64::from(origin.is_repeat), TIME_BYTES);
         origin.jumps.iter().for_each(|&jump| Note::Jump(jump).write(unit));
+        if origin.stream.is_resumed {
+            Note::Recovered.write(unit);
+        }
+        if origin.picture_offset_s.abs() > self.interval_s / 8.0 {
+            Note::PictureLater(origin.picture_offset_s).write(unit);
+        }
         let marked = unit.len();
         let own = Some((origin.time_s, unsent)).filter(|_| !unsent.is_empty() && !origin.is_repeat);
         let late = Vec::from_iter(origin.late_sound.iter().map(|it| (it.0, &it.1[..])).chain(own));

@@ -581,15 +581,19 @@ fn a_narrowed_call_keeps_its_width_and_its_cores_when_its_camera_connects_again(
         (ingest.url("rtmp", &cluster.key("first")), ingest.url("rtmp", &cluster.key("hall")));
     let _first = camera("color=gray:s=768x384:r=9", &first_url);
     ingest.saves_more("first");
-    let _second = camera(PATTERN, &url);
+    let second = camera(PATTERN, &url);
     ingest.saves_more("hall");
     let before = call(&ingest, "hall");
     assert!(before["width"].as_u64() < Some(768));
 
     let _smaller = camera("color=gray:s=384x192:r=5", &first_url);
     eventually("cores come free", || call(&ingest, "first")["width"] == 384);
+    // A connection that finds the last one far behind would begin a take of its own.
+    drop(second);
+    eventually("all is played", || call(&ingest, "hall")["state"] == "reconnecting");
     let _again = camera(PATTERN, &url);
-    eventually("it connects", || call(&ingest, "hall")["reconnects"] == 1);
+    eventually("it is back", || call(&ingest, "hall")["state"] == "live");
+    assert_eq!(call(&ingest, "hall")["reconnects"], 1);
     publishes_more(&ingest, "hall");
     let after = call(&ingest, "hall");
     assert_eq!((&after["width"], &after["cores"]), (&before["width"], &before["cores"]));

@@ -26,6 +26,8 @@ mod search;
 mod selector;
 mod sharing;
 mod spool;
+#[cfg(test)]
+mod tests;
 mod uplink;
 mod uploader;
 mod zones;

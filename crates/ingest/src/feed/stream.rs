@@ -211,8 +211,9 @@ impl Opening<'_> {
     /// Reserves cores for the size that pictures have turned out to have, or closes the connection.
     fn finish(mut self, opened: Result<(Input, f64), Failure>) -> Option<Stream> {
         let granted = opened.and_then(|(input, camera_fps)| {
-            // Its take would put out the camera that has the new key.
+            // Its take would put out the camera that has the new key, so it is recorded from the spool.
             if !self.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
+                input.log().inspect(|log| log.leave_rest());
                 return Err(("key", WITHDRAWN.into()));
             }
             let grant = self.reserve(input.size(), camera_fps, input.is_converted())?;

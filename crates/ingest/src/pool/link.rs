@@ -19,16 +19,23 @@ use panorelay_node::http::{Client, bearer};
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 
-use crate::connection::{self, Closer, Fit, Offer, REPLACED, Reader, Writer};
+use crate::connection::{self, Closer, DRAINING, Fit, Offer, REPLACED, Reader, Writer};
 use crate::peers::Peer;
 use crate::registry::{Protocol, Registry};
 
 /// Where a tiler takes streams.
 pub const PATH: &str = "/streams/{key}/{protocol}/{fit}/{moved_ms}/{seed}/{first_key_s}";
+/// Where a draining tiler is asked to stay, while a stream that it has let go looks for another.
+pub const HOLD_PATH: &str = "/holds/{call}";
+/// The longest that it stays for one.
+const MAX_HOLD: Duration = Duration::from_secs(30);
+/// For how many timeouts a front may hold a moving stream back, while it awaits what belongs before a cut.
+const CUT_TIMEOUTS: u32 = 10;
 /// Why a link closes if its tiler does not say.
 pub const LOST: &str = "the ingest that tiled the stream has stopped answering";
 /// A tiler is given up after this long without a word. It sends so many in that time.
@@ -52,9 +59,7 @@ pub async fn open(
     protocol: Protocol,
     Offer { fit, moved_ms, provenance }: Offer,
 ) -> io::Result<Writer> {
-    let trust = Trust::loopback();
-    trust.pin(peer.pin.parse());
-    let client = Client::of_node(keys, Right::Publish, trust, TIMEOUT);
+    let client = client_of(peer, keys);
     let Provenance { seed, first_key_s } = provenance.ok_or(io::ErrorKind::InvalidInput)?;
     let (moved_ms, seed, key_s) =
         (moved_ms.unwrap_or(0), Hash::from(seed), first_key_s.unwrap_or(0.0));
@@ -76,6 +81,38 @@ pub async fn open(
     Ok(writer)
 }
 
+fn client_of(peer: &Peer, keys: &Keys) -> Client {
+    let trust = Trust::loopback();
+    trust.pin(peer.pin.parse());
+    Client::of_node(keys, Right::Publish, trust, TIMEOUT)
+}
+
+/// Keeps a draining tiler ready to take a call back, until it is dropped.
+pub type Hold = Box<dyn Send + Sync>;
+
+/// Asks a peer for that. None if it does not answer.
+pub async fn hold(peer: &Peer, keys: &Keys, call: &CallName) -> Option<Hold> {
+    let connection = client_of(peer, keys).upgrade(peer.address, &format!("/holds/{call}")).await;
+    Some(Box::new(parking_lot::Mutex::new(connection.ok()?)))
+}
+
+/// Grants a [`Hold`].
+pub async fn accept_hold(
+    State(registry): State<Arc<Registry>>,
+    Path(call): Path<CallName>,
+    request: Request,
+) -> (StatusCode, String) {
+    if let Err(why) = registry.config.keys.verify(bearer(request.headers()), None, Right::Publish) {
+        return (StatusCode::UNAUTHORIZED, why);
+    }
+    let held = registry.hold(call);
+    tokio::spawn(timeout(MAX_HOLD, async move {
+        let _held = held;
+        TokioIo::new(hyper::upgrade::on(request).await.ok()?).read_u8().await.ok()
+    }));
+    (StatusCode::SWITCHING_PROTOCOLS, String::new())
+}
+
 /// When the stream of a link that has closed lost its tiler, in milliseconds since 1970. That is after its last
 /// take there began, and before any newer connection's.
 pub fn lost_ms(link: &Closer) -> u64 {
@@ -83,7 +120,8 @@ pub fn lost_ms(link: &Closer) -> u64 {
     match (link.open_ms(), link.reason().as_deref()) {
         (Some(open_ms), Some(REPLACED)) => open_ms,
         (Some(open_ms), Some(LOST)) => open_ms.max(now_ms.min(open_ms + word_ms)),
-        _ => now_ms,
+        // The clock that has numbered that take may be ahead of this one.
+        (open_ms, _) => now_ms.max(open_ms.or(link.sent_until_ms()).unwrap_or(0)),
     }
 }
 
@@ -141,15 +179,20 @@ pub async fn accept(
         Err(refusal) => return (StatusCode::SERVICE_UNAVAILABLE, refusal.to_string()),
     };
     writer.closer.allow_moving();
+    let call = registry.check_key(&key).map(|it| it.key.call);
+    let has_next = move || call.as_ref().is_ok_and(|call| registry.has_connection(call));
     let serve = async move {
         let upgraded = hyper::upgrade::on(request).await.map_err(io::Error::other)?;
         let ((stream, mut words), closer) =
             (tokio::io::split(TokioIo::new(upgraded)), writer.closer.clone());
         let mut fed = (None, open_ms);
-        let mut receiving = tokio::spawn(receive_stream(stream, writer));
+        let mut receiving = tokio::spawn(receive_stream(stream, writer, has_next));
         loop {
-            let (now_ms, is_whole, closed) =
-                (clock::calendar_ms(), receiving.is_finished(), closer.reason());
+            let (now_ms, is_whole, closed) = (
+                clock::calendar_ms().max(closer.sent_until_ms().unwrap_or(0)),
+                receiving.is_finished(),
+                closer.reason(),
+            );
             let taken_bytes = closer.taken_bytes();
             if closed.is_none() {
                 (open_ms, fed) =
@@ -173,21 +216,58 @@ pub async fn accept(
     (StatusCode::SWITCHING_PROTOCOLS, String::new())
 }
 
-async fn receive_stream(mut stream: impl AsyncRead + Unpin, writer: Writer) -> io::Result<()> {
+async fn receive_stream(
+    mut stream: impl AsyncRead + Unpin,
+    writer: Writer,
+    has_next: impl Fn() -> bool,
+) -> io::Result<()> {
     let mut buffer = BytesMut::new();
     loop {
         if buffer.capacity() == 0 {
             buffer.reserve(u16::MAX.into());
         }
         // A peer that hangs would never end a closed stream, behind which the call's next one waits.
+        let hung = async {
+            let is_moving = writer.closed().await == DRAINING;
+            for _ in 0..CUT_TIMEOUTS {
+                sleep(TIMEOUT).await;
+                if !is_moving || has_next() {
+                    break;
+                }
+            }
+        };
         let read = tokio::select! {
             biased;
             read = stream.read_buf(&mut buffer) => read,
-            () = async { writer.closed().await; sleep(TIMEOUT).await } => Err(io::ErrorKind::TimedOut.into()),
+            () = hung => Err(io::ErrorKind::TimedOut.into()),
         };
         if read.inspect_err(|_| writer.closer.abandon())? == 0 {
             return Ok(());
         }
         writer.write(buffer.split().freeze()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_moves_after_its_last_take_began_even_if_its_fronts_clock_is_slow() {
+        let (link, tilers_ms) = (connection::pipe().0.closer, clock::calendar_ms() + 60_000);
+        link.set_peers_word(Some(1), tilers_ms);
+        link.close(DRAINING);
+        assert_eq!(lost_ms(&link), tilers_ms);
+    }
+
+    #[tokio::test]
+    async fn a_draining_tiler_waits_for_the_end_of_a_stream_that_its_front_holds_back() {
+        let ((writer, _reader), (front, stream)) = (connection::pipe(), tokio::io::duplex(1));
+        writer.closer.close(DRAINING);
+        let end = async {
+            sleep(2 * TIMEOUT).await;
+            drop(front);
+        };
+        tokio::join!(receive_stream(stream, writer, || false), end).0.unwrap();
     }
 }

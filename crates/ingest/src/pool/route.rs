@@ -33,7 +33,9 @@ pub fn admit(
     let (closer, tail) = (writer.closer.clone(), Tail::new(protocol.container()));
     registry.add_route(closer.clone());
     let registry = registry.clone();
-    tokio::spawn(Route { registry, admission, protocol, address, camera, closer, tail }.run());
+    tokio::spawn(
+        Route { registry, admission, protocol, address, camera, closer, tail, hold: None }.run(),
+    );
     Ok(writer)
 }
 
@@ -46,6 +48,8 @@ struct Route {
     camera: Reader,
     closer: Closer,
     tail: Tail,
+    /// The draining tiler that has let the stream go, until another has accepted it.
+    hold: Option<link::Hold>,
 }
 
 /// A tiler to try: a peer, or else this ingest.
@@ -98,7 +102,7 @@ impl Route {
             };
             let Some(writer) = writer else { continue };
             let tiler = writer.closer.clone();
-            let parting = self.feed(writer, peer.is_some()).await;
+            let parting = self.feed(writer, peer.as_ref()).await;
             // After a pause of this process. Another tiler records the rest, which is too old to go live.
             let has_rest =
                 parting.taken.is_some_and(|it| it < self.tail.end) && self.admission.records();
@@ -110,7 +114,7 @@ impl Route {
             }
             if parting.taken.is_some() {
                 tracing::info!(call = %self.admission.key.call, why = parting.reason, "moving a camera to another tiler");
-                (offers, taken) = (self.offers(Fit::Any, peer.map(|it| it.address)), parting.taken);
+                (offers, taken) = (self.offers(Fit::Any, peer), parting.taken);
                 moved_ms = Some(link::lost_ms(&tiler));
             }
         }
@@ -118,7 +122,7 @@ impl Route {
 
     /// First all who might tile it at full width, this ingest before the others. Then the same by their room,
     /// with a `looser` fit. The tiler that has just `left` it comes last.
-    fn offers(&self, looser: Fit, left: Option<SocketAddr>) -> VecDeque<Choice> {
+    fn offers(&self, looser: Fit, left: Option<Peer>) -> VecDeque<Choice> {
         let (call, own_cores) = (&self.admission.key.call, self.registry.status().free_cores());
         let room = |tiler: &Option<Peer>| match tiler {
             Some(peer) if peer.calls.contains(call) => f64::MAX,
@@ -126,7 +130,9 @@ impl Route {
             _ => tiler.as_ref().map_or(own_cores, |peer| peer.free_cores),
         };
         let peers = self.registry.peers().into_iter().filter(|peer| peer.may_take(call));
-        let (last, peers): (Vec<_>, Vec<_>) = peers.partition(|peer| Some(peer.address) == left);
+        let (mut last, peers): (Vec<_>, Vec<_>) =
+            peers.partition(|peer| left.as_ref().is_some_and(|it| it.address == peer.address));
+        let last = last.pop().or(left.filter(|_| self.hold.is_some()));
         let mut tilers = Vec::from_iter(peers.into_iter().map(Some));
         tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
         tilers.truncate(PEERS_TRIED);
@@ -139,7 +145,7 @@ impl Route {
 
     /// Gives a tiler the stream from the oldest cut on, until it lets go. A peer that drains gets all up to
     /// the next keyframe, so that every picture is tiled once.
-    async fn feed(&mut self, writer: Writer, is_peer: bool) -> Parting {
+    async fn feed(&mut self, writer: Writer, peer: Option<&Peer>) -> Parting {
         let (tiler, start) =
             (writer.closer.clone(), self.tail.cut_from(0).cloned().unwrap_or_default());
         let (mut sent, preface_len) = (start.offset, start.preface.len() as u64);
@@ -148,7 +154,7 @@ impl Route {
         writer.write(start.preface.into()).await;
         loop {
             let reason = tiler.reason();
-            let is_moving = is_peer && reason.as_deref() == Some(DRAINING);
+            let is_moving = peer.is_some() && reason.as_deref() == Some(DRAINING);
             let next_cut = self.tail.cut_from(sent).filter(|_| is_moving).cloned();
             let end = if is_moving { self.tail.settled() } else { self.tail.end };
             let end = next_cut.as_ref().map_or(end, |cut| cut.offset);
@@ -157,7 +163,10 @@ impl Route {
                 writer.write(bytes).await;
             }
             self.tail.trim(taken().unwrap_or(0), sent);
-            if let Some(cut) = next_cut {
+            self.hold.take_if(|_| taken().is_some());
+            if let Some((cut, peer)) = next_cut.zip(peer) {
+                self.hold =
+                    link::hold(peer, &self.registry.config.keys, &self.admission.key.call).await;
                 last_byte = Some(sent + cut.postscript.len() as u64);
                 writer.write(cut.postscript.into()).await;
                 break;
@@ -174,7 +183,7 @@ impl Route {
                 _ = tiler.closed(), if reason.is_none() => {}
             }
         }
-        let reason = if is_peer {
+        let reason = if peer.is_some() {
             writer.finish().await
         } else {
             drop(writer);

@@ -1,11 +1,20 @@
 //! How an ingest lets go of its calls.
 
+use std::sync::Arc;
+
 use panorelay_proto::call::CallName;
 
-use super::{Refusal, Registry, Stop};
+use super::{Refusal, Registry, State, Stop};
 use crate::connection::{Closer, REPLACED};
 use crate::peers::Peer;
 use crate::status::CallState;
+
+impl State {
+    /// Whether it passes a camera's stream on, or may get one back.
+    fn has_stream_under_way(&self) -> bool {
+        !self.routes.is_empty() || self.holds.iter().any(|it| it.strong_count() > 0)
+    }
+}
 
 impl Registry {
     pub fn is_draining(&self) -> bool {
@@ -78,6 +87,14 @@ impl Registry {
         self.state.lock().routes.push(route);
     }
 
+    /// Has a drain wait, and take the call's stream back, for as long as the result lives.
+    pub fn hold(&self, call: CallName) -> Arc<CallName> {
+        let (holds, held) = (&mut self.state.lock().holds, Arc::new(call));
+        holds.retain(|it| it.strong_count() > 0);
+        holds.push(Arc::downgrade(&held));
+        held
+    }
+
     pub fn remove_route(&self, route: &Closer) {
         self.state.lock().routes.retain(|it| it != route);
     }
@@ -85,14 +102,14 @@ impl Registry {
     pub fn has_camera(&self) -> bool {
         let state = self.state.lock();
         let mut states = state.status.calls.values().map(|call| call.state);
-        !state.routes.is_empty()
+        state.has_stream_under_way()
             || states.any(|it| matches!(it, CallState::Starting | CallState::Live))
     }
 
     /// Whether it has no call and no camera.
     pub fn is_idle(&self) -> bool {
         let state = self.state.lock();
-        state.routes.is_empty()
+        !state.has_stream_under_way()
             && state.status.calls.values().all(|it| it.state == CallState::Ended)
     }
 }

@@ -7,7 +7,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{Container, Fisheye, Size};
@@ -112,6 +112,8 @@ struct State {
     peers: Vec<Peer>,
     /// The cameras' connections that are offered around the pool.
     routes: Vec<Closer>,
+    /// The calls that it has let go, and takes back if no other tiler has room.
+    holds: Vec<Weak<CallName>>,
     /// What has been lost during the drain.
     losses: Vec<String>,
 }
@@ -225,6 +227,8 @@ impl Registry {
         let moved_ms = closer.sent_until_ms();
         let since_ms = moved_ms.unwrap_or_else(clock::calendar_ms);
         let connection = self.log(&call, connection).map_err(|_| Refusal::Busy)?;
+        let is_held = moved_ms.is_some()
+            && state.holds.iter().filter_map(Weak::upgrade).any(|it| *it == call);
         match state.running.get_mut(&call) {
             _ if state.is_handing_over => return Err(Refusal::Draining),
             Some(old) if old.stop == Some(Stop::HandOver) && moved_ms.is_none() => {
@@ -245,12 +249,12 @@ impl Registry {
                 state.status.calls.entry(call.clone()).or_default().reconnects += 1;
                 self.changed.notify_all();
             }
-            None if state.status.draining => return Err(Refusal::Draining),
+            None if state.status.draining && !is_held => return Err(Refusal::Draining),
             None => {
                 for (old, _) in state.ended.extract_if(.., |_, at| at.elapsed() > KEEP_ENDED) {
                     state.status.calls.remove(&old);
                 }
-                if state.status.free_cores() == 0.0
+                if (state.status.free_cores() == 0.0 && !is_held)
                     || (self.spawn)(self.clone(), call.clone()).is_err()
                 {
                     let problem = Some(Refusal::Busy.to_string());
@@ -503,9 +507,11 @@ impl Registry {
         for (name, running) in &state.running {
             let call = status.calls.entry(name.clone()).or_default();
             call.problem = running.troubles.problem(call, self.config.tiling.max_width);
-            if call.state == CallState::Live && running.troubles.is_carried.is_none() {
-                call.state = CallState::Starting;
-            }
+            call.state = match (call.state, running.troubles.is_carried) {
+                (CallState::Live, None) => CallState::Starting,
+                (CallState::Live, Some(false)) => CallState::Reconnecting,
+                (state, _) => state,
+            };
         }
         status
     }

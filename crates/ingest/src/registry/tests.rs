@@ -89,3 +89,26 @@ async fn a_draining_tiler_takes_back_a_stream_that_no_other_has_taken() {
     assert!(registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer).is_ok());
     assert_eq!(registry.stop_of(&call), None);
 }
+
+#[tokio::test]
+async fn a_draining_tiler_that_is_held_stays_and_takes_back_a_call_that_it_has_ended() {
+    let (registry, key) = testing::registry();
+    let offer = Offer { fit: Fit::Any, moved_ms: Some(clock::calendar_ms()), provenance: None };
+    let admit = || registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer);
+    registry.drain();
+    drop(registry.hold("site".parse().unwrap()));
+    assert!(registry.is_idle() && admit().is_err());
+    let _held = registry.hold("site".parse().unwrap());
+    assert!(!registry.is_idle() && admit().is_ok());
+}
+
+#[tokio::test]
+async fn a_call_is_live_only_while_a_relay_has_it() {
+    let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
+    flap(&registry, &key, 1).await;
+    registry.update(&call, |status| status.state = CallState::Live);
+    for (is_carried, state) in [(false, CallState::Reconnecting), (true, CallState::Live)] {
+        registry.report(&call, Report::Carried(is_carried));
+        assert_eq!(registry.status().calls[&call].state, state);
+    }
+}

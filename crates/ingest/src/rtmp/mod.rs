@@ -104,9 +104,18 @@ impl Client {
             tokio::select! {
                 biased;
                 reason = writer.closed() => break reason,
-                event = wire.next() => match event? {
-                    Event::Flv(tag) => writer.write(tag).await,
-                    Event::Publish(_) | Event::End => {
+                event = wire.next() => match event {
+                    Ok(Event::Flv(tag)) => writer.write(tag).await,
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        let why = format!("the camera's RTMP cannot be read: {error}");
+                        if let Ok(admission) = self.registry.check_key(&key) {
+                            self.registry.give_up(&admission.key.call, &writer.closer, "stream", &why);
+                        }
+                        drop(writer);
+                        return wire.refuse(&why).await;
+                    }
+                    Err(error) => return Err(error),
+                    Ok(Event::Publish(_) | Event::End) => {
                         drop(writer);
                         // GStreamer takes it for an error if the server hangs up first.
                         return timeout(LINGER, wire.await_hang_up()).await?;
@@ -142,7 +151,11 @@ struct Wire<S> {
 impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     async fn next(&mut self) -> io::Result<Event> {
         loop {
-            if let Some(event) = self.session.poll().map_err(io::Error::other)? {
+            if let Some(event) = self
+                .session
+                .poll()
+                .map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))?
+            {
                 return Ok(event);
             }
             if self.flush().await.is_err() {

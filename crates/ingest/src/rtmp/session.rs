@@ -9,8 +9,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rtmp_rs::amf::AmfValue;
 use rtmp_rs::protocol::chunk::RtmpChunk;
 use rtmp_rs::protocol::constants::{
-    MSG_ABORT, MSG_AUDIO, MSG_COMMAND_AMF0, MSG_COMMAND_AMF3, MSG_SET_CHUNK_SIZE, MSG_VIDEO,
-    MSG_WINDOW_ACK_SIZE,
+    MSG_ABORT, MSG_AGGREGATE, MSG_AUDIO, MSG_COMMAND_AMF0, MSG_COMMAND_AMF3, MSG_SET_CHUNK_SIZE,
+    MSG_VIDEO, MSG_WINDOW_ACK_SIZE,
 };
 use rtmp_rs::protocol::message::{Command, UserControlEvent};
 use rtmp_rs::protocol::{
@@ -35,7 +35,7 @@ const FLV_HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
 pub enum Event {
     /// It asks to publish at this path, which should hold a stream key. Answer with `accept` or `refuse`.
     Publish(String),
-    /// It has sent one FLV tag.
+    /// It has sent whole tags of FLV.
     Flv(Bytes),
     /// It has finished.
     End,
@@ -50,6 +50,8 @@ pub struct Session {
     output: BytesMut,
     /// The length of the longest message of each.
     chunk_streams: BTreeMap<[u8; 3], u64>,
+    /// The extended timestamp of the message that each is in the middle of, if that has one.
+    long_timestamps: BTreeMap<[u8; 3], [u8; 4]>,
     /// The path in the client's URL, before the name that it publishes.
     application: String,
     is_accepted: bool,
@@ -69,6 +71,7 @@ impl Default for Session {
             input: BytesMut::new(),
             output: BytesMut::new(),
             chunk_streams: BTreeMap::new(),
+            long_timestamps: BTreeMap::new(),
             application: String::new(),
             is_accepted: false,
             received: 0,
@@ -106,9 +109,13 @@ impl Session {
         }
         loop {
             self.check_limits()?;
-            let before = self.input.len();
+            if self.repeat_long_timestamp().is_none() {
+                return Ok(None);
+            }
+            let (before, id) = (self.input.len(), chunk_stream(&self.input).map(|it| it.0));
             match self.decoder.decode(&mut self.input).map_err(|_| "a chunk is malformed")? {
                 Some(message) => {
+                    id.and_then(|id| self.long_timestamps.remove(&id));
                     if let Some(event) = self.handle(message)? {
                         return Ok(Some(event));
                     }
@@ -136,12 +143,7 @@ impl Session {
 
     /// Looks at the next chunk's header (RTMP 5.3.1) before the decoder sets memory aside for it.
     fn check_limits(&mut self) -> Result<(), &'static str> {
-        let (id, rest) = match self.input[..] {
-            [first, second, ref rest @ ..] if first & 63 == 0 => ([0, second, 0], rest),
-            [first, second, third, ref rest @ ..] if first & 63 == 1 => ([1, second, third], rest),
-            [first, ref rest @ ..] if first & 63 > 1 => ([first & 63, 0, 0], rest),
-            _ => return Ok(()),
-        };
+        let Some((id, rest)) = chunk_stream(&self.input) else { return Ok(()) };
         let has_length = self.input[0] >> 6 < 2;
         let length = rest.get(3..6).filter(|_| has_length).map_or(0, |mut it| it.get_uint(3));
         let last = self.chunk_streams.entry(id).or_default();
@@ -156,6 +158,24 @@ impl Session {
         } else {
             Ok(())
         }
+    }
+
+    /// Puts a message's extended timestamp into its next chunk, if the sender has left it out, as those from
+    /// before the specification of 2012 do (RTMP 5.3.1.3). None until enough of the chunk has come.
+    fn repeat_long_timestamp(&mut self) -> Option<()> {
+        let (id, rest) = chunk_stream(&self.input)?;
+        let header_bytes = [11, 7, 3, 0][usize::from(self.input[0] >> 6)];
+        if header_bytes > 0 && rest.get(..3)? == [0xff; 3] {
+            self.long_timestamps.insert(id, *rest.get(header_bytes..)?.first_chunk()?);
+        } else if header_bytes > 0 {
+            self.long_timestamps.remove(&id);
+        } else if let Some(timestamp) = self.long_timestamps.get(&id)
+            && rest.first_chunk()? != timestamp
+        {
+            let basic_header = &self.input[..self.input.len() - rest.len()];
+            self.input = BytesMut::from(&[basic_header, timestamp, rest].concat()[..]);
+        }
+        Some(())
     }
 
     fn handle(&mut self, message: RtmpChunk) -> Result<Option<Event>, &'static str> {
@@ -174,6 +194,11 @@ impl Session {
             MSG_COMMAND_AMF3 => return Ok(payload.get(1..).and_then(|it| self.command(it))),
             kind @ (MSG_AUDIO | MSG_VIDEO) if self.is_accepted => {
                 return Ok(Some(Event::Flv(flv_tag(kind, message.timestamp, payload))));
+            }
+            MSG_AGGREGATE if self.is_accepted => {
+                let tags = unbundle(message.timestamp, payload)
+                    .ok_or("an aggregate message is malformed")?;
+                return Ok(Some(Event::Flv(tags)));
             }
             _ => {}
         }
@@ -228,6 +253,18 @@ impl Session {
     }
 }
 
+/// The chunk stream that a chunk's basic header names (RTMP 5.3.1.1), and what follows that.
+fn chunk_stream(chunk: &[u8]) -> Option<([u8; 3], &[u8])> {
+    match *chunk {
+        [first, second, ref rest @ ..] if first & 63 == 0 => Some(([0, second, 0], rest)),
+        [first, second, third, ref rest @ ..] if first & 63 == 1 => {
+            Some(([1, second, third], rest))
+        }
+        [first, ref rest @ ..] if first & 63 > 1 => Some(([first & 63, 0, 0], rest)),
+        _ => None,
+    }
+}
+
 /// Takes an AMF0 string from the start of `bytes`.
 fn amf_string<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     *bytes = bytes.strip_prefix(&[2])?;
@@ -245,6 +282,20 @@ fn flv_tag(kind: u8, timestamp_ms: u32, body: &[u8]) -> Bytes {
     tag.put_slice(body);
     tag.put_u32(tag.len() as u32);
     tag.freeze()
+}
+
+/// The tags in an aggregate message (RTMP 7.1.6), whose timestamp is that of the first.
+fn unbundle(timestamp_ms: u32, mut payload: &[u8]) -> Option<Bytes> {
+    let (mut tags, mut offset_ms) = (BytesMut::new(), None);
+    while let Ok(kind) = payload.try_get_u8() {
+        let (len, own_ms) =
+            (payload.try_get_uint(3).ok()? as usize, payload.try_get_u32().ok()?.rotate_right(8));
+        let offset_ms = *offset_ms.get_or_insert(timestamp_ms.wrapping_sub(own_ms));
+        // The stream's ID comes before the body, and the tag's size after it.
+        tags.put(flv_tag(kind, own_ms.wrapping_add(offset_ms), payload.get(3..3 + len)?));
+        payload = payload.get(3 + len + 4..).unwrap_or_default();
+    }
+    Some(tags.freeze())
 }
 
 #[cfg(test)]
@@ -269,6 +320,40 @@ mod tests {
         );
         let many: Vec<_> = (2..40).flat_map(|id| video(id, [0, 0, 1])).collect();
         assert_eq!(after_handshake(&many), Err("too many chunk streams"));
+    }
+
+    /// The FLV that a camera's chunks give, if they come byte by byte.
+    fn flv_of(chunks: &[u8]) -> Vec<u8> {
+        let (mut session, mut flv) = (Session::default(), Vec::new());
+        session.accept();
+        for byte in [&[3; 1 + 2 * 1536], chunks].concat() {
+            session.receive(&[byte]);
+            while let Some(Event::Flv(tags)) = session.poll().unwrap() {
+                flv.extend(tags);
+            }
+        }
+        flv
+    }
+
+    #[test]
+    fn an_aggregate_message_gives_its_tags_from_its_own_time_on() {
+        let tags = |ms| {
+            [flv_tag(MSG_VIDEO, ms, b"picture"), flv_tag(MSG_AUDIO, ms + 20, b"sound")].concat()
+        };
+        let header = [6, 0, 1, 0, 0, 0, tags(7).len() as u8, MSG_AGGREGATE, 1, 0, 0, 0];
+        assert_eq!(flv_of(&[&header[..], &tags(7)].concat()), tags(256));
+    }
+
+    #[test]
+    fn later_chunks_may_repeat_an_extended_timestamp_or_not() {
+        for repeated in [&[1, 0, 0, 5][..], &[]] {
+            let header = [6, 255, 255, 255, 0, 0, 200, MSG_VIDEO, 1, 0, 0, 0, 1, 0, 0, 5];
+            let message = [&header[..], &[9; 128], &[0xc6], repeated, &[9; 72]].concat();
+            assert_eq!(
+                flv_of(&message.repeat(2)),
+                flv_tag(MSG_VIDEO, 0x100_0005, &[9; 200]).repeat(2)
+            );
+        }
     }
 
     #[test]

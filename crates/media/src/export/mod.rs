@@ -243,11 +243,14 @@ impl Export {
         let (mark, share) =
             (unit.and_then(|it| self.places.follow(it)), self.overlaps.share(header));
         let own_s = anchor.place as f64 / file_fps + since / fps;
-        let yielded = mark.filter(|it| it.time_s >= share.shown_until_s);
+        let yielded = mark.filter(|it| it.picture_s >= share.shown_until_s);
         // What was said while a picture was shown again goes with the copy that the file has.
         let copy_s = match yielded {
             Some(mark) => self.overlaps.place_of(mark, 1.0 / fps).or(Some(own_s)),
-            None => mark.and_then(|it| self.places.first_copy(it)),
+            None if notes.contains(&Note::Recovered) => {
+                mark.and_then(|it| self.places.copy_before_crash(it, 1.0 / fps))
+            }
+            None => mark.filter(|it| it.is_repeat).and_then(|it| self.places.first_copy(it)),
         };
         let at_s = copy_s.unwrap_or(own_s);
         self.overlaps.see(mark, header.captured, at_s..at_s + 1.0 / fps, yielded.is_none());

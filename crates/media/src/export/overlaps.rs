@@ -19,6 +19,8 @@ struct Run {
     interval_s: f64,
     /// The times of which it has pictures.
     times_s: Range<f64>,
+    /// When the first of those pictures was taken.
+    first_picture_s: f64,
     /// The number and the time of its last frame.
     last: (Frame, f64),
     share: Share,
@@ -62,7 +64,7 @@ pub struct Overlaps {
 impl Overlaps {
     /// Notes the recording's next unit of sound, before any frame is placed.
     pub fn survey(&mut self, header: Header, unit: &[u8], interval_s: f64) {
-        let Some(Mark { stream, time_s, is_repeat }) = Mark::of(unit) else { return };
+        let Some(Mark { stream, time_s, picture_s, is_repeat }) = Mark::of(unit) else { return };
         let Header { take, frame, .. } = header;
         if !self.proven.contains(&(take, stream))
             && origin::proof(unit).and_then(|it| lineage::earlier_takes(it, stream, take)).is_some()
@@ -77,11 +79,18 @@ impl Overlaps {
         let open = self.runs.range((take, 0)..=(take, frame)).next_back();
         let first = open.filter(|(_, run)| goes_on(run)).map_or((take, frame), |(first, _)| *first);
         let (last, times_s, share) = ((frame, time_s), f64::INFINITY..time_s, Share::default());
-        let run =
-            self.runs.entry(first).or_insert(Run { stream, interval_s, times_s, last, share });
+        let run = self.runs.entry(first).or_insert(Run {
+            stream,
+            interval_s,
+            times_s,
+            first_picture_s: f64::INFINITY,
+            last,
+            share,
+        });
         (run.last, run.times_s.end) = (last, run.times_s.end.max(time_s + interval_s));
         if !is_repeat {
             run.times_s.start = run.times_s.start.min(time_s);
+            run.first_picture_s = run.first_picture_s.min(picture_s);
         }
     }
 
@@ -147,7 +156,8 @@ impl Run {
         if from_s > self.times_s.end - half_frame_s {
             return;
         }
-        (self.share.shown_until_s, self.share.heard_s.end) = (from_s - half_frame_s, from_s);
+        (self.share.shown_until_s, self.share.heard_s.end) =
+            (longer.first_picture_s - half_frame_s, from_s);
         if self.times_s.start < from_s {
             let middle_s = from_s.midpoint(self.times_s.end).min(longer.share.heard_s.end);
             (self.share.heard_s.end, longer.share.heard_s.start) = (middle_s, middle_s);

@@ -19,6 +19,7 @@ const JOIN_S: f64 = 0.015;
 /// A frame that the file has.
 struct Place {
     time_s: f64,
+    picture_s: f64,
     at_s: f64,
     interval_s: f64,
 }
@@ -85,10 +86,21 @@ impl Places {
     /// time, and in recordings of earlier releases its picture too.
     pub fn first_copy(&self, mark: Mark) -> Option<f64> {
         let next = self.frames.partition_point(|it| it.time_s <= mark.time_s);
-        let near = self.frames[next.saturating_sub(1)..].iter().take(2).filter(|_| mark.is_repeat);
+        let near = self.frames[next.saturating_sub(1)..].iter().take(2);
         let apart_s = |it: &Place| (mark.time_s - it.time_s).abs();
         let frame = near.min_by(|a, b| apart_s(a).total_cmp(&apart_s(b)))?;
         (apart_s(frame) <= frame.interval_s / 2.0 + SLACK_S).then_some(frame.at_s)
+    }
+
+    /// The same for a [recovered](crate::note::Note::Recovered) frame that lasts `interval_s`, if an earlier
+    /// take has its picture.
+    pub fn copy_before_crash(&self, mark: Mark, interval_s: f64) -> Option<f64> {
+        let (take_s, _) = *self.starts.last()?;
+        let is_copy = match self.frames.last().filter(|it| it.at_s < take_s - SLACK_S) {
+            Some(last) => mark.picture_s < last.picture_s + interval_s / 2.0,
+            None => mark.is_repeat,
+        };
+        self.first_copy(mark).filter(|_| is_copy)
     }
 
     /// Notes a frame that the file has at `at_s`.
@@ -98,7 +110,12 @@ impl Places {
             let start_s = if is_next { self.copied_s.start } else { mark.time_s - SLACK_S };
             self.copied_s = start_s..mark.time_s + interval_s + 2.0 * PACKET_S;
         } else if self.frames.last().is_none_or(|it| it.time_s < mark.time_s) {
-            self.frames.push(Place { time_s: mark.time_s, at_s, interval_s });
+            self.frames.push(Place {
+                time_s: mark.time_s,
+                picture_s: mark.picture_s,
+                at_s,
+                interval_s,
+            });
         }
     }
 

@@ -77,13 +77,21 @@ struct Shown {
     interval_s: f64,
 }
 
+impl Shown {
+    /// When it was taken by its take's number, which is a time of the camera's wall clock unless the take
+    /// goes on with an earlier one's stream.
+    fn numbered_s(self) -> f64 {
+        self.header.take.0 as f64 / 1e3 + f64::from(self.header.frame) * self.interval_s
+    }
+}
+
 /// Finds the remarks on a file, as its frames go by.
 #[derive(Default)]
 pub struct Remarks {
     remarks: Vec<Remark>,
     jumps: JumpLog,
-    /// The first frame of the present take, and the last of any.
-    frames: Option<(Shown, Shown)>,
+    /// The last frame, and when it was taken, in seconds since 1970.
+    last: Option<(Shown, f64)>,
     /// Whether a take has begun since that last frame.
     pub is_new_take: bool,
 }
@@ -115,12 +123,23 @@ impl Remarks {
         has_paused: bool,
     ) {
         let next = Shown { header, mark, interval_s };
-        let (first, last) = self.frames.unwrap_or((next, next));
-        let is_same_take = !std::mem::take(&mut self.is_new_take) || self.frames.is_none();
-        self.frames = Some((if is_same_take { first } else { next }, next));
+        let (last, last_s) = self.last.unwrap_or((next, next.numbered_s()));
+        let is_same_take = !std::mem::take(&mut self.is_new_take) || self.last.is_none();
         let marks = last.mark.zip(mark);
+        let next_s = match marks {
+            Some((one, two)) if one.stream == two.stream => last_s + two.time_s - one.time_s,
+            _ if is_same_take => last_s + (header.captured - last.header.captured).as_secs(),
+            _ => next.numbered_s(),
+        };
+        self.last = Some((next, next_s));
         if !is_same_take {
-            self.add(at_s, Event::Take(header.take, gap_s(first, last, next)));
+            let gap_s = next_s - last_s - last.interval_s;
+            // Only within one stream is it known exactly.
+            let gap_s = match marks.is_some_and(|(one, two)| one.stream == two.stream) {
+                true => Some(if gap_s < last.interval_s { 0.0 } else { gap_s }),
+                false => Some(gap_s).filter(|&it| it > 0.0),
+            };
+            self.add(at_s, Event::Take(header.take, gap_s));
         } else if marks.is_some_and(|(one, next)| one.stream != next.stream) && !has_paused {
             let gap_s = (header.captured - last.header.captured).as_secs() - interval_s;
             self.add(at_s, Event::Absence(gap_s.max(0.0)));
@@ -134,18 +153,4 @@ impl Remarks {
         self.remarks.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         self.remarks
     }
-}
-
-/// The time between the `last` frame of one take and the `next`. Within one stream it is known exactly.
-/// Otherwise the takes' numbers tell, which are the milliseconds of their cameras' wall clocks.
-fn gap_s(first: Shown, last: Shown, next: Shown) -> Option<f64> {
-    if let Some((one, two)) = last.mark.zip(next.mark).filter(|(one, two)| one.stream == two.stream)
-    {
-        let gap_s = two.time_s - one.time_s - last.interval_s;
-        return Some(if gap_s < last.interval_s { 0.0 } else { gap_s });
-    }
-    let start_s =
-        |it: Shown| it.header.take.0 as f64 / 1e3 + f64::from(it.header.frame) * it.interval_s;
-    let length_s = (last.header.captured - first.header.captured).as_secs() + last.interval_s;
-    Some(start_s(next) - start_s(first) - length_s).filter(|&it| it > 0.0)
 }

@@ -127,6 +127,7 @@ impl Ledger {
             jumps,
             stream: self.stream.clone(),
             time_s: self.frame_s,
+            picture_offset_s: 0.0,
             is_repeat: self.is_repeating,
             late_sound,
         }

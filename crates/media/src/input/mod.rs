@@ -1,6 +1,6 @@
 //! Anything that ffmpeg can open, or that a camera pushes, as a source.
 //!
-//! A live stream is taken apart (`demux`), timed (`clock`) and only then decoded (`push`, `decode`). A file is
+//! FLV or MPEG-TS is taken apart (`demux`), timed (`clock`) and only then decoded (`push`, `decode`). Any other input is
 //! decoded first, and then timed by the same clock (`retime`). Either way the `timeline` makes frames of it,
 //! on a thread of their own (`reader`), and `playback` gives them out at their pace. Until it is in a take, a
 //! recorded stream is also on disk (`stream_log`).
@@ -11,6 +11,7 @@ mod demux;
 mod jitter_buffer;
 mod lag;
 mod ledger;
+mod local;
 mod open;
 mod playback;
 mod pull;

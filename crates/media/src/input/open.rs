@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::clock::MAX_DRIFT;
-use super::decode::{Decoder, Probe, Process, Pushed, is_live, stall_or};
+use super::decode::{Decoder, Pipe, Probe, Process, Pushed, is_live, stall_or};
 use super::demux::{Container, Kind};
 use super::ledger::{Handover, Ledger};
+use super::local::{Local, Supply};
 use super::playback::Playback;
 use super::pull::Pull;
 use super::push::{Pump, Queue, Remainder, Study, TimedPieces, Window, decoded_s};
@@ -45,6 +46,10 @@ impl Input {
         timeout: Duration,
         log: Option<Arc<StreamLog>>,
     ) -> Result<Self, Error> {
+        // ffmpeg takes whatever precedes a colon for a protocol.
+        let is_ambiguous =
+            name.contains(':') && Path::new(name).is_relative() && Path::new(name).exists();
+        let name = &if is_ambiguous { format!("./{name}") } else { name.into() };
         // With a format named, the name may be something else than a path.
         let is_path =
             name != "-" && !name.contains(':') && !options.iter().any(|option| option == "-f");
@@ -52,26 +57,36 @@ impl Input {
             return Err(Error::NoSuchFile(name.into()));
         }
         let began = Instant::now();
-        let open =
-            |name: &str, options: &[String]| Decoder::open(name, options, fisheye_fov_deg, timeout);
+        let open = |name: &str, pipe, options: &[String]| {
+            Decoder::open(name, pipe, options, fisheye_fov_deg, timeout)
+        };
+        let decode = |push: Push| {
+            let fps = fps.unwrap_or(push.found().fps);
+            Push { fisheye_fov_deg, timeout, ..push }.decode(fps)
+        };
+        let pipe = Pipe::named(name);
+        if options.is_empty()
+            && let Some(local) = Local::open(name, pipe.clone(), timeout)?
+            && let Ok(push) = Push::resume(Sequel::of_local(local, log.clone()))
+        {
+            pipe.inspect(|pipe| pipe.limit_keeping());
+            return decode(push);
+        }
         let decoder = match Pull::start(name, options, timeout)? {
-            None => open(name, options)?,
+            None => open(name, pipe, options)?,
             Some(pull) => match pull
                 .container()
                 .map(|it| Push::probe_timed(it, pull.bytes(), pull.arrivals(), log))
             {
-                Some(Ok(push)) => {
-                    let fps = fps.unwrap_or(push.found().fps);
-                    return Push { fisheye_fov_deg, timeout, ..push }.decode(fps);
-                }
+                Some(Ok(push)) => return decode(push),
                 // ffmpeg knows many more containers and codecs.
-                _ => pull.leave_to(open)?,
+                _ => pull.leave_to(|name, options| open(name, Pipe::named(name), options))?,
             },
         };
         Self::retimed(decoder, fps, is_live(name), began, timeout)
     }
 
-    /// Starts to decode what a crash has left in a `log`, at the rate of any take that it follows.
+    /// Starts to decode what a crash has left in a `log`.
     pub fn of_backlog(backlog: &Backlog, log: Arc<StreamLog>) -> Result<Self, Error> {
         let (after, pictures_s) = (backlog.after.as_ref(), backlog.pictures_s());
         let stream = match after {
@@ -84,8 +99,8 @@ impl Input {
         remainder.ledger.from_s = Some(pictures_s.start);
         remainder.handover =
             backlog.until_s.map(|sound_s| Handover { picture_s: pictures_s.end, sound_s });
-        let push = Push::resume(Sequel { remainder, log: Some(log) })?;
-        let fps = after.map_or(push.found().fps, |it| it.take.fps);
+        let push = Push::resume(Sequel { remainder, log: Some(log), supply: Supply::Live })?;
+        let fps = backlog.fps()?.unwrap_or(push.found().fps);
         let mut input =
             Push { fisheye_fov_deg: backlog.setup.fisheye_fov_deg, ..push }.decode(fps)?;
         input.repeats_until_s = after.map(|it| it.encoded_s - 0.5 / fps);
@@ -125,11 +140,31 @@ impl Sequel {
     ) -> Self {
         // Its front and all its tilers must give it the same times, so those depend on its bytes alone.
         let arrived = move || arrived().filter(|_| provenance.is_none());
-        let mut pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
+        let pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
+        Self::of_pieces(container, pieces, log, provenance)
+    }
+
+    /// The same for a file or a pipe. A file outlasts a crash, so it is not logged.
+    fn of_local(local: Local, log: Option<Arc<StreamLog>>) -> Self {
+        let (longest_gap_s, Local { container, supply, bytes }) = (local.longest_gap_s(), local);
+        let pieces =
+            TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(longest_gap_s);
+        Self {
+            supply,
+            ..Self::of_pieces(container, pieces, log.filter(|_| supply == Supply::Pipe), None)
+        }
+    }
+
+    fn of_pieces(
+        container: Container,
+        mut pieces: TimedPieces,
+        log: Option<Arc<StreamLog>>,
+        provenance: Option<Provenance>,
+    ) -> Self {
         pieces.log = log.as_ref().map(|log| Box::new(log.appender(container, provenance)) as _);
         let window = Window::new(container, Queue::start(pieces));
         let ledger = Ledger::of_stream(Lineage::of(provenance).into());
-        Self { remainder: Remainder::new(window, 0, ledger), log }
+        Self { remainder: Remainder::new(window, 0, ledger), log, supply: Supply::Live }
     }
 
     /// Reads it to its end into its log, from which it is recorded as after a crash.
@@ -155,6 +190,7 @@ pub struct Push {
     handover: Option<Handover>,
     log: Option<Arc<StreamLog>>,
     fisheye_fov_deg: Option<f32>,
+    supply: Supply,
     is_recorded: bool,
     timeout: Duration,
 }
@@ -178,7 +214,7 @@ impl Push {
     }
 
     /// Probes the rest of a stream.
-    pub fn resume(Sequel { remainder, log }: Sequel) -> Result<Self, Error> {
+    pub fn resume(Sequel { remainder, log, supply }: Sequel) -> Result<Self, Error> {
         let Remainder { window, from, ledger, handover, .. } = remainder;
         let (began, study) = (Instant::now(), Study::of(window)?);
         check_rate(study.probe.fps)?;
@@ -191,6 +227,7 @@ impl Push {
             ledger,
             handover,
             log,
+            supply,
             fisheye_fov_deg,
             is_recorded,
             timeout,
@@ -233,17 +270,17 @@ impl Push {
         let (container, thinning) = (window.container, &thinning.unwrap_or_default());
         let pump = Arc::new(Pump::new(&window, spacing_s, self.handover));
         let feed = |decoder| {
-            let (pump, start) = (pump.clone(), start.clone());
+            let pump = pump.clone();
             std::thread::spawn(move || pump.run(start, window, decoder));
         };
-        let stream = Pushed { container, start: &start, analysis_s, thinning };
+        let stream = Pushed { container, analysis_s, thinning };
         let decoder = Decoder::pushed(&stream, &probe, self.fisheye_fov_deg, feed, START_TIMEOUT)?;
         let (streams, from_s) =
             (decoder.1.streams, decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0)));
         let plan = Plan {
             fps: check_rate(fps)?,
             is_thinned,
-            is_live: true,
+            is_live: self.supply == Supply::Live,
             looks_ahead: self.is_recorded,
             from_s,
         };
@@ -251,8 +288,9 @@ impl Push {
             Playback::start(decoder, Timing::Pumped(pump), plan, self.ledger, START_TIMEOUT)?;
         (playback.timeout, playback.live_at) = (self.timeout, Some(self.began));
         playback.began = gathered;
+        playback.waited = (self.supply == Supply::Pipe).then(|| self.began.elapsed());
         let mut input = Input::new(playback, Picture::new(streams.size), streams.has_sound);
-        input.log = self.log;
+        (input.log, input.supply) = (self.log, self.supply);
         Ok(input)
     }
 }

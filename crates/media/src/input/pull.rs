@@ -18,10 +18,10 @@ const PROTOCOL_OPTIONS: [&str; 5] =
     ["-listen", "-timeout", "-rw_timeout", "-rtsp_flags", "-rtsp_transport"];
 const RAW_INPUT: &str = "-nofind_stream_info -f data -raw_packet_size 65536";
 const RAW_OUTPUT: &str = "-map 0 -c copy -f data";
-/// RTP has no container, so it is given one.
 const LIVE_INPUT: &str = "-analyzeduration 1000000 -thread_type slice";
+/// RTP has no container, so it is given one. That needs timestamps, which ffmpeg does not give the first picture.
 const RTP_OUTPUT: &str = "-map 0:v:0 -map 0:a:0? -c:v copy -c:a aac -b:a 192k -max_interleave_delta 1 \
-    -f mpegts -pes_payload_size 0";
+    -bsf:v setts=pts=if(eq(PTS\\,NOPTS)\\,if(eq(DTS\\,NOPTS)\\,0\\,DTS)\\,PTS):dts=DTS -f mpegts -pes_payload_size 0";
 
 /// The ffmpeg that fetches a stream.
 struct Fetcher {

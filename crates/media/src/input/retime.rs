@@ -22,8 +22,11 @@ pub struct Retimer {
 impl Retimer {
     /// Reads until the frame rate is known.
     pub fn start(decoder: &mut Decoder, is_live: bool) -> Result<Self, Error> {
-        let setting =
-            Setting { keeps_gaps: !is_live, is_decoded: true, stated_fps: decoder.streams.fps };
+        let setting = Setting {
+            longest_gap_s: (!is_live).then_some(f64::MAX),
+            is_decoded: true,
+            stated_fps: decoder.streams.fps,
+        };
         let (clock, (waiting, waiting_bytes, timed, ending)) =
             (Clock::new(setting), Default::default());
         let mut retimer = Self { clock, waiting, waiting_bytes, timed, ending };

@@ -10,6 +10,7 @@ use super::decode::{Fisheye, Process};
 use super::jitter_buffer::JitterBuffer;
 use super::lag::{LagWatch, Progress};
 use super::ledger::{Handover, Ledger};
+use super::local::Supply;
 use super::playback::Playback;
 use super::push::{Pump, Remainder};
 use super::stream_log::StreamLog;
@@ -36,6 +37,8 @@ pub struct Input {
     cut: Cut,
     /// None unless its stream is kept on disk until takes have it.
     pub(super) log: Option<Arc<StreamLog>>,
+    /// That of its stream, if that passes through our hands.
+    pub(super) supply: Supply,
     /// A take that has crashed may or may not have kept the frames before this time.
     pub(super) repeats_until_s: Option<f64>,
 }
@@ -43,6 +46,7 @@ pub struct Input {
 /// The rest of an input's stream, for another decoder.
 pub struct Sequel {
     pub(super) remainder: Remainder,
+    pub(super) supply: Supply,
     pub(super) log: Option<Arc<StreamLog>>,
 }
 
@@ -81,6 +85,7 @@ impl Input {
             is_hurried: false,
             cut: Cut::Rectangles(Layout::DEFAULT),
             log: None,
+            supply: Supply::Live,
             repeats_until_s: None,
             playback: Some(playback),
         }
@@ -129,7 +134,7 @@ impl Input {
         playback.jitter_buffer = playback.jitter_buffer.map(|_| JitterBuffer::new(interval));
         (playback.began, playback.live_at) = (Instant::now(), Some(Instant::now()));
         let rest = Self::new(playback, self.picture.clone(), self.has_sound);
-        Some(Self { from_s: self.from_s, log: self.log.clone(), ..rest })
+        Some(Self { from_s: self.from_s, log: self.log.clone(), supply: self.supply, ..rest })
     }
 
     /// Once it has ended: the rest of its stream, if that needs a decoder of its own.
@@ -137,7 +142,7 @@ impl Input {
         let mut remainder = self.pump()?.take_sequel()?;
         remainder.ledger.from_s = remainder.ledger.from_s.or(self.from_s);
         remainder.ledger.last_picture = Some(self.picture.clone());
-        Some(Sequel { remainder, log: self.log.clone() })
+        Some(Sequel { remainder, log: self.log.clone(), supply: self.supply })
     }
 
     /// Ends one that has stalled. The input that is returned has no frames of its own, but may have a
@@ -176,7 +181,9 @@ impl Input {
     /// Whether that is more than viewers should wait for, and this take has room for all of it.
     pub fn is_far_behind(&self) -> bool {
         let has_room = self.pump().is_some_and(|pump| pump.changed_s() <= self.frame.origin.time_s);
-        has_room && self.progress().is_some_and(Progress::is_far_behind)
+        self.supply == Supply::Live
+            && has_room
+            && self.progress().is_some_and(Progress::is_far_behind)
     }
 
     /// To be asked between frames: its stream from the camera's present on, if viewers should jump there.
@@ -185,7 +192,7 @@ impl Input {
         let progress = self.progress().filter(|_| self.is_far_behind())?;
         self.lag.should_jump(Instant::now(), progress).then_some(())?;
         let remainder = self.pump()?.fork(Ledger::of_stream(self.frame.origin.stream.clone()))?;
-        Some(Sequel { remainder, log: self.log.clone() })
+        Some(Sequel { remainder, log: self.log.clone(), supply: self.supply })
     }
 
     /// Skips the time that it took to open, and has `earlier` end where this now begins. Between them they
@@ -329,7 +336,8 @@ impl Source for Input {
     }
 
     fn end_after_backlog(&mut self) -> bool {
-        let progress = self.progress().filter(|it| it.is_far_behind());
+        let progress =
+            self.progress().filter(|it| it.is_far_behind() && self.supply == Supply::Live);
         let Some((progress, pump)) = progress.zip(self.pump()) else { return false };
         let end_s = progress.arrived_s + 1.0 / self.fps;
         pump.hand_over(Handover { picture_s: end_s, sound_s: end_s });

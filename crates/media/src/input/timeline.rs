@@ -182,7 +182,11 @@ impl Timeline {
         let picture = self.ledger.note(time_s, end_s, picture, &self.sound);
         let (sound, sound_ahead) = self.sound.take(time_s, span, len);
         (self.next_s, self.frames) = (Some(end_s), self.frames + 1);
-        Some(Frame { picture, sound, sound_ahead, fps, origin: self.ledger.origin(1.0 / fps) })
+        let origin = Origin {
+            picture_offset_s: offset_s.map_or(0.0, |it| it.min(reach_s)),
+            ..self.ledger.origin(1.0 / fps)
+        };
+        Some(Frame { picture, sound, sound_ahead, fps, origin })
     }
 
     /// How far from its frame a picture may be.

@@ -47,6 +47,9 @@ impl LogFolder for Folder {
     }
 
     fn sync(&self, path: &Path) -> io::Result<()> {
+        if self.path().join("failing").exists() {
+            return Err(io::Error::other("it is broken"));
+        }
         self.synced.lock().unwrap().push((path.into(), path.metadata()?.len()));
         Ok(())
     }
@@ -111,8 +114,14 @@ impl Process {
 
     /// The takes that the next process makes.
     fn crash(self) -> Recording {
+        self.crash_and(|| ())
+    }
+
+    /// The same, after some `damage` to the folder.
+    fn crash_and(self, damage: impl FnOnce()) -> Recording {
         drop(self.log);
         self.closed.recv_timeout(TIMEOUT).unwrap();
+        damage();
         let record = |backlog: Backlog| {
             let log = StreamLog::start(self.folder.clone(), SETUP).unwrap();
             let source = InputTakes::of_backlog(Input::of_backlog(&backlog, log).unwrap(), None);
@@ -128,7 +137,9 @@ impl Process {
 
 /// A take of the first frames of a stream, with the claim of each.
 fn first_take(stream: Sequel, frames: usize) -> (Recording, Vec<Claim>) {
-    let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
+    let push = Push::resume(stream).unwrap();
+    let fps = push.found().fps;
+    let mut input = push.decode(fps).unwrap();
     input.hurry(240.0);
     let mut claims = Vec::new();
     let (take, mut units) = recorded(encoder(input, 10, || Time(0)), |live, step, count| {
@@ -283,4 +294,68 @@ fn a_backlog_in_a_group_of_pictures_that_fills_several_segments_is_recorded() {
     claims.into_iter().take(160).for_each(Claim::release);
     takes.extend(process.crash());
     assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter(0..180));
+}
+
+#[test]
+fn a_sync_that_fails_is_named() {
+    let process = Process::new();
+    std::fs::write(process.folder.path().join("failing"), "").unwrap();
+    let _stream = process.receive(tags(30, "-an"));
+    eventually(|| process.log.problem().is_some_and(|it| it.ends_with("sync: it is broken")));
+}
+
+#[test]
+fn each_picture_is_exported_once_if_a_power_cut_has_left_the_log_unaware_of_saved_frames() {
+    let (process, tags) = (Process::new(), tags(30, AAC));
+    let (mut takes, claims) = first_take(process.receive(tags), 120);
+    drop(claims);
+    // The take's file begins with how far it has kept the stream, and how far it has encoded it.
+    let path = process.folder.path().join("10.take");
+    let put_back = move || {
+        let mut bytes = std::fs::read(&path).unwrap();
+        let start_s = f64::from_be_bytes(*bytes.first_chunk().unwrap());
+        bytes[..16]
+            .copy_from_slice([start_s + 1.0, start_s + 1.2].map(f64::to_be_bytes).as_flattened());
+        std::fs::write(&path, bytes).unwrap();
+    };
+    takes.extend(process.crash_and(put_back));
+    let (played, _) = Played::exported(&takes, 30);
+    assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+    played.hears(1..12);
+    assert!(played.powers.iter().all(|&it| it < 0.16), "doubled: {:?}", played.powers);
+}
+
+#[test]
+fn a_backlog_in_which_the_rate_rises_is_not_thinned() {
+    let slow =
+        "-an -vf select=gt(t\\,2.99)+not(mod(n\\,2)) -fps_mode passthrough -enc_time_base:v 1:1000";
+    let process = Process::new();
+    let (mut takes, claims) = first_take(process.receive(tags(30, slow)), 10);
+    claims.into_iter().take(10).for_each(Claim::release);
+    takes.extend(process.crash());
+    assert_eq!(takes[0].0.fps, 15.0);
+    Played::exported(&takes, 30).0.shows((0..90).step_by(2).chain(90..180));
+}
+
+#[test]
+fn the_gap_after_a_recovered_backlog_is_counted_from_its_end() {
+    let process = Process::new();
+    let (mut takes, claims) = first_take(process.receive(tags(30, "-an")), 150);
+    claims.into_iter().take(150).for_each(Claim::release);
+    takes.extend(process.crash());
+    let again = Push::probe(Container::Flv, Cursor::new(flv(tags(30, "-an -t 1")))).unwrap();
+    takes.push(recorded(encoder(again.decode(30.0).unwrap(), 8010, || Time(0)), |_, _, _| ()));
+    assert_eq!(gaps(&Played::exported(&takes, 30).1), [Some(0.0), Some(20.0)]);
+}
+
+#[test]
+fn a_crash_costs_no_picture_of_a_camera_whose_clock_is_fast() {
+    for released in [160, 150] {
+        let (process, mut tags) = (Process::new(), tags(30, "-an"));
+        tags.iter_mut().for_each(|tag| tag.ms -= tag.ms.saturating_sub(3000) / 60);
+        let (mut takes, claims) = first_take(process.receive(tags), 160);
+        claims.into_iter().take(released).for_each(Claim::release);
+        takes.extend(process.crash());
+        assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter(0..180));
+    }
 }

@@ -155,3 +155,20 @@ fn each_side_of_a_cut_gets_the_sound_of_its_pictures_however_early_or_late_that_
         }
     }
 }
+
+#[test]
+fn each_picture_is_exported_at_a_move_of_a_camera_whose_clock_drifts() {
+    let clip = tags(30, &format!("{AAC} -t 8"));
+    crate::pushed::each([0.982, 0.988, 0.994, 0.997, 1.003, 1.006, 1.012, 1.018], |speed: f64| {
+        let drifted =
+            |tag: &Tag| tag.ms.min(3000) + (f64::from(tag.ms.saturating_sub(3000)) * speed) as u32;
+        let tags = crate::pushed::restamped(&clip, drifted);
+        for overlap in [0, 10] {
+            let ends = [0, 150, 210, 240];
+            let pictures = Vec::from_iter(ends.windows(2).map(|it| it[0]..it[1] + overlap));
+            let mut shown = Played::exported(&tiled(shares(&tags, &pictures)), 30).0.pictures;
+            shown.dedup();
+            assert!(shown == Vec::from_iter(0..240), "{speed} {overlap}: {shown:?}");
+        }
+    });
+}

@@ -3,10 +3,11 @@
 use std::io::Write;
 use std::net::TcpListener;
 
-use panorelay_media::{Advance, Container, Input, Source};
+use panorelay_media::{Advance, Container, Cutter, Format, Input, Picture, Push, Source};
+use panorelay_proto::sphere::{Layout, Projection, Tile};
 
 use crate::TIMEOUT;
-use crate::camera::{PICTURE, Played, SOUND, Tag, clip, flv, packets, tags};
+use crate::camera::{AAC, PICTURE, Played, SOUND, Tag, clip, flv, packets, tags};
 
 /// Why a file with these bytes fails. Empty if it does not.
 fn failure(bytes: &[u8]) -> String {
@@ -34,22 +35,42 @@ fn a_file_that_is_cut_short_fails() {
     assert!(failure(&bytes[..bytes.len() / 2]).contains("breaks off"));
 }
 
-#[test]
-#[should_panic(expected = "a track of video")]
-fn known_issue_a_file_whose_pids_change_ends_there_in_silence() {
-    let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 12 -f mpegts";
-    let capture = [clip(30, "-an -t 12 -f mpegts"), clip(30, switched)].concat();
-    assert!(failure(&capture).contains("a track of video"));
+/// What `publish` makes of a file with these bytes.
+fn played(bytes: &[u8]) -> Played {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    Played::named(file.path().to_str().unwrap(), 30)
 }
 
 #[test]
-fn a_file_whose_late_sound_is_left_out_fails() {
-    let mut late = tags(30, "-t 12 -c:a pcm_s16le -ar 44100");
-    late.retain(|tag| tag.kind == PICTURE || (tag.kind == SOUND && tag.ms > 9000));
+fn a_file_whose_pids_change_is_played_whole() {
+    let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 6 -f mpegts";
+    played(&[clip(30, "-an -f mpegts"), clip(30, switched)].concat()).shows_clip(2);
+}
+
+#[test]
+fn sound_that_begins_late_in_a_file_is_played() {
+    let mut late = tags(30, &format!("-t 8 {AAC}"));
+    late.retain(|tag| {
+        tag.kind == PICTURE || (tag.kind == SOUND && (tag.ms > 6200 || tag.is_header()))
+    });
+    late.iter_mut().filter(|tag| tag.kind == SOUND).for_each(|tag| tag.ms = tag.ms.max(6200));
+    late.sort_by_key(|tag| tag.ms);
     let mut capture = flv(late);
     // Its header announces pictures alone.
     capture[4] = 1;
-    assert!(failure(&capture).contains("a track of audio"));
+    let played = played(&capture);
+    played.shows(0..240);
+    played.hears(13..16);
+}
+
+#[test]
+fn a_files_default_tracks_are_played() {
+    let others = "-filter_complex color=gray:s=384x192:d=6[v];aevalsrc=0:s=48000[a] -map [v] -map [a] -map 0 -map 1";
+    let marks = "-disposition:0 0 -disposition:1 0 -disposition:2 default -disposition:3 default";
+    let played = played(&clip(30, &format!("{others} {marks} -c:a pcm_s16le -f matroska")));
+    played.shows_clip(1);
+    played.hears(1..12);
 }
 
 #[test]
@@ -75,4 +96,68 @@ fn live_mpeg_2_with_b_frames_is_played_in_order() {
     let clip = clip(30, "-an -c:v mpeg2video -q:v 2 -bf 2 -f mpegts");
     std::thread::spawn(move || listener.accept()?.0.write_all(&clip));
     Played::named(&url, 30).shows_clip(1);
+}
+
+#[test]
+fn a_keyframe_of_several_megabytes_in_mpeg_ts_is_decoded_whole() {
+    let noise = "color=s=2048x1024:r=10,geq=lum='16+200*random(0)':cb=128:cr=128";
+    let encoding = "-frames 1 -c:v libx264 -preset ultrafast -qp 0";
+    let key = crate::ffmpeg(&format!("-f lavfi -i {noise} {encoding} -f mpegts -"));
+    assert!(key.len() > 2_200_000, "{}", key.len());
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, key).unwrap();
+    let path = file.path().display();
+    let stream = crate::ffmpeg(&format!(
+        "-i {path} -vf loop=5:1,setpts=N/10/TB -r 10 {encoding} -frames 6 -f mpegts -"
+    ));
+    let push = Push::probe(Container::MpegTs, std::io::Cursor::new(stream)).unwrap();
+    let mut input = push.decode(10.0).unwrap();
+    let layout = Layout::grid(Projection::Erp, 1, 1);
+    input.prepare(&Format { layout, width: 2048, fps: 10.0, top_rate: None });
+    assert_eq!(input.advance().unwrap(), Advance::Frame);
+    let mut picture = Picture::new(input.size());
+    input.paint(Tile(0), &mut picture);
+    let whole = crate::ffmpeg(&format!("-i {path} -f rawvideo -"));
+    assert!(picture.bytes().iter().zip(whole).all(|(shown, sent)| shown.abs_diff(sent) <= 1));
+}
+
+#[test]
+fn slices_in_tags_of_their_own_are_one_picture() {
+    let apart = |tag: Tag| {
+        if tag.kind != PICTURE || tag.body[1] != 1 {
+            return vec![tag];
+        }
+        let mut rest = &tag.body[5..];
+        let units = std::iter::from_fn(|| {
+            rest.split_off(..4 + u32::from_be_bytes(*rest.first_chunk()?) as usize)
+        });
+        let slices = units.filter(|unit| matches!(unit[4] & 31, 1 | 5));
+        slices.map(|unit| Tag { body: [&tag.body[..5], unit].concat(), ..tag }).collect()
+    };
+    let sent = flv(tags(30, &format!("{AAC} -slices 3")).into_iter().flat_map(apart));
+    assert_eq!(Cutter::new(Container::Flv).push(&sent).len(), 6);
+    let played = Played::pushed(Container::Flv, sent, 30);
+    assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+    played.hears(1..12);
+}
+
+#[test]
+fn aac_with_the_headers_of_adts_needs_no_setup() {
+    let mut sent = tags(30, AAC);
+    sent.retain(|tag| tag.kind != SOUND || !tag.is_header());
+    for Tag { body, .. } in sent.iter_mut().filter(|tag| tag.kind == SOUND) {
+        let header = 0xff_f14c_4000_1ffc | (body.len() as u64 + 5) << 13;
+        body.splice(2..2, header.to_be_bytes().into_iter().skip(1));
+    }
+    let played = Played::pushed(Container::Flv, flv(sent), 30);
+    played.shows_clip(1);
+    played.hears(1..12);
+}
+
+#[test]
+fn a_gap_is_named_in_a_stream_without_sound() {
+    let mut sent = tags(30, "-an");
+    sent.retain(|tag| !(3190..3990).contains(&tag.ms));
+    let jumps = Played::pushed(Container::Flv, flv(sent), 30).jumps;
+    assert!(jumps.len() == 1 && (jumps[0].size_s - 0.8).abs() < 0.01, "{jumps:?}");
 }

@@ -96,6 +96,24 @@ impl CallSpool {
         self.notices.push(self.spool.leave_to_other_cluster(take.path));
     }
 
+    /// The size of the frames that the call has there, whoever is saving them.
+    pub fn bytes_on_disk(&self) -> u64 {
+        let files = list(&self.folder).into_iter().flatten().flat_map(|take| list(&take)).flatten();
+        let segments = files.filter(|path| path.extension().is_some_and(|it| it == "frames"));
+        segments.flat_map(fs::metadata).map(|it| it.len()).sum()
+    }
+
+    /// Fails, with words for people, unless `more_bytes` fit beside its own takes and `other_bytes`.
+    pub fn check_room(&self, other_bytes: u64, more_bytes: u64) -> Result<(), String> {
+        let bytes = other_bytes + self.takes.values().map(TakeFolder::bytes).sum::<u64>();
+        self.spool.check_room(bytes, more_bytes).map_err(|error| self.spool.describe(&error))
+    }
+
+    /// The same for as much as makes a take worth beginning.
+    pub fn check_room_for_segment(&self) -> Result<(), String> {
+        self.check_room(self.bytes_on_disk(), SEGMENT_BYTES.min(self.spool.limit_bytes / 2))
+    }
+
     /// Carries out a request of the camera, and returns its answer if it has one.
     pub fn serve(&mut self, key: &Key, request: SpoolRequest) -> Option<SpoolEvent> {
         let (answer, error) = match request {

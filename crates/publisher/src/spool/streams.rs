@@ -27,10 +27,16 @@ use super::claims::Claims;
 use super::folder::{CLUSTER_FILE, STREAM_STATE_FILE, Spool, create_private, list};
 use super::take::Destination;
 use crate::config::Config;
+use crate::ending::Unfinished;
 use crate::new_take_id;
 use crate::report::Report;
 
 const EXTENSION: &str = "stream";
+
+/// The spool has no room for more of a backlog's frames.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Full(String);
 
 /// What `stream.json` holds.
 #[derive(Serialize, Deserialize)]
@@ -125,6 +131,11 @@ pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
     for folder in all.into_iter().filter(is_log).filter(|it| !spool.set_aside.lock().contains(it)) {
         match encode_log(config, spool, &folder) {
             Ok(has_encoded) => outcome = outcome.map(|earlier| earlier || has_encoded),
+            // The rest is encoded once relays have saved enough to make room.
+            Err(error) if error.is::<Full>() => {
+                outcome =
+                    Err(anyhow::Error::new(Unfinished::LeftAlone(vec![folder])).context(error));
+            }
             Err(error) => {
                 outcome = Err(error.context(format!("cannot record {}", folder.display())));
                 spool.set_aside.lock().insert(folder);
@@ -168,6 +179,7 @@ fn encode_backlog(
     folder: &Path,
     spool: CallSpool,
 ) -> anyhow::Result<()> {
+    spool.check_room_for_segment().map_err(Full)?;
     let what = match backlog.earlier_take() {
         Some(take) => format!("the backlog that take {} has left", take.id.0),
         None => "the start of a stream that had no take yet".into(),
@@ -222,7 +234,7 @@ fn encoder(backlog: &Backlog, input: Input) -> anyhow::Result<LiveEncoder> {
     if let Some(earlier) = backlog.earlier_take() {
         let width = earlier.pictures.as_ref().context("its take has no pictures")?.width.into();
         let top_rate = earlier.level_rates.last().copied();
-        format = Format { layout: earlier.layout, width, fps: earlier.fps, top_rate };
+        format = Format { layout: earlier.layout, width, top_rate, ..format };
         settings.codec = Codec::of(earlier)?;
     }
     let source = Box::new(InputTakes::of_backlog(input, backlog.setup.fisheye_fov_deg));
@@ -247,9 +259,15 @@ fn spool_take(
         record: RecordMode::Fit,
     };
     let mut uploader = Uploader::new(clock::now(), &camera);
-    loop {
+    let earlier_bytes = spool.bytes_on_disk();
+    let outcome = loop {
         match live.step()? {
             Step::Frame(units) => {
+                // A frame may also carry its ancestors.
+                let bytes = 2 * units.iter().map(|unit| unit.bytes.len() as u64).sum::<u64>();
+                if let Err(why) = spool.check_room(earlier_bytes, bytes) {
+                    break Err(Full(why).into());
+                }
                 claims.add_frame(&units, live.take_ingredients());
                 units.into_iter().for_each(|unit| uploader.push(clock::now(), &Arc::new(unit)));
                 uploader.decide_all();
@@ -260,12 +278,11 @@ fn spool_take(
                 (config.report)(Report::Warning(lost.to_string()))
             }
             Step::Notice(_) | Step::Overtaken => {}
-            Step::End => {
-                let next_checkpoint = clock::now() + camera::params::params().checkpoint_interval;
-                return write(next_checkpoint, &mut uploader, &mut spool);
-            }
+            Step::End => break Ok(()),
         }
-    }
+    };
+    let next_checkpoint = clock::now() + camera::params::params().checkpoint_interval;
+    write(next_checkpoint, &mut uploader, &mut spool).and(outcome)
 }
 
 fn write(now: Time, uploader: &mut Uploader, spool: &mut CallSpool) -> anyhow::Result<()> {

@@ -49,7 +49,11 @@ fn publish(cluster: &Cluster, spool: &TempDir, input: &str) -> Process {
 
 /// A publisher that has been sent the whole ramp at once, and has played a few seconds of it.
 fn publisher_with_a_backlog(cluster: &Cluster, spool: &TempDir) -> Process {
-    let (listener, clip) = (TcpListener::bind("127.0.0.1:0").unwrap(), send("-"));
+    publisher_of(cluster, spool, send("-"))
+}
+
+fn publisher_of(cluster: &Cluster, spool: &TempDir, clip: Vec<u8>) -> Process {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let input = format!("tcp://{} --record --keep-size", listener.local_addr().unwrap());
     thread::spawn(move || listener.accept()?.0.write_all(&clip));
     let mut publisher = publish(cluster, spool, &input);
@@ -163,4 +167,67 @@ fn a_drain_saves_what_the_spool_has_of_calls_that_are_not_running() {
     drained.process.signal(Signal::TERM);
     assert!(drained.process.succeeds() && is_empty(&spool));
     has_the_ramp(&cluster);
+}
+
+#[test]
+fn a_publish_of_a_pipe_that_is_killed_has_what_it_had_read_recorded_by_the_next() {
+    let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let pipe = folder.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut killed = publish(&cluster, &spool, &format!("{} --record --keep-size", pipe.display()));
+    fs::write(pipe, send("-")).unwrap();
+    while !killed.line().contains(" saved") {}
+    drop(killed);
+    assert!(publish(&cluster, &spool, "--spool-only").succeeds() && is_empty(&spool));
+    has_the_ramp(&cluster);
+}
+
+#[test]
+fn a_backlog_is_recorded_although_its_key_is_withdrawn() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let ingest = ingest(&cluster, &spool, "");
+    let key = cluster.key("hall");
+    send(&ingest.url("rtmp", &key));
+    ingest.saves_more("hall");
+    let keys = cluster.relays.plan().keys_file().unwrap();
+    writeln!(fs::File::options().append(true).open(keys).unwrap(), "\nrevoked {key}").unwrap();
+    ingest.finds_problem("hall", "withdrawn");
+    eventually("all is saved", || ingest.status()["calls"]["hall"]["saved"] == FRAMES);
+}
+
+#[test]
+fn a_connection_that_has_died_before_it_went_live_does_not_put_out_a_newer_one() {
+    let (cluster, spools) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let ([old, new], key) =
+        (spools.each_ref().map(|it| ingest(&cluster, it, "")), cluster.key("hall"));
+    let arguments = format!(
+        "-v error -f data -i - -map 0 -c copy -flush_packets 1 -f data {}",
+        old.url("rtmp", &key)
+    );
+    let mut dead = local::Process(
+        Command::new("ffmpeg").args(arguments.split(' ')).stdin(Stdio::piped()).spawn().unwrap(),
+    );
+    let start =
+        ffmpeg(&format!("-f lavfi -i {} -frames 4 -c:v libx264 -bf 0 -f flv -", super::PATTERN));
+    dead.0.stdin.as_mut().unwrap().write_all(&start).unwrap();
+    eventually("it connects", || old.status()["calls"]["hall"]["state"] == "starting");
+    let mut pushing = camera(&shaded("16"), &new.url("rtmp", &key));
+    new.saves_more("hall");
+    drop(dead);
+    let call = || old.status()["calls"]["hall"].clone();
+    eventually("the old one lets go", || call()["state"] == "ended");
+    assert!(call()["saved"].as_u64() > Some(0), "{}", call());
+    new.saves_more("hall");
+    assert!(pushing.is_running());
+}
+
+#[test]
+fn a_backlog_whose_frames_do_not_fit_the_spool_is_recorded_in_parts() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    drop(publisher_of(&cluster, &spool, send("-vf noise=alls=20:allf=t,scale=960:480 -qp 28 -")));
+    let _ingest = ingest(&cluster, &spool, " --spool-gb 0.001");
+    eventually("the spool is saved", || is_empty(&spool));
+    has_the_ramp(&cluster);
+    let verified = cluster.command().args(["recording", "verify", "hall"]).output().unwrap();
+    assert!(String::from_utf8(verified.stdout).unwrap().matches("hall take ").count() > 2);
 }

@@ -51,8 +51,8 @@ pub struct Placed {
 /// What is known of a stream before its first packet.
 #[derive(Clone, Copy, Default)]
 pub struct Setting {
-    /// Whether long gaps are kept, as in a file.
-    pub keeps_gaps: bool,
+    /// The longest gap that is kept, if long ones are, as in a file.
+    pub longest_gap_s: Option<f64>,
     /// Whether a decoder has shuffled the two tracks, so that their order tells only of long jumps.
     pub is_decoded: bool,
     /// The frame rate that its container states.
@@ -202,7 +202,7 @@ impl Clock {
         let (mut offset_s, mut jump) = (START_S - before_s, None);
         if let Some(other) = self.track(other(kind)) {
             let size_s = before_s + other.offset_s - other.time_s;
-            let is_apart = size_s.abs() > MAX_SKEW_S && !self.setting.keeps_gaps;
+            let is_apart = size_s.abs() > self.setting.longest_gap_s.unwrap_or(MAX_SKEW_S);
             offset_s = other.offset_s - if is_apart { size_s } else { 0.0 };
             jump = is_apart.then_some(Jump {
                 is_sound: kind == Kind::Sound,
@@ -264,7 +264,7 @@ impl Clock {
         let (usual, other) = (track.usual_lead(), self.track(other(kind)));
         let step_s = self.step_s(&self.waiting[0]);
         let lag_s = other.map_or(0.0, |it| it.time_s + usual.most - track.time_s - step_s);
-        let longest_s = if self.setting.keeps_gaps { f64::MAX } else { MAX_GAP_S.max(step_s) };
+        let longest_s = self.setting.longest_gap_s.unwrap_or(MAX_GAP_S).max(step_s);
         let reach_s = lag_s.max(0.0) + longest_s + self.slack_s();
         let is_newer = self.last_set.is_some_and(|it| it != kind);
         let shared = other.filter(|_| !track.is_doubted());
@@ -322,8 +322,8 @@ impl Clock {
             other.iter_mut().for_each(|other| other.delay(-gap_s));
         }
         if undone_s.abs() <= EVEN_S {
-            let is_usual = !is_sound && (track.is_sparse || self.setting.keeps_gaps);
-            let is_notable = other.is_some() && gap_s.abs() >= NOTABLE_S && !is_usual;
+            let is_usual = !is_sound && (track.is_sparse || self.setting.longest_gap_s.is_some());
+            let is_notable = gap_s.abs() >= NOTABLE_S && !is_usual;
             return is_notable.then_some(Jump { is_sound, size_s: gap_s, reading: Reading::Gap });
         }
         if undone_s < 0.0 {
@@ -339,7 +339,8 @@ impl Clock {
         let (pictures, sound) = (self.track(Kind::Picture)?, self.track(Kind::Sound)?);
         // Whatever has parted their clocks has been named already.
         let share_a_clock = (sound.offset_s - pictures.offset_s).abs() <= MAX_GAP_S;
-        (kind == Kind::Picture && share_a_clock && !self.setting.keeps_gaps).then_some(())?;
+        (kind == Kind::Picture && share_a_clock && self.setting.longest_gap_s.is_none())
+            .then_some(())?;
         let lag_s = sound.time_s - pictures.time_s;
         let size_s = Some(self.named_lag_s - lag_s).filter(|&it| it < -MAX_SKEW_S)?;
         self.named_lag_s = lag_s;

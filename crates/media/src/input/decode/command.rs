@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use command_fds::{CommandFdExt, FdMapping};
 
-use crate::Size;
+use super::tracks::Choice;
 use crate::ffmpeg::Ffmpeg;
 use crate::input::demux::Container;
 
@@ -15,9 +15,6 @@ use crate::input::demux::Container;
 pub const TIME_OFFSET_S: f64 = 1000.0;
 /// Lets ffmpeg look through five minutes or 2 GB of an input for its first keyframe.
 pub const LONG_STUDY: [&str; 4] = ["-analyzeduration", "300M", "-probesize", "2G"];
-/// A pushed picture may have four bits for each pixel, or this many bytes. ffmpeg sets that much memory
-/// aside for each, and by default only 200 kB.
-const LEAST_PACKET_LIMIT: usize = 2_000_000;
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
@@ -38,8 +35,6 @@ const CONFINEMENT: [&str; 10] = [
 /// A stream that has been probed, and that a decoder is to be given.
 pub struct Pushed<'a> {
     pub container: Container,
-    /// Its first bytes, which the caller writes like all others.
-    pub start: &'a [u8],
     /// How much of it ffmpeg may study before it decodes any.
     pub analysis_s: f64,
     /// A filter that leaves pictures out, with a comma after it; or nothing.
@@ -53,7 +48,7 @@ pub fn is_live(name: &str) -> bool {
 }
 
 /// Has ffmpeg open `name`, with the user's `options` before it.
-pub fn named(name: &str, options: &[String], ambisonic_order: Option<usize>) -> Command {
+pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
     let mut command = Ffmpeg::command();
     if is_live(name) {
         // By default ffmpeg studies a stream for five seconds before it passes anything on.
@@ -66,17 +61,18 @@ pub fn named(name: &str, options: &[String], ambisonic_order: Option<usize>) -> 
     }
     // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
     command.args(hardware_options()).args(["-threads:a", "1"]).args(options).args(["-i", name]);
-    add_output(&mut command, "", ambisonic_order);
+    add_output(&mut command, "", choice);
     command
 }
 
 /// Has the ffmpeg of `named` also copy the packets of its pictures, as FLV, if they are H.264.
-pub fn add_coded_copy(command: &mut Command) -> io::Result<PipeReader> {
+pub fn add_coded_copy(command: &mut Command, choice: Choice) -> io::Result<PipeReader> {
     let (copy, theirs) = io::pipe()?;
     let mapping = FdMapping { parent_fd: theirs.into(), child_fd: 3 };
     command.fd_mappings(vec![mapping]).map_err(io::Error::other)?;
     // 7 is FLV's tag for H.264, so the copy fails for any other codec. Under `tee`, ffmpeg then goes on.
-    command.args(["-map", "0:v:0", "-c", "copy", "-tag:v", "7", "-copyinkf", "-copytb", "1"]);
+    command.args(["-map", &format!("0:v:{}", choice.pictures)]);
+    command.args(["-c", "copy", "-tag:v", "7", "-copyinkf", "-copytb", "1"]);
     // FLV needs times of presentation, which AVI lacks. But ffmpeg closes a filter at a loop's first end.
     if !command.get_args().any(|it| it == "-stream_loop") {
         command.args(["-bsf:v", "setts=pts=if(eq(PTS\\,NOPTS)\\,DTS\\,PTS):dts=DTS"]);
@@ -87,24 +83,18 @@ pub fn add_coded_copy(command: &mut Command) -> io::Result<PipeReader> {
     Ok(copy)
 }
 
-/// Has ffmpeg decode a pushed stream of this size from its standard input, with so many threads.
-pub fn pushed(
-    stream: &Pushed,
-    size: Size,
-    threads: usize,
-    ambisonic_order: Option<usize>,
-) -> Command {
+/// Has ffmpeg decode a pushed stream from its standard input, with so many threads.
+pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -> Command {
     let mut command = Ffmpeg::command();
     command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
     command.args(pushed_options(stream.container, stream.analysis_s)).args(["-fpsprobesize", "0"]);
-    if stream.container.needs_no_parser(stream.start) && Ffmpeg::is_at_least_5_1() {
-        // Without a parser, nothing joins the parts of a larger picture again.
-        let bytes = (size.area() / 2).max(LEAST_PACKET_LIMIT);
-        command.args(["-fflags", "+noparse", "-max_packet_size", &bytes.to_string()]);
-    }
     command.args(hardware_options());
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
-    add_output(command.stdin(Stdio::piped()), stream.thinning, ambisonic_order);
+    add_output(
+        command.stdin(Stdio::piped()),
+        stream.thinning,
+        Choice { ambisonic_order, ..Choice::default() },
+    );
     command
 }
 
@@ -129,7 +119,7 @@ pub fn pushed_options(container: Container, analysis_s: f64) -> Vec<String> {
 }
 
 /// Has ffmpeg write every picture and sample at its own time, and log what is said of each picture.
-fn add_output(command: &mut Command, thinning: &str, ambisonic_order: Option<usize>) {
+fn add_output(command: &mut Command, thinning: &str, choice: Choice) {
     command.args(["-loglevel", "repeat+level+info", "-hide_banner", "-nostats"]);
     // This converts the range, the sampling and RGB. The matrix of YUV pictures is left alone.
     let pictures = format!(
@@ -137,10 +127,16 @@ fn add_output(command: &mut Command, thinning: &str, ambisonic_order: Option<usi
          scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:interl=-1,\
          format=yuv420p|yuv420p10le"
     );
-    command.args(["-map", "0:v:0", "-map", "0:a:0?", "-vf", &pictures, "-noautoscale"]);
+    command.args([
+        "-map",
+        &format!("0:v:{}", choice.pictures),
+        "-map",
+        &format!("0:a:{}?", choice.sound),
+    ]);
+    command.args(["-vf", &pictures, "-noautoscale"]);
     command.args([Ffmpeg::fps_mode(), "passthrough", "-enc_time_base:v", "1:90000"]);
     // The muxer holds its newest packet back, so those of sound are short.
-    let mix = ambisonic_order.map(ambisonic_mix).unwrap_or_default();
+    let mix = choice.ambisonic_order.map(ambisonic_mix).unwrap_or_default();
     command.args(["-af", &format!("{mix}aresample=48000,asetnsamples=256:pad=0")]);
     command.args(["-c:v", "rawvideo", "-ar", "48000", "-ac", "2", "-c:a", "pcm_f32le"]);
     command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string()]);

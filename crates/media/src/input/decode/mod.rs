@@ -16,6 +16,7 @@ mod nut;
 mod omission;
 mod pipe;
 mod probe;
+mod tracks;
 mod warp;
 
 use std::collections::VecDeque;
@@ -33,8 +34,9 @@ pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
 use self::convert::Converter;
 pub use self::convert::Fisheye;
 use self::description::{Description, LogReader};
-use self::pipe::Pipe;
+pub use self::pipe::Pipe;
 pub use self::probe::{Probe, Prober};
+use self::tracks::{Choice, Tracks};
 use crate::ffmpeg::Ffmpeg;
 use crate::sound::Sample;
 use crate::{Error, Picture, Size};
@@ -134,62 +136,74 @@ pub struct Decoder {
 }
 
 impl Decoder {
-    /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
+    /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture. If the name is that of
+    /// a `pipe`, it is read through that.
     pub fn open(
         name: &str,
+        pipe: Option<Arc<Pipe>>,
         options: &[String],
         fisheye_fov_deg: Option<f32>,
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
-        let sound_line = Arc::<OnceLock<String>>::default();
-        let pipe = Pipe::named(name);
-        let start = |ambisonic_order, options: &[String]| {
+        let tracks = Arc::<Tracks>::default();
+        pipe.iter().for_each(|pipe| pipe.limit_keeping());
+        let start = |choice, options: &[String]| {
             let name = if pipe.is_some() { "pipe:0" } else { name };
-            let mut command = command::named(name, options, ambisonic_order);
+            let mut command = command::named(name, options, choice);
             command.stdin(if pipe.is_some() { Stdio::piped() } else { Stdio::inherit() });
-            let copy = Some(command::add_coded_copy(&mut command)?);
+            let copy = Some(command::add_coded_copy(&mut command, choice)?);
             let feed = |ffmpeg: &mut Ffmpeg| {
                 if let Some((pipe, decoder)) = pipe.clone().zip(ffmpeg.take_stdin()) {
-                    std::thread::spawn(move || pipe.feed(decoder));
+                    pipe.feed(decoder);
                 }
             };
-            Self::start(name, command, copy, feed, sound_line.clone(), fisheye_fov_deg, timeout)
+            Self::start(name, command, copy, feed, tracks.clone(), fisheye_fov_deg, timeout)
         };
         // ffmpeg copies no stream whose first keyframe comes after the part that it studies. It is then
         // started again, to study more.
-        let open = |ambisonic_order| match start(ambisonic_order, options) {
+        let open = |choice| match start(choice, options) {
             Err(Error::Unreadable(words))
                 if words.contains("Could not write header")
                     && pipe.as_ref().is_none_or(|it| it.can_rewind()) =>
             {
-                start(ambisonic_order, &[options, &command::LONG_STUDY.map(String::from)].concat())
+                start(choice, &[options, &command::LONG_STUDY.map(String::from)].concat())
             }
             started => started,
         };
         // ffmpeg takes ambisonic sound for loudspeakers if only the container says what it is, and
         // fails if the codec does. Either way the input is opened again, with a mix of our own.
-        let opened = open(None);
+        // So it is if its default tracks are not its first.
+        let opened = open(Choice::default());
         let can_be_read_twice = name.starts_with("http") || Path::new(name).is_file();
         let is_plain = |line: &&String| line.contains(", mono") || line.contains(", stereo");
-        let order = sound_line.get().filter(|line| !is_plain(line)).and_then(|line| {
-            let of_container = || match &pipe {
-                Some(pipe) => Prober::ambisonic_order_of("pipe:0", &pipe.kept()),
-                None => can_be_read_twice.then(|| Prober::ambisonic_order_of(name, &[]))?,
-            };
-            probe::order_in(line).or_else(of_container)
-        });
-        if order.is_none() {
+        let can_choose = can_be_read_twice || pipe.as_ref().is_some_and(|it| it.can_rewind());
+        let choice = if can_choose { tracks.defaults() } else { Choice::default() };
+        let order =
+            tracks.sound_line(choice.sound).as_ref().filter(|line| !is_plain(line)).and_then(
+                |line| {
+                    let of_container = || match &pipe {
+                        Some(pipe) => Prober::ambisonic_order_of("pipe:0", &pipe.kept()),
+                        None => can_be_read_twice.then(|| Prober::ambisonic_order_of(name, &[]))?,
+                    };
+                    probe::order_in(line).or_else(of_container)
+                },
+            );
+        let choice = Choice { ambisonic_order: order, ..choice };
+        if choice == Choice::default() {
             return opened;
         }
         drop(opened);
         let reopened = match pipe.as_ref().is_none_or(|it| it.can_rewind()) {
-            true => open(order).map_err(|error| error.to_string()),
+            true => open(choice).map_err(|error| error.to_string()),
             false => Err("too much of the pipe has been read".into()),
         };
+        let why = if order.is_some() {
+            "its sound is ambisonic"
+        } else {
+            "its first tracks are not its default ones"
+        };
         reopened.map_err(|error| {
-            Error::Unreadable(format!(
-                "its sound is ambisonic, so it must be opened twice: {error}"
-            ))
+            Error::Unreadable(format!("{why}, so it must be opened twice: {error}"))
         })
     }
 
@@ -202,7 +216,7 @@ impl Decoder {
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
-        let command = command::pushed(stream, probe.size, threads, probe.ambisonic_order);
+        let command = command::pushed(stream, threads, probe.ambisonic_order);
         let confine_and_feed = |ffmpeg: &mut Ffmpeg| {
             let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
             ffmpeg.limit_memory(MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
@@ -219,13 +233,13 @@ impl Decoder {
         )
     }
 
-    /// `sound_line` is set to what ffmpeg logs of the input's first track of sound.
+    /// `tracks` is given what ffmpeg logs of the input's.
     fn start(
         name: &str,
         mut command: Command,
         coded_copy: Option<PipeReader>,
         on_spawn: impl FnOnce(&mut Ffmpeg),
-        sound_line: Arc<OnceLock<String>>,
+        tracks: Arc<Tracks>,
         fisheye_fov_deg: Option<f32>,
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
@@ -248,9 +262,7 @@ impl Decoder {
                     !["N/A", "00:00:00.00"].iter().any(|it| length.starts_with(it))
                 });
             }
-            if line.contains(" Stream #") && line.contains(": Audio: ") {
-                sound_line.get_or_init(|| line.into());
-            }
+            tracks.read(line);
             if let Some(description) = log.read(line) {
                 // The decoder may have been dropped.
                 let _ = describe.send(description);

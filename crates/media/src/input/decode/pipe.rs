@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::ChildStdin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Several times what ffmpeg studies before it decodes anything.
@@ -20,6 +20,9 @@ pub struct Pipe {
     /// None until it is first read, since opening a named pipe waits for its writer.
     source: Mutex<Option<File>>,
     kept: Mutex<Vec<u8>>,
+    max_kept_bytes: AtomicUsize,
+    /// How many readers it has had. Only the last is fed.
+    readers: AtomicUsize,
 }
 
 impl Pipe {
@@ -28,9 +31,9 @@ impl Pipe {
         let is_named_pipe = Path::new(name).metadata().is_ok_and(|it| it.file_type().is_fifo());
         let socket = name.strip_prefix(SOCKET_SCHEME).and_then(|it| Path::new(it).metadata().ok());
         let is_socket = socket.is_some_and(|it| it.file_type().is_socket());
-        let (source, kept) = Default::default();
+        let ((source, kept, readers), max_kept_bytes) = (Default::default(), usize::MAX.into());
         (is_named_pipe || is_socket || STANDARD_INPUT.contains(&name))
-            .then(|| Arc::new(Self { name: name.into(), source, kept }))
+            .then(|| Arc::new(Self { name: name.into(), source, kept, max_kept_bytes, readers }))
     }
 
     /// Its first bytes.
@@ -40,17 +43,30 @@ impl Pipe {
 
     /// Whether all that has been read of it is kept.
     pub fn can_rewind(&self) -> bool {
-        self.kept().len() < MAX_KEPT_BYTES
+        self.kept().len() < self.max_kept_bytes.load(Ordering::Relaxed)
     }
 
-    /// Gives a decoder all of it from the first byte, until either ends.
-    pub fn feed(&self, mut decoder: ChildStdin) -> io::Result<()> {
+    /// Has it keep only a little more. Until then it keeps all that is read.
+    pub fn limit_keeping(&self) {
+        self.max_kept_bytes.store(self.kept().len() + MAX_KEPT_BYTES, Ordering::Relaxed);
+    }
+
+    /// Has a thread give a reader all of it from the first byte, until either ends or it has another.
+    pub fn feed(self: Arc<Self>, reader: impl Write + Send + 'static) {
+        let nth = self.readers.fetch_add(1, Ordering::Relaxed) + 1;
+        std::thread::spawn(move || self.copy_to(reader, nth));
+    }
+
+    fn copy_to(&self, mut decoder: impl Write, nth: usize) -> io::Result<()> {
         let (mut fed, mut buffer) = (0, vec![0; 64 << 10]);
         loop {
             let unfed = self.kept()[fed..].to_vec();
             decoder.write_all(&unfed)?;
             fed += unfed.len();
             let mut source = self.source.lock().expect("nothing panics with it");
+            if self.readers.load(Ordering::Relaxed) != nth {
+                return Ok(());
+            }
             if fed < self.kept().len() {
                 // The last decoder's thread has read more meanwhile.
                 continue;

@@ -219,7 +219,7 @@ impl FlvCuts {
             }
             let tag_end = end - bytes.len() as u64;
             cuts.start(kind, (stamp_ms(tag) + packet.composition_ms) * SECOND / 1000);
-            if packet.is_key && self.setups.contains_key(&track) {
+            if packet.is_key && self.setups.contains_key(&track) && !is_later_slice(&packet) {
                 let sound = cuts.sound_ahead().unwrap_or_default();
                 let preface = self.header.iter().chain(self.setups.values().flatten());
                 cuts.begin(tag_end - tag.len() as u64, preface.copied().chain(sound).collect());
@@ -230,14 +230,24 @@ impl FlvCuts {
     }
 }
 
-/// Whether a tag's picture is known to need no other.
-fn is_intra(packet: &flv_tag::Packet<'_>) -> bool {
+/// The units of a tag's picture.
+fn units<'a>(packet: &flv_tag::Packet<'a>) -> impl Iterator<Item = &'a [u8]> {
     let mut data = packet.data;
-    let mut units = std::iter::from_fn(|| {
+    std::iter::from_fn(move || {
         let len = data.try_get_u32().ok()? as usize;
         data.split_off(..len)
-    });
-    units.any(|unit| starts::is_intra(packet.format == flv_tag::Format::Hevc, unit))
+    })
+}
+
+/// Whether a tag has more of the picture before it.
+fn is_later_slice(packet: &flv_tag::Packet<'_>) -> bool {
+    let is_hevc = packet.format == flv_tag::Format::Hevc;
+    units(packet).next().is_some_and(|unit| starts::is_later_slice(is_hevc, unit))
+}
+
+/// Whether a tag's picture is known to need no other.
+fn is_intra(packet: &flv_tag::Packet<'_>) -> bool {
+    units(packet).any(|unit| starts::is_intra(packet.format == flv_tag::Format::Hevc, unit))
 }
 
 #[derive(Default)]

@@ -8,6 +8,7 @@ use bytes::Buf;
 
 use super::flv_tag::{self, Format, Packet};
 use super::piece::{Codec, Demuxer, Kind, Piece, SECOND};
+use super::slices::SliceJoiner;
 use super::{duration, h264, matroska, starts};
 
 pub const FILE_HEADER_BYTES: usize = 13;
@@ -31,7 +32,10 @@ impl Track {
     /// The track of a packet that is a setup, or that is not of the `old` one.
     fn new(kind: Kind, packet: &Packet, old: Option<Self>) -> Self {
         let (number, format) = (packet.track, packet.format.clone());
-        let config = if packet.is_setup { packet.data.to_vec() } else { Vec::new() };
+        let config = match packet.is_setup {
+            true => packet.data.to_vec(),
+            false => config_of_adts(packet).unwrap_or_default(),
+        };
         let mut track = Self {
             number,
             format,
@@ -169,16 +173,29 @@ impl Track {
     }
 }
 
+/// The AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1) of AAC that has the header of ADTS, as some cameras send it.
+fn config_of_adts(packet: &Packet) -> Option<Vec<u8>> {
+    let (Format::Aac, &[0xff, 0xf0..=0xf9, third, fourth, ..]) = (&packet.format, packet.data)
+    else {
+        return None;
+    };
+    let (object_type, rate, channels) =
+        ((third >> 6) + 1, third >> 2 & 15, (third & 1) << 2 | fourth >> 6);
+    Some(vec![object_type << 3 | rate >> 1, rate << 7 | channels << 3])
+}
+
 /// Passes on the track of each kind that has the lowest number. Metadata is not needed.
 #[derive(Default)]
 pub struct Flv {
     has_begun: bool,
     /// By their kind.
     tracks: [Option<Track>; 2],
+    slices: SliceJoiner,
 }
 
 impl Flv {
-    fn piece(&mut self, tag: &[u8]) -> Option<Piece> {
+    /// The piece of a tag, and whether that begins with a later slice of a picture.
+    fn piece(&mut self, tag: &[u8]) -> Option<(Piece, bool)> {
         let (kind, packet) = parse_tag(tag)?;
         let track = self.track_of(kind, &packet).filter(|_| !packet.is_setup)?;
         if !packet.is_key && track.is_side_data(packet.data) {
@@ -190,7 +207,10 @@ impl Flv {
         let [time, shown_after] =
             [stamp_ms(tag), packet.composition_ms].map(|it| it * SECOND / 1000);
         let data = [&track.preface(&packet), packet.data];
-        Some(Piece {
+        let is_later = |unit| starts::is_later_slice(track.format == Format::Hevc, unit);
+        let is_later_slice =
+            track.length_bytes().and(track.units(packet.data).next()).is_some_and(is_later);
+        let piece = Piece {
             kind,
             codec: track.codec.clone(),
             time: Some(time),
@@ -204,7 +224,8 @@ impl Flv {
                 time + shown_after,
                 &data,
             ),
-        })
+        };
+        Some((piece, is_later_slice))
     }
 
     fn coded_picture(&mut self, tag: &[u8]) -> Option<h264::CodedPicture> {
@@ -242,8 +263,18 @@ impl Demuxer for Flv {
         while self.has_begun
             && let Some(tag) = split_tag(bytes)
         {
-            pieces.extend(self.piece(tag));
+            if let Some((piece, is_later_slice)) = self.piece(tag) {
+                self.slices.push(piece, is_later_slice, pieces);
+            }
         }
+    }
+
+    fn finish(&mut self) -> Option<Piece> {
+        self.slices.release()
+    }
+
+    fn holds_picture(&self) -> bool {
+        self.slices.holds_picture()
     }
 
     fn announces_sound(&self) -> bool {

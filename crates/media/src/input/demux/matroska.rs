@@ -58,6 +58,12 @@ pub fn cluster(kind: Kind, is_key: bool, time: i64, packet: &[&[u8]]) -> Vec<u8>
     bytes
 }
 
+/// The packet of a [`cluster`].
+pub fn packet_of(cluster: &[u8]) -> &[u8] {
+    // It follows the timestamp, the block's ID and size, and its track, time and flags.
+    &cluster[TIMESTAMP_AT + 8 + 1 + 8 + 4..]
+}
+
 pub fn restamp(cluster: &mut [u8], time: i64) {
     let time_ms = time.max(0) / (SECOND / 1000);
     cluster[TIMESTAMP_AT..][..8].copy_from_slice(&time_ms.to_be_bytes());

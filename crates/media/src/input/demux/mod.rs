@@ -10,6 +10,7 @@ mod matroska;
 mod mpegts;
 mod pes;
 mod piece;
+mod slices;
 mod starts;
 
 pub use self::cuts::{CutPoint, Cutter};
@@ -40,10 +41,5 @@ impl Container {
             Self::Flv => matroska::restamp(&mut piece.bytes, time + piece.shown_after),
             Self::MpegTs => mpegts::restamp(&mut piece.bytes, time, time + piece.shown_after),
         }
-    }
-
-    /// Whether ffmpeg may be told to leave out its parsers, and their delay, for a stream with this `start`.
-    pub(super) fn needs_no_parser(self, start: &[u8]) -> bool {
-        self == Self::MpegTs && mpegts::has_whole_frames(start)
     }
 }

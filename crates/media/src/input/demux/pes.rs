@@ -63,17 +63,3 @@ pub fn is_whole(pes: &[u8]) -> bool {
 pub fn payload(pes: &[u8]) -> &[u8] {
     pes.get(8).and_then(|&len| pes.get(9 + usize::from(len)..)).unwrap_or_default()
 }
-
-/// Whether it begins with a picture that it holds all of, or with a frame of AAC.
-pub fn starts_frame(pes: &[u8]) -> bool {
-    let [_, _, _, stream_id, length_high, length_low, _, _, header_bytes, rest @ ..] = pes else {
-        return false;
-    };
-    match (stream_id, rest.get(usize::from(*header_bytes)..)) {
-        // A muxer that states lengths must split pictures of over 64 kB, and may do so only later.
-        (0xe0..=0xef, Some([0, 0, 0, 1, ..])) => [*length_high, *length_low] == [0, 0],
-        // The sync word of ADTS (ISO/IEC 13818-7).
-        (0xc0..=0xdf, Some([0xff, second, ..])) => second & 0xf6 == 0xf0,
-        _ => false,
-    }
-}

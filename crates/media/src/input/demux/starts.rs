@@ -36,6 +36,11 @@ pub fn is_side_data(is_hevc: bool, unit: &[u8]) -> bool {
     unit.first().is_some_and(|it| if is_hevc { matches!(it >> 1, 39 | 40) } else { it & 0x9f == 6 })
 }
 
+/// Whether a unit is a slice of a picture that an earlier slice has begun.
+pub fn is_later_slice(is_hevc: bool, unit: &[u8]) -> bool {
+    role(is_hevc, unit) == Role::LaterSlice
+}
+
 /// Whether a unit is the first slice of a picture.
 pub fn is_first_slice(is_hevc: bool, unit: &[u8]) -> bool {
     role(is_hevc, unit) == Role::FirstSlice

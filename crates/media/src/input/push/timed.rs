@@ -86,6 +86,14 @@ impl TimedPieces {
         }
     }
 
+    /// Has it keep gaps of up to this length, as those of a file are.
+    pub fn keeping_gaps(self, longest_s: f64) -> Self {
+        Self {
+            clock: Clock::new(Setting { longest_gap_s: Some(longest_s), ..Setting::default() }),
+            ..self
+        }
+    }
+
     /// One that is [given](Self::push) its bytes.
     pub fn without_reader(container: Container) -> Self {
         Self::new(container, Box::new(io::empty()), Box::new(|| None))

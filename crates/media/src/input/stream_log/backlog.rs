@@ -80,6 +80,23 @@ impl Backlog {
         Ok(self.after.is_none() || !self.has_picture(start + MARGIN_S..end)?)
     }
 
+    /// The frame rate of the take that it follows, raised by as much as the camera's has risen since.
+    pub(in crate::input) fn fps(&self) -> io::Result<Option<f64>> {
+        let Some(after) = &self.after else { return Ok(None) };
+        let (times_s, mut before, mut highest) = (self.pictures_s(), None, 0.0_f64);
+        for timed in self.pieces() {
+            let Timed { piece, fps, .. } = timed?;
+            match piece.time_of(Kind::Picture).map(decoded_s) {
+                Some(time_s) if time_s < times_s.start || before.is_none() => before = Some(fps),
+                Some(time_s) if time_s < times_s.end => highest = highest.max(fps),
+                _ => {}
+            }
+        }
+        let risen =
+            before.filter(|&it| it < highest).map(|it| highest * (after.take.fps / it).min(1.0));
+        Ok(Some(after.take.fps.max(risen.unwrap_or(0.0))))
+    }
+
     /// The times of its pictures.
     pub(in crate::input) fn pictures_s(&self) -> Range<f64> {
         let Some(after) = &self.after else { return 0.0..f64::MAX };

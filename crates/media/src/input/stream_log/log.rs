@@ -63,7 +63,12 @@ impl StreamLog {
     pub fn start(folder: impl LogFolder, setup: LogSetup) -> io::Result<Arc<Self>> {
         let ((entries, received), folder) = (mpsc::channel(), Arc::new(folder));
         let queue = Queue { entries, health: Arc::default() };
-        let (writer, health) = (Writer::new(folder.clone())?, queue.health.clone());
+        let (health, told) = (queue.health.clone(), queue.health.clone());
+        let writer = Writer::new(folder.clone(), move |error| {
+            let health = &mut *lock(&told);
+            health.hole =
+                Some((format!("the spool's disk fails to sync: {error}"), health.newest_s));
+        })?;
         thread::Builder::new().name("stream log".into()).spawn(move || {
             write_all(writer, &received, &health);
             let is_left = lock(&health).is_left;
@@ -96,7 +101,7 @@ impl StreamLog {
     }
 
     /// Has all that no take has kept be recorded as after a crash, however little that is.
-    pub(crate) fn leave_rest(&self) {
+    pub fn leave_rest(&self) {
         lock(&self.queue.health).is_left = true;
     }
 
@@ -117,7 +122,9 @@ impl StreamLog {
 
     /// Notes that a take has begun to encode the frame of this origin.
     pub(crate) fn claim(self: &Arc<Self>, take: &Take, origin: &Origin) -> Claim {
-        let (from_s, until_s) = (origin.time_s, origin.time_s + 1.0 / take.fps);
+        // A frame that is later than its picture must not be taken to have the next.
+        let from_s = origin.time_s + origin.picture_offset_s.min(0.0);
+        let until_s = from_s + 1.0 / take.fps;
         self.queue.send(Entry::Encoded(Box::new(Stretch {
             take: take.clone(),
             lineage_seed: origin.stream.seed(),

@@ -86,10 +86,17 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(folder: Arc<dyn LogFolder>) -> io::Result<Self> {
+    /// One that tells `on_failed_sync` of each file that a power cut could take.
+    pub fn new(
+        folder: Arc<dyn LogFolder>,
+        on_failed_sync: impl Fn(io::Error) + Send + 'static,
+    ) -> io::Result<Self> {
         let synced = Arc::downgrade(&folder);
-        // A file may have been removed since it changed.
-        let syncer = Syncer::start(move |path| _ = synced.upgrade().map(|it| it.sync(path)))?;
+        let syncer = Syncer::start(move |path| match synced.upgrade().map(|it| it.sync(path)) {
+            // A file may have been removed since it changed.
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => on_failed_sync(error),
+            _ => {}
+        })?;
         let (setup, segments, open, next_timed, untimed, stretches, voices) = Default::default();
         Ok(Self { folder, syncer, setup, segments, open, next_timed, untimed, stretches, voices })
     }
