@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -52,18 +53,27 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
         Error::Stalled(_) | Error::Io(_) => error.into(),
         _ => bad_input(error),
     })?;
-    with_publisher(|publisher| {
+    let mut undecoded = Vec::new();
+    let outcome = with_publisher(|publisher| {
         let mut next = Some(input);
         while let Some(input) = next {
             let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
             say!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
             let width = size.width.min(max_width);
             let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
+            undecoded.push(source.undecoded());
             take(args, format(args, width, source.fps())?, Box::new(source), publisher)?;
             next = successor.try_recv().ok();
         }
         Ok(())
-    })
+    });
+    match undecoded.iter().map(|count| count.load(Ordering::Relaxed)).sum::<u64>() {
+        lost @ 1.. if config.record.is_on() => combine(
+            outcome,
+            Err(anyhow::anyhow!("{lost} pictures could not be decoded, and are not recorded")),
+        ),
+        _ => outcome,
+    }
 }
 
 /// Publishes the scene, encoding it as it goes.

@@ -338,7 +338,11 @@ impl Source for Input {
     fn end_after_backlog(&mut self) -> bool {
         let progress =
             self.progress().filter(|it| it.is_far_behind() && self.supply == Supply::Live);
-        let Some((progress, pump)) = progress.zip(self.pump()) else { return false };
+        let Some((progress, pump)) = progress.zip(self.pump()) else {
+            // An earlier take's backlog would have the stream read, and logged, for as long as that lasts.
+            self.pump().inspect(|pump| pump.tap.stop_reading());
+            return false;
+        };
         let end_s = progress.arrived_s + 1.0 / self.fps;
         pump.hand_over(Handover { picture_s: end_s, sound_s: end_s });
         pump.tap.end_now();

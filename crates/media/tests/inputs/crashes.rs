@@ -359,3 +359,19 @@ fn a_crash_costs_no_picture_of_a_camera_whose_clock_is_fast() {
         assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter(0..180));
     }
 }
+
+#[test]
+fn what_comes_after_a_stop_is_not_read() {
+    let (sent, (bytes, mut camera)) = (tags(30, "-an"), io::pipe().unwrap());
+    let mut parts = sent.into_iter().map(|tag| flv([tag]).split_off(13));
+    let mut send = |part: Vec<u8>| io::Write::write_all(&mut camera, &part);
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, None);
+    [flv([])].into_iter().chain(parts.by_ref().take(90)).try_for_each(&mut send).unwrap();
+    let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
+    input.hurry(240.0);
+    (0..80).for_each(|_| _ = crate::next_picture(&mut input));
+    assert!(!panorelay_media::Source::end_after_backlog(&mut input));
+    _ = parts.take(5).try_for_each(&mut send);
+    let send = Mutex::new(send);
+    eventually(|| send.lock().unwrap()(vec![0]).is_err());
+}

@@ -161,3 +161,40 @@ fn a_gap_is_named_in_a_stream_without_sound() {
     let jumps = Played::pushed(Container::Flv, flv(sent), 30).jumps;
     assert!(jumps.len() == 1 && (jumps[0].size_s - 0.8).abs() < 0.01, "{jumps:?}");
 }
+
+#[test]
+fn rtsp_with_b_frames_is_played() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, clip(30, "-an -bf 2 -f flv")).unwrap();
+    let url =
+        format!("rtsp://{}/live", TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    let sending = format!(
+        "-v quiet -re -i {} -c copy -f rtsp -rtsp_transport tcp {url}",
+        file.path().display()
+    );
+    std::thread::spawn(move || {
+        let send = || {
+            std::process::Command::new("ffmpeg").args(sending.split(' ')).output().unwrap().status
+        };
+        // It is refused until the input listens.
+        (0..1000).any(|_| send().success())
+    });
+    let (options, mut played) = (["-rtsp_flags", "listen"].map(String::from), Played::default());
+    played.add(&mut Input::open(&url, &options, None, TIMEOUT).unwrap(), 30);
+    played.shows(1..175);
+}
+
+#[test]
+fn a_whole_input_that_states_no_length_does_not_fail() {
+    assert_eq!(failure(&crate::ffmpeg("-f lavfi -i testsrc2=s=384x192:d=1 -f mpjpeg -")), "");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/live.flv", listener.local_addr().unwrap());
+    let answer = [&b"HTTP/1.0 200 OK\r\n\r\n"[..], &clip(30, "-an -f flv")].concat();
+    std::thread::spawn(move || {
+        let (mut client, _) = listener.accept()?;
+        client.write_all(&answer)?;
+        client.shutdown(std::net::Shutdown::Write)?;
+        std::io::copy(&mut client, &mut std::io::sink())
+    });
+    Played::named(&url, 30).shows_clip(1);
+}

@@ -154,12 +154,13 @@ fn encode_log(config: &Config, spool: &Spool, folder: &Path) -> anyhow::Result<b
     }
     let cluster = cluster_of(spool, folder)?;
     let backlogs = Backlog::find(folder)?;
-    for backlog in &backlogs {
+    let encoded = backlogs.iter().try_for_each(|backlog| {
         let takes = CallSpool::new(spool.clone(), &config.call, destination.clone())
             .for_backlog(cluster.clone());
-        encode_backlog(config, backlog, folder, takes)?;
-    }
+        encode_backlog(config, backlog, folder, takes)
+    });
     StreamLog::await_closing();
+    encoded?;
     remove(folder)?;
     Ok(!backlogs.is_empty())
 }

@@ -215,3 +215,28 @@ fn drain_keeps_all(encoding: &str, codec: &str) {
         assert_eq!(samples.chunks(40).position(is_silent), None, "{call}");
     }
 }
+
+#[test]
+#[should_panic(expected = "pictures are missing")]
+fn known_issue_a_tiler_that_is_lost_with_its_spool_takes_what_it_had_not_saved() {
+    let mut service = Service::new();
+    let [front, lost, second] = service.pool([0, 8, 2]);
+    let picture = shaded("30+mod(N\\,200)");
+    let pushing = camera(&picture, &front.url("rtmp", &service.recorded_key("site")));
+    lost.saves_more("site");
+    let relays = 0..service.cluster.members().len();
+    relays.clone().for_each(|relay| service.cluster.kill(relay).unwrap());
+    eventually("frames wait", || lost.status()["calls"]["site"]["spooled"].as_u64() > Some(50));
+    drop(lost);
+    relays.for_each(|relay| service.cluster.restart(relay).unwrap());
+    second.saves_more("site");
+    drop(pushing);
+    eventually("the call ends", || second.status()["calls"]["site"]["state"] == "ended");
+    let movie = service.etcd.folder.path().join("site.mp4").display().to_string();
+    assert!(service.start(&format!("recording export site -o {movie}"), &service.token).succeeds());
+    let shades = shades_of(&movie);
+    assert!(
+        shades.windows(2).all(|it| !(12..188).contains(&it[0].abs_diff(it[1]))),
+        "pictures are missing: {shades:?}"
+    );
+}

@@ -231,3 +231,18 @@ fn a_backlog_whose_frames_do_not_fit_the_spool_is_recorded_in_parts() {
     let verified = cluster.command().args(["recording", "verify", "hall"]).output().unwrap();
     assert!(String::from_utf8(verified.stdout).unwrap().matches("hall take ").count() > 2);
 }
+
+#[test]
+fn a_recorded_publish_whose_decoder_loses_pictures_fails() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let (mut clip, file) = (send("-t 4 -"), tempfile::NamedTempFile::new().unwrap());
+    let is_predicted = |at: &usize| clip[*at..].starts_with(&[0, 0, 0, 0x27, 1, 0, 0, 0]);
+    for at in Vec::from_iter((0..clip.len()).filter(is_predicted).skip(12).take(3)) {
+        // Its slice is now longer than its tag.
+        clip[at + 8] = 0x7f;
+    }
+    fs::write(&file, clip).unwrap();
+    let mut publisher = publish(&cluster, &spool, &format!("{} --record", file.path().display()));
+    while !publisher.line().contains("could not be decoded") {}
+    assert!(!publisher.succeeds());
+}

@@ -342,3 +342,39 @@ fn sound_that_seemed_to_have_its_own_clock_is_in_step_once_it_has_caught_up() {
     let outcome = Outcome::of(&sent);
     assert!(outcome.skew_s(11.0) < 0.002 && outcome.jumps().len() == 2);
 }
+
+#[test]
+#[should_panic(expected = "sound is out of step")]
+fn known_issue_a_slow_clock_of_the_pictures_that_gives_an_everyday_rate_puts_sound_out_of_step() {
+    let mut sent = camera(15.0, AAC_S);
+    restamp(&mut sent, PICTURES, 0.0, |it| it / 2.0);
+    assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
+}
+
+#[test]
+#[should_panic(expected = "sound is out of step")]
+fn known_issue_a_jump_in_one_track_of_a_sorted_stream_puts_sound_out_of_step() {
+    let mut sent = camera(30.0, AAC_S);
+    restamp(&mut sent, SOUND, 4.0, |it| it + 0.15);
+    sent.sort_by(|a, b| a.1.stamp_s.total_cmp(&b.1.stamp_s));
+    assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
+}
+
+#[test]
+#[should_panic(expected = "sound is out of step")]
+fn known_issue_sound_that_is_five_seconds_late_from_its_start_is_out_of_step() {
+    let mut sent = camera(30.0, AAC_S);
+    let sent_s = |it: &Made| it.0 + if it.1.kind == Kind::Sound { 5.0 } else { 0.0 };
+    sent.sort_by(|a, b| sent_s(a).total_cmp(&sent_s(b)));
+    assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
+}
+
+#[test]
+#[should_panic(expected = "sound is out of step")]
+fn known_issue_a_very_large_jitter_now_and_then_puts_sound_out_of_step() {
+    for (seed, start_s) in (0..60).flat_map(|seed| [(seed, -1.0), (seed, 4.0)]) {
+        let mut sent = camera(15.0, AAC_S);
+        jitter(&mut sent, [PICTURES, SOUND, BOTH][seed % 3], start_s + seed as f64 / 61.0, 0.1);
+        assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
+    }
+}

@@ -251,9 +251,10 @@ impl Decoder {
         let stated_length = has_length.clone();
         let (coded, copy_watcher) = coded_copy.map(CodedCopy::start).unzip();
         let omission = Arc::<OnceLock<String>>::default();
-        let (omitted, input_name) = (omission.clone(), name.to_owned());
+        let (omitted, input_name, mut hides_end) = (omission.clone(), name.to_owned(), false);
         let read_log = move |line: &str| {
-            if let Some(why) = omission::told_by(line, &input_name) {
+            hides_end |= omission::hides_end(line);
+            if let Some(why) = omission::told_by(line, &input_name).filter(|_| !hides_end) {
                 omitted.get_or_init(|| why);
             }
             copy_watcher.iter().for_each(|watcher| watcher.read(line));

@@ -5,6 +5,12 @@ use super::command::is_live;
 /// What demuxers and protocols say of an input that ends before its stated length.
 const CUT_SHORT: [&str; 2] = ["partial file", "Stream ends prematurely"];
 
+/// Whether a line of the log shows that the input's proper end is logged as an error. So it is for MJPEG in
+/// parts, and for HTTP that states no length.
+pub fn hides_end(line: &str) -> bool {
+    line.contains("Input #0, mpjpeg,") || line.contains(&format!(", should be {}", u64::MAX))
+}
+
 /// What a line of the log says has been left out of the input with this name, if anything.
 pub fn told_by(line: &str, name: &str) -> Option<String> {
     if let Some((_, text)) = line.split_once("[warning] New ") {

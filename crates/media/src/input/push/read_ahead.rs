@@ -320,6 +320,13 @@ impl Tap {
         });
     }
 
+    /// Has the stream end before its next picture.
+    pub fn stop_reading(&self) {
+        self.shared.change(|state| {
+            state.wanted_until = state.newest[Kind::Picture as usize].map(|it| it - 1)
+        });
+    }
+
     /// Why the stream, or its backlog on disk, could not be read to its end.
     pub fn take_failure(&self) -> Option<io::Error> {
         self.shared.lock().failure.take()
