@@ -34,6 +34,8 @@ impl Work {
         for call in spool.calls().iter().take_while(|_| registry.losses().is_empty()) {
             encode(registry, call);
             save(registry, call);
+        }
+        for call in &spool.calls() {
             if let Some(why) = left_alone(registry, call) {
                 registry.note_loss(call, &why);
             }

@@ -106,7 +106,11 @@ impl CallSpool {
     /// Fails, with words for people, unless `more_bytes` fit beside its own takes and `other_bytes`.
     pub fn check_room(&self, other_bytes: u64, more_bytes: u64) -> Result<(), String> {
         let bytes = other_bytes + self.takes.values().map(TakeFolder::bytes).sum::<u64>();
-        self.spool.check_room(bytes, more_bytes).map_err(|error| self.spool.describe(&error))
+        // A frame also has headers, and may carry its ancestors.
+        let margin = SEGMENT_BYTES.min(self.spool.limit_bytes / 8);
+        self.spool
+            .check_room(bytes, more_bytes + margin)
+            .map_err(|error| self.spool.describe(&error))
     }
 
     /// The same for as much as makes a take worth beginning.

@@ -264,8 +264,7 @@ fn spool_take(
     let outcome = loop {
         match live.step()? {
             Step::Frame(units) => {
-                // A frame may also carry its ancestors.
-                let bytes = 2 * units.iter().map(|unit| unit.bytes.len() as u64).sum::<u64>();
+                let bytes = units.iter().map(|unit| unit.bytes.len() as u64).sum::<u64>();
                 if let Err(why) = spool.check_room(earlier_bytes, bytes) {
                     break Err(Full(why).into());
                 }
