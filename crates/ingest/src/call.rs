@@ -67,6 +67,7 @@ fn publish_run(
 ) -> anyhow::Result<()> {
     let mut publisher = None;
     let outcome = publish_streams(registry, call, stream, &mut publisher).map(|it| *silent = it);
+    registry.set_take(call, None);
     // Whatever happened, what was sent must still be saved.
     let ending = match publisher {
         Some(publisher) if registry.is_leaving(call) => publisher.hand_over(),
@@ -113,6 +114,7 @@ fn publish_streams(
             Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
         let id = take_id(registry, call, &stream, last_id);
         last_id = Some(id);
+        registry.set_take(call, last_id);
         let feed = Feed::new(registry.clone(), call.clone(), stream, successor.clone());
         // However hard its pictures are to encode, a call cannot take the cores of the others.
         let pool =

@@ -160,7 +160,8 @@ impl Camera {
     pub fn begin(&mut self, now: Time, config: Config, net: &mut dyn Net) {
         self.leave_call(now, false, net);
         self.hang_up(net);
-        let Self { earlier, outputs, .. } = std::mem::replace(self, Self::new(now, config));
+        let Self { earlier, outputs, cache, .. } = std::mem::replace(self, Self::new(now, config));
+        self.recording.iter_mut().for_each(|it| it.uploader.continue_take(cache.take().id));
         (self.earlier, self.outputs, self.began) = (earlier, outputs, None);
     }
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use panorelay_media::{Container, Fisheye, Size};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
 use panorelay_publisher::{Destination, Report};
 use parking_lot::{Condvar, Mutex};
 
@@ -152,6 +153,8 @@ struct Running {
     /// When that was made, or lost its last tiler, in milliseconds since 1970.
     since_ms: u64,
     stop: Option<Stop>,
+    /// The take that its waiting connections would go on from.
+    take: Option<TakeId>,
     troubles: Troubles,
 }
 
@@ -269,7 +272,8 @@ impl Registry {
                 state.status.calls.insert(call.clone(), status);
                 state.ended.remove(&call);
                 let (pending, troubles) = ([connection].into(), Troubles::default());
-                let running = Running { pending, closer, since_ms, stop: None, troubles };
+                let running =
+                    Running { pending, closer, since_ms, stop: None, take: None, troubles };
                 state.running.insert(call.clone(), running);
             }
         }
@@ -362,6 +366,13 @@ impl Registry {
     /// Notes the width that a call's encoder now tiles it at.
     pub fn set_width(&self, call: &CallName, width: usize) {
         self.update(call, |status| status.width = width);
+    }
+
+    /// Notes the take that a call is publishing, if any.
+    pub fn set_take(&self, call: &CallName, take: Option<TakeId>) {
+        if let Some(running) = self.state.lock().running.get_mut(call) {
+            running.take = take.filter(|_| running.stop != Some(Stop::End));
+        }
     }
 
     /// Notes the size of a call's present picture, and what has been guessed of its lenses.
@@ -488,6 +499,10 @@ impl Registry {
     pub fn end(&self, call: &CallName) {
         if let Some(running) = self.state.lock().running.get_mut(call) {
             running.stop = Some(Stop::End);
+            if let Some((spool, take)) = self.config.saving.spool.as_ref().zip(running.take.take())
+            {
+                spool.end_visit(call, take);
+            }
             for connection in running.pending.drain(..) {
                 std::thread::spawn(|| connection.leave_to_log());
             }

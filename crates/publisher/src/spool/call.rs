@@ -8,6 +8,7 @@ use std::{fs, io};
 use panorelay_client::camera::{FrameInfo, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
+use panorelay_proto::unit::TakeId;
 
 use super::folder::{Spool, list};
 use super::segment;
@@ -24,6 +25,8 @@ pub(crate) struct CallSpool {
     takes: BTreeMap<Key, TakeFolder>,
     /// The last take that it has begun, and not resumed.
     begun: Option<Key>,
+    /// The take that came before each of those that it has begun.
+    predecessors: BTreeMap<Key, TakeId>,
     /// If its takes are made of a stream's backlog: the numbers of that stream's cluster.
     backlog_cluster: Option<Vec<u64>>,
     /// What has gone wrong since these were last taken.
@@ -42,6 +45,7 @@ impl CallSpool {
             destination,
             takes,
             begun: None,
+            predecessors: BTreeMap::new(),
             backlog_cluster: None,
             problems,
             notices,
@@ -163,6 +167,11 @@ impl CallSpool {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 self.begun = Some(key.clone());
+                if self.backlog_cluster.is_none() {
+                    let last =
+                        self.spool.begin_take(&key.call, key.take).filter(|&it| it != key.take);
+                    self.predecessors.extend(last.map(|last| (key.clone(), last)));
+                }
                 let name = format!("{}-{}", key.take.0, key.camera.unwrap_or_default());
                 entry.insert(TakeFolder::create(self.folder.join(name))?)
             }
@@ -174,6 +183,7 @@ impl CallSpool {
             met.ids.clone_from(&state.cluster);
             met.stamp_logs();
         }
+        state.manifest.follows = state.manifest.follows.or(self.predecessors.get(key).copied());
         let destination = self.destination.clone();
         let written = take.write_state(&StateFile::First { destination, state });
         // On a full disk, only this makes room for the next state.

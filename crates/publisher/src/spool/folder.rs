@@ -158,7 +158,7 @@ impl Spool {
     }
 }
 
-fn stream_began_ms(folder: &Path) -> Option<u64> {
+pub(super) fn stream_began_ms(folder: &Path) -> Option<u64> {
     let written = fs::metadata(folder.join(STREAM_STATE_FILE)).ok()?.modified().ok()?;
     Some(written.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
 }

@@ -7,6 +7,7 @@
 mod call;
 mod claims;
 mod folder;
+mod order;
 mod segment;
 mod service;
 mod streams;

@@ -2,6 +2,7 @@
 //!
 //! A log has the folder `CALL/NAME.stream`. The process that uses it has a lock on its `stream.json`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -19,12 +20,16 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use serde::{Deserialize, Serialize};
 
 use super::call::CallSpool;
 use super::claims::Claims;
-use super::folder::{CLUSTER_FILE, STREAM_STATE_FILE, Spool, create_private, list};
+use super::folder::{
+    CLUSTER_FILE, STREAM_STATE_FILE, Spool, create_private, list, stream_began_ms,
+};
+use super::order::{claim_number, continued_by};
 use super::take::Destination;
 use crate::config::Config;
 use crate::ending::Unfinished;
@@ -126,10 +131,14 @@ impl LogFolder for LeftLog {
 pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
     let Some(spool) = &config.saving.spool else { return Ok(false) };
     let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == EXTENSION);
-    let all = list(&spool.folder().join(config.call.as_str())).unwrap_or_default();
+    let mut all =
+        Vec::from_iter(list(&spool.folder().join(config.call.as_str())).unwrap_or_default());
+    // Several connections may have fed one take, and their backlogs are numbered on from it in turn.
+    all.sort_by_cached_key(|folder| stream_began_ms(folder));
+    let mut numbers = BTreeSet::from_iter(spool.beginnings_ms(&config.call));
     let mut outcome = Ok(false);
     for folder in all.into_iter().filter(is_log).filter(|it| !spool.set_aside.lock().contains(it)) {
-        match encode_log(config, spool, &folder) {
+        match encode_log(config, spool, &folder, &mut numbers) {
             Ok(has_encoded) => outcome = outcome.map(|earlier| earlier || has_encoded),
             // The rest is encoded once relays have saved enough to make room.
             Err(error) if error.is::<Full>() => {
@@ -145,7 +154,12 @@ pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
     outcome
 }
 
-fn encode_log(config: &Config, spool: &Spool, folder: &Path) -> anyhow::Result<bool> {
+fn encode_log(
+    config: &Config,
+    spool: &Spool,
+    folder: &Path,
+    numbers: &mut BTreeSet<u64>,
+) -> anyhow::Result<bool> {
     let Some(lock) = adopt(folder)? else { return Ok(false) };
     let StateFile::First { destination } = serde_json::from_reader(&lock)?;
     if spool.is_shared && !destination.overlaps(&Destination::new(&config.entries, &config.token)) {
@@ -153,8 +167,9 @@ fn encode_log(config: &Config, spool: &Spool, folder: &Path) -> anyhow::Result<b
         return Ok(false);
     }
     let cluster = cluster_of(spool, folder)?;
-    let backlogs = Backlog::find(folder)?;
-    let encoded = backlogs.iter().try_for_each(|backlog| {
+    let mut backlogs = Backlog::find(folder)?;
+    let encoded = backlogs.iter_mut().try_for_each(|backlog| {
+        backlog.take = claim_number(numbers, backlog.take);
         let takes = CallSpool::new(spool.clone(), &config.call, destination.clone())
             .for_backlog(cluster.clone());
         encode_backlog(config, backlog, folder, takes)
@@ -202,7 +217,8 @@ fn encode_backlog(
         claims.voices.push_back(Some(log.clone()));
     }
     live.record_voices(inbox);
-    spool_take(config, live, spool, claims)
+    let continues = backlog.earlier_take().map(|take| take.id).or_else(|| continued_by(folder));
+    spool_take(config, live, continues, spool, claims)
 }
 
 /// Locks a log, unless another process has it, is still making it, or has removed it.
@@ -248,6 +264,7 @@ fn encoder(backlog: &Backlog, input: Input) -> anyhow::Result<LiveEncoder> {
 fn spool_take(
     config: &Config,
     mut live: LiveEncoder,
+    continues: Option<TakeId>,
     mut spool: CallSpool,
     mut claims: Claims,
 ) -> anyhow::Result<()> {
@@ -260,6 +277,7 @@ fn spool_take(
         record: RecordMode::Fit,
     };
     let mut uploader = Uploader::new(clock::now(), &camera);
+    continues.into_iter().for_each(|take| uploader.continue_take(take));
     let earlier_bytes = spool.bytes_on_disk();
     let outcome = loop {
         match live.step()? {
@@ -321,6 +339,43 @@ mod tests {
             unconfirmed_by_level,
         };
         takes.serve(&key, SpoolRequest::Checkpoint { state: state.into(), needed, sync: false });
+    }
+
+    #[test]
+    fn a_take_in_the_spool_names_the_one_that_an_earlier_process_began() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let spool = Spool::open(folder.path().into(), u64::MAX).unwrap();
+        let attributes =
+            rustix::fs::setxattr(folder.path(), "user.test", b"1", rustix::fs::XattrFlags::empty());
+        if attributes == Err(rustix::io::Errno::NOTSUP) {
+            return println!("skipped: this file system has no extended attributes");
+        }
+        // A user's own spool has no folder before its first take.
+        fs::remove_dir(folder.path()).unwrap();
+        spool.begin_take(&"hall".parse().unwrap(), TakeId(999));
+        begin_take(&mut publisher(&spool, 1, ""), Vec::new());
+        assert_eq!(publisher(&spool, 1, "").adopt()[0].state.manifest.follows, Some(TakeId(999)));
+    }
+
+    #[test]
+    fn only_the_streams_from_before_an_end_continue_the_take_that_it_ended() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let spool = Spool::open(folder.path().into(), u64::MAX).unwrap();
+        let log = |name| {
+            let (path, destination) = (folder.path().join(name), Destination::new(&[], ""));
+            let log = NewLog { spool: spool.clone(), path, destination, lock: OnceLock::new() };
+            log.prepare(0).map(|()| log.path).unwrap()
+        };
+        let (before, other) = (log("hall/before"), log("yard/other"));
+        spool.end_visit(&"hall".parse().unwrap(), TakeId(7));
+        let continued = [before, other, log("hall/after")].map(|it| continued_by(&it));
+        assert_eq!(continued, [Some(TakeId(7)), None, None]);
+    }
+
+    #[test]
+    fn backlogs_that_follow_one_take_get_numbers_of_their_own() {
+        let mut numbers = BTreeSet::from([7, 9]);
+        assert_eq!([8; 2].map(|it| claim_number(&mut numbers, TakeId(it)).0), [8, 10]);
     }
 
     #[test]

@@ -1,0 +1,11 @@
+# A backlog that was recorded after `end` became another recording
+
+**Found by.** An independent test of known limits (known-51).
+
+**How it showed.** One visit was listed as several, so deleting one left the others.
+
+**Cause.** Connections that were still waiting at the end became takes only afterwards.
+
+**Fix.** At an end, each of the call's logs notes the take that it goes on from, and its backlog continues that take.
+
+**Test.** `only_the_streams_from_before_an_end_continue_the_take_that_it_ended`, `a_take_from_before_an_end_that_arrives_after_it_is_not_joined_to_the_next_visit`.
