@@ -93,7 +93,8 @@ fn the_example_back_end_bills_a_call_while_each_kind_of_node_is_killed() {
         assert!(stay["relays"][1].is_u64() && stay["bytes"].as_u64() > Some(10_000), "{stay}");
     }
     assert_eq!(usage["bytes"], stays.iter().map(|it| it["bytes"].as_u64().unwrap()).sum::<u64>());
-    assert!(bill["cents"].as_f64() > Some(0.0) && text(&bill["mp4"]).ends_with(".mp4"));
+    let is_mp4 = text(&bill["mp4"]).split('?').next().unwrap().ends_with(".mp4");
+    assert!(bill["cents"].as_f64() > Some(0.0) && is_mp4, "{bill}");
     let listed = &service.ask(0, "GET recordings", NONE)["recordings"][0];
     assert!(
         bill["recording"]["whole"] == true && bill["recording"]["seconds"] == listed["seconds"]
