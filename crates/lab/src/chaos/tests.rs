@@ -127,6 +127,19 @@ fn trials_that_once_froze_a_viewer_pass() {
     }
 }
 
+/// Its relays have 3 Mbit/s, and all viewers need a new chain of the base at once.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_of_a_small_full_relay_freeze_just_after_their_camera_returns() {
+    for later_ms in (0..800).step_by(5) {
+        let mut trial = Trial::new(20_000_088, None);
+        let outage = trial.population.outages.get_mut(&ClientId::Camera(0)).unwrap();
+        outage.end += TimeDelta::ms(later_ms - 400);
+        let froze = trial.run(None).unwrap().report.violations.freeze;
+        assert!(froze == 0, "viewers froze at {later_ms} ms");
+    }
+}
+
 /// These relays cannot carry the recording, so the far camera keeps replacing its second home.
 #[test]
 fn nobody_freezes_if_the_ingest_fails_just_as_the_second_home_is_replaced() {
