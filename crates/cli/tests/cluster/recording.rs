@@ -116,8 +116,11 @@ impl RecordedCall {
         File::options().write(true).open(log.unwrap()).unwrap()
     }
 
+    /// The size of all files but those that a relay has without any take.
     fn bytes_on_disk(&self, relay: usize) -> u64 {
         let entries = fs::read_dir(self.cluster.plan().recordings(relay)).unwrap().flatten();
+        let others = ["catalog-memory", "cluster.json", "decisions.json"];
+        let entries = entries.filter(|entry| others.iter().all(|it| entry.file_name() != *it));
         entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
     }
 }
