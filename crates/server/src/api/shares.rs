@@ -99,8 +99,8 @@ impl ReplayLinks {
         let (name, id) = (&recording.call, TakeId(recording.id));
         let (call, now_s) = (site.directory.any_cached(name), site.keys.calendar_s());
         let shares = call.iter().flat_map(|call| &call.shares);
-        let shares =
-            shares.filter(|it| recording.takes.contains(&it.recording) && it.expires_s > now_s);
+        let is_own = |it: &Share| it.recording == id || recording.takes.contains(&it.recording);
+        let shares = shares.filter(|it| is_own(it) && it.expires_s > now_s);
         let token = site.keys.issue_share(name, id, recording.ranks(), now_s + WATCH_LIFE_S);
         Self {
             watch_link: link(site, name, id, &token),

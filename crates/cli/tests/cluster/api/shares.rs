@@ -169,3 +169,16 @@ fn known_issue_a_link_does_not_play_its_recording_by_the_number_of_a_later_take(
     });
     assert_eq!(takes, Ok(2));
 }
+
+#[test]
+fn a_link_is_listed_although_its_recordings_first_take_has_been_deleted() {
+    let service = Service::new();
+    let [id, _] = [(); 2].map(|()| service.record_one("site"));
+    assert!(
+        service.start(&format!("recording delete site --take {id}"), &service.token).succeeds()
+    );
+    let share = service.ask(0, &format!("POST recordings/site/{id}/shares"), NONE);
+    let listed = &service.ask(0, "GET recordings", NONE)["recordings"][0];
+    assert_ne!(listed["takes"][0], id);
+    assert_eq!(listed["shares"], json!([share]));
+}
