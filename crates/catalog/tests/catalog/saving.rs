@@ -177,3 +177,24 @@ fn a_store_of_version_one_is_read() {
     assert_eq!(cluster.find(2, &live).manifest.saved, (0..30).into());
     assert_eq!(cluster.holders(2, &live), [0, 1]);
 }
+
+#[test]
+#[should_panic(expected = "the outage has split the visit")]
+fn known_issue_takes_that_begin_in_an_outage_of_the_store_are_separate_visits() {
+    let is_one_visit = |is_store_up| {
+        let mut cluster = Cluster::new("aaa");
+        cluster.is_store_up = is_store_up;
+        let takes = [1000, 3000].map(|number| {
+            let mut take = Manifest { span_ms: Some(1000), ..manifest("hall", number) };
+            cluster.save(&mut take, 0..30, [0, 1]);
+            cluster.run(2.0);
+            take
+        });
+        cluster.is_store_up = true;
+        cluster.run(5.0);
+        let [one, other] = takes.map(|it| cluster.find(2, &it).manifest.visit_id().unwrap());
+        one == other
+    };
+    assert!(is_one_visit(true));
+    assert!(is_one_visit(false), "the outage has split the visit");
+}
