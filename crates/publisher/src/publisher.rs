@@ -101,13 +101,20 @@ impl Publisher {
                 Step::Frame(units) => {
                     self.describe(live.encoder().catalog().clone())?;
                     self.link.inlet().push(units, live.take_ingredients())?;
-                    let budget = self.link.camera.ask(|_, camera, _| camera.budget())?;
+                    let (budget, erased_before) =
+                        self.link.camera.ask(|_, it, _| (it.budget(), it.erased_before()))?;
                     live.encoder().set_budget(budget.bitrate, |it| budget.tracks.contains(it));
                     live.encoder().renew_chains(budget.keyframes_from);
+                    live.encoder().restart_chains(erased_before);
                 }
                 // A stall is reported at every step for as long as it lasts.
-                Step::Notice(notice) if last_notice.replace(notice) == Some(notice) => {}
-                Step::Notice(notice) => self.tally.notice(notice),
+                Step::Notice(notice) => {
+                    let erased_before = self.link.camera.ask(|_, it, _| it.erased_before())?;
+                    live.encoder().restart_chains(erased_before);
+                    if last_notice.replace(notice) != Some(notice) {
+                        self.tally.notice(notice);
+                    }
+                }
                 Step::Overtaken => return self.record_backlog(live),
                 Step::End if is_stopped => return Ok(()),
                 Step::End => {

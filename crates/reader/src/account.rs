@@ -61,7 +61,11 @@ impl Account {
 impl Listing {
     /// A take's account, if what its holders are said to have can indeed be read.
     pub fn expected(&self, copies: &Copies) -> Account {
-        let (once, twice) = copies.once_and_twice();
+        let (mut once, twice) = copies.once_and_twice();
+        // Without a take's start, what comes before its first saved frame is held only for that one's chains.
+        if !once.contains(0) {
+            once = once.since(copies.manifest.saved.first().unwrap_or(0));
+        }
         self.account(copies, once, &twice)
     }
 

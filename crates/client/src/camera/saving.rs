@@ -77,6 +77,11 @@ impl Camera {
         }
     }
 
+    /// A deletion has erased the frames before this one. Saving goes on only when every track has had a keyframe since.
+    pub fn erased_before(&self) -> panorelay_proto::unit::Frame {
+        self.recording.as_ref().map_or(0, |it| it.uploader.erased_before())
+    }
+
     /// Returns a home that should make way for another relay.
     fn review_live_recording(&mut self, now: Time, net: &mut dyn Net) -> Option<RelayId> {
         let recording = self.recording.as_mut()?;
@@ -86,6 +91,8 @@ impl Camera {
         }
         recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
         recording.uploader.wake(now, net);
+        self.tracks.keyframes_from =
+            self.tracks.keyframes_from.max(recording.uploader.erased_before());
         let choked = recording.audition(now, &mut self.homes, self.cache.take());
         let congested = recording.congested_home(now, &self.homes);
         let stuck = recording.uploader.stuck_home(now).or(choked);

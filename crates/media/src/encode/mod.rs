@@ -102,6 +102,7 @@ pub struct SphereEncoder {
     spares: Vec<RawFrame>,
     next: Frame,
     keyframes_from: Frame,
+    restart_from: Frame,
 }
 
 impl SphereEncoder {
@@ -168,6 +169,7 @@ impl SphereEncoder {
             spares: Vec::new(),
             next: 0,
             keyframes_from: 0,
+            restart_from: 0,
             take,
         })
     }
@@ -195,6 +197,11 @@ impl SphereEncoder {
     /// Soon gives a keyframe to each track whose last is before this frame: first the base, then the tiles in turn.
     pub fn renew_chains(&mut self, from: Frame) {
         self.keyframes_from = from;
+    }
+
+    /// Like [`Self::renew_chains`], but all in the next frame, as when a take begins.
+    pub fn restart_chains(&mut self, from: Frame) {
+        self.restart_from = from;
     }
 
     /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
@@ -254,6 +261,7 @@ impl SphereEncoder {
                     plain_qp,
                     max_keyframe_bytes,
                     keyframes_from: self.keyframes_from,
+                    restart_from: self.restart_from,
                 });
             }
         }

@@ -37,3 +37,18 @@ fn every_track_soon_has_one_keyframe_when_its_chain_is_to_be_renewed() {
     }
     assert_eq!(renewed.len(), 7);
 }
+
+#[test]
+fn every_track_has_a_keyframe_in_the_one_frame_at_which_chains_restart() {
+    let layout = Layout::grid(Projection::Erp, 2, 1);
+    let format = Format { layout, width: 384, fps: 30.0, top_rate: None };
+    let mut scene = Scene::new(format.fps);
+    let mut encoder =
+        SphereEncoder::new(TakeId(1), &format, &mut scene, Settings::default()).unwrap();
+    encoder.restart_chains(3);
+    for frame in 0..6 {
+        scene.advance().unwrap();
+        let units = encoder.encode(&scene, Time(0)).unwrap();
+        assert_eq!(units.iter().all(|it| it.header.parent.is_none()), frame % 3 == 0, "{frame}");
+    }
+}

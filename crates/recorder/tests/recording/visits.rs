@@ -11,7 +11,7 @@ use panorelay_proto::units::TimeDelta;
 use panorelay_reader::{Finding, Request, State, TakeName, Task, Visit};
 use panorelay_store::Op;
 
-use crate::site::Site;
+use crate::site::{FPS, Site};
 
 const DAY_MS: u64 = 86_400_000;
 const KEEP_MS: u64 = 7 * DAY_MS;
@@ -74,6 +74,18 @@ impl Calendar {
             let deletions = visit.expiry(Duration::from_millis(keep_ms));
             assert!(deletions.into_iter().all(|it| self.erase(it)));
         }
+    }
+
+    /// A camera films and pauses, and its visit is deleted. Returns how many frames that had.
+    fn delete_trial_shot(&mut self) -> u32 {
+        self.begin(0);
+        self.site.run(2.0);
+        self.site.filming = false;
+        self.site.run(1.0);
+        let deletion = self.visits()[0].deletion()[0];
+        assert!(self.erase(deletion));
+        self.site.run(2.0);
+        self.site.frames
     }
 
     /// A camera films, is cut off for so long that its take is sealed, and then comes back with unsaved frames.
@@ -290,6 +302,26 @@ fn a_camera_that_films_on_after_a_deletion_begins_a_new_visit_without_the_delete
     let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
     assert!(visit.id != id && visit.is_whole() && visit.seconds() >= 3.0);
     assert!(calendar.site.takes_on(0).iter().all(|(_, frames)| frames.before(deleted).is_empty()));
+}
+
+#[test]
+fn a_visit_after_a_deletion_lists_no_frame_whose_chain_was_erased() {
+    let mut calendar = Calendar::new(Site::new(3));
+    let erased = calendar.delete_trial_shot();
+    assert_eq!(calendar.site.uploader().erased_before(), erased);
+    calendar.site.filming = true;
+    let saved = calendar.site.record(4.0).since(erased);
+    assert!(saved.first() > Some(erased), "this camera goes on in mid-chain");
+    let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
+    assert_eq!(visit.seconds(), saved.len() as f64 / FPS as f64);
+}
+
+#[test]
+fn a_camera_that_films_nothing_after_a_deletion_leaves_no_visit() {
+    let mut calendar = Calendar::new(Site::new(3));
+    calendar.delete_trial_shot();
+    calendar.site.record(1.0);
+    assert_eq!(calendar.visits(), []);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Extent, Manifest};
+use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use super::Uploader;
@@ -10,13 +11,7 @@ use super::Uploader;
 impl Uploader {
     /// Drops what a deletion covers, and saves all else as a new visit. What a camera that is still filming
     /// drops is named, since it may have been filmed after the deletion.
-    pub(super) fn on_deleted(
-        &mut self,
-        now: Time,
-        relay: RelayId,
-        extent: Option<Extent>,
-        net: &mut dyn Net,
-    ) {
+    pub(super) fn on_deleted(&mut self, relay: RelayId, extent: Option<Extent>, net: &mut dyn Net) {
         let is_filming = self.stays_until.is_none();
         let why = match extent {
             Some(Extent::Known { .. }) if is_filming || self.buffer.unsaved_count() > 0 => {
@@ -25,6 +20,7 @@ impl Uploader {
             Some(Extent::Take | Extent::Visit) if is_filming => {
                 self.buffer.decide_all();
                 self.buffer.give_up_all();
+                self.erased_before = self.buffer.pushed_end();
                 "the recording has been deleted, so a new one begins"
             }
             _ => {
@@ -33,15 +29,30 @@ impl Uploader {
             }
         };
         self.report_refusal(relay, why.into());
-        self.renew(now, net);
+        self.renew(net);
     }
 
     /// Goes on under a key that no tombstone has. Its number stays, so viewers and the spool notice nothing.
-    fn renew(&mut self, now: Time, net: &mut dyn Net) {
+    fn renew(&mut self, net: &mut dyn Net) {
         let Manifest { call, take, camera, span_ms, renewals, pair, .. } = self.manifest.clone();
         let renewals = renewals.saturating_add(1);
         self.manifest = Manifest { camera, span_ms, renewals, pair, ..Manifest::new(call, take) };
         (self.receipts, self.confirmations, self.is_end_saved) = Default::default();
-        self.replicas.iter_mut().for_each(|replica| replica.redial(now, &self.hello, net));
+        self.is_dormant = true;
+        self.replicas.iter_mut().for_each(|replica| replica.disconnect(net));
+    }
+
+    /// Tells the recorders of the new key, once there is a frame to save under it.
+    pub(super) fn end_dormancy(&mut self, now: Time, net: &mut dyn Net) {
+        if self.is_dormant && self.buffer.oldest_unsaved().is_some() {
+            self.is_dormant = false;
+            self.replicas.iter_mut().for_each(|replica| replica.redial(now, &self.hello, net));
+            self.send_manifest(now, net);
+        }
+    }
+
+    /// A deletion has erased the frames before this one, so none that is predicted from those can be saved.
+    pub fn erased_before(&self) -> Frame {
+        self.erased_before
     }
 }

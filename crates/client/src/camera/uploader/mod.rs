@@ -83,6 +83,9 @@ pub struct Uploader {
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
+    /// Whether it has had no frame to save since a deletion or an expiry. Recorders are then told nothing.
+    is_dormant: bool,
+    erased_before: Frame,
     holdup: Holdup,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
@@ -147,6 +150,8 @@ impl Uploader {
             is_pair_untold: false,
             stays_until: None,
             abandoned: false,
+            is_dormant: false,
+            erased_before: 0,
             holdup: Holdup::default(),
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
@@ -288,6 +293,7 @@ impl Uploader {
     pub fn is_done(&self) -> bool {
         let is_unknown = self.buffer.end() == 0 && self.manifest.pair.turn == 0;
         self.abandoned
+            || self.is_dormant && self.stays_until.is_some() && self.buffer.unsaved_count() == 0
             || self.cluster.is_other()
             || self.manifest.is_closed() && (self.is_end_saved || is_unknown)
     }
@@ -367,7 +373,7 @@ impl Machine for Uploader {
                 }
             }
             RecorderMessage::Manifest { manifest } if manifest.deleted => {
-                self.on_deleted(now, relay, manifest.extent, net)
+                self.on_deleted(relay, manifest.extent, net)
             }
             RecorderMessage::Manifest { manifest } if self.began.is_none() => {
                 self.buffer.learn_saved(&manifest.saved)
@@ -380,6 +386,7 @@ impl Machine for Uploader {
         if self.gives_way {
             return;
         }
+        self.end_dormancy(now, net);
         if now >= self.deadline() || self.is_pair_untold {
             self.send_manifest(now, net);
         }

@@ -73,6 +73,9 @@ impl Uploader {
 
     pub(super) fn send_manifest(&mut self, now: Time, net: &mut dyn Net) {
         (self.manifest_sent_at, self.is_pair_untold) = (now, false);
+        if self.is_dormant {
+            return;
+        }
         self.manifest.settled = self.buffer.oldest_unsaved().unwrap_or(self.buffer.end());
         let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
         // A take that ended in the catalog before all its frames were there would pass for whole.
