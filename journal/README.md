@@ -81,6 +81,10 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Replay's low level](replay-low-level.md) | Record it, and do not make it on demand |
 | [Turns and seeks in a replay](replay-turns.md) | Send the focus first, and do not record the middle level |
 | [The archive's requests](archive-requests.md) | Batches, receipts and uploads without a check before |
+| [Storing visits](visits.md) | A take joins one visit when the catalog first has it |
+| [The cluster's id](cluster-id.md) | A folder says whose it is |
+| [Where the owner's orders last](lasting-orders.md) | Locks and ends are rebuilt with the catalog |
+| [Usage by measured time](usage-by-measured-time.md) | Reports count by when they were measured |
 
 ## The relay as a process
 
@@ -157,6 +161,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of the API and the recorder](check-of-the-api-and-recorder.md) | Retention, revocations and refresh frames, under faults |
 | [A check of the pool and the events](check-of-the-pool-and-events.md) | Frames and bills through pauses, kills and drains |
 | [A check of cameras, the room and replay](check-of-cameras-room-and-replay.md) | Odd streams through a pool, blank relays, shared links and webhooks |
+| [Tests that were eased](eased-tests.md) | Which were put back, and which were as strict |
+| [Tests that fixes have changed](changed-tests.md) | A second reader's verdict on each |
 | [A check of operations and the promises](check-of-operations-and-promises.md) | The guide's procedures with an archive, zones and regions, and old bugs again |
 
 ## Bugs
