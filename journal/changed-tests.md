@@ -26,3 +26,8 @@ A reader who wrote none of these changes compared the existing tests with those 
 | Other tests and their fixtures | They gained assertions, or took new arguments, fields and shared functions. | They are at least as strict. |
 | K14 against P274 | `live_seconds` was 12 for 20 s that were all recorded, after a front and its tiler were paused. | The two are consistent. P274 leaves out the time without pictures, and none reach the relays during such a pause, even if they are recorded later. K14 does not give the pause's length, so the figure itself was not checked. |
 | pages-15 against P185, P190 and P197 | Pages that waited outside an ended call had to knock when it was opened and locked at once. | It breaks no promise. P185 keeps the seats of those who wait for the camera, but an end puts viewers out (P190) and voids their tickets (P197), so these had no seats. No promise about locks or ends limits their time to return. The guide now describes the case. |
+
+The first two have their cases back, and the file whose PIDs change has its expected failure again. The takeover excuses a new take, which the guide allows.
+
+Three later changes have had no second reader. `bytes_on_disk` leaves out three files that a relay has without any take, since they had outgrown its 1,000 bytes. The bill's MP4 is
+recognised by the path of its URL, which now has a query. The test of the pointer waits for its event, which comes back from the relay.

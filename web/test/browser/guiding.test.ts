@@ -147,7 +147,7 @@ test("the pointer is placed and cancelled by keys, a mute disarms it, and an end
     await pointer.press("Enter");
     await page.keyboard.press(key);
     expect(await pointer.getAttribute("aria-pressed")).toBe("false");
-    expect(await pointed.evaluate((it) => it.length > 0)).toBe(key === "Enter");
+    await expect.poll(() => pointed.evaluate((it) => it.length > 0)).toBe(key === "Enter");
   }
   await pointer.press("Enter");
   await pressOn(guide, "Ann", "Mute");

@@ -597,4 +597,19 @@ fn a_narrowed_call_keeps_its_width_and_its_cores_when_its_camera_connects_again(
     publishes_more(&ingest, "hall");
     let after = call(&ingest, "hall");
     assert_eq!((&after["width"], &after["cores"]), (&before["width"], &before["cores"]));
+
+    let take = || {
+        let status: Value =
+            serde_json::from_str(&cluster.relays.get(0, "/status").unwrap()).unwrap();
+        status["calls"][1]["take"].as_u64().unwrap()
+    };
+    let first_take = take();
+    let _takeover = camera(PATTERN, &url);
+    eventually("it has taken over", || call(&ingest, "hall")["reconnects"] == 2);
+    publishes_more(&ingest, "hall");
+    let last = call(&ingest, "hall");
+    let is_unchanged = |field: &str| last[field] == after[field];
+    eventually("only a new take has another width", || {
+        is_unchanged("width") && is_unchanged("cores") || take() != first_take
+    });
 }

@@ -11,9 +11,14 @@ use crate::camera::{AAC, PICTURE, Played, SOUND, Tag, clip, flv, packets, tags};
 
 /// Why a file with these bytes fails. Empty if it does not.
 fn failure(bytes: &[u8]) -> String {
+    failure_with(bytes, &[])
+}
+
+fn failure_with(bytes: &[u8], options: &[&str]) -> String {
+    let options = Vec::from_iter(options.iter().map(ToString::to_string));
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
-    let mut input = Input::open(file.path().to_str().unwrap(), &[], None, TIMEOUT).unwrap();
+    let mut input = Input::open(file.path().to_str().unwrap(), &options, None, TIMEOUT).unwrap();
     loop {
         match input.advance() {
             Ok(Advance::Ended) => return String::new(),
@@ -49,6 +54,23 @@ fn a_file_whose_pids_change_is_played_whole() {
 }
 
 #[test]
+#[should_panic(expected = "it ends early, in silence")]
+fn known_issue_a_file_whose_pids_change_ends_there_if_ffmpeg_is_given_options() {
+    let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 6 -f mpegts";
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, [clip(30, "-an -f mpegts"), clip(30, switched)].concat()).unwrap();
+    let options = ["-stream_loop", "0"].map(String::from);
+    let mut input = Input::open(file.path().to_str().unwrap(), &options, None, TIMEOUT).unwrap();
+    for pictures in 0.. {
+        match input.advance() {
+            Ok(Advance::Ended) => return assert!(pictures >= 360, "it ends early, in silence"),
+            Ok(_) => {}
+            Err(_) => return,
+        }
+    }
+}
+
+#[test]
 fn sound_that_begins_late_in_a_file_is_played() {
     let mut late = tags(30, &format!("-t 8 {AAC}"));
     late.retain(|tag| {
@@ -59,6 +81,8 @@ fn sound_that_begins_late_in_a_file_is_played() {
     let mut capture = flv(late);
     // Its header announces pictures alone.
     capture[4] = 1;
+    // Repeats are left to ffmpeg, which cannot add a track.
+    assert!(failure_with(&capture, &["-stream_loop", "1"]).contains("was left out"));
     let played = played(&capture);
     played.shows(0..240);
     played.hears(13..16);
