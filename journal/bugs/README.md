@@ -403,6 +403,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A deleted call went on](a-deleted-call-went-on.md)
 - [A deletion did not hold](a-deletion-did-not-hold.md)
 - [A deletion erased a call whose name differed only in case](a-deletion-erased-a-call-of-another-case.md)
+- [A deletion left an empty recording](a-deletion-left-an-empty-recording.md)
 - [A deletion stopped at the first take of a given-up archive](a-deletion-stopped-at-a-given-up-archive.md)
 - [A deletion succeeded with its tombstone on one disk](a-deletion-succeeded-on-one-disk.md)
 - [A drain could wait for ever](a-drain-could-wait-for-ever.md)
@@ -464,6 +465,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A second try at an upgrade revived deleted calls](second-upgrade-revived-calls.md)
 - [A server for one machine served the network](a-server-for-one-machine-served-the-network.md)
 - [A share link read its call's title](a-share-link-read-its-calls-title.md)
+- [A shared link was not listed](a-shared-link-was-not-listed.md)
 - [A silent viewer was billed too long](a-silent-viewer-was-billed-too-long.md)
 - [A small relay freezes a viewer just after its camera returns](a-small-relay-freezes-after-its-camera-returns.md)
 - [A snapshot of a replay always failed](a-replay-had-no-snapshot.md)
@@ -479,6 +481,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A ticket forgot removals](a-ticket-forgot-removals.md)
 - [A viewer was billed while serve was down](a-viewer-was-billed-while-serve-was-down.md)
 - [A viewer who entered by a draining relay was placed in the camera's region](a-draining-entry-placed-viewers-far.md)
+- [A visit after a deletion began in mid-chain](a-visit-after-a-deletion-began-in-mid-chain.md)
 - [A waiting ticket outlasted its run](a-waiting-ticket-outlasted-its-run.md)
 - [A waiting viewer was called timed out](a-waiting-viewer-was-called-timed-out.md)
 - [A whole input was said to break off](a-whole-input-was-said-to-break-off.md)
@@ -508,6 +511,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An opened call refused its camera](an-opened-call-refused-its-camera.md)
 - [An opened call was still called ended](an-opened-call-was-still-called-ended.md)
 - [An order was confirmed before anyone had it](an-order-was-confirmed-before-anyone-had-it.md)
+- [An outage of the catalog splits a visit](an-outage-splits-a-visit.md)
 - [An unfinished recording was called whole](an-unfinished-recording-was-called-whole.md)
 - [An upgrade made a guide's close the owner's](upgrade-made-a-guides-close-the-owners.md)
 - [Archived frames were logged as damaged](archived-frames-were-logged-as-damaged.md)
