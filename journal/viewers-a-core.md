@@ -170,3 +170,8 @@ No run tells those apart, or rules out the search's own changes. The shards were
 
 `five-thousand` rose from 76.8% of turns, in one run of 34f58ce4, to 94.4 to 95.4%. With unlimited CPU, `sim` had given it 95.9%. After the death its shards were 83 to 94% busy with 94 to 97% of the viewers,
 and those of `tour-light` 92 to 96% with 71%. So the CPU really is gone, and admission is about right.
+
+## What the fixes since 979a6056 have cost
+
+Commits 979a6056 and 6873045f were built by `make plain`, and ran `capacity` alternately with `duration_s=16 warmup_s=7 join_over_s=4`. The first served 323, 303 and 328 viewers a core, and the second 304, 358 and 324.
+Both had 98.1 to 98.4% of turns in time. That spread could hide a small cost.

@@ -9,3 +9,5 @@
 **Fix.** At an end, each of the call's logs notes the take that it goes on from, and its backlog continues that take.
 
 **Test.** `only_the_streams_from_before_an_end_continue_the_take_that_it_ended`, `a_take_from_before_an_end_that_arrives_after_it_is_not_joined_to_the_next_visit`.
+
+**Still open.** The script passed once with this fix. It then failed twice of twice, once the other fixes of the spool and of admission were in: the visit was listed as two or three recordings. That is not traced.
