@@ -30,4 +30,4 @@ A reader who wrote none of these changes compared the existing tests with those 
 The first two have their cases back, and the file whose PIDs change has its expected failure again. The takeover excuses a new take, which the guide allows.
 
 Three later changes have had no second reader. `bytes_on_disk` leaves out three files that a relay has without any take, since they had outgrown its 1,000 bytes. The bill's MP4 is
-recognised by the path of its URL, which now has a query. The test of the pointer waits for its event, which comes back from the relay.
+recognised by the path of its URL, which now has a query. The test of the pointer first waits for the room, without which a page cannot show its own pointer.

@@ -137,6 +137,8 @@ test("the pointer is placed and cancelled by keys, a mute disarms it, and an end
   const { camera, guide, join } = await startCall();
   const page = await join("name=Ann");
   await settled(page);
+  // A page shows its own pointer only once it knows its place in the room.
+  await page.waitForFunction(() => viewer.room.view);
   const pointer = page.getByTitle("Point at something");
   const pointed = await page.evaluateHandle(() => {
     const spots: unknown[] = [];
@@ -147,7 +149,7 @@ test("the pointer is placed and cancelled by keys, a mute disarms it, and an end
     await pointer.press("Enter");
     await page.keyboard.press(key);
     expect(await pointer.getAttribute("aria-pressed")).toBe("false");
-    await expect.poll(() => pointed.evaluate((it) => it.length > 0)).toBe(key === "Enter");
+    expect(await pointed.evaluate((it) => it.length > 0)).toBe(key === "Enter");
   }
   await pointer.press("Enter");
   await pressOn(guide, "Ann", "Mute");
