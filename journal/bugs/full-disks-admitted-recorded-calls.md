@@ -10,4 +10,4 @@
 
 **Test.** `full_disks_refuse_a_new_recorded_call_until_they_have_room_and_it_loses_no_frame`.
 
-**Cost.** While most disks are full, a recorded call does not go live. Admission still ignores memory.
+**Cost.** While most disks are full, a recorded call does not go live.

@@ -199,6 +199,12 @@ impl CameraRoom {
 }
 
 impl CpuSummary {
+    /// The same with no room for newcomers or new calls. Those who are in can still come from other relays.
+    fn without_room(self) -> Self {
+        let room = CpuRoom { spare: self.room.spare.min(0.0), seeks_calls: false, ..self.room };
+        Self { room, cameras: [CameraRoom { certain: 0.0, hoped: 0.0 }; 2], ..self }
+    }
+
     /// How many more cameras of the usual bitrates it has room for, if each `records` or none does.
     pub fn cameras(&self, records: bool) -> CameraRoom {
         let (one, other) = (self.cameras[0], self.cameras[usize::from(records)]);
@@ -229,6 +235,8 @@ pub(super) struct CpuAccount {
     shards: Estimator,
     recorder: Estimator,
     lag: LagWatch,
+    /// Whether the cores are to be given no new work, whatever room they have.
+    pub is_short_of_memory: bool,
     settled_at: Time,
 }
 
@@ -238,6 +246,7 @@ impl CpuAccount {
             shards: Estimator::NEW,
             recorder: Estimator::NEW,
             lag: LagWatch::default(),
+            is_short_of_memory: false,
             settled_at: now,
         }
     }
@@ -288,7 +297,7 @@ impl CpuAccount {
         };
         let for_recordings = |speed| at_least(recordable(speed) - recordings, assured - recordings);
         let recording = params().recording + sending_cost(USUAL_TAKE_RATE);
-        Some(CpuSummary {
+        let summary = CpuSummary {
             room: CpuRoom {
                 spare: at_least(spare, assured),
                 unused: at_least(capacity - committed, assured),
@@ -304,7 +313,8 @@ impl CpuAccount {
             ],
             fullness: (committed / admissible).max(exposed / capacity),
             recorder_fullness: recordings / recordable(self.recorder.speed),
-        })
+        };
+        Some(if self.is_short_of_memory { summary.without_room() } else { summary })
     }
 }
 

@@ -178,6 +178,11 @@ impl Shard {
         self.state.stall = load.lag.map_or(TimeDelta::ZERO, lag::stall);
     }
 
+    /// Tells the first shard whether memory is short. While it is, the relay admits nothing new.
+    pub fn set_short_of_memory(&mut self, is_short: bool) {
+        self.accounts.iter_mut().for_each(|(_, cpu)| cpu.is_short_of_memory = is_short);
+    }
+
     /// Charges the relay's `bucket` for all that the shard's socket has sent, headers included, and
     /// learns how long the queue is. It should be called after every turn.
     pub fn sync_egress(&mut self, now: Time, sent_bytes: u64, bucket: &mut EgressBucket) {

@@ -4,6 +4,7 @@ mod cluster;
 mod control;
 mod decisions;
 mod event_log;
+mod memory;
 mod metrics;
 mod one_port;
 mod other_catalogs;
@@ -186,6 +187,7 @@ impl Relay {
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("other catalogs", other_catalogs::watch(Arc::downgrade(&control)));
+        vital::task("memory", memory::watch(Arc::downgrade(&control)));
         drop(entered);
         Ok(Self { control, threads, recorder, runtime, _event_log })
     }

@@ -223,3 +223,37 @@ fn a_full_recorder_keeps_out_only_the_cameras_that_record() {
     assert!(cameras(&world).last().and_then(homes).is_some());
     assert_eq!((admitted(&world), refusals(&world)), (1, vec![]));
 }
+
+fn set_short_of_memory(world: &mut World, relays: std::ops::Range<u32>, is_short: bool) {
+    for relay in relays {
+        world.each_shard(RelayId(relay), |_, shard, _| shard.set_short_of_memory(is_short));
+    }
+    run(world, slow, 2000);
+}
+
+#[test]
+fn relays_that_are_short_of_memory_refuse_newcomers_and_new_calls_and_keep_those_who_are_in() {
+    let mut world = running(slow, 9);
+    set_short_of_memory(&mut world, 0..3, true);
+    (0..6).for_each(|entry| _ = world.add_viewer(entry));
+    world.add_camera_of("other", 0, take(1), RecordMode::Off);
+    run(&mut world, slow, 3000);
+    assert_eq!((admitted(&world), cameras(&world).last().and_then(homes)), (9, None));
+    assert!(!refusals(&world).is_empty());
+    assert_no_freeze(&world);
+    set_short_of_memory(&mut world, 0..3, false);
+    (0..3).for_each(|entry| _ = world.add_viewer(entry));
+    run(&mut world, slow, 20_000);
+    assert!(admitted(&world) >= 12 && cameras(&world).last().and_then(homes).is_some());
+}
+
+#[test]
+fn newcomers_pass_over_the_one_relay_that_is_short_of_memory() {
+    for short in 0..3 {
+        let mut world = running(slow, 0);
+        set_short_of_memory(&mut world, short..short + 1, true);
+        (0..12).for_each(|entry| _ = world.add_viewer(entry));
+        run(&mut world, slow, 2000);
+        assert!(world.viewers().all(|it| it.edge.is_some_and(|edge| edge != RelayId(short))));
+    }
+}
