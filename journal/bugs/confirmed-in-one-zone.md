@@ -12,4 +12,6 @@
 
 **Cost.** With both homes in one zone, confirmation waits for the third copy. When one of only two zones fails, it waits until one of that zone's relays has timed out and no other is heard. Waiting for all of them paused saving for 3.9 s.
 
-**What was left.** A later test of the core (core-10) cut one home off from zone b, which the camera could not reach either. That home waived the second zone for good, by its own view. Now its own timeout counts for 10 s, and after that a relay is up if the catalog says so or if it is heard (`a_home_that_is_cut_off_from_the_second_zone_does_not_do_without_it`). Those 10 s are still open: one home cannot tell a cut link from a dead zone, and would need the other's word. So is a zone that has lost only etcd, once its members' leases have lapsed.
+**What was left.** A later test of the core (core-10) cut one home off from zone b, which the camera could not reach either. That home waived the second zone for good, by its own view. Now its own timeout counts for 10 s, and after that a relay is up if the catalog says so or if it is heard (`a_home_that_is_cut_off_from_the_second_zone_does_not_do_without_it`). Those 10 s stayed open at first, since one home cannot tell a cut link from a dead zone. Now each recorder's heartbeat says whether it hears another zone that accepts frames, and a home does without that zone only if neither home hears it. The word lapses after 750 ms, half the timeout, so a zone's real death costs no more than before.
+
+A zone that neither home nor the camera reaches looks dead until the catalog shows otherwise, which takes longer than the 2 s for which saving may pause. The same holds for a zone that has lost etcd, once its members' leases have lapsed.

@@ -27,9 +27,11 @@ pub struct Inspector {
 
 impl Inspector {
     pub fn new(now: Time, has_archive: bool) -> Self {
+        // The archive may have been replaced while relays were stopped. They must first come to rely on it.
+        let first_wait = RECHECK_AFTER.min(params().scan_interval);
         Self {
             lookup: Lookup::new(&Scope::All, None, MAX_BATCH),
-            sweep_due: if has_archive { now + params().scan_interval } else { Time::NEVER },
+            sweep_due: if has_archive { now + first_wait } else { Time::NEVER },
             recheck_due: now,
             picked: None,
         }

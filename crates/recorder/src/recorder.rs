@@ -286,6 +286,7 @@ impl Recorder {
             archive_backlog_bytes: self.archiver.backlog_bytes(&self.takes),
             archive_trouble: self.archiver.trouble(self.clocks.ticked_at),
             archive_doubt: self.archive_doubt(),
+            finds_archive: self.archiver.reliance.is_found(self.archiver.mode),
         }
     }
 

@@ -36,6 +36,9 @@ pub struct RecorderStatus {
     /// Why it keeps its replicas of what the archive has, if it does.
     #[serde(default)]
     pub archive_doubt: Option<String>,
+    /// Whether it has just found the archive that it knows. None if it does not rely on any.
+    #[serde(default)]
+    pub finds_archive: Option<bool>,
 }
 
 /// How far a draining relay has got.

@@ -19,6 +19,8 @@ pub fn describe(cluster: &ClusterStatus) -> (Vec<String>, &'static str) {
     let mut lines = troubles(catalog);
     let silent = |member| format!("The member of etcd at {member} does not answer.");
     lines.extend(cluster.silent_etcd.iter().map(silent));
+    let missing = "No relay finds the archive, which may have the only copies of some frames.";
+    lines.extend(cluster.is_archive_missing.then(|| missing.into()));
     (lines, verdict)
 }
 

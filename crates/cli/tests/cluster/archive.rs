@@ -293,3 +293,24 @@ fn a_bucket_with_more_calls_than_it_lists_at_once_has_each_listed_once() {
     assert_eq!(list("--limit 3"), calls[..3]);
     assert_eq!(list("--after a-1089"), calls[1091..]);
 }
+
+#[test]
+fn recordings_are_not_called_safe_while_the_archive_is_unmounted() {
+    let folder = TempDir::new().unwrap();
+    let [archive, away] = ["archive", "away"].map(|name| folder.path().join(name));
+    let location = archive.display().to_string();
+    let site = ArchivedCluster::with(folder, &location, Vec::new(), Some("--trust-archive-disk"));
+    let is_safe = || {
+        let status: Value = serde_json::from_str(&site.cluster.get(0, "/status").unwrap()).unwrap();
+        status["recordings_are_safe"] == true
+    };
+    let finds = |relay| site.cluster.status(relay).unwrap().recorder.finds_archive;
+    eventually("all rely on it", || (0..3).all(|it| finds(it) == Some(true)) && is_safe());
+
+    fs::rename(&archive, &away).unwrap();
+    fs::create_dir_all(&archive).unwrap();
+    eventually("all miss it", || (0..3).all(|it| finds(it) == Some(false)));
+    assert!(!is_safe());
+    fs::rename(&away, &archive).unwrap();
+    eventually("it is safe again", is_safe);
+}

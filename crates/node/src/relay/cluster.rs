@@ -43,6 +43,9 @@ pub struct ClusterStatus {
     /// The members of etcd that do not answer the relay that was asked.
     #[serde(default)]
     pub silent_etcd: Vec<String>,
+    /// Whether no relay finds the archive, which may have the only copies of some frames.
+    #[serde(default)]
+    pub is_archive_missing: bool,
     /// Whether every saved frame is known to have all its copies, in as many zones as it should, and
     /// etcd all its members.
     pub recordings_are_safe: bool,
@@ -213,13 +216,17 @@ impl ClusterStatus {
             let status = answered.clone().find(|status| status.member.id == *relay);
             status.is_some_and(|it| it.recorder.is_registered && !it.member.draining)
         };
+        let finds_archive = answered.clone().filter_map(|it| it.recorder.finds_archive).max();
+        let is_archive_missing = finds_archive == Some(false);
         let recordings_are_safe = !answered.clone().any(has_other_catalog)
             && silent_etcd.is_empty()
+            && !is_archive_missing
             && catalog.as_ref().is_some_and(|it| it.is_clean() && it.up.iter().all(stays))
             && relays.iter().all(|relay| relay.health != Health::Starting);
         Self {
             catalog,
             silent_etcd,
+            is_archive_missing,
             recordings_are_safe,
             viewers: relays.iter().map(|relay| relay.viewers).sum(),
             room_mbps: relays.iter().map(|relay| relay.room_mbps).sum(),

@@ -161,6 +161,9 @@ pub enum RecorderMessage {
         /// Whether the catalog is out of its reach, and within that of another relay.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         lacks_catalog: bool,
+        /// To a recorder: whether it hears a relay that accepts frames in another zone of its region.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        hears_other_zone: bool,
     },
     /// One take of a listing.
     Found(Found),

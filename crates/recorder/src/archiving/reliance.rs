@@ -42,6 +42,14 @@ impl Reliance {
         self.survey.as_ref().map_or("", |survey| &survey.identity)
     }
 
+    /// Whether the latest survey has found the archive, unless that is known to stand in for no replica.
+    pub fn is_found(&self, mode: ArchiveMode) -> Option<bool> {
+        match (mode, &self.survey) {
+            (ArchiveMode::Off, _) | (ArchiveMode::Mirror, Some(_)) => None,
+            (_, survey) => Some(survey.is_some() && self.error.is_none()),
+        }
+    }
+
     /// Whether it is a bucket, and the latest survey has found it as it was.
     pub fn is_sound_bucket(&self) -> bool {
         self.error.is_none() && self.survey.as_ref().is_some_and(|survey| survey.is_bucket)

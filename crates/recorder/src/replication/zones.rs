@@ -29,13 +29,14 @@ pub(crate) fn confirmable(
     };
     let mut apart = peers.members.list.iter().filter(|it| it.region == home.region && is_apart(it));
     // A relay that has only just timed out may have gone with its whole zone. The catalog takes seconds
-    // more to show that, so until then only a relay that is heard counts as up. Afterwards the catalog's
-    // word is enough, since the other home may reach a relay that this one cannot.
+    // more to show that, so until then only a relay that either home hears counts as up. Afterwards the
+    // catalog's word is enough.
     let is_in_doubt = apart.clone().any(|it| peers.has_just_failed(now, it.id));
     let is_up = |it: &Member| {
         !is_in_doubt && !peers.is_suspect(it.id) || it.id == takes.me || peers.is_heard(now, it.id)
     };
-    if !apart.any(|it| accepts(it) && is_up(it)) {
+    let is_vouched_for = [home, other].iter().any(|it| peers.vouches_for_other_zone(now, it.id));
+    if !is_vouched_for && !apart.any(|it| accepts(it) && is_up(it)) {
         return part.frames.clone();
     }
     let replicas = take.comparison.as_ref().map(|it| replicas::answered(it, peers));

@@ -34,25 +34,15 @@ fn a_home_that_is_cut_off_from_the_second_zone_does_not_do_without_it() {
         let mut site = in_two_zones();
         site.run(2.0);
         site.cuts.push([home, 2]);
-        site.run(25.0);
-        let saved = site.saved().len();
-        for _ in 0..1000 {
-            site.run(0.01);
-            assert!(site.on_disk(2).covers(&site.saved()), "home {home}");
-        }
-        assert!(site.saved().len() > saved + 9 * FPS, "saving has stopped");
-    }
-}
-
-#[test]
-#[should_panic(expected = "confirmed in one zone")]
-fn known_issue_frames_are_confirmed_in_one_zone_for_seconds_after_a_link_is_cut() {
-    let mut site = in_two_zones();
-    site.run(2.0);
-    site.cuts.push([1, 2]);
-    for _ in 0..1000 {
-        site.run(0.01);
-        assert!(site.on_disk(2).covers(&site.saved()), "confirmed in one zone");
+        let mut saved_after = |steps| {
+            for _ in 0..steps {
+                site.run(0.01);
+                assert!(site.on_disk(2).covers(&site.saved()), "home {home}");
+            }
+            site.saved().len()
+        };
+        let saved = saved_after(2500);
+        assert!(saved_after(1000) > saved + 9 * FPS, "saving has stopped");
     }
 }
 
@@ -298,4 +288,25 @@ fn dead_bystanders_fail_no_read_if_any_relay_saw_them_go() {
         site.run(10.0);
         assert_whole(&mut site);
     }
+}
+
+#[test]
+fn relays_that_start_on_an_emptied_archive_soon_miss_its_frames() {
+    let mut site = Site::with_archive(3);
+    let saved = site.record(5.0);
+    site.run(60.0);
+    site.archive = MemoryArchive::default();
+    site.start_all();
+    site.run(45.0);
+    assert_eq!(site.overview().status().counts.lost_frames as usize, saved.len());
+}
+
+#[test]
+#[should_panic(expected = "confirmed in one zone")]
+fn known_issue_frames_are_confirmed_in_one_zone_for_seconds_after_the_other_is_cut_off() {
+    let mut site = in_two_zones();
+    site.run(2.0);
+    site.cuts.extend([[0, 2], [1, 2]]);
+    site.run(10.0);
+    assert!(site.on_disk(2).covers(&site.saved()), "confirmed in one zone");
 }
