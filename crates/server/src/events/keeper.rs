@@ -21,9 +21,9 @@ use tokio::time::{Instant, sleep};
 use super::event::{Event, FinishedRecording};
 use super::lease::{Lease, PERIOD};
 use super::ledger::{Awaited, Ledger};
-use super::log::{self, Span};
+use super::log::Span;
 use super::reports::{self, BATCH, KEEPER, Loss, Report, Row};
-use super::upgrade::FirstLedger;
+use super::upgrade::Upgrade;
 use crate::stored;
 
 const SNAPSHOT: &str = "ledger/snapshot";
@@ -124,7 +124,7 @@ impl Keeper {
         self.renewed_at = Instant::now();
         let mut books = match books {
             Some(books) => books,
-            None => self.open().await?,
+            None => self.open(&last).await?,
         };
         self.fold(&mut books, &last).await?;
         if books.ledger.is_idle()
@@ -146,7 +146,8 @@ impl Keeper {
         Ok(())
     }
 
-    async fn open(&mut self) -> io::Result<Books> {
+    /// Reads the snapshot. `own` is the key of this keeper's first report.
+    async fn open(&mut self, own: &str) -> io::Result<Books> {
         let snapshot: Snapshot =
             stored::value(stored::get(&self.store, SNAPSHOT).await?.as_ref())?.unwrap_or_default();
         let mut json = Vec::new();
@@ -164,16 +165,14 @@ impl Keeper {
         if let Ok(ledger) = serde_json::from_slice(&json) {
             return Ok(Books { ledger, ..books });
         }
-        let has_none = books.snapshot.parts == 0;
-        let first = if has_none { Ok(FirstLedger::empty()) } else { serde_json::from_slice(&json) };
-        match first {
-            Ok(first) => {
-                let since = self.events_after(first.last_id).await?;
-                books.ledger = Ledger::upgraded(first, &since);
+        let last_id = books.span.last.parse().unwrap_or(0);
+        match Upgrade::new((books.snapshot.parts > 0).then_some(&json), last_id) {
+            Ok(mut upgrade) => {
+                self.catch_up(&mut books, &mut upgrade, own).await?;
+                books.ledger = upgrade.finish();
             }
             Err(error) => {
                 tracing::error!(%error, "the ledger of events is damaged, and is begun anew");
-                let last_id = books.span.last.parse().unwrap_or(0);
                 books.ledger.note_loss(&Loss::Catalog { last_id }, clock::calendar_ms());
                 // The reports so far may have been told.
                 books.snapshot.through = reports::part(self.lease.revision());
@@ -185,15 +184,26 @@ impl Keeper {
         Ok(books)
     }
 
-    async fn events_after(&mut self, id: u64) -> io::Result<Vec<Event>> {
-        let (first, mut events) = (Event::id_of(id), Vec::<Event>::new());
+    /// Gives `upgrade` the reports that are its to fold, and counts them as part of the snapshot.
+    async fn catch_up(
+        &mut self,
+        books: &mut Books,
+        upgrade: &mut Upgrade,
+        own: &str,
+    ) -> io::Result<()> {
         loop {
-            let after = events.last().map_or(&first, |it| &it.id);
-            let page = log::read(&self.store, None, after, BATCH).await?;
-            if page.is_empty() {
-                return Ok(events);
+            let after = Some(books.snapshot.through.clone()).filter(|it| !it.is_empty());
+            let list = List { after, ..List::under(reports::PREFIX, MAX_OPS / 4) };
+            let page = stored::page(&self.store, list).await?;
+            for entry in page.entries {
+                let folded = (*entry.key < *own).then(|| upgrade.apply(&entry.value));
+                let Some(events) = folded.flatten() else { return Ok(()) };
+                books.span.append(&self.store, &self.lease, &events).await?;
+                books.snapshot.through = entry.key;
             }
-            events.extend(page);
+            if !page.has_more {
+                return Ok(());
+            }
             self.hold_on().await?;
         }
     }

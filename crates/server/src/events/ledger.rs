@@ -13,7 +13,6 @@ use super::account::{Account, MEMORY_MS, News, Source};
 use super::event::{Event, EventKind};
 use super::reports::{GRACE_MS, Loss, Report, Row};
 use super::timeline::{Step, Timeline};
-use super::upgrade::{FirstLedger, Told};
 
 /// More events than a keeper makes between two looks of a relay at the last id.
 const UNSEEN_IDS: u64 = 1_000_000;
@@ -32,7 +31,6 @@ pub struct Ledger {
     accounts: BTreeMap<CallName, Account>,
     /// The calls whose recordings have yet to end.
     pub awaited: BTreeMap<CallName, Awaited>,
-    told: Told,
     #[serde(skip)]
     events: Vec<Event>,
 }
@@ -49,11 +47,13 @@ pub struct Awaited {
 }
 
 impl Ledger {
-    /// Carries on from a ledger of the first format, which has made these events since it was saved.
-    pub fn upgraded(first: FirstLedger<Awaited>, since: &[Event]) -> Self {
-        let last_id = since.last().and_then(|it| it.id.parse().ok()).unwrap_or(first.last_id);
-        let (accounts, told) = (first.accounts(), Told::of(since));
-        Self { last_id, accounts, awaited: first.awaited, told, ..Self::default() }
+    /// Carries on from what a ledger of another format had.
+    pub fn resumed(
+        last_id: u64,
+        accounts: BTreeMap<CallName, Account>,
+        awaited: BTreeMap<CallName, Awaited>,
+    ) -> Self {
+        Self { last_id, accounts, awaited, ..Self::default() }
     }
 
     /// Whether nothing will happen until a relay reports.
@@ -169,11 +169,8 @@ impl Ledger {
 
     fn publish(&mut self, call: &CallName, mut news: News, date_ms: u64) {
         for (time_ms, kind) in news.take() {
-            if let Some(kind) = self.told.rest_of(call, kind, date_ms) {
-                let (id, time_ms) =
-                    (Event::id_of(self.next_id(date_ms)), time_ms.unwrap_or(date_ms));
-                self.events.push(Event { id, time_ms, call: call.clone(), kind });
-            }
+            let (id, time_ms) = (Event::id_of(self.next_id(date_ms)), time_ms.unwrap_or(date_ms));
+            self.events.push(Event { id, time_ms, call: call.clone(), kind });
         }
         for run in news.recorded {
             let first = Awaited { start: run.started_ms, end: 0, takes: Vec::new() };

@@ -8,6 +8,7 @@ use panorelay_store::Op;
 use tempfile::TempDir;
 
 use super::*;
+use crate::events::event::{CallUsage, EventKind};
 use crate::events::lease::Lease;
 use crate::events::log::{DELIVERED, Span};
 use crate::events::outbox::Outbox;
@@ -67,6 +68,31 @@ impl Catalog {
 
     async fn may_be_short(&self) -> bool {
         Span::read(&self.store).await.unwrap().may_be_short("")
+    }
+
+    /// Stores what 979a6056 did: a report and a tick for each second, and events at so many milliseconds.
+    async fn leave_first_format(
+        &self,
+        began_ms: u64,
+        seconds: &[Vec<Row>],
+        told: Vec<(u64, EventKind)>,
+    ) {
+        for (nth, rows) in (0..).zip(seconds) {
+            let key = format!("{}{nth:03}", reports::part(Revision::ABSENT));
+            let time_ms = began_ms + 1000 * nth;
+            let report = json!({"time_ms": time_ms, "relay": 1, "calls": {"hall": rows}});
+            self.write(stored::put(&key, &report)).await;
+            let tick = json!({"time_ms": time_ms + 500, "relay": null, "calls": {}});
+            self.write(stored::put(key + "~", &tick)).await;
+        }
+        let event = |(ms, kind)| {
+            let time_ms = began_ms + ms;
+            Event { id: Event::id_of(time_ms * 1000), time_ms, call: "hall".parse().unwrap(), kind }
+        };
+        let mut lease = Lease::new("test", Duration::ZERO);
+        lease.renew(&self.store, Vec::new()).await.unwrap();
+        let events = Vec::from_iter(told.into_iter().map(event));
+        Span::default().append(&self.store, &lease, &events).await.unwrap();
     }
 
     /// Logs the events of a call at this date.
@@ -189,13 +215,47 @@ async fn a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice() 
         ))
         .await;
     // The log has the departure of 7 from after that snapshot.
-    catalog.log_call(began_ms - 1000).await;
+    let seconds = [vec![viewer(7, 0, true, 0)], vec![], vec![]];
+    let left = EventKind::Left { participants: Vec::new() };
+    catalog.leave_first_format(began_ms + 20_000, &seconds, vec![(2500, left)]).await;
     catalog.send([report(1, calendar_ms(), &[])]).await;
-    let events = catalog.fold(Closed(false)).await.split_off(4);
+    let events = catalog.fold(Closed(false)).await.split_off(1);
     assert_eq!(types(&events), ["participants.left", "camera.lost", "call.ended"]);
     let (left, usage) = (&json!(events[0])["participants"], &json!(events[2])["usage"]);
     assert!(left[0]["id"] == 8 && left[1].is_null(), "{left}");
     assert!(usage["live_seconds"] == 18.0 && usage["participant_seconds"] == 40.0, "{usage}");
+}
+
+#[tokio::test]
+async fn takes_that_the_first_format_billed_as_one_call_are_not_billed_again() {
+    let (catalog, started_ms) = (Catalog::new(), calendar_ms() - 320_000);
+    let live = |take| vec![Row::Live { take: TakeId(take), record: false }];
+    let take = |take| [live(take), vec![], vec![], vec![Row::Ended(TakeId(take))]];
+    let seconds = [take(1), take(2), take(3), Default::default()].concat();
+    let usage = CallUsage {
+        started_ms,
+        live_seconds: 9.0,
+        participants: 0,
+        participant_seconds: 0.0,
+        traffic: Counts::default().into(),
+        may_be_short: false,
+    };
+    let told =
+        vec![(0, EventKind::Started { record: false }), (13_500, EventKind::Ended { usage })];
+    catalog.leave_first_format(started_ms, &seconds, told).await;
+    assert_eq!(types(&catalog.fold(Closed(false)).await), ["call.started", "call.ended"]);
+}
+
+#[tokio::test]
+async fn reports_that_a_keeper_of_the_first_format_had_not_told_are_billed() {
+    let catalog = Catalog::new();
+    let seconds = [vec![LIVE], vec![viewer(7, 5, false, 10)], whole_call()[2..].to_vec()];
+    let told = vec![(0, EventKind::Started { record: false })];
+    catalog.leave_first_format(calendar_ms() - 320_000, &seconds, told).await;
+    let events = catalog.fold(Closed(false)).await;
+    assert_eq!(types(&events), USUAL);
+    let usage = &json!(events[3])["usage"];
+    assert!(usage["bytes"] == 11 && usage["live_seconds"] == 2.0, "{usage}");
 }
 
 #[tokio::test]
