@@ -7,15 +7,18 @@
 use std::collections::VecDeque;
 
 use panorelay_proto::recording::{FrameSet, Key, Manifest};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
 use crate::interface::Event;
 use crate::keys;
+use crate::lookup::Item;
 use crate::params::{params, spacing};
 use crate::record::Record;
 use crate::results::Results;
+use crate::terms::Terms;
 use crate::update;
 
 /// How far one auditor has come through the archive. Its successor starts again.
@@ -83,6 +86,21 @@ impl Adoption {
         let ops = self.finished.iter().filter_map(|it| bring_up_to_date(it, results?)).collect();
         update::batches(ops).into_iter().for_each(|batch| self.writes.push_front(batch));
     }
+}
+
+/// Those takes without a visit that another cluster may have recorded: a catalog had ranked them, this one found
+/// them in the archive, and no call was made here for them. `results` must have [`keys::ADOPTED`].
+pub fn foreign(items: &[Item], results: &Results) -> impl Iterator<Item = TakeId> {
+    let done_at = results.entry(keys::ADOPTED).map(|it| it.revision);
+    let is_of_own_call = |Item { key, record, .. }: &Item| {
+        let began_s = record.manifest(key).captured_ms().start / 1000;
+        (1..=began_s).contains(&Terms::read(&key.call, results).created_s)
+    };
+    let is_adopted = move |Item { record, revision, is_retired, .. }: &Item| {
+        let is_old = record.rank.is_some() && record.belonging.visit.is_none();
+        is_old && *is_retired && done_at.is_none_or(|it| *revision <= it)
+    };
+    items.iter().filter(move |it| is_adopted(it) && !is_of_own_call(it)).map(|it| it.key.take)
 }
 
 /// Whether the archive says that a take has ended, or has erased it. One that may have gone on is left

@@ -269,7 +269,7 @@ struct PageWork {
 
 impl PageWork {
     fn examine(&mut self, item: &Item, context: &Context<'_>, counts: &mut Counts) {
-        let (Item { key, record, revision }, roster) = (item, context.roster);
+        let (Item { key, record, revision, .. }, roster) = (item, context.roster);
         let is_older = |age| context.ages.is_older(context.sent_at, *revision, age);
         let manifest = record.manifest(key);
         let shortfall = Shortfall::to_report(record, roster, context.config.replicas);
@@ -353,7 +353,7 @@ impl PageWork {
     }
 }
 
-fn rewrite(Item { key, record, revision }: &Item, change: impl FnOnce(&mut Record)) -> Op {
+fn rewrite(Item { key, record, revision, .. }: &Item, change: impl FnOnce(&mut Record)) -> Op {
     let mut changed = record.clone();
     change(&mut changed);
     let ops = update::write(key, Some(record), Some(&changed), None);

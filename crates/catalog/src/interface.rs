@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{DiskId, Found, FrameSet, Key, Manifest};
+use panorelay_proto::recording::{DiskId, Found, FrameSet, Key, Manifest, PendingInput};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::unit::TakeId;
 use panorelay_store::StoreError;
 
 use crate::fingerprint::Fingerprint;
@@ -82,6 +83,10 @@ pub struct Listing {
     pub with_archive: BTreeSet<RelayId>,
     /// The ids of the cluster.
     pub cluster: BTreeSet<u64>,
+    /// The numbers of the takes that another cluster has recorded, and that have no visit yet.
+    pub foreign: BTreeSet<TakeId>,
+    /// What ingests have of the call, if just one is listed.
+    pub input: PendingInput,
     /// Why takes or frames may be missing, if they may.
     pub warning: Option<String>,
     /// The same, if no witness has ruled that out and no operator has accepted it. Reads then fail.

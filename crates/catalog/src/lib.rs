@@ -16,6 +16,7 @@ pub mod cluster_id;
 mod encoding;
 mod fingerprint;
 mod handover;
+pub mod input;
 mod inspector;
 mod interface;
 mod job;

@@ -21,6 +21,8 @@ pub struct Item {
     pub key: Key,
     pub record: Record,
     pub revision: Revision,
+    /// Whether only the archive has the take.
+    pub is_retired: bool,
 }
 
 /// Takes by ascending key, and the last key if more follow.
@@ -94,9 +96,12 @@ impl Lookup {
         let (entries, has_more) = self.merged(results);
         for entry in entries {
             let key = keys::take_of(&entry.key);
+            let is_retired = entry.key.starts_with(keys::RETIRED);
             last = key.clone().or(last);
             match key.zip(encoding::decode(&entry.value)) {
-                Some((key, record)) => items.push(Item { key, record, revision: entry.revision }),
+                Some((key, record)) => {
+                    items.push(Item { key, record, revision: entry.revision, is_retired })
+                }
                 None => damaged.push(CatalogError::Unreadable(entry.key.clone())),
             }
         }

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{Extent, Key, Manifest};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::Op;
 
-use crate::cluster_id;
 use crate::interface::{QueryId, Scope};
 use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
@@ -19,6 +19,7 @@ use crate::placing::{Circumstances, place};
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::terms::Terms;
+use crate::{adoption, cluster_id};
 
 /// How many calls are read at once in the background.
 const AT_ONCE: usize = 4;
@@ -31,6 +32,7 @@ struct Survey {
     newcomer: Option<Manifest>,
     lookup: Lookup,
     takes: Vec<Manifest>,
+    foreign: BTreeSet<TakeId>,
     /// When to ask the store. Never, while it is being asked.
     due: Time,
 }
@@ -72,7 +74,8 @@ impl Placer {
 
     fn begin(&mut self, now: Time, id: QueryId, call: CallName, newcomer: Option<Manifest>) {
         let lookup = Lookup::new(&Scope::Call(call.clone()), None, MAX_PAGE);
-        self.open.insert(id, Survey { call, newcomer, lookup, takes: Vec::new(), due: now });
+        let (takes, foreign) = Default::default();
+        self.open.insert(id, Survey { call, newcomer, lookup, takes, foreign, due: now });
     }
 
     /// Has a call surveyed in the background.
@@ -147,6 +150,7 @@ impl Placer {
         let page = survey.lookup.absorb(results).transpose()?;
         if let Ok(Page { items, next, .. }) = &page {
             survey.takes.extend(items.iter().map(|it| it.record.manifest(&it.key)));
+            survey.foreign.extend(adoption::foreign(items, results));
             if next.is_some() {
                 survey.lookup =
                     Lookup::new(&Scope::Call(survey.call.clone()), next.as_ref(), MAX_PAGE);
@@ -172,7 +176,7 @@ impl Placer {
     fn conclude(
         &mut self,
         now: Time,
-        Survey { call, newcomer, mut takes, .. }: Survey,
+        Survey { call, newcomer, mut takes, foreign, .. }: Survey,
         epoch: &Epoch,
         results: &Results,
     ) -> Vec<Manifest> {
@@ -188,6 +192,7 @@ impl Placer {
         let circumstances = Circumstances {
             terms: Terms::read(&call, results),
             cluster: cluster_id::ids_in(results).pop_first(),
+            foreign,
             now_ms: self.wall_clock_ms,
             ages: ages.collect(),
         };

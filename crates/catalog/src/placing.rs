@@ -28,6 +28,8 @@ pub struct Circumstances {
     pub terms: Terms,
     /// An id of the cluster.
     pub cluster: Option<u64>,
+    /// The takes that another cluster has recorded.
+    pub foreign: BTreeSet<TakeId>,
     /// The date, in milliseconds since 1970.
     pub now_ms: u64,
     /// How long ago each take began whose camera has said so.
@@ -178,7 +180,7 @@ impl<'a> Call<'a> {
 
     /// The tag of a visit that begins with this take.
     fn new_tag(&self, take: usize) -> VisitTag {
-        let (manifest, Circumstances { terms, cluster, now_ms, ages }) =
+        let (manifest, Circumstances { terms, cluster, foreign, now_ms, ages }) =
             (&self.takes[take], self.circumstances);
         let id = (manifest.take.id.0..).find(|id| !self.visit_ids.contains(id));
         // A date that has yet to come is from a wrong clock, and says nothing against a live camera.
@@ -187,8 +189,11 @@ impl<'a> Call<'a> {
         VisitTag {
             id: id.unwrap_or_default(),
             term: is_in_term.then(|| terms.present()),
-            // An old take that no disk has may have come from another cluster, by a shared archive.
-            cluster: cluster.filter(|_| !self.is_old(take) || !manifest.holders.is_empty()),
+            cluster: match foreign.contains(&manifest.take.id) {
+                true => Some(VisitTag::OTHER_CLUSTER),
+                // An old take that no disk has may still have come from another, by a shared archive.
+                false => cluster.filter(|_| !self.is_old(take) || !manifest.holders.is_empty()),
+            },
             call_made_s: terms.created_s,
         }
     }

@@ -6,7 +6,6 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::units::Time;
 use panorelay_store::Op;
 
-use crate::cluster_id;
 use crate::interface::{CatalogError, Listing, QueryId, Scope};
 use crate::keys;
 use crate::lookup::{Lookup, Page};
@@ -16,6 +15,7 @@ use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::DiskState;
 use crate::view::View;
+use crate::{adoption, cluster_id, input};
 
 #[derive(Clone, Debug)]
 struct Query {
@@ -50,7 +50,12 @@ impl Queries {
         let due = self.open.iter_mut().filter(|(_, it)| it.due <= now);
         due.map(|(&id, query)| {
             query.due = Time::NEVER;
-            (id, [query.lookup.ops(), cluster_id::get_ids()].concat())
+            let mut ops = [query.lookup.ops(), cluster_id::get_ids()].concat();
+            ops.push(Op::Get(keys::ADOPTED.into()));
+            if let Scope::Call(call) = &query.scope {
+                ops.extend(input::ops(call));
+            }
+            (id, ops)
         })
         .collect()
     }
@@ -103,8 +108,7 @@ impl Query {
         let page = self.lookup.absorb(results);
         let epoch = results.value::<Epoch>(keys::EPOCH)?.filter(|epoch| epoch.is_ready);
         let epoch = epoch.ok_or_else(|| view.rebuilding())?;
-        let with_cluster = |listing| Listing { cluster: cluster_id::ids_in(results), ..listing };
-        Ok(page?.map(|page| listing(page, &self.scope, &epoch, view).map(with_cluster)))
+        Ok(page?.map(|page| listing(page, &self.scope, &epoch, view, results)))
     }
 }
 
@@ -113,6 +117,7 @@ fn listing(
     scope: &Scope,
     epoch: &Epoch,
     view: &View,
+    results: &Results,
 ) -> Result<Listing, CatalogError> {
     if let Some(error) = damaged.pop() {
         return Err(error);
@@ -125,7 +130,12 @@ fn listing(
     Ok(Listing {
         takes,
         next,
-        cluster: Default::default(),
+        cluster: cluster_id::ids_in(results),
+        foreign: adoption::foreign(&items, results).collect(),
+        input: match scope {
+            Scope::Call(call) => input::read(call, results)?,
+            Scope::All | Scope::Take(_) => Default::default(),
+        },
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
         doubt: roster.doubt(scope),
         warning: epoch.warning().filter(|_| !is_later_call),

@@ -2,6 +2,7 @@
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
+use panorelay_proto::recording::SpooledInput;
 use panorelay_store::Op;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -30,6 +31,14 @@ impl Terms {
     /// When the present term is said to have begun.
     pub(crate) fn began_ms(&self) -> u64 {
         self.opened_ms.max(self.ends_ms.last().copied().unwrap_or(0))
+    }
+
+    /// Describes input in a spool that began at this date.
+    pub fn spooled_at(&self, began_ms: u64) -> SpooledInput {
+        let ends_ms = || self.ends_ms.iter().copied().chain([self.opened_ms]);
+        let start = ends_ms().filter(|&it| it < began_ms).max().map_or(0, |it| it + 1);
+        let end = ends_ms().filter(|&it| it >= began_ms).min().unwrap_or(u64::MAX);
+        SpooledInput { began_ms, term_ms: start..=end }
     }
 
     /// The keys of a call's record and of its room.

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Found, Key, ListRequest, ListSource};
+use panorelay_proto::recording::{Found, Key, ListRequest, ListSource, PendingInput};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::links::{Links, Reply, TICK, TIMEOUT};
@@ -24,6 +25,8 @@ pub(crate) struct CatalogPage {
     /// The relays that have an archive.
     pub with_archive: BTreeSet<RelayId>,
     pub cluster: BTreeSet<u64>,
+    pub foreign: BTreeSet<TakeId>,
+    pub input: PendingInput,
     pub warning: Option<String>,
     pub doubt: Option<String>,
 }
@@ -34,6 +37,9 @@ pub(crate) struct CatalogRead {
     request: ListRequest,
     lister: AnyLister,
     takes: Vec<Found>,
+    foreign: BTreeSet<TakeId>,
+    /// That of the first answer, so that no frame slips from a spool into takes that have been read.
+    input: Option<PendingInput>,
     /// The relays that have said that they cannot read it, and the latest reason.
     failed: BTreeSet<RelayId>,
     error: Option<String>,
@@ -51,9 +57,20 @@ impl CatalogRead {
             limit: Some(request.page_takes),
             ..ListRequest::new(ListSource::Catalog, request.call.clone())
         };
-        let (lister, (takes, failed, error)) =
+        let (lister, (takes, foreign, input, failed, error)) =
             (AnyLister::new(request.clone(), links), <_>::default());
-        Self { request, lister, takes, failed, error, retry_at: now, patience, progressed: None }
+        Self {
+            request,
+            lister,
+            takes,
+            foreign,
+            input,
+            failed,
+            error,
+            retry_at: now,
+            patience,
+            progressed: None,
+        }
     }
 
     pub fn poll(
@@ -80,6 +97,8 @@ impl CatalogRead {
                 self.error = listed.error;
             } else {
                 self.takes.extend(found);
+                self.foreign.extend(listed.foreign);
+                self.input.get_or_insert(listed.input);
                 let through = listed.next.as_ref().map(|next| self.last_call_before(next));
                 if through != Some(None) {
                     let mut takes = std::mem::take(&mut self.takes);
@@ -92,6 +111,8 @@ impl CatalogRead {
                         through: through.flatten(),
                         with_archive,
                         cluster: listed.cluster,
+                        foreign: std::mem::take(&mut self.foreign),
+                        input: self.input.take().unwrap_or_default(),
                         warning,
                         doubt: listed.doubt,
                     }));

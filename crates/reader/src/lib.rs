@@ -29,4 +29,4 @@ pub use listing::{ArchiveAnswer, Copies, Listing};
 pub use members::MemberQuery;
 pub use request::{AdminError, Finding, Request, Task};
 pub use take_name::TakeName;
-pub use visit::{Part, State, Visit};
+pub use visit::{Part, State, Visit, expect_spooled};

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_catalog::{Circumstances, place};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{ArchiveReport, CameraId, Found, FrameSet, Key, Manifest};
+use panorelay_proto::recording::{
+    ArchiveReport, CameraId, Found, FrameSet, Key, Manifest, PendingInput,
+};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Refusal;
 
@@ -38,6 +40,10 @@ pub struct Listing {
     pub date_ms: Option<u64>,
     /// The ids of the cluster.
     pub(crate) cluster: BTreeSet<u64>,
+    /// The takes that another cluster has recorded, and that have no visit yet to say so.
+    pub(crate) foreign: BTreeSet<TakeId>,
+    /// What ingests have of the call, if just one is listed.
+    pub(crate) input: PendingInput,
     pub(crate) has_read_catalog: bool,
     /// Whether the archive might be lost with one relay.
     pub(crate) is_mirror: bool,
@@ -227,6 +233,15 @@ impl Listing {
             let frames = manifest.archived.frames.clone();
             if is_mirror {
                 manifest.archived.frames = FrameSet::default();
+            }
+            match self.takes.get(&manifest.key()) {
+                // Each cluster that shares an archive places an old take, and writes that there.
+                Some(known) => manifest.visit = known.manifest.visit.or(manifest.visit),
+                // A catalog has ranked it, and that was not this cluster's.
+                None if self.has_read_catalog && manifest.rank.is_some() => {
+                    self.foreign.insert(manifest.take.id);
+                }
+                None => {}
             }
             let copies = self.merge(&self.as_of_catalog(manifest, &frames));
             (copies.archived, copies.is_in_archive, copies.is_mirrored) = (frames, true, is_mirror);

@@ -105,9 +105,10 @@ impl Lookup {
 
     fn on_catalog(
         &mut self,
-        CatalogPage { takes, through, with_archive, cluster, warning, doubt }: CatalogPage,
+        CatalogPage { takes, through, with_archive, cluster, foreign, input, warning, doubt }: CatalogPage,
     ) {
         (self.listing.catalog_doubt, self.listing.cluster) = (doubt, cluster);
+        (self.listing.foreign, self.listing.input) = (foreign, input);
         takes.into_iter().for_each(|found| self.listing.add_from_catalog(found));
         self.listing.narrow(self.request.take, self.request.camera);
         (self.listing.next, self.listing.catalog_warning) = (through, warning);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use panorelay_catalog::{Circumstances, MAX_PAUSE_MS, Terms, place};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Manifest};
+use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput};
 use panorelay_proto::unit::TakeId;
 
 use crate::age::Age;
@@ -72,8 +72,11 @@ impl Listing {
         let (mut visits, all) = (Vec::new(), Vec::from_iter(self.takes.values()));
         for of_call in all.chunk_by(|one, other| one.manifest.call == other.manifest.call) {
             let mut placed = Vec::from_iter(of_call.iter().map(|it| it.manifest.clone()));
-            let terms = terms_of(&placed[0].call);
-            place(&mut placed, &Circumstances { terms, now_ms: own_ms, ..Default::default() });
+            let (terms, foreign) = (terms_of(&placed[0].call), self.foreign.clone());
+            place(
+                &mut placed,
+                &Circumstances { terms, foreign, now_ms: own_ms, ..Default::default() },
+            );
             let mut by_id = BTreeMap::new();
             for (copies, placed) in of_call.iter().zip(&placed) {
                 let id = placed.visit_id().unwrap_or(placed.take.id.0);
@@ -86,6 +89,29 @@ impl Listing {
         }
         visits
     }
+
+    /// Tells the visits of a listing of one call what the catalog says that ingests have of it.
+    pub fn expect_input(&self, visits: &mut [Visit]) {
+        self.input.spooled.iter().for_each(|input| expect_spooled(visits, input));
+        let since_ms = self.date_ms.unwrap_or(0).saturating_sub(PendingInput::CAMERA_LIFE_MS);
+        if let Some(last) = visits.last_mut().filter(|_| self.input.camera_ms >= Some(since_ms)) {
+            last.expect_camera();
+        }
+    }
+}
+
+/// Marks that one of a call's visits which has this take of a spool. Input of which the catalog has no take
+/// yet marks each visit that it may come to join.
+pub fn expect_spooled(visits: &mut [Visit], SpooledInput { began_ms, term_ms }: &SpooledInput) {
+    let take = TakeId(*began_ms);
+    let is_listed = visits.iter().any(|it| it.has(take));
+    let may_join = |visit: &Visit| {
+        let near = visit.began_ms().saturating_sub(MAX_PAUSE_MS)
+            ..=visit.end_ms().saturating_add(MAX_PAUSE_MS);
+        near.contains(began_ms) && term_ms.contains(&visit.began_ms())
+    };
+    let is_own = |it: &&mut Visit| if is_listed { it.has(take) } else { may_join(it) };
+    visits.iter_mut().filter(is_own).for_each(Visit::expect_spool);
 }
 
 impl Visit {

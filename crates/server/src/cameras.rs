@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 
 use futures_util::{StreamExt, stream};
 use panorelay_ingest::{CallState, CallStatus, Ingest, Peer};
+use panorelay_node::clock;
 use panorelay_node::keys::READ_EVERY;
 use panorelay_node::tls::Trust;
 use panorelay_proto::call::CallName;
@@ -19,6 +20,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 use crate::directory::Directory;
+use crate::filming::FilmingReporter;
 use crate::pool::{self, Membership};
 use crate::spools::SpoolReporter;
 use crate::stored::AT_ONCE;
@@ -86,6 +88,7 @@ pub struct IngestLink {
     address: IngestAddress,
     has_announced: bool,
     spool: Option<SpoolReporter>,
+    filming: FilmingReporter,
     pool: Membership,
     /// What it has last said of each camera.
     told: BTreeMap<CallName, Holder>,
@@ -108,6 +111,7 @@ impl IngestLink {
             address,
             has_announced: false,
             spool,
+            filming: FilmingReporter::default(),
             pool: Membership::new(""),
             told,
         }
@@ -148,11 +152,12 @@ impl IngestLink {
         // A step that keeps failing must not keep the later ones from being taken.
         let mut outcome = self.announce().await;
         self.told.retain(|name, _| cameras.contains_key(name));
-        let Some(own) = own else { return outcome };
         let store = &self.directory.store;
         if let Some(spool) = &mut self.spool {
             outcome = outcome.and(spool.report(store).await);
         }
+        outcome = outcome.and(self.filming.report(store, &running, clock::calendar_ms()).await);
+        let Some(own) = own else { return outcome };
         let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
         match self.pool.exchange(store, peer).await {
             Ok(peers) => _ = self.ingest.upgrade().inspect(|ingest| ingest.set_peers(peers)),

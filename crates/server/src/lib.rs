@@ -16,6 +16,7 @@ mod events;
 mod export_jobs;
 mod export_watch;
 mod exports;
+mod filming;
 mod front;
 mod origin;
 mod pool;

@@ -9,7 +9,6 @@ use panorelay_node::store::StoreClient;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Visit;
 use panorelay_store::{Op, Revision};
-use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -67,17 +66,15 @@ async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
     if !has_turn(&site.directory.store, lease, site.keep_recordings).await? {
         return Ok(());
     }
-    let (_, spooled) = tokio::try_join!(site.directory.sync(), site.spooled(None))?;
+    site.directory.sync().await?;
     let keep = |visit: &Visit| {
         let call = site.directory.cached(&visit.call);
         let own = call.filter(|it| visit.is_of_call_made(it.created_s)).and_then(|it| it.keep_s);
         own.map(Duration::from_secs).or(site.keep_recordings)
     };
-    let runtime = Handle::current();
-    let note_camera = |visits: &mut [Visit]| runtime.block_on(site.note_camera(visits));
     let on_deleted = |visit: &Visit, TakeId(take)| {
         tracing::info!(call = %visit.call, id = visit.id, take, "recording expired");
         Recording::of(visit.clone()).inspect(|recording| site.exports.remove(recording));
     };
-    block_in_place(|| site.recordings_with(spooled).expire(keep, note_camera, on_deleted))
+    block_in_place(|| site.recordings().expire(keep, on_deleted))
 }

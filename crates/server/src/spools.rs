@@ -6,25 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, io};
 
-use panorelay_catalog::{EPOCH_KEY, MAX_PAUSE_MS, Terms};
+use panorelay_catalog::input::{SPOOLS, Unsaved, spools_key};
+use panorelay_catalog::{EPOCH_KEY, Terms};
 use panorelay_ingest::Spool;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_reader::Visit;
+use panorelay_reader::{Visit, expect_spooled};
 use panorelay_store::{Op, Revision};
 use tokio::task::block_in_place;
 
 use crate::{data, stored};
-
-const PREFIX: &str = "spools/";
-
-/// For each spool's id, times in milliseconds since 1970.
-type Unsaved = BTreeMap<String, Vec<u64>>;
-
-fn key(call: &CallName) -> String {
-    format!("{PREFIX}{call}")
-}
 
 /// Keeps the catalog in step with one spool.
 pub struct SpoolReporter {
@@ -44,8 +36,8 @@ impl SpoolReporter {
     pub async fn report(&mut self, store: &StoreClient) -> io::Result<()> {
         let epoch = stored::get(store, EPOCH_KEY).await?.map(|it| it.value);
         if self.reported.is_none() || epoch != self.epoch {
-            let entries = stored::list(store, PREFIX, Revision::ABSENT).await?;
-            let calls = entries.iter().filter_map(|it| it.key[PREFIX.len()..].parse().ok());
+            let entries = stored::list(store, SPOOLS, Revision::ABSENT).await?;
+            let calls = entries.iter().filter_map(|it| it.key[SPOOLS.len()..].parse().ok());
             (self.reported, self.epoch) = (Some(calls.collect()), epoch);
         }
         let reported = self.reported.get_or_insert_default();
@@ -54,10 +46,10 @@ impl SpoolReporter {
             return Ok(());
         }
         let id = block_in_place(|| id_of(&self.spool))?;
-        let entries = stored::get_all(store, reported.iter().map(key).collect()).await?;
+        let entries = stored::get_all(store, reported.iter().map(spools_key).collect()).await?;
         for (call, entry) in reported.clone().into_iter().zip(entries) {
             let before: Unsaved = stored::value(entry.as_ref())?.unwrap_or_default();
-            let (mut unsaved, key) = (before.clone(), key(&call));
+            let (mut unsaved, key) = (before.clone(), spools_key(&call));
             unsaved.insert(id.clone(), block_in_place(|| self.spool.beginnings_ms(&call)));
             unsaved.retain(|_, times| !times.is_empty());
             if unsaved != before {
@@ -95,10 +87,10 @@ impl Spooled {
 
     /// What the catalog says of one call, or of all.
     pub async fn read(store: &StoreClient, call: Option<&CallName>) -> io::Result<Self> {
-        let (prefix, mut calls) = (call.map_or(PREFIX.into(), key), BTreeMap::new());
+        let (prefix, mut calls) = (call.map_or(SPOOLS.into(), spools_key), BTreeMap::new());
         for entry in stored::list(store, &prefix, Revision::ABSENT).await? {
             let unsaved: Unsaved = stored::value(Some(&entry))?.unwrap_or_default();
-            let call = entry.key[PREFIX.len()..].parse().ok();
+            let call = entry.key[SPOOLS.len()..].parse().ok();
             calls.extend(call.map(|call| (call, unsaved.into_values().flatten().collect())));
         }
         Ok(Self(calls))
@@ -109,23 +101,9 @@ impl Spooled {
         self.0.get(call).is_some_and(|times| times.contains(&take.0))
     }
 
-    /// Marks those of one call's visits that have a take in a spool. Input of which the catalog has no take
-    /// yet marks each visit that it may come to join.
+    /// Marks those of one call's visits to which a spool may add.
     pub fn mark(&self, terms: &Terms, visits: &mut [Visit]) {
         let Some(times) = visits.first().and_then(|it| self.0.get(&it.call)) else { return };
-        for &time_ms in times {
-            let is_listed = visits.iter().any(|it| it.has(TakeId(time_ms)));
-            let may_join = |visit: &Visit| {
-                let began_ms = visit.began_ms();
-                let near = began_ms.saturating_sub(MAX_PAUSE_MS)
-                    ..=visit.end_ms().saturating_add(MAX_PAUSE_MS);
-                let between = time_ms.min(began_ms)..time_ms.max(began_ms);
-                let mut ends_ms = terms.ends_ms.iter().chain([&terms.opened_ms]);
-                near.contains(&time_ms) && !ends_ms.any(|end_ms| between.contains(end_ms))
-            };
-            let is_own =
-                |it: &&mut Visit| if is_listed { it.has(TakeId(time_ms)) } else { may_join(it) };
-            visits.iter_mut().filter(is_own).for_each(Visit::expect_spool);
-        }
+        times.iter().for_each(|&time_ms| expect_spooled(visits, &terms.spooled_at(time_ms)));
     }
 }

@@ -38,7 +38,7 @@ fn arrive(arrivals: Vec<(Manifest, &[u64])>) -> Vec<Manifest> {
             terms: Terms { ends_ms: ends_ms.into(), ..Terms::default() },
             now_ms: take.began_ms.or(take.heard_ms).unwrap(),
             ages: take.began_ms.map(|_| (take.key(), TimeDelta::secs(61.0))).into_iter().collect(),
-            cluster: None,
+            ..Circumstances::default()
         };
         takes.push(take);
         place(&mut takes, &circumstances);

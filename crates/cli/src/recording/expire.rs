@@ -23,7 +23,6 @@ pub fn run(Args { keep, cluster }: Args) -> Outcome {
     let mut has_deleted = false;
     recordings.expire(
         |_| Some(keep),
-        |_| Ok(()),
         |visit, take| {
             has_deleted = true;
             println!("Deleted {} take {}", visit.call, take.0);

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DiskId, FrameSet, Key, Manifest};
+use super::{DiskId, FrameSet, Key, Manifest, PendingInput};
 use crate::call::CallName;
 use crate::member::{Member, RelayId};
+use crate::unit::TakeId;
 
 /// What a relay is to list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +121,12 @@ pub struct Listed {
     /// Of the catalog: the ids of its cluster.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub cluster: BTreeSet<u64>,
+    /// Of the catalog: the takes that another cluster has recorded, and whose visits have yet to say so.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub foreign: BTreeSet<TakeId>,
+    /// Of one call in the catalog: what ingests had of it before its takes were read.
+    #[serde(default, skip_serializing_if = "crate::room::is_default")]
+    pub input: PendingInput,
     /// Of the archive: what was found besides takes. None if the relay has no archive.
     pub archive: Option<ArchiveReport>,
     /// Of the disk: whether it may have takes that it cannot read at present.

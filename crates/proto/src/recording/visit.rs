@@ -1,5 +1,7 @@
 //! The visit that a take belongs to, and how much of it a deletion covers.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 /// A take's visit, as the catalog has decided it once and for good.
@@ -17,6 +19,11 @@ pub struct VisitTag {
     pub call_made_s: u64,
 }
 
+impl VisitTag {
+    /// Stands for the cluster of an old take that nothing shows to be this one's.
+    pub const OTHER_CLUSTER: u64 = 0;
+}
+
 /// What a deletion covers. Of two, the wider stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,4 +38,27 @@ pub enum Extent {
     Take,
     /// Every take of its visit, and any that turns up later and continues one of those.
     Visit,
+}
+
+/// What ingests have of a call, and relays have yet to get.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingInput {
+    /// The takes and streams in their spools.
+    pub spooled: Vec<SpooledInput>,
+    /// When one of them last said that it has the camera, in milliseconds since 1970.
+    pub camera_ms: Option<u64>,
+}
+
+impl PendingInput {
+    /// For how long after `camera_ms` the camera counts as being there.
+    pub const CAMERA_LIFE_MS: u64 = 120_000;
+}
+
+/// One take or stream in a spool. Times are in milliseconds since 1970.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpooledInput {
+    /// When it began. That is a take's number.
+    pub began_ms: u64,
+    /// The time around that in which the call was neither ended nor opened again.
+    pub term_ms: RangeInclusive<u64>,
 }

@@ -121,7 +121,11 @@ impl Listings {
         let asker = self.queue.iter_mut().find(|it| it.stage == Stage::AskedCatalog(query));
         let Some(listing) = asker else { return };
         match page {
-            Ok(Listing { takes, next, with_archive, cluster, warning, doubt }) => {
+            Ok(Listing { takes, next, with_archive, cluster, foreign, input, warning, doubt }) => {
+                listing.outcome.foreign.extend(foreign);
+                if listing.request.after.is_none() {
+                    listing.outcome.input = input;
+                }
                 listing.outcome.cluster = cluster;
                 listing.outcome.doubt = doubt.or(listing.outcome.doubt.take());
                 listing.outcome.with_archive.extend(with_archive);

@@ -1,5 +1,8 @@
 //! Weeks of visits, with late spools, wrong clocks and rebuilds, against a plain model.
 
+mod calendar;
+mod shared_archive;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,96 +14,11 @@ use panorelay_proto::units::TimeDelta;
 use panorelay_reader::{Finding, Request, State, TakeName, Task, Visit};
 use panorelay_store::Op;
 
+use self::calendar::Calendar;
 use crate::site::{FPS, Site};
 
 const DAY_MS: u64 = 86_400_000;
 const KEEP_MS: u64 = 7 * DAY_MS;
-
-/// A site whose wall clocks can leap ahead together.
-struct Calendar {
-    site: Site,
-    leapt_ms: u64,
-    ends_ms: Vec<u64>,
-}
-
-impl Calendar {
-    fn new(mut site: Site) -> Self {
-        site.kill_camera();
-        let mut calendar = Self { site, leapt_ms: 1_800_000_000_000, ends_ms: Vec::new() };
-        calendar.site.key.call = "site".parse().unwrap();
-        calendar.leap(0);
-        calendar
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.leapt_ms + self.site.now.0 as u64 / 1000
-    }
-
-    /// Lets time pass at once, and sets every clock right.
-    fn leap(&mut self, ms: u64) {
-        self.leapt_ms += ms;
-        let now_ms = self.now_ms();
-        (0..self.site.relays.len()).for_each(|relay| self.site.set_wall_clock(relay, now_ms));
-    }
-
-    fn begin(&mut self, clock_error_ms: i64) -> u64 {
-        let number = self.now_ms().saturating_add_signed(clock_error_ms);
-        self.site.begin_take(TakeId(number), &[0, 1]);
-        number
-    }
-
-    /// Stores the call's record, as the API does.
-    fn store_call(&mut self) {
-        let call = format!(r#"{{"ends_ms":{:?}}}"#, self.ends_ms);
-        self.site.store.transact(&[Op::Put("calls/site".into(), call.into())]).unwrap();
-    }
-
-    /// The visits, for a caller whose clock is as far ahead as can be.
-    fn visits(&mut self) -> Vec<Visit> {
-        let findings = self.site.operate_with(Task::List, |it| Request { needs_date: true, ..it });
-        let Finding::Listed(listing) = findings.unwrap().remove(0) else { panic!("no listing") };
-        let mut visits = listing.visits(u64::MAX, &|_| Default::default());
-        visits.retain(|it| !it.parts.is_empty());
-        visits
-    }
-
-    fn erase(&mut self, (TakeName { take, camera }, extent): (TakeName, Extent)) -> bool {
-        let only = |it| Request { take: Some(take), camera, extent: Some(extent), ..it };
-        self.site.operate_with(Task::Delete, only).is_ok()
-    }
-
-    fn expire(&mut self, keep_ms: u64) {
-        for visit in self.visits() {
-            let deletions = visit.expiry(Duration::from_millis(keep_ms));
-            assert!(deletions.into_iter().all(|it| self.erase(it)));
-        }
-    }
-
-    /// A camera films and pauses, and its visit is deleted. Returns how many frames that had.
-    fn delete_trial_shot(&mut self) -> u32 {
-        self.begin(0);
-        self.site.run(2.0);
-        self.site.filming = false;
-        self.site.run(1.0);
-        let deletion = self.visits()[0].deletion()[0];
-        assert!(self.erase(deletion));
-        self.site.run(2.0);
-        self.site.frames
-    }
-
-    /// A camera films, is cut off for so long that its take is sealed, and then comes back with unsaved frames.
-    fn strand(&mut self, meanwhile: impl FnOnce(&mut Self)) {
-        self.begin(0);
-        self.site.run(2.0);
-        self.site.uplink = false;
-        self.site.run(2.0);
-        let camera = self.site.take_camera_away();
-        self.site.run(130.0);
-        meanwhile(self);
-        self.site.uplink = true;
-        self.site.bring_camera_back(camera);
-    }
-}
 
 /// What should be listed: each visit's takes by its id, and when it was last heard of.
 #[derive(Default)]
@@ -269,6 +187,21 @@ fn nothing_expires_while_an_ingest_has_its_camera_or_its_spool() {
 }
 
 #[test]
+fn an_expiry_learns_from_the_catalog_of_a_spool_or_a_camera_until_that_has_long_been_silent() {
+    for (key, value) in [("spools/site", r#"{"id":[NOW]}"#), ("filming/site", "NOW")] {
+        Calendar::new(Site::new(3)).strand(|calendar| {
+            let value = value.replace("NOW", &calendar.now_ms().to_string());
+            calendar.site.store.transact(&[Op::Put(key.into(), value.into())]).unwrap();
+            for left in [1, 0] {
+                calendar.expire(60_000);
+                assert_eq!(calendar.visits().len(), left, "{key}");
+                calendar.leap(300_000);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_camera_that_returns_after_its_take_has_expired_saves_the_rest_as_a_new_visit() {
     let (mut calendar, mut expired) = (Calendar::new(Site::new(3)), None);
     calendar.strand(|calendar| {
@@ -340,26 +273,6 @@ fn one_clock_expires_nothing_and_neither_do_two_of_one_machine() {
         calendar.leap(40 * DAY_MS);
         calendar.expire(30 * DAY_MS);
         assert!(calendar.visits().is_empty());
-    }
-}
-
-#[test]
-fn a_cluster_expires_nothing_that_another_has_put_in_their_archive() {
-    let name = |calendar: &mut Calendar, id| {
-        let ops = panorelay_catalog::cluster_id::put_ids(&[id].into(), Default::default(), 0);
-        calendar.site.store.transact(&ops).unwrap();
-    };
-    let [mut first, mut second] = [(); 2].map(|()| Calendar::new(Site::with_archive(3)));
-    name(&mut first, 1);
-    name(&mut second, 2);
-    first.begin(0);
-    first.site.record(1.0);
-    first.site.run(60.0);
-    second.site.archive = first.site.archive.clone();
-    for (calendar, left) in [(&mut second, 1), (&mut first, 0)] {
-        calendar.leap(2 * KEEP_MS);
-        calendar.expire(KEEP_MS);
-        assert_eq!(calendar.visits().len(), left);
     }
 }
 

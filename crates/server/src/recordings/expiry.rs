@@ -6,36 +6,32 @@ use std::time::Duration;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::Extent;
 use panorelay_proto::unit::TakeId;
-use panorelay_reader::{Request, TakeName, Task, Visit};
+use panorelay_reader::{Listing, Request, TakeName, Task, Visit};
 
 use super::Recordings;
 
 impl Recordings {
     /// Erases the visits that ended longer ago than they are to be kept, and tells `on_deleted` of each take.
-    /// Before any of a call goes, `note_camera` is shown all of that call. It fails afterwards if any that is so
-    /// old may be left.
+    /// It fails afterwards if any that is so old may be left.
     pub fn expire(
         &self,
         keep: impl Fn(&Visit) -> Option<Duration>,
-        note_camera: impl Fn(&mut [Visit]) -> io::Result<()>,
         mut on_deleted: impl FnMut(&Visit, TakeId),
     ) -> io::Result<()> {
         let (mut problems, mut doubt, mut foreign) = (Vec::new(), None, 0);
         let is_old = |visit: &Visit| keep(visit).is_some_and(|keep| visit.quiet() > keep);
         for listing in self.pages(Request { needs_date: true, ..self.request(None, Task::List) })? {
             let mut listing = listing?;
-            let lacks_date = listing.date_ms.is_none() && listing.kept().next().is_some();
-            let no_date = || lacks_date.then(|| "no second machine has confirmed the date".into());
-            doubt = doubt.or(listing.doubt(None)).or_else(no_date);
-            // No take is retired to an archive that is one relay's alone.
-            listing.has_other_archives = false;
-            for of_call in self.visits(&listing).chunk_by_mut(|one, other| one.call == other.call) {
-                if of_call.last().is_some_and(is_old) {
-                    note_camera(of_call)?;
-                }
-                foreign += of_call.iter().filter(|it| it.is_foreign && is_old(it)).count();
+            doubt = doubt.or(take_doubt(&mut listing));
+            for of_call in self.visits(&listing).chunk_by(|one, other| one.call == other.call) {
+                let Some(old) = of_call.iter().find(|it| is_old(it)) else {
+                    continue;
+                };
+                let (visits, why) = self.with_input(&old.call)?;
+                doubt = doubt.or(why);
+                foreign += visits.iter().filter(|it| it.is_foreign && is_old(it)).count();
                 let delete = |call: &CallName, deletion| self.delete_take(call, deletion);
-                for visit in of_call.iter() {
+                for visit in &visits {
                     let left = keep(visit).map(|keep| expire(visit, keep, delete, &mut on_deleted));
                     problems.extend(left.into_iter().flatten());
                 }
@@ -50,6 +46,25 @@ impl Recordings {
         problems.extend(doubt.map(|why| format!("old recordings may be left: {why}")));
         if problems.is_empty() { Ok(()) } else { Err(io::Error::other(problems.join("; "))) }
     }
+
+    /// One call's visits as they stand now, with what ingests have of them, and why old ones may not show.
+    fn with_input(&self, call: &CallName) -> io::Result<(Vec<Visit>, Option<String>)> {
+        let request = Request { needs_date: true, ..self.request(Some(call), Task::List) };
+        let mut listing = self.first_page(request)?;
+        let (doubt, mut visits) = (take_doubt(&mut listing), self.visits(&listing));
+        listing.expect_input(&mut visits);
+        Ok((visits, doubt))
+    }
+}
+
+/// Says why a listing may not show all that is old, and clears a doubt that need not keep what it does show.
+fn take_doubt(listing: &mut Listing) -> Option<String> {
+    let lacks_date = listing.date_ms.is_none() && listing.kept().next().is_some();
+    let no_date = lacks_date.then(|| "no second machine has confirmed the date".into());
+    let doubt = listing.doubt(None).or(no_date);
+    // No take is retired to an archive that is one relay's alone.
+    listing.has_other_archives = false;
+    doubt
 }
 
 /// Erases each take of a visit, if that has expired. Returns why any that is so old is left.

@@ -106,6 +106,9 @@ fn a_recording_has_not_ended_while_a_crashed_ingest_has_some_of_it_in_its_spool(
         text(&answer["error"]).contains("in its spool")
     });
     assert_eq!(service.retry(2, &format!("DELETE {path}"), &NONE).0, 409);
+    let takes = recording()["takes"].clone();
+    assert!(service.start("recording expire --keep 0s", &service.token).succeeds());
+    assert_eq!(recording()["takes"], takes);
 
     let _restarted = service.ingest("first");
     eventually("it ends", || recording()["ended"] == true);

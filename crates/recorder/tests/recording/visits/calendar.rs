@@ -1,0 +1,90 @@
+//! The site of the tests of visits.
+
+use super::*;
+
+/// A site whose wall clocks can leap ahead together.
+pub struct Calendar {
+    pub site: Site,
+    pub leapt_ms: u64,
+    pub ends_ms: Vec<u64>,
+}
+
+impl Calendar {
+    pub fn new(mut site: Site) -> Self {
+        site.kill_camera();
+        let mut calendar = Self { site, leapt_ms: 1_800_000_000_000, ends_ms: Vec::new() };
+        calendar.site.key.call = "site".parse().unwrap();
+        calendar.leap(0);
+        calendar
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.leapt_ms + self.site.now.0 as u64 / 1000
+    }
+
+    /// Lets time pass at once, and sets every clock right.
+    pub fn leap(&mut self, ms: u64) {
+        self.leapt_ms += ms;
+        let now_ms = self.now_ms();
+        (0..self.site.relays.len()).for_each(|relay| self.site.set_wall_clock(relay, now_ms));
+    }
+
+    pub fn begin(&mut self, clock_error_ms: i64) -> u64 {
+        let number = self.now_ms().saturating_add_signed(clock_error_ms);
+        self.site.begin_take(TakeId(number), &[0, 1]);
+        number
+    }
+
+    /// Stores the call's record, as the API does.
+    pub fn store_call(&mut self) {
+        let call = format!(r#"{{"ends_ms":{:?}}}"#, self.ends_ms);
+        self.site.store.transact(&[Op::Put("calls/site".into(), call.into())]).unwrap();
+    }
+
+    /// The visits, for a caller whose clock is as far ahead as can be.
+    pub fn visits(&mut self) -> Vec<Visit> {
+        let findings = self.site.operate_with(Task::List, |it| Request { needs_date: true, ..it });
+        let Finding::Listed(listing) = findings.unwrap().remove(0) else { panic!("no listing") };
+        let mut visits = listing.visits(u64::MAX, &|_| Default::default());
+        listing.expect_input(&mut visits);
+        visits.retain(|it| !it.parts.is_empty());
+        visits
+    }
+
+    pub fn erase(&mut self, (TakeName { take, camera }, extent): (TakeName, Extent)) -> bool {
+        let only = |it| Request { take: Some(take), camera, extent: Some(extent), ..it };
+        self.site.operate_with(Task::Delete, only).is_ok()
+    }
+
+    pub fn expire(&mut self, keep_ms: u64) {
+        for visit in self.visits() {
+            let deletions = visit.expiry(Duration::from_millis(keep_ms));
+            assert!(deletions.into_iter().all(|it| self.erase(it)));
+        }
+    }
+
+    /// A camera films and pauses, and its visit is deleted. Returns how many frames that had.
+    pub fn delete_trial_shot(&mut self) -> u32 {
+        self.begin(0);
+        self.site.run(2.0);
+        self.site.filming = false;
+        self.site.run(1.0);
+        let deletion = self.visits()[0].deletion()[0];
+        assert!(self.erase(deletion));
+        self.site.run(2.0);
+        self.site.frames
+    }
+
+    /// A camera films, is cut off for so long that its take is sealed, and then comes back with unsaved frames.
+    pub fn strand(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        self.begin(0);
+        self.site.run(2.0);
+        self.site.uplink = false;
+        self.site.run(2.0);
+        let camera = self.site.take_camera_away();
+        self.site.run(130.0);
+        meanwhile(self);
+        self.site.uplink = true;
+        self.site.bring_camera_back(camera);
+    }
+}
