@@ -364,9 +364,9 @@ impl Catalog {
             self.writer.job(&key).placement = Placement::Over;
             self.schedule.hurry(now);
         }
-        for take in changed {
-            let key = take.key();
-            self.writer.job(&key).demands.placed = Some(take.into());
+        for place in changed {
+            let key = place.take.key();
+            self.writer.job(&key).demands.placed = Some(place.into());
             self.schedule.hurry(now);
         }
     }

@@ -12,6 +12,15 @@ use crate::progress::Holder;
 use crate::record::Record;
 use crate::update::Commit;
 
+/// A take with the place that a survey has given it.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub take: Manifest,
+    /// If it begins a visit, the revision of [`keys::visits`](crate::keys::visits) in that survey. The place is
+    /// void once that has changed, since the take may belong to the visit that another has begun.
+    pub begins_visit_at: Option<Revision>,
+}
+
 /// Why a record must be brought up to date. A request takes these along, and brings them back if it fails.
 #[derive(Clone, Debug, Default)]
 pub struct Demands {
@@ -28,14 +37,17 @@ pub struct Demands {
     pub notice: bool,
     /// The deletions that wait, and when each fails.
     pub deletions: Vec<(QueryId, Extent, Time)>,
-    /// The take with the place that it has been given.
-    pub placed: Option<Box<Manifest>>,
+    pub placed: Option<Box<Place>>,
     /// The final manifest that the archive has.
     pub retired: Option<Manifest>,
     pub inspection: Option<Inspection>,
 }
 
 impl Demands {
+    pub fn begins_visit_at(&self) -> Option<Revision> {
+        self.placed.as_ref()?.begins_visit_at
+    }
+
     /// Adds older demands that were not met.
     pub fn restore(&mut self, mut older: Self) {
         self.commit = self.commit.take().or(older.commit);

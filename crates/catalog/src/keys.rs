@@ -1,5 +1,6 @@
 //! The names of the catalog's keys.
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::TakeId;
@@ -31,6 +32,11 @@ const RELAY_BUCKETS: u32 = 8;
 /// revision in a new store may be the same as in a lost one.
 pub fn guard(epoch: u64) -> String {
     format!("epochs/{epoch:016x}")
+}
+
+/// An empty key that is written whenever a take begins a visit of this call.
+pub fn visits(call: &CallName) -> String {
+    format!("visits/{call}")
 }
 
 /// A relay's record.

@@ -9,9 +9,10 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{Extent, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
-use panorelay_store::Op;
+use panorelay_store::{Op, Revision};
 
 use crate::interface::{QueryId, Scope};
+use crate::job::Place;
 use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
 use crate::params::params;
@@ -33,6 +34,8 @@ struct Survey {
     lookup: Lookup,
     takes: Vec<Manifest>,
     foreign: BTreeSet<TakeId>,
+    /// The revision of [`keys::visits`] before any of those was read.
+    visits_at: Option<Revision>,
     /// When to ask the store. Never, while it is being asked.
     due: Time,
 }
@@ -43,7 +46,7 @@ pub struct Placed {
     /// The take whose commit need wait no longer.
     pub newcomer: Option<Key>,
     /// The takes that have got a place, or that a deletion covers.
-    pub changed: Vec<Manifest>,
+    pub changed: Vec<Place>,
 }
 
 /// One relay's surveys.
@@ -74,8 +77,9 @@ impl Placer {
 
     fn begin(&mut self, now: Time, id: QueryId, call: CallName, newcomer: Option<Manifest>) {
         let lookup = Lookup::new(&Scope::Call(call.clone()), None, MAX_PAGE);
-        let (takes, foreign) = Default::default();
-        self.open.insert(id, Survey { call, newcomer, lookup, takes, foreign, due: now });
+        let (takes, foreign, visits_at) = Default::default();
+        self.open
+            .insert(id, Survey { call, newcomer, lookup, takes, foreign, visits_at, due: now });
     }
 
     /// Has a call surveyed in the background.
@@ -101,6 +105,11 @@ impl Placer {
                 self.review(&take.call);
             }
         }
+    }
+
+    /// Notes that a take's record has its place.
+    pub fn note_placed(&mut self, key: &Key) {
+        self.began.remove(key);
     }
 
     /// Notes that the store has been lost or restored.
@@ -137,6 +146,7 @@ impl Placer {
             let mut ops = survey.lookup.ops();
             ops.extend(Terms::ops(&survey.call));
             ops.extend([keys::ADOPTED, cluster_id::KEY].map(|key| Op::Get(key.into())));
+            ops.push(Op::Get(keys::visits(&survey.call)));
             (id, ops)
         };
         self.open.iter_mut().filter(|(_, it)| it.due <= now).map(ask).collect()
@@ -147,6 +157,7 @@ impl Placer {
         let survey = self.open.get_mut(&id)?;
         survey.due = if results.is_some() { now } else { now + params().min_interval * 2.0 };
         let results = results?;
+        survey.visits_at.get_or_insert(results.revision_of(&keys::visits(&survey.call)));
         let page = survey.lookup.absorb(results).transpose()?;
         if let Ok(Page { items, next, .. }) = &page {
             survey.takes.extend(items.iter().map(|it| it.record.manifest(&it.key)));
@@ -176,10 +187,10 @@ impl Placer {
     fn conclude(
         &mut self,
         now: Time,
-        Survey { call, newcomer, mut takes, foreign, .. }: Survey,
+        Survey { call, newcomer, mut takes, foreign, visits_at, .. }: Survey,
         epoch: &Epoch,
         results: &Results,
-    ) -> Vec<Manifest> {
+    ) -> Vec<Place> {
         let own = newcomer.map(|mut own| {
             let key = own.key();
             takes.extract_if(.., |it| it.key() == key).for_each(|stored| own.merge(&stored));
@@ -200,18 +211,33 @@ impl Placer {
             self.relies_on_archive && results.value(keys::ADOPTED) != Ok(Some(epoch.number));
         let mut placed = takes.clone();
         place(&mut placed, &circumstances);
-        for (old, new) in takes.iter().zip(&mut placed) {
-            if old.visit.is_none() && now < self.lacks_calls_until && !new.deleted {
+        // Takes of an earlier release are all there, so every survey groups them alike.
+        let is_settled = |old: &Manifest| old.visit.is_some() || old.span_ms.is_none();
+        let settled = takes.iter().zip(&placed).filter(|(old, _)| is_settled(old));
+        let stored: BTreeSet<_> = settled.filter_map(|(_, new)| new.visit_id()).collect();
+        let is_of_new_visit = |it: &Manifest| it.visit_id().is_some_and(|id| !stored.contains(&id));
+        // Only one take begins a visit. The others are surveyed again when it has.
+        let of_new_visits = placed.iter().filter(|it| !it.deleted && is_of_new_visit(it));
+        let first = of_new_visits.min_by_key(|it| it.order()).map(Manifest::key);
+        let mut changed = Vec::new();
+        for (old, mut new) in takes.iter().zip(placed) {
+            let is_first = first == Some(new.key());
+            let must_wait = now < self.lacks_calls_until || is_of_new_visit(&new) && !is_first;
+            if old.visit.is_none() && must_wait && !new.deleted {
                 new.clone_from(old);
             } else if lacks_takes {
                 new.rank = old.rank;
             }
-            match new.lacks_place() {
-                true => self.put_off(now, &call),
-                false => drop(self.began.remove(&new.key())),
+            if new.lacks_place() {
+                self.put_off(now, &call);
+            } else if !is_first {
+                self.began.remove(&new.key());
+            }
+            if new != *old {
+                changed.push(Place { take: new, begins_visit_at: visits_at.filter(|_| is_first) });
             }
         }
-        placed.into_iter().zip(takes).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
+        changed
     }
 }
 

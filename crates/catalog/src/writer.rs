@@ -17,7 +17,7 @@ use crate::keys;
 use crate::params::{params, spacing};
 use crate::progress::ProgressByTake;
 use crate::record::Record;
-use crate::results::{Results, if_unchanged};
+use crate::results::{Results, if_unchanged, put_empty};
 use crate::update::{self, Commit, MAX_BATCH, MAX_RECORD_BYTES, TooLarge, Update};
 
 /// The most bytes of one take in a progress key. A commit that would make more writes the record.
@@ -190,6 +190,13 @@ impl Writer {
         let Some((old, revision)) = job.known.clone() else {
             return Some(update::read_record(&key));
         };
+        // A transaction may write a key only once.
+        let is_rival =
+            |it: &Settled| it.key.call == key.call && it.demands.begins_visit_at().is_some();
+        let visits = job.demands.begins_visit_at().map(|it| (keys::visits(&key.call), it));
+        if visits.is_some() && self.writes.iter().any(is_rival) {
+            return None;
+        }
         let mut demands = job.take_demands(turn.is_ready);
         let is_found = demands.scan && demands.commit.is_none();
         let stored = turn.inventory.stored(&key);
@@ -205,7 +212,7 @@ impl Writer {
             is_found,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),
-            placed: demands.placed.as_deref(),
+            placed: demands.placed.as_ref().map(|it| &it.take),
             is_writer: (demands.commit.as_ref())
                 .map_or(job.stays_attached(turn.now), |commit| !commit.manifest.is_closed()),
             deletes: demands.deletions.iter().map(|&(_, extent, _)| extent).max(),
@@ -238,7 +245,15 @@ impl Writer {
             return None;
         }
         self.writes.push(settled);
-        Some(update::if_record_unchanged(&key, old.as_ref(), revision, ops))
+        let mut write = update::if_record_unchanged(&key, old.as_ref(), revision, ops);
+        if let (Some((name, revision)), Op::If { unchanged, then, otherwise }) =
+            (visits, &mut write)
+        {
+            unchanged.push((name.clone(), revision));
+            then.push(put_empty(&name));
+            otherwise.push(Op::Get(name));
+        }
+        Some(write)
     }
 
     /// Forgets the progress that a record now has.
@@ -270,7 +285,14 @@ impl Writer {
         } else if results.was_written(&own_key) {
             (self.revision, self.has_written_record) = (Some(results.revision), false);
         }
-        for settled in std::mem::take(&mut self.writes) {
+        for mut settled in std::mem::take(&mut self.writes) {
+            if let Some(revision) = settled.demands.begins_visit_at() {
+                let visits = keys::visits(&settled.key.call);
+                if results.was_read(&visits) && results.revision_of(&visits) != revision {
+                    // The record is written without a place, which has its call surveyed again.
+                    (settled.demands.placed, settled.demands.report) = (None, true);
+                }
+            }
             match results.was_read(&keys::take(keys::TAKES, &settled.key)) {
                 true => self.job(&settled.key).demands.restore(settled.demands),
                 false => self.finish_write(now, config, settled, results, out),

@@ -292,6 +292,9 @@ impl Catalog {
         {
             self.placer.review(&key.call);
         }
+        if demands.placed.is_some() && !lacks_place {
+            self.placer.note_placed(key);
+        }
         let is_draining = self.handover.is_some();
         if demands.notice && !is_draining {
             let own = record.progress.copies.on(|holder| holder.relay == relay);

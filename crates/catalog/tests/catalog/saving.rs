@@ -179,22 +179,21 @@ fn a_store_of_version_one_is_read() {
 }
 
 #[test]
-#[should_panic(expected = "the outage has split the visit")]
-fn known_issue_takes_that_begin_in_an_outage_of_the_store_are_separate_visits() {
-    let is_one_visit = |is_store_up| {
+fn takes_that_begin_in_an_outage_of_the_store_are_one_visit_whatever_their_homes() {
+    for homes in [[[0, 1]; 3], [[0, 1], [1, 2], [2, 0]]] {
         let mut cluster = Cluster::new("aaa");
-        cluster.is_store_up = is_store_up;
-        let takes = [1000, 3000].map(|number| {
-            let mut take = Manifest { span_ms: Some(1000), ..manifest("hall", number) };
-            cluster.save(&mut take, 0..30, [0, 1]);
+        cluster.is_store_up = false;
+        let takes = [0, 1, 2].map(|nth| {
+            let take = manifest("hall", 1000 + 2000 * nth as u64);
+            let mut take = Manifest { span_ms: Some(1000), ..take };
+            cluster.save(&mut take, 0..30, homes[nth]);
             cluster.run(2.0);
             take
         });
         cluster.is_store_up = true;
         cluster.run(5.0);
-        let [one, other] = takes.map(|it| cluster.find(2, &it).manifest.visit_id().unwrap());
-        one == other
-    };
-    assert!(is_one_visit(true));
-    assert!(is_one_visit(false), "the outage has split the visit");
+        let takes = takes.map(|it| cluster.find(2, &it).manifest);
+        assert_eq!(takes.each_ref().map(|it| it.visit.unwrap()), [takes[0].visit.unwrap(); 3]);
+        assert!(takes.is_sorted_by_key(|it| it.rank.unwrap()));
+    }
 }
