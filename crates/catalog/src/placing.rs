@@ -206,12 +206,18 @@ impl<'a> Call<'a> {
             Some(Extent::Take) | None => self.takes[it].visit.is_some(),
         };
         let own = &self.takes[take];
+        let names = |it: usize, number| self.takes[it].earlier_in_stream().any(|it| it == number);
         let has_begun_anew = || self.takes.iter().any(|it| it.deleted && it.take.id == own.take.id);
         let later = self.by_rank.range((own.order(), 0)..).map(|&(_, it)| it);
-        let mut sequels = later.filter(|&it| self.takes[it].continues == Some(own.take.id));
+        let mut sequels = later.filter(|&it| names(it, own.take.id));
         let sequel =
             || sequels.find(is_bond).filter(|&it| !self.takes[it].deleted || !has_begun_anew());
-        self.continued(take).filter(is_bond).or_else(sequel)
+        let continued = self.continued(take).or_else(|| self.numbered(own.first_of_stream?));
+        let is_sibling = |&it: &usize| {
+            !self.takes[it].deleted && own.earlier_in_stream().any(|number| names(it, number))
+        };
+        let sibling = || self.by_rank.iter().rev().map(|&(_, it)| it).find(is_sibling);
+        continued.filter(is_bond).or_else(sequel).or_else(sibling)
     }
 
     /// The take just before or after this one, if no end, deletion or long pause lies between them.

@@ -41,6 +41,8 @@ pub struct Record {
     /// The disks that have its tombstone.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub keepers: BTreeSet<Holder>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    first_of_stream: Option<TakeId>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -103,6 +105,7 @@ impl Record {
             unreadable: Copies::default(),
             belonging: Belonging::default(),
             keepers: BTreeSet::new(),
+            first_of_stream: None,
             is_retired: false,
         }
     }
@@ -174,6 +177,7 @@ impl Record {
             rank: self.rank,
             visit,
             continues,
+            first_of_stream: self.first_of_stream,
             follows,
             span_ms,
             extent,
@@ -226,6 +230,7 @@ impl Record {
         self.progress.saved.add(&manifest.saved.common(&located));
         let Manifest { visit, continues, follows, span_ms, .. } = merged;
         self.belonging = Belonging { visit, continues, follows, span_ms, ..self.belonging };
+        self.first_of_stream = merged.first_of_stream;
         if self.progress.saved.covers(&manifest.saved) {
             self.ends = Ends::of(&merged);
             // A home that is new to the take does not know that its end had been presumed.

@@ -148,3 +148,16 @@ fn recordings_of_an_earlier_release_keep_their_ids_and_are_split_at_long_pauses(
     let [first, second, third] = [T - MINUTE, T + 4 * MINUTE, T + 60 * MINUTE];
     assert_eq!(takes.map(|it| it.visit_id().unwrap()), [first, first, second, second, third]);
 }
+
+#[test]
+fn the_takes_of_a_stream_are_one_visit_in_whatever_order_they_arrive_after_an_end() {
+    let nth = |nth: u64| Manifest {
+        continues: (nth > 0).then(|| TakeId(T + (nth - 1) * MINUTE)),
+        first_of_stream: (nth > 1).then_some(TakeId(T)),
+        ..spooled(T + nth * MINUTE)
+    };
+    for order in [[0, 3, 1, 2], [3, 1, 0, 2], [3, 0, 1, 2]] {
+        let takes = arrive(order.map(|it| (nth(it), &[T + 4 * MINUTE][..])).into());
+        assert_eq!(visits(&takes), [0; 4], "{order:?}");
+    }
+}

@@ -53,6 +53,7 @@ use self::search::Search;
 use self::selector::TrackSelector;
 use self::sharing::Precedence;
 pub use self::spool::{FrameInfo, MemorySpool, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
+use self::uploader::Stream;
 pub use self::uploader::Uploader;
 
 /// How far a camera's newest take has come.
@@ -81,6 +82,8 @@ pub struct Camera {
     stage: Stage,
     /// When its publisher's first take began. None in any later take.
     began: Option<Time>,
+    /// What a next take is to name.
+    stream: Stream,
     record: RecordMode,
     /// None unless the take is live and recorded.
     recording: Option<Recording>,
@@ -125,6 +128,7 @@ impl Camera {
         Self {
             stage: Stage::Live,
             began: Some(now),
+            stream: Stream { last: Some(config.take.id), first: None },
             record: config.record.for_relays(&config.take),
             recording: config.record.is_on().then(recording),
             earlier: EarlierTakes::default(),
@@ -160,8 +164,8 @@ impl Camera {
     pub fn begin(&mut self, now: Time, config: Config, net: &mut dyn Net) {
         self.leave_call(now, false, net);
         self.hang_up(net);
-        let Self { earlier, outputs, cache, .. } = std::mem::replace(self, Self::new(now, config));
-        self.recording.iter_mut().for_each(|it| it.uploader.continue_take(cache.take().id));
+        let Self { earlier, outputs, stream, .. } = std::mem::replace(self, Self::new(now, config));
+        self.recording.iter_mut().for_each(|it| it.uploader.continue_stream(stream));
         (self.earlier, self.outputs, self.began) = (earlier, outputs, None);
     }
 
@@ -291,6 +295,7 @@ impl Camera {
         self.direct_tracks(now, None);
         self.homes.iter_mut().for_each(|home| home.filter.trunk.is_backlog_urgent = false);
         if let Some(Recording { uploader, .. }) = self.recording.take() {
+            self.stream = uploader.stream();
             self.earlier.add(now, uploader, net);
         }
     }

@@ -499,9 +499,8 @@ impl Registry {
     pub fn end(&self, call: &CallName) {
         if let Some(running) = self.state.lock().running.get_mut(call) {
             running.stop = Some(Stop::End);
-            if let Some((spool, take)) = self.config.saving.spool.as_ref().zip(running.take.take())
-            {
-                spool.end_visit(call, take);
+            if let Some(spool) = &self.config.saving.spool {
+                spool.end_visit(call, running.take.take());
             }
             for connection in running.pending.drain(..) {
                 std::thread::spawn(|| connection.leave_to_log());

@@ -57,7 +57,10 @@ pub struct Manifest {
     /// The take whose stream it goes on with, if its camera knows of one. It belongs to that one's visit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continues: Option<TakeId>,
-    /// Otherwise the take that its camera made last, if it knows that. This gives only their order.
+    /// The first take of that stream, if it is a still earlier one. Those between may reach the catalog late.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_of_stream: Option<TakeId>,
+    /// The take that its camera made last, if it knows that. This gives only their order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<TakeId>,
     /// At least this long passed from its first frame's capture to its last one's, stalls included. Earlier
@@ -160,6 +163,7 @@ impl Manifest {
             rank: None,
             visit: None,
             continues: None,
+            first_of_stream: None,
             follows: None,
             span_ms: None,
             heard_ms: None,
@@ -218,6 +222,11 @@ impl Manifest {
     /// Its rank, or its number while it has none.
     pub fn order(&self) -> u64 {
         self.rank.unwrap_or(self.take.id.0)
+    }
+
+    /// The earlier takes of its stream that it names, the latest first.
+    pub fn earlier_in_stream(&self) -> impl DoubleEndedIterator<Item = TakeId> + use<> {
+        self.continues.into_iter().chain(self.first_of_stream)
     }
 
     /// The id of its visit, if it has one.
@@ -297,6 +306,7 @@ impl Manifest {
         self.rank = self.rank.max(other.rank);
         self.visit = self.visit.max(other.visit);
         self.continues = self.continues.max(other.continues);
+        self.first_of_stream = self.first_of_stream.max(other.first_of_stream);
         self.follows = self.follows.max(other.follows);
         self.span_ms = self.span_ms.max(other.span_ms);
         self.heard_ms = self.heard_ms.max(other.heard_ms);

@@ -8,7 +8,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 
-use super::folder::{Spool, create_private};
+use super::folder::{Spool, create_private, stream_began_ms};
 
 /// In a log's folder: the number of the take that its stream goes on from.
 const CONTINUES_FILE: &str = "continues";
@@ -36,12 +36,15 @@ pub(super) fn claim_number(used: &mut BTreeSet<u64>, wanted: TakeId) -> TakeId {
 }
 
 impl Spool {
-    /// Notes that the streams of a call which this process has at present belong to the visit of this take.
-    pub fn end_visit(&self, call: &CallName, take: TakeId) {
+    /// Notes that the streams of a call which this process has at present belong to the visit of this take, or
+    /// without one to that of the first of them. One that an earlier end has cut off keeps its note.
+    pub fn end_visit(&self, call: &CallName, take: Option<TakeId>) {
         let folder = self.folder().join(call.as_str());
-        let logs: Vec<PathBuf> = self.cluster.lock().logs.keys().cloned().collect();
-        for log in logs.iter().filter(|it| it.starts_with(&folder)) {
-            write(&log.join(CONTINUES_FILE), take);
+        let mut logs: Vec<PathBuf> = self.cluster.lock().logs.keys().cloned().collect();
+        logs.retain(|it| it.starts_with(&folder) && continued_by(it).is_none());
+        let first = || logs.iter().filter_map(|it| stream_began_ms(it)).min().map(TakeId);
+        if let Some(take) = take.or_else(first) {
+            logs.iter().for_each(|log| write(&log.join(CONTINUES_FILE), take));
         }
     }
 

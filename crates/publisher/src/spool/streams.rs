@@ -367,7 +367,7 @@ mod tests {
             log.prepare(0).map(|()| log.path).unwrap()
         };
         let (before, other) = (log("hall/before"), log("yard/other"));
-        spool.end_visit(&"hall".parse().unwrap(), TakeId(7));
+        spool.end_visit(&"hall".parse().unwrap(), Some(TakeId(7)));
         let continued = [before, other, log("hall/after")].map(|it| continued_by(&it));
         assert_eq!(continued, [Some(TakeId(7)), None, None]);
     }

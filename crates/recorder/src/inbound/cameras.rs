@@ -49,6 +49,7 @@ impl Camera<'_> {
             camera: self.key.camera,
             renewals: said.renewals,
             continues: said.continues,
+            first_of_stream: said.first_of_stream,
             follows: said.follows,
             span_ms: said.span_ms.or(age_ms.map(|_| 0)),
             saved_by_level: said.saved_by_level,

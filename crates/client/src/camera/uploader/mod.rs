@@ -43,6 +43,14 @@ const MAX_REFUSALS: usize = 8;
 /// recorders, with acknowledgements.
 const ROUND_BYTES: usize = 1500;
 
+/// The earlier takes whose visit a new one belongs to.
+#[derive(Clone, Copy)]
+pub(super) struct Stream {
+    pub last: Option<TakeId>,
+    /// None if it is the last too.
+    pub first: Option<TakeId>,
+}
+
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
 pub struct Uploader {
@@ -111,6 +119,17 @@ impl Uploader {
     /// Notes that its take goes on with the stream of an earlier one, and so belongs to that one's visit.
     pub fn continue_take(&mut self, earlier: TakeId) {
         self.manifest.continues = Some(earlier);
+    }
+
+    /// What the next take is to name. After a deletion that is nothing, lest the deletion cover it too.
+    pub(super) fn stream(&self) -> Stream {
+        let last = (self.erased_before == 0).then(|| self.take());
+        Stream { last, first: self.manifest.earlier_in_stream().next_back() }
+    }
+
+    /// Takes in the [`Self::stream`] of the take before its own.
+    pub(super) fn continue_stream(&mut self, Stream { last, first }: Stream) {
+        (self.manifest.continues, self.manifest.first_of_stream) = (last, first);
     }
 
     /// Notes the take that its camera made last, which comes first whatever their numbers.

@@ -1,7 +1,7 @@
 //! Expiry in clusters that share an archive.
 
 use panorelay_proto::recording::Manifest;
-use panorelay_recorder::{ArchiveRequest, MemoryArchive, Upload};
+use panorelay_recorder::{ArchiveRequest, Upload};
 
 use super::*;
 
@@ -41,10 +41,10 @@ fn keeps_old_take(has_made_call: bool, is_rebuilt: bool) -> bool {
         (Manifest::new(calendar.site.key.call.clone(), crate::site::take()), calendar.now_ms());
     (take.rank, take.began_ms, take.heard_ms) = (Some(now_ms), Some(now_ms), Some(now_ms));
     take.close(0);
-    let upload = Upload { key: take.key(), manifest: Some(take), frames: 0..0, continues: false };
-    let mut archive = MemoryArchive::default();
-    archive.serve(ArchiveRequest::Upload(upload), &Default::default());
-    calendar.site.archive = archive.into();
+    let upload =
+        Upload { key: take.key(), manifest: Some(take.into()), frames: 0..0, continues: false };
+    let site = &mut calendar.site;
+    site.archive.serve(ArchiveRequest::Upload(upload), &site.relays[0].disk);
     if is_rebuilt {
         calendar.site.rebuild_catalog();
         calendar.site.run(60.0);
