@@ -1,5 +1,6 @@
 //! A camera on its network thread, joined to its spool on another.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
@@ -8,7 +9,7 @@ use std::time::Duration;
 use panorelay_client::camera::{Camera, Output, Unsaved};
 use panorelay_media::{Ingredients, VoiceInbox};
 use panorelay_node::runner::{Handle, Runner, Running, Stopped};
-use panorelay_proto::unit::Unit;
+use panorelay_proto::unit::{Frame, TakeId, Unit};
 use panorelay_proto::units::Time;
 use parking_lot::Mutex;
 
@@ -24,6 +25,8 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 struct Outlets {
     voices: VoiceInbox,
     claims: Arc<Mutex<Claims>>,
+    /// The latest [`Camera::erasures`].
+    erasures: Arc<Mutex<BTreeMap<TakeId, Frame>>>,
     news: Sender<News>,
     /// None without a spool. The camera limits how much waits here.
     jobs: Option<Sender<Job>>,
@@ -40,6 +43,7 @@ impl Outlets {
                 output => _ = self.news.send(News::Camera(output)),
             }
         }
+        *self.erasures.lock() = camera.erasures().collect();
         self.claims.lock().release(|take| camera.first_in_memory(take));
         if let Some(jobs) = &self.jobs {
             for (key, request) in camera.spool_requests(now) {
@@ -85,6 +89,7 @@ impl Link {
         let outlets = Outlets {
             voices: VoiceInbox::default(),
             claims: Arc::default(),
+            erasures: Arc::default(),
             news: news.clone(),
             jobs: spool.is_some().then_some(sender),
         };
@@ -102,6 +107,12 @@ impl Link {
     /// The voices that the camera has heard.
     pub fn voices(&self) -> VoiceInbox {
         self.outlets.voices.clone()
+    }
+
+    /// What tells, without waiting for the camera's thread, before which frame a take has been erased.
+    pub fn erased_before(&self, take: TakeId) -> impl Fn() -> Frame + Send + use<> {
+        let erasures = self.outlets.erasures.clone();
+        move || erasures.lock().get(&take).copied().unwrap_or(0)
     }
 
     /// The way in for frames.

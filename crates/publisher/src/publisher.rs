@@ -90,6 +90,8 @@ impl Publisher {
         if self.config.record.is_on() {
             live.encoder().record_origins();
             live.record_voices(self.link.voices());
+            let erased_before = self.link.erased_before(live.encoder().take().id);
+            live.encoder().restart_chains(erased_before);
         }
         let (mut last_notice, mut is_stopped) = (None, false);
         loop {
@@ -101,16 +103,12 @@ impl Publisher {
                 Step::Frame(units) => {
                     self.describe(live.encoder().catalog().clone())?;
                     self.link.inlet().push(units, live.take_ingredients())?;
-                    let (budget, erased_before) =
-                        self.link.camera.ask(|_, it, _| (it.budget(), it.erased_before()))?;
+                    let budget = self.link.camera.ask(|_, it, _| it.budget())?;
                     live.encoder().set_budget(budget.bitrate, |it| budget.tracks.contains(it));
                     live.encoder().renew_chains(budget.keyframes_from);
-                    live.encoder().restart_chains(erased_before);
                 }
                 // A stall is reported at every step for as long as it lasts.
                 Step::Notice(notice) => {
-                    let erased_before = self.link.camera.ask(|_, it, _| it.erased_before())?;
-                    live.encoder().restart_chains(erased_before);
                     if last_notice.replace(notice) != Some(notice) {
                         self.tally.notice(notice);
                     }

@@ -63,7 +63,7 @@ impl Listing {
     pub fn expected(&self, copies: &Copies) -> Account {
         let (mut once, twice) = copies.once_and_twice();
         // Without a take's start, what comes before its first saved frame is held only for that one's chains.
-        if !once.contains(0) {
+        if !once.contains(0) || copies.manifest.renewals > 0 {
             once = once.since(copies.manifest.saved.first().unwrap_or(0));
         }
         self.account(copies, once, &twice)

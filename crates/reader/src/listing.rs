@@ -191,6 +191,7 @@ impl Listing {
         }
         let Some(copies) = self.takes.get_mut(&manifest.key()) else { return };
         let whereabouts = Manifest {
+            renewals: manifest.renewals,
             pair: manifest.pair,
             holders: manifest.holders,
             archived: manifest.archived,

@@ -139,11 +139,13 @@ impl Visit {
         }
         self.is_foreign &= !is_on_disks;
         let (account, captured_ms) = (listing.expected(copies), placed.captured_ms());
+        // A take that goes on after a deletion or an expiry lacks its start.
+        let lead_ms = 1000.0 * f64::from(manifest.saved.first().unwrap_or(0)) / manifest.take.fps;
         let part = Part {
             rank: copies.rank(),
             name,
             age: Age {
-                began_ms: captured_ms.start,
+                began_ms: captured_ms.start.saturating_add(lead_ms as u64).min(captured_ms.end),
                 end_ms: captured_ms.end,
                 ..listing.age(copies, own_ms)
             },

@@ -77,9 +77,10 @@ impl Camera {
         }
     }
 
-    /// A deletion has erased the frames before this one. Saving goes on only when every track has had a keyframe since.
-    pub fn erased_before(&self) -> panorelay_proto::unit::Frame {
-        self.recording.as_ref().map_or(0, |it| it.uploader.erased_before())
+    /// Each take whose frames before this one a deletion has erased. Saving goes on only when every track has had
+    /// a keyframe since.
+    pub fn erasures(&self) -> impl Iterator<Item = (TakeId, Frame)> {
+        self.uploaders().map(|it| (it.take(), it.erased_before())).filter(|&(_, frame)| frame > 0)
     }
 
     /// Returns a home that should make way for another relay.

@@ -102,7 +102,7 @@ pub struct SphereEncoder {
     spares: Vec<RawFrame>,
     next: Frame,
     keyframes_from: Frame,
-    restart_from: Frame,
+    restart_from: Box<dyn Fn() -> Frame + Send + Sync>,
 }
 
 impl SphereEncoder {
@@ -169,7 +169,7 @@ impl SphereEncoder {
             spares: Vec::new(),
             next: 0,
             keyframes_from: 0,
-            restart_from: 0,
+            restart_from: Box::new(|| 0),
             take,
         })
     }
@@ -199,9 +199,10 @@ impl SphereEncoder {
         self.keyframes_from = from;
     }
 
-    /// Like [`Self::renew_chains`], but all in the next frame, as when a take begins.
-    pub fn restart_chains(&mut self, from: Frame) {
-        self.restart_from = from;
+    /// Like [`Self::renew_chains`], but all in the next frame, as when a take begins. `from` is asked
+    /// once a frame's picture has come, since the wait for that can be long.
+    pub fn restart_chains(&mut self, from: impl Fn() -> Frame + Send + Sync + 'static) {
+        self.restart_from = Box::new(from);
     }
 
     /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
@@ -246,7 +247,7 @@ impl SphereEncoder {
     ) -> Result<(), Error> {
         let (raw, frame) = (Arc::new(self.paint(source, captured)), self.next);
         let (done, results) = mpsc::channel();
-        let mut orders = [None; 4];
+        let (mut orders, restart_from) = ([None; 4], (self.restart_from)());
         for (rung, controller) in self.controllers.iter_mut().enumerate() {
             let bytes = frame_bytes(self.ladder[rung], &self.take);
             let frames =
@@ -261,7 +262,7 @@ impl SphereEncoder {
                     plain_qp,
                     max_keyframe_bytes,
                     keyframes_from: self.keyframes_from,
-                    restart_from: self.restart_from,
+                    restart_from,
                 });
             }
         }

@@ -45,9 +45,12 @@ fn every_track_has_a_keyframe_in_the_one_frame_at_which_chains_restart() {
     let mut scene = Scene::new(format.fps);
     let mut encoder =
         SphereEncoder::new(TakeId(1), &format, &mut scene, Settings::default()).unwrap();
-    encoder.restart_chains(3);
+    static ERASED_BEFORE: std::sync::Mutex<Frame> = std::sync::Mutex::new(0);
+    encoder.restart_chains(|| *ERASED_BEFORE.lock().unwrap());
     for frame in 0..6 {
         scene.advance().unwrap();
+        // The news comes during the wait for the picture.
+        *ERASED_BEFORE.lock().unwrap() = frame / 3 * 3;
         let units = encoder.encode(&scene, Time(0)).unwrap();
         assert_eq!(units.iter().all(|it| it.header.parent.is_none()), frame % 3 == 0, "{frame}");
     }

@@ -1,6 +1,7 @@
 //! Weeks of visits, with late spools, wrong clocks and rebuilds, against a plain model.
 
 mod calendar;
+mod renewals;
 mod shared_archive;
 
 use std::collections::BTreeMap;

@@ -295,6 +295,18 @@ impl Buffer {
         self.give_up(&self.storage.frames());
     }
 
+    /// Takes in that relays have erased the take: the saved frames as `expired`, and `held` ones with them, which
+    /// must be sent again.
+    pub fn expire(&mut self, expired: &FrameSet, held: &FrameSet) {
+        let owed = self.unsaved.union(held).without(expired);
+        self.unsaved = self.among(&owed);
+        let gone = self.captured.without(&self.storage.frames());
+        self.unsaved = self.unsaved.without(&self.dependents(&gone));
+        self.lost.add(&owed.without(&self.unsaved));
+        self.missing = self.missing.without(expired);
+        self.update_needed();
+    }
+
     /// Takes in an answer of the spool.
     pub fn on_spool(&mut self, now: Time, event: SpoolEvent) {
         if let Some(frame) = self.storage.on_spool(now, event, &self.needed) {

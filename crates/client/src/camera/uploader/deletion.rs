@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Extent, Manifest};
+use panorelay_proto::recording::{Extent, FrameSet, Manifest};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
@@ -11,10 +11,17 @@ use super::Uploader;
 impl Uploader {
     /// Drops what a deletion covers, and saves all else as a new visit. What a camera that is still filming
     /// drops is named, since it may have been filmed after the deletion.
-    pub(super) fn on_deleted(&mut self, relay: RelayId, extent: Option<Extent>, net: &mut dyn Net) {
+    pub(super) fn on_deleted(&mut self, relay: RelayId, tombstone: &Manifest, net: &mut dyn Net) {
         let is_filming = self.stays_until.is_none();
-        let why = match extent {
-            Some(Extent::Known { .. }) if is_filming || self.buffer.unsaved_count() > 0 => {
+        if let Some(Extent::Known { frames }) = tombstone.extent {
+            // A holder may have counted later frames as saved, which the catalog never had.
+            let expired = tombstone.saved.iter().take(frames).collect();
+            let held = self.receipts.held.iter();
+            self.buffer
+                .expire(&expired, &held.fold(FrameSet::default(), |all, it| all.union(&it.frames)));
+        }
+        let why = match tombstone.extent {
+            Some(Extent::Known { .. }) => {
                 "the recording has expired, so the rest is saved as a new one"
             }
             Some(Extent::Take | Extent::Visit) if is_filming => {
@@ -44,7 +51,13 @@ impl Uploader {
 
     /// Tells the recorders of the new key, once there is a frame to save under it.
     pub(super) fn end_dormancy(&mut self, now: Time, net: &mut dyn Net) {
-        if self.is_dormant && self.buffer.oldest_unsaved().is_some() {
+        if self.is_dormant
+            && let Some(first) = self.buffer.oldest_unsaved()
+        {
+            // Readers date a frame by its number, and the camera may have stalled before this one.
+            let began =
+                now - self.lag(now) - self.manifest.take.frame_interval() * f64::from(first);
+            self.began = self.began.map(|it| it.max(began));
             self.is_dormant = false;
             self.replicas.iter_mut().for_each(|replica| replica.redial(now, &self.hello, net));
             self.send_manifest(now, net);

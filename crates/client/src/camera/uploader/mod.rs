@@ -392,7 +392,7 @@ impl Machine for Uploader {
                 }
             }
             RecorderMessage::Manifest { manifest } if manifest.deleted => {
-                self.on_deleted(relay, manifest.extent, net)
+                self.on_deleted(relay, &manifest, net)
             }
             RecorderMessage::Manifest { manifest } if self.began.is_none() => {
                 self.buffer.learn_saved(&manifest.saved)
