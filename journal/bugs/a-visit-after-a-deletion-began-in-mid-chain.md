@@ -10,4 +10,7 @@
 
 **Test.** `a_visit_after_a_deletion_lists_no_frame_whose_chain_was_erased` and `every_track_has_a_keyframe_in_the_one_frame_at_which_chains_restart`.
 
-**Cost.** A deletion of a live take causes one burst of keyframes, as a take's start does. A frame that the encoder is making or waiting for at that moment is still lost, and named: a retake of 120 frames now has 119.
+**Cost.** A deletion of a live take causes one burst of keyframes, as a take's start does.
+
+**The last frame.** A retake of 120 frames at first had 119, since the publisher asked for news only between frames, and the encoder was already waiting for the next picture. The encoder now asks once it has that picture. All that it had begun before the camera heard of the deletion belongs to the deleted visit, and is named.
+A camera's next take also no longer continues one that was deleted, which would have deleted it too.

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::interface::CatalogError;
 use crate::results::Results;
+use crate::roster::Roster;
 use crate::terms::Terms;
 
 /// The prefix of each call's [`Unsaved`].
@@ -32,12 +33,17 @@ pub(crate) fn ops(call: &CallName) -> impl Iterator<Item = Op> {
 }
 
 /// Decodes the results of [`ops`].
-pub(crate) fn read(call: &CallName, results: &Results) -> Result<PendingInput, CatalogError> {
+pub(crate) fn read(
+    call: &CallName,
+    results: &Results,
+    roster: &Roster,
+) -> Result<PendingInput, CatalogError> {
     let unsaved: Unsaved = json(results, spools_key(call))?.unwrap_or_default();
     let terms = Terms::read(call, results);
     Ok(PendingInput {
         spooled: unsaved.into_values().flatten().map(|it| terms.spooled_at(it)).collect(),
         camera_ms: json(results, filming_key(call))?,
+        unheard: roster.those(|it| it.is_down && it.may_be_needed()),
     })
 }
 

@@ -64,6 +64,8 @@ pub enum Scope {
     All,
     /// Those of one call.
     Call(CallName),
+    /// The same, with all else that decides whether they expire.
+    Expiring(CallName),
     /// Just one.
     Take(Key),
 }

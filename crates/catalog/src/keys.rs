@@ -3,7 +3,7 @@
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{TakeId, checksum};
 use panorelay_store::{List, MAX_LIST, Op, Revision};
 
 use crate::interface::Scope;
@@ -34,9 +34,10 @@ pub fn guard(epoch: u64) -> String {
     format!("epochs/{epoch:016x}")
 }
 
-/// An empty key that is written whenever a take begins a visit of this call.
+/// An empty key that is written whenever a take begins a visit of this call. Calls share a few thousand,
+/// so that they do not pile up.
 pub fn visits(call: &CallName) -> String {
-    format!("visits/{call}")
+    format!("visits/{}", checksum(call.as_str().as_bytes()) % 4096)
 }
 
 /// A relay's record.
@@ -98,7 +99,7 @@ pub fn take_of(key: &str) -> Option<Key> {
 pub fn scope(prefix: &str, scope: &Scope) -> String {
     match scope {
         Scope::All => prefix.to_owned(),
-        Scope::Call(call) => format!("{prefix}{call},"),
+        Scope::Call(call) | Scope::Expiring(call) => format!("{prefix}{call},"),
         Scope::Take(key) => take(prefix, key),
     }
 }

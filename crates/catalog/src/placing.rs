@@ -242,7 +242,8 @@ impl<'a> Call<'a> {
             let between = one.min(two)..one.max(two);
             !self.circumstances.terms.ends_ms.iter().any(|end_ms| between.contains(end_ms))
         } else {
-            other.visit?.term == Some(self.circumstances.terms.present())
+            let (tag, terms) = (other.visit?, &self.circumstances.terms);
+            (tag.term, tag.call_made_s) == (Some(terms.present()), terms.created_s)
                 && (other.order() <= own.order() || self.new_tag(take).term.is_some())
         };
         // A short take may lie within a long one.

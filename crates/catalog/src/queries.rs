@@ -51,8 +51,8 @@ impl Queries {
         due.map(|(&id, query)| {
             query.due = Time::NEVER;
             let mut ops = [query.lookup.ops(), cluster_id::get_ids()].concat();
-            ops.push(Op::Get(keys::ADOPTED.into()));
-            if let Scope::Call(call) = &query.scope {
+            if let Scope::Expiring(call) = &query.scope {
+                ops.push(Op::Get(keys::ADOPTED.into()));
                 ops.extend(input::ops(call));
             }
             (id, ops)
@@ -127,15 +127,18 @@ fn listing(
         items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
     let began_ms = takes.iter().map(|take| take.manifest.began_ms).min().flatten();
     let is_later_call = *scope != Scope::All && began_ms > Some(epoch.ready_ms);
+    let (foreign, input) = match scope {
+        Scope::Expiring(call) => {
+            (adoption::foreign(&items, results).collect(), input::read(call, results, roster)?)
+        }
+        _ => Default::default(),
+    };
     Ok(Listing {
         takes,
         next,
         cluster: cluster_id::ids_in(results),
-        foreign: adoption::foreign(&items, results).collect(),
-        input: match scope {
-            Scope::Call(call) => input::read(call, results)?,
-            Scope::All | Scope::Take(_) => Default::default(),
-        },
+        foreign,
+        input,
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
         doubt: roster.doubt(scope),
         warning: epoch.warning().filter(|_| !is_later_call),

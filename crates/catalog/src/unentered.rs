@@ -28,7 +28,9 @@ impl Unentered {
     /// One of them that a listing would lack a take of, if there may be any.
     pub fn within<'a>(&'a self, scope: &'a Scope) -> Option<&'a CallName> {
         match scope {
-            Scope::Call(call) | Scope::Take(Key { call, .. }) if self.0.len() < MAX_CALLS => {
+            Scope::Call(call) | Scope::Expiring(call) | Scope::Take(Key { call, .. })
+                if self.0.len() < MAX_CALLS =>
+            {
                 self.0.get(call)
             }
             _ => self.0.first(),

@@ -190,13 +190,16 @@ impl Writer {
         let Some((old, revision)) = job.known.clone() else {
             return Some(update::read_record(&key));
         };
+        let visits_of =
+            |key: &Key, it: &Demands| it.begins_visit_at().map(|_| keys::visits(&key.call));
+        let visits = visits_of(&key, &job.demands);
         // A transaction may write a key only once.
-        let is_rival =
-            |it: &Settled| it.key.call == key.call && it.demands.begins_visit_at().is_some();
-        let visits = job.demands.begins_visit_at().map(|it| (keys::visits(&key.call), it));
-        if visits.is_some() && self.writes.iter().any(is_rival) {
+        if visits.is_some()
+            && self.writes.iter().any(|it| visits_of(&it.key, &it.demands) == visits)
+        {
             return None;
         }
+        let visits = visits.zip(job.demands.begins_visit_at());
         let mut demands = job.take_demands(turn.is_ready);
         let is_found = demands.scan && demands.commit.is_none();
         let stored = turn.inventory.stored(&key);

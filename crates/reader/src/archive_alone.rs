@@ -27,7 +27,7 @@ pub fn read_archive_alone<E>(
         emit(Finding::Take(copies.manifest.clone()))?;
         let (key, mut chains) = (copies.manifest.key(), Chains::default());
         for whole in copies.archived.iter().filter_map(|frame| read(&key, frame)) {
-            emit(chains.follow(whole))?;
+            emit(chains.follow(whole, &copies.manifest))?;
         }
         emit(Finding::Read(listing.account(copies, chains.present, &copies.archived)))?;
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_proto::recording::{FrameSet, RecordedFrame};
+use panorelay_proto::recording::{FrameSet, Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Tracks};
 
 use crate::request::Finding;
@@ -17,9 +17,11 @@ pub(crate) struct Chains {
 }
 
 impl Chains {
-    /// The finding for the next frame.
-    pub fn follow(&mut self, whole: RecordedFrame) -> Finding {
-        let mut decodable = true;
+    /// The finding for the next frame of this take.
+    pub fn follow(&mut self, whole: RecordedFrame, manifest: &Manifest) -> Finding {
+        // What a take had before its renewal has expired, and serves only the chains of later frames.
+        let first = manifest.saved.first().filter(|_| manifest.renewals > 0).unwrap_or(0);
+        let mut decodable = whole.frame >= first;
         for Header { track, frame, parent, .. } in whole.units.iter().map(|unit| unit.header) {
             let has = |parent| self.decodable.get(&parent).is_some_and(|it| it.contains(track));
             if parent.is_none_or(has) {

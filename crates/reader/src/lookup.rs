@@ -149,7 +149,12 @@ impl Lookup {
                 && round.waiting.is_empty()
                 && !has_enough(&self.listing, task)
                 && links.seek_members(now, net);
-        let is_enough = has_enough(&self.listing, task) && !lacks_date;
+        // Any holder may have heard from a camera later than the catalog has.
+        let may_grow = |it: &Copies| !it.manifest.is_closed() || it.manifest.is_end_presumed();
+        let needs_all = self.request.needs_date
+            && self.request.call.is_some()
+            && self.listing.kept().any(may_grow);
+        let is_enough = has_enough(&self.listing, task) && !lacks_date && !needs_all;
         (round.is_over(now, links, is_enough) && !is_seeking).then_some(())
     }
 

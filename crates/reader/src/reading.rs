@@ -249,7 +249,7 @@ impl Reading {
                 return None;
             }
         }
-        found.map(|whole| self.chains.follow(whole))
+        found.map(|whole| self.chains.follow(whole, &self.copies.manifest))
     }
 
     /// A holder may drop a frame at any time, so the archive is the last resort for each. For a frame

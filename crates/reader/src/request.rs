@@ -62,6 +62,7 @@ pub struct Request {
     /// Whether it ends with its first page.
     pub is_one_page: bool,
     /// Whether a listing waits for a date that two machines agree has come, without which no take is old.
+    /// That of one call then has all else that an expiry needs too.
     pub needs_date: bool,
     /// What each deletion covers. By default that is a take which is named, and otherwise whole visits.
     pub extent: Option<Extent>,

@@ -90,12 +90,26 @@ impl Listing {
         visits
     }
 
-    /// Tells the visits of a listing of one call what the catalog says that ingests have of it.
+    /// Tells the visits of a listing of one call where there may be more of them.
     pub fn expect_input(&self, visits: &mut [Visit]) {
         self.input.spooled.iter().for_each(|input| expect_spooled(visits, input));
         let since_ms = self.date_ms.unwrap_or(0).saturating_sub(PendingInput::CAMERA_LIFE_MS);
         if let Some(last) = visits.last_mut().filter(|_| self.input.camera_ms >= Some(since_ms)) {
             last.expect_camera();
+        }
+        // A camera lets go of frames that any two relays hold, although those cannot reach the catalog.
+        let unheard = &(&self.input.unheard - &self.answered) | &self.silent;
+        for Visit { call, parts, doubt, .. } in visits.iter_mut().filter(|_| unheard.len() > 1) {
+            let unended = parts.iter().filter(|it| !it.is_ended_by_camera);
+            let takes = unended.filter_map(|it| self.takes.get(&it.name.key(call.clone())));
+            if let Some(relay) =
+                takes.flat_map(|it| it.listed.keys()).find(|it| unheard.contains(it))
+            {
+                doubt.get_or_insert(format!(
+                    "relay {relay} is silent, and may be recording {call} with another that is: \
+                     if it is gone for good, give it up with `catalog remove-relay {relay}`"
+                ));
+            }
         }
     }
 }

@@ -161,3 +161,11 @@ fn the_takes_of_a_stream_are_one_visit_in_whatever_order_they_arrive_after_an_en
         assert_eq!(visits(&takes), [0; 4], "{order:?}");
     }
 }
+
+#[test]
+fn a_take_of_a_new_call_joins_none_that_was_recorded_earlier_under_its_name() {
+    let mut takes = [in_turn([live(T)]).remove(0), live(T + 2 * MINUTE)];
+    let terms = Terms { created_s: T / 1000 + 90, ..Terms::default() };
+    place(&mut takes, &Circumstances { terms, ..Circumstances::default() });
+    assert_eq!(visits(&takes), [0, 1]);
+}

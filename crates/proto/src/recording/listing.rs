@@ -38,12 +38,15 @@ pub struct ListRequest {
     /// About how many takes to go through, or all. With 0, a reader only learns who answers.
     #[serde(default)]
     pub limit: Option<usize>,
+    /// Of one call in the catalog: whether to give [`Listed::foreign`] and [`Listed::input`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_expiry: bool,
 }
 
 impl ListRequest {
     /// Asks for every take of a call, or of all.
     pub fn new(source: ListSource, call: Option<CallName>) -> Self {
-        Self { source, call, after: None, through: None, limit: None }
+        Self { source, call, after: None, through: None, limit: None, is_for_expiry: false }
     }
 
     /// Whether a listing of the archive is to have this call, if the limit allows.

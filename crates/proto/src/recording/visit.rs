@@ -1,8 +1,11 @@
 //! The visit that a take belongs to, and how much of it a deletion covers.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+
+use crate::member::RelayId;
 
 /// A take's visit, as the catalog has decided it once and for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,13 +43,15 @@ pub enum Extent {
     Visit,
 }
 
-/// What ingests have of a call, and relays have yet to get.
+/// Where there may be more of a call than the catalog has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingInput {
-    /// The takes and streams in their spools.
+    /// The takes and streams in ingests' spools.
     pub spooled: Vec<SpooledInput>,
-    /// When one of them last said that it has the camera, in milliseconds since 1970.
+    /// When an ingest last said that it has the camera, in milliseconds since 1970.
     pub camera_ms: Option<u64>,
+    /// The relays that the catalog does not hear from, and that may only be cut off.
+    pub unheard: BTreeSet<RelayId>,
 }
 
 impl PendingInput {

@@ -184,7 +184,7 @@ impl Listings {
 
     /// Asks for a listing's next page, unless its source is busy with others.
     fn ask_source(&mut self, listing: &mut PendingListing, sources: &mut Sources<'_>) {
-        let ListRequest { source, call, after, limit, .. } = listing.request.clone();
+        let ListRequest { source, call, after, limit, is_for_expiry, .. } = listing.request.clone();
         let limit = limit.unwrap_or(usize::MAX).min(MAX_PAGE);
         match source {
             ListSource::Disk => {
@@ -206,8 +206,9 @@ impl Listings {
                 let Some(catalog) = sources.catalog.ask() else {
                     return listing.fail(NOT_STARTED.into());
                 };
+                let of_call = if is_for_expiry { Scope::Expiring } else { Scope::Call };
                 let query =
-                    catalog.list(sources.now, call.map_or(Scope::All, Scope::Call), after, limit);
+                    catalog.list(sources.now, call.map_or(Scope::All, of_call), after, limit);
                 self.catalog_queries.insert(query);
                 listing.stage = Stage::AskedCatalog(query);
             }

@@ -203,6 +203,22 @@ fn an_expiry_learns_from_the_catalog_of_a_spool_or_a_camera_until_that_has_long_
 }
 
 #[test]
+fn nothing_expires_that_relays_may_be_recording_behind_a_cut() {
+    let mut calendar = Calendar::new(Site::new(5));
+    calendar.begin(0);
+    calendar.site.run(2.0);
+    (0..2).for_each(|relay| calendar.site.kill(relay));
+    calendar.site.kill_camera();
+    calendar.site.run(140.0);
+    for left in [1, 0] {
+        calendar.expire(60_000);
+        assert_eq!(calendar.visits().len(), left);
+        (0..2).for_each(|relay| calendar.site.start(relay));
+        calendar.site.run(10.0);
+    }
+}
+
+#[test]
 fn a_camera_that_returns_after_its_take_has_expired_saves_the_rest_as_a_new_visit() {
     let (mut calendar, mut expired) = (Calendar::new(Site::new(3)), None);
     calendar.strand(|calendar| {

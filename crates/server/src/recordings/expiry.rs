@@ -28,7 +28,8 @@ impl Recordings {
                     continue;
                 };
                 let (visits, why) = self.with_input(&old.call)?;
-                doubt = doubt.or(why);
+                let of_old = visits.iter().filter(|it| is_old(it)).find_map(|it| it.doubt.clone());
+                doubt = doubt.or(why).or(of_old);
                 foreign += visits.iter().filter(|it| it.is_foreign && is_old(it)).count();
                 let delete = |call: &CallName, deletion| self.delete_take(call, deletion);
                 for visit in &visits {

@@ -49,6 +49,8 @@ fn a_late_spool_brings_back_no_frame_that_has_expired() {
     }
     let saved = calendar.site.listing().kept().next().unwrap().manifest.saved.clone();
     assert_eq!(saved, (expired.end()..frames).into());
+    let findings = calendar.site.operate_with(Task::Fetch, |it| it).unwrap();
+    assert!(matches!(findings.last(), Some(Finding::Read(it)) if it.present == saved));
     assert_eq!(calendar.visits()[0].seconds(), saved.len() as f64 / FPS as f64);
 }
 
@@ -58,13 +60,18 @@ fn frames_that_were_held_but_not_confirmed_when_their_take_expired_are_saved_aga
     calendar.begin(0);
     let site = &mut calendar.site;
     site.run(2.0);
-    while site.held_twice() == site.saved() {
+    let before = site.saved();
+    while site.held_twice().len() <= before.len().max(site.saved().len()) {
         site.run(0.001);
     }
+    // Its homes die before they have its receipts.
+    (0..2).for_each(|relay| site.kill(relay));
     let camera = site.take_camera_away();
+    (0..2).for_each(|relay| site.start(relay));
     site.run(130.0);
     let expired = site.listing().kept().next().unwrap().manifest.saved.clone();
     assert!(!expired.covers(&site.held_twice()));
+    calendar.leap(0);
     calendar.expire(60_000);
     let site = &mut calendar.site;
     site.bring_camera_back(camera);

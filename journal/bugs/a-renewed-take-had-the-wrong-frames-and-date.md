@@ -1,0 +1,11 @@
+# A renewed take had the wrong frames and date
+
+**Found by.** Leads of an independent test of the stored visits, and a review that followed them.
+
+**How it showed.** After an expiry, a late spool saved 142 frames as a new visit, with the 21 that had expired. A visit after a deletion had the deleted one's `began_ms`. The review found that frames which two relays held unconfirmed at an expiry were neither saved again nor named.
+
+**Cause.** A camera changed only its key. It kept a stale view of what was saved, and its take's age.
+
+**Fix.** The tombstone says which frames have expired, and the camera owes exactly the others. It names those that it no longer has. Expired frames that later ones are predicted from must be stored again, but are neither listed nor played. A visit begins with its first saved frame, and a camera leaves a stall before that out of its age.
+
+**Test.** The three in `crates/recorder/tests/recording/visits/renewals.rs`.
