@@ -76,8 +76,9 @@ fn identify_viewer(
     let (token, is_newcomer) = (&hello.token, hello.newcomer.is_some());
     let applicant =
         |subject| Applicant { call: call.clone(), subject, token: token.clone(), is_newcomer };
-    if let Some(subject @ Subject::Recording(id)) = hello.replay {
-        cx.shard.config.authority.check_replay(token, call, id).map_err(denial)?;
+    if let Some(subject @ Subject::Recording(_)) = hello.replay {
+        // Which recording it is shows only when that has been looked up.
+        cx.shard.config.authority.check(token, call, Right::Replay).map_err(denial)?;
         return Ok(Identity::Replayer(applicant(subject), None));
     }
     Ok(match authorise(call, token, ticket, Right::Watch, cx)? {

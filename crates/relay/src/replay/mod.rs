@@ -15,6 +15,7 @@ mod usage;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::replay::{ReplayMessage, Subject};
@@ -197,7 +198,9 @@ impl Replays {
                     // A stay ends with its call. Who plays on after that plays a recording.
                     if let Some(take) = session.take.filter(|_| is_over) {
                         let viewer = cx.shard.config.authority.viewer(&session.applicant.token);
-                        self.usage.add(cx.now, (live.call.clone(), take, viewer), sent as u64);
+                        let id =
+                            session.recording.as_ref().and_then(|it| it.id(take)).unwrap_or(take);
+                        self.usage.add(cx.now, (live.call.clone(), id, viewer), sent as u64);
                     } else {
                         live.meter.counts.bytes += sent as u64;
                     }
@@ -237,7 +240,7 @@ fn check(
     cx: &mut Context<'_>,
 ) -> Result<(), Refusal> {
     let Applicant { call, subject, token, .. } = &session.applicant;
-    let &Subject::Recording(take) = subject else {
+    let Subject::Recording(_) = subject else {
         // Whoever is put out of the call loses this very connection.
         if session.take.is_none()
             && viewers.sessions.get(&conn).is_some_and(|live| live.is_in)
@@ -260,7 +263,7 @@ fn check(
     }
     if cx.now - session.checked_at >= params().report_timeout {
         session.checked_at = cx.now;
-        cx.shard.config.authority.check_replay(token, call, take).map_err(denial)?;
+        cx.shard.config.authority.check(token, call, Right::Replay).map_err(denial)?;
     }
     Ok(())
 }
@@ -292,10 +295,19 @@ fn inform(
         Err(_) if is_in_call => return Ok(()),
         found => found.map_err(not_now)?,
     };
-    let before = session.recording.replace(recording.clone());
-    if before.as_ref().is_some_and(|it| Arc::ptr_eq(it, &recording)) {
+    if session.recording.as_ref().is_some_and(|it| Arc::ptr_eq(it, &recording)) {
         return Ok(());
     }
+    let Applicant { call, subject, token, .. } = &session.applicant;
+    if let &Subject::Recording(number) = subject {
+        // One that has been deleted since is still the same.
+        let id =
+            recording.id(number).or_else(|| Some(session.account.as_ref()?.1)).unwrap_or(number);
+        let check = |id| cx.shard.config.authority.check_replay(token, call, id);
+        check(id).or_else(|_| check(number)).map_err(denial)?;
+        session.account.iter_mut().for_each(|(_, recording, _)| *recording = id);
+    }
+    let before = session.recording.replace(recording.clone());
     let mut outline = recording.outline(&allowed(conn, session, viewers, cx));
     outline.deleted = session.deleted_from(&recording);
     if outline.takes.is_empty() && ((outline.ended && !is_in_call) || !outline.deleted.is_empty()) {

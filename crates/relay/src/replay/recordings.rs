@@ -24,6 +24,12 @@ impl Recording {
         self.takes.iter().find(|it| it.manifest.take.id == id)
     }
 
+    /// Its id, if it has any takes. Until the catalog has placed those, that is the `number` that it was found by.
+    pub fn id(&self, number: TakeId) -> Option<TakeId> {
+        let id = self.takes.iter().find_map(|it| it.manifest.visit_id());
+        self.takes.first().map(|_| id.map_or(number, TakeId))
+    }
+
     /// The time line of as much of it as is `allowed`.
     pub fn outline(&self, allowed: &Allowed) -> Outline {
         let (mut takes, mut ended) = (Vec::new(), true);

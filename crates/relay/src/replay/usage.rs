@@ -15,7 +15,7 @@ const INTERVAL: TimeDelta = TimeDelta::secs(60.0);
 /// What one shard has sent of a recording since its last reading.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplayReading {
-    /// The recording, as its viewer named it.
+    /// The recording's id.
     pub recording: TakeId,
     /// The viewer that the token names. All who have no name are counted together.
     pub viewer: Option<String>,

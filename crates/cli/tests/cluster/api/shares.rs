@@ -156,8 +156,7 @@ fn links_and_their_revocations_outlive_restarts_and_one_that_expires_stops_playi
 }
 
 #[test]
-#[should_panic(expected = "another recording")]
-fn known_issue_a_link_does_not_play_its_recording_by_the_number_of_a_later_take() {
+fn a_link_plays_its_recording_and_no_other_by_the_number_of_a_later_take() {
     let service = Service::new();
     let [id, _] = [(); 2].map(|()| service.record_one("site"));
     let later = service.ask(0, "GET recordings", NONE)["recordings"][0]["takes"][1].as_u64();
@@ -168,6 +167,12 @@ fn known_issue_a_link_does_not_play_its_recording_by_the_number_of_a_later_take(
         _ => None,
     });
     assert_eq!(takes, Ok(2));
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let other = service.record_one("site");
+    assert_ne!(other, id);
+    for number in [other, 7] {
+        assert!(service.play("site", number, &share).refusal().contains("another recording"));
+    }
 }
 
 #[test]
