@@ -1,6 +1,6 @@
 # `keep_s` spared what had joined an earlier take
 
-**Found by.** An independent test of the core (core-16).
+**Found by.** Independent tests of the core and of the tools (core-16, tools-18).
 
 **How it showed.** A trial was recorded under a name, and the API then made a call of that name with `keep_s`. Its first take never expired.
 

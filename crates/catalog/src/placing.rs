@@ -21,6 +21,9 @@ pub const MAX_PAUSE_MS: u64 = 5 * 60_000;
 /// A camera gives the rest of a take a number that is at most this much above the take's own.
 const MAX_REST_STEP: u64 = 64;
 
+/// A take that is younger than this belongs to the present call of its name, whatever the clocks say.
+const JUST_BEGUN: TimeDelta = TimeDelta::secs(10.0);
+
 /// All that goes into a take's place, besides the takes of its call.
 #[derive(Clone, Debug, Default)]
 pub struct Circumstances {
@@ -186,6 +189,9 @@ impl<'a> Call<'a> {
         // A date that has yet to come is from a wrong clock, and says nothing against a live camera.
         let is_in_term = terms.began_ms() <= manifest.captured_ms().start
             || terms.began_ms() > *now_ms && ages.contains_key(&manifest.key());
+        // A take can be placed long after it began, and its call may have been made meanwhile.
+        let is_of_call = manifest.captured_ms().start / 1000 >= terms.created_s
+            || ages.get(&manifest.key()).is_some_and(|&age| age < JUST_BEGUN);
         VisitTag {
             id: id.unwrap_or_default(),
             term: is_in_term.then(|| terms.present()),
@@ -194,7 +200,7 @@ impl<'a> Call<'a> {
                 // An old take that no disk has may still have come from another, by a shared archive.
                 false => cluster.filter(|_| !self.is_old(take) || !manifest.holders.is_empty()),
             },
-            call_made_s: terms.created_s,
+            call_made_s: if is_of_call { terms.created_s } else { 0 },
         }
     }
 
@@ -243,7 +249,7 @@ impl<'a> Call<'a> {
             !self.circumstances.terms.ends_ms.iter().any(|end_ms| between.contains(end_ms))
         } else {
             let (tag, terms) = (other.visit?, &self.circumstances.terms);
-            (tag.term, tag.call_made_s) == (Some(terms.present()), terms.created_s)
+            (tag.term, tag.call_made_s) == (Some(terms.present()), self.new_tag(take).call_made_s)
                 && (other.order() <= own.order() || self.new_tag(take).term.is_some())
         };
         // A short take may lie within a long one.

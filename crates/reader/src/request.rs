@@ -162,10 +162,10 @@ pub enum AdminError {
         "{0} is deleted, but the archive did not answer: the relays erase it there when it does"
     )]
     ArchiveNotErased(Key),
-    /// The relays have deleted a take whose frames they had moved to another archive than they have now.
+    /// The relays have deleted a take whose frames they had archived, and that their present archive did not have.
     #[error(
-        "{0} is deleted, but its frames went to an archive that is not the relays' present one: \
-         erase them there, with `recording delete --archive`"
+        "{0} is deleted, but its frames went to an archive that is not the relays' present one, or that \
+         one has lost them: if there is another, erase them there, with `recording delete --archive`"
     )]
     ArchivedElsewhere(Key),
 }

@@ -151,6 +151,7 @@ impl Visit {
             let is_left = is_on_disks || manifest.archived.may_have_frames();
             return self.unerased.extend(is_left.then_some(name));
         }
+        self.call_made_s = self.call_made_s.min(placed.visit.unwrap_or_default().call_made_s);
         self.is_foreign &= !is_on_disks;
         let (account, captured_ms) = (listing.expected(copies), placed.captured_ms());
         // A take that goes on after a deletion or an expiry lacks its start.

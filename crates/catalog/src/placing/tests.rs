@@ -169,3 +169,12 @@ fn a_take_of_a_new_call_joins_none_that_was_recorded_earlier_under_its_name() {
     place(&mut takes, &Circumstances { terms, ..Circumstances::default() });
     assert_eq!(visits(&takes), [0, 1]);
 }
+
+#[test]
+fn a_take_that_is_placed_late_does_not_belong_to_a_call_that_was_made_meanwhile() {
+    for mut takes in [old(live(T)), spooled(T), live(T)].map(|it| [it]) {
+        let terms = Terms { created_s: T / 1000 + 90, ..Terms::default() };
+        place(&mut takes, &Circumstances { terms, ..Circumstances::default() });
+        assert_eq!(takes[0].visit.unwrap().call_made_s, 0);
+    }
+}
