@@ -14,7 +14,7 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use url::Url;
 
 use super::binding::Mismatch;
-use super::versions::{SharedClient, Versions};
+use super::versions::{Connector, Provider, Versions};
 use super::{Archive, ArchiveError, Bucket, Threads, requests};
 
 /// The recorder tries again by itself, and says meanwhile what is wrong. So the client gives up soon.
@@ -78,7 +78,7 @@ impl Archive {
         // Whoever names such an endpoint has chosen plain HTTP, which the client would refuse.
         let is_plain =
             |endpoint: &Option<String>| endpoint.iter().any(|it| it.starts_with("http://"));
-        let (endpoint, store): (_, Arc<dyn Bucket>) = match scheme {
+        match scheme {
             ObjectStoreScheme::AmazonS3 => {
                 let builder = AmazonS3Builder::from_env()
                     .with_config(
@@ -91,7 +91,7 @@ impl Archive {
                 let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
                 let builder =
                     if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
-                return Ok(Self { endpoint, ..Self::in_s3(builder, prefix)? });
+                Ok(Self { endpoint, ..Self::in_s3(builder, prefix)? })
             }
             ObjectStoreScheme::GoogleCloudStorage => {
                 let builder = GoogleCloudStorageBuilder::from_env()
@@ -99,7 +99,7 @@ impl Archive {
                     .with_url(url)
                     .with_retry(retry);
                 let endpoint = builder.get_config_value(&GoogleConfigKey::BaseUrl);
-                (endpoint, Arc::new(builder.build().map_err(unusable)?))
+                Ok(Self { endpoint, ..Self::in_google(builder, prefix)? })
             }
             ObjectStoreScheme::MicrosoftAzure => {
                 let builder = MicrosoftAzureBuilder::from_env()
@@ -112,26 +112,43 @@ impl Archive {
                 let endpoint = emulator.or(builder.get_config_value(&AzureConfigKey::Endpoint));
                 let builder =
                     if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
-                (endpoint, Arc::new(builder.build().map_err(unusable)?))
+                Ok(Self { endpoint, ..Self::in_azure(builder, prefix)? })
             }
-            _ => return Err(unusable("expected s3://, gs://, az:// or a folder")),
-        };
-        let (bucket, store): (_, Arc<dyn ObjectStore>) =
-            (Some((store.clone(), prefix.clone())), store);
-        Ok(Self { bucket, endpoint, ..Self::new(PrefixStore::new(store, prefix), None) })
+            _ => Err(unusable("expected s3://, gs://, az:// or a folder")),
+        }
     }
 
     pub(super) fn in_s3(builder: AmazonS3Builder, prefix: Path) -> Result<Self, ArchiveError> {
-        let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
-        let (region, client) = (region.unwrap_or("us-east-1".into()), SharedClient::default());
-        let bucket =
-            Arc::new(builder.with_http_connector(client.clone()).build().map_err(unusable)?);
+        let region =
+            builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or("us-east-1".into());
+        let bucket = builder.with_http_connector(Connector).build().map_err(unusable)?;
+        let credentials = bucket.credentials().clone();
+        Ok(Self::in_bucket(bucket, prefix, Provider::S3 { credentials, region }))
+    }
+
+    pub(super) fn in_google(
+        builder: GoogleCloudStorageBuilder,
+        prefix: Path,
+    ) -> Result<Self, ArchiveError> {
+        let bucket = builder.with_http_connector(Connector).build().map_err(unusable)?;
+        Ok(Self::in_bucket(bucket, prefix, Provider::Google))
+    }
+
+    pub(super) fn in_azure(
+        builder: MicrosoftAzureBuilder,
+        prefix: Path,
+    ) -> Result<Self, ArchiveError> {
+        let bucket = builder.with_http_connector(Connector).build().map_err(unusable)?;
+        let credentials = bucket.credentials().clone();
+        Ok(Self::in_bucket(bucket, prefix, Provider::Azure { credentials }))
+    }
+
+    fn in_bucket(bucket: impl Bucket, prefix: Path, provider: Provider) -> Self {
+        let bucket = Arc::new(bucket);
         let store = PrefixStore::new(bucket.clone() as Arc<dyn ObjectStore>, prefix.clone());
-        Ok(Self {
-            bucket: Some((bucket.clone(), prefix.clone())),
-            versions: Some(Versions { bucket, prefix, region, client }.into()),
-            ..Self::new(store, None)
-        })
+        let archive = Self::new(store, None);
+        let versions = Some(Versions { store: archive.store.clone(), provider }.into());
+        Self { bucket: Some((bucket, prefix)), versions, ..archive }
     }
 
     /// Signs in, and writes, looks at and removes a small object, as a relay must be able to. It

@@ -85,7 +85,7 @@ pub struct Archive {
     folder: Option<std::path::PathBuf>,
     /// The bucket that it is in, if it is, and its prefix there.
     bucket: Option<(Arc<dyn Bucket>, Path)>,
-    /// What erases versions, if that bucket is one of S3.
+    /// What erases versions in that bucket.
     versions: Option<Box<versions::Versions>>,
     /// The URL of a bucket's server, unless that is its provider's own.
     endpoint: Option<String>,

@@ -262,7 +262,7 @@ pub(super) fn is_no_answer(error: &Error) -> bool {
     std::error::Error::source(error).is_some_and(|cause| cause.is::<NoAnswer>())
 }
 
-fn if_found<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub(super) fn if_found<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(Error::NotFound { .. }) => Ok(None),
         outcome => outcome.map(Some),

@@ -1,86 +1,136 @@
-//! Erasing objects from an S3 bucket that keeps versions, in which a plain deletion only hides them.
+//! Erasing objects from a bucket that keeps versions, in which a plain deletion only hides them.
+//!
+//! The store's client cannot delete a version. It can look at one, so that request is caught before it is sent,
+//! and made a deletion.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use object_store::aws::{AmazonS3, AwsAuthorizer};
+use async_trait::async_trait;
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
 use object_store::client::{
-    HttpClient, HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use object_store::path::Path;
-use object_store::signer::Signer;
-use object_store::{ClientOptions, Error, ObjectStoreExt, Result};
+use object_store::{ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, Result};
 use parking_lot::Mutex;
 
-fn kept(path: &Path, why: String) -> Error {
-    Error::Generic {
-        store: "S3",
-        source: format!("cannot delete a version of {path}: {why}").into(),
-    }
+use super::failure;
+use super::requests::if_found;
+
+/// A version that no blob on Azure has.
+const NO_SUCH_VERSION: &str = "2000-01-01T00:00:00.0000000Z";
+
+fn kept(path: &Path, why: impl std::fmt::Display) -> Error {
+    failure(format!("cannot delete a version of {path}: {why}"))
 }
 
-/// Makes the store's HTTP clients, and keeps the last, which is the one for the bucket.
-#[derive(Clone, Debug, Default)]
-pub(super) struct SharedClient(Arc<Mutex<Option<HttpClient>>>);
+/// Makes the store's HTTP clients, which catch each request that has a [`Caught`] among its extensions.
+#[derive(Debug)]
+pub(super) struct Connector;
 
-impl HttpConnector for SharedClient {
+impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
-        Ok(self.0.lock().insert(client).clone())
+        Ok(HttpClient::new(Catcher(ReqwestConnector::default().connect(options)?)))
     }
 }
 
-/// What it takes to delete a version, for which the store's client has no request.
+/// A request that has not been sent, and what can send it.
+#[derive(Clone, Default)]
+struct Caught(Arc<Mutex<Option<(HttpRequest, HttpClient)>>>);
+
+#[derive(Debug)]
+struct Catcher(HttpClient);
+
+#[async_trait]
+impl HttpService for Catcher {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Some(Caught(caught)) = request.extensions_mut().remove() else {
+            return self.0.execute(request).await;
+        };
+        *caught.lock() = Some((request, self.0.clone()));
+        Ok(HttpResponse::new(Vec::new().into()))
+    }
+}
+
+/// Whose bucket it is, with what it takes to sign a request again.
+#[derive(Clone, Debug)]
+pub(super) enum Provider {
+    S3 { credentials: AwsCredentialProvider, region: String },
+    Google,
+    Azure { credentials: AzureCredentialProvider },
+}
+
+impl Provider {
+    async fn sign(&self, request: &mut HttpRequest) -> Result<()> {
+        let Some(old) = request.headers_mut().remove("authorization") else { return Ok(()) };
+        match self {
+            Self::S3 { credentials, region } => {
+                let credential = credentials.get_credential().await?;
+                AwsAuthorizer::new(&credential, "s3", region).try_authorize(request, None)
+            }
+            Self::Azure { credentials } => {
+                // The header is `SharedKey ACCOUNT:SIGNATURE`. A token needs no account.
+                let account =
+                    old.to_str().unwrap_or_default().split([' ', ':']).nth(1).unwrap_or_default();
+                let credential = credentials.get_credential().await?;
+                AzureAuthorizer::new(&credential, account).try_authorize(request)
+            }
+            Self::Google => {
+                request.headers_mut().insert("authorization", old);
+                Ok(())
+            }
+        }
+    }
+}
+
+/// What it takes to delete a version.
 #[derive(Clone, Debug)]
 pub(super) struct Versions {
-    pub bucket: Arc<AmazonS3>,
-    pub prefix: Path,
-    pub region: String,
-    pub client: SharedClient,
+    pub store: Arc<dyn ObjectStore>,
+    pub provider: Provider,
 }
 
 impl Versions {
     /// Whether the bucket has given this object a version.
     pub async fn has_any(self, path: Path) -> Result<bool> {
-        Ok(self.latest(&self.in_bucket(&path)).await?.is_some())
+        Ok(self.latest(&path).await?.is_some())
     }
 
-    /// Deletes an object's versions, newest first.
+    /// Deletes an object's versions, newest first, as far as the bucket shows them.
     pub async fn erase(self, path: Path) -> Result<()> {
-        let (path, mut erased) = (self.in_bucket(&path), None);
+        let mut erased = None;
         while let Some(version) = self.latest(&path).await? {
             if erased.as_ref() == Some(&version) {
                 return Err(kept(&path, format!("{version} is still there")));
+            }
+            if matches!(self.provider, Provider::Azure { .. }) {
+                // Azure deletes a version only once it is hidden, when no later attempt would find it. So the
+                // right to do that is tried first.
+                self.delete(&path, NO_SUCH_VERSION).await?;
+                if_found(self.store.delete(&path).await)?;
             }
             self.delete(&path, erased.insert(version)).await?;
         }
         Ok(())
     }
 
-    fn in_bucket(&self, path: &Path) -> Path {
-        self.prefix.parts().chain(path.parts()).collect()
-    }
-
     async fn latest(&self, path: &Path) -> Result<Option<String>> {
-        match self.bucket.head(path).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            found => Ok(found?.version),
-        }
+        Ok(if_found(self.store.head(path).await)?.and_then(|it| it.version))
     }
 
     async fn delete(&self, path: &Path, version: &str) -> Result<()> {
-        let blame = |why: String| kept(path, why);
-        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        let (caught, version) = (Caught::default(), Some(version.into()));
+        let mut look = GetOptions { head: true, version, ..GetOptions::default() };
+        look.extensions.insert(caught.clone());
+        let error = self.store.get_opts(path, look).await.err();
+        let Some((mut request, client)) = caught.0.lock().take() else {
+            return Err(error.unwrap_or_else(|| kept(path, "the client has made no request")));
+        };
         *request.method_mut() = "DELETE".parse().expect("that is a method");
-        // Only a signed URL shows where the client finds an object.
-        let method = request.method().clone();
-        let mut url = self.bucket.signed_url(method, path, Duration::from_secs(1)).await?;
-        url.query_pairs_mut().clear().append_pair("versionId", version);
-        *request.uri_mut() = url.as_str().parse().map_err(|_| blame(format!("{url} is no URI")))?;
-        let credential = self.bucket.credentials().get_credential().await?;
-        AwsAuthorizer::new(&credential, "s3", &self.region).try_authorize(&mut request, None)?;
-        let client = self.client.0.lock().clone().expect("the bucket has a client");
-        let status = client.execute(request).await.map_err(|it| blame(it.to_string()))?.status();
-        if status.is_success() { Ok(()) } else { Err(blame(status.to_string())) }
+        self.provider.sign(&mut request).await?;
+        let status = client.execute(request).await.map_err(|it| kept(path, it))?.status();
+        // Another relay may have been quicker.
+        if status.is_success() || status == 404 { Ok(()) } else { Err(kept(path, status)) }
     }
 }
