@@ -15,6 +15,7 @@ use crate::disk::{DiskEvent, DiskRequest};
 use crate::outbox::Source;
 use crate::params::params;
 use crate::replication::{self, ReplicationQueue};
+use crate::takes::Witnesses;
 
 impl Recorder {
     /// Takes in what the disk has to say.
@@ -247,7 +248,9 @@ impl Recorder {
         self.archiver.forget_finished(now, &mut self.takes, reaches_catalog);
         self.server(now, net).tick();
         let has_archive = self.archiver.mode == ArchiveMode::Durable;
-        self.takes.forget_tombstones(now, self.inbound.quotas.max_takes / 4, has_archive);
+        let is_running = &|relay| self.catalog.presence(now, relay).is_some();
+        let witnesses = Witnesses { has_archive, is_running };
+        self.takes.forget_tombstones(now, self.inbound.quotas.max_takes / 4, &witnesses);
         self.takes.end_tick(now);
     }
 

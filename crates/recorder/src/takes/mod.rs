@@ -25,6 +25,7 @@ use self::rereads::Rereads;
 pub(crate) use self::session::Session;
 pub(crate) use self::take::TakeState;
 use self::tombstones::Tombstones;
+pub(crate) use self::tombstones::Witnesses;
 use crate::disk::{DiskRequest, Unread};
 use crate::params::params;
 
@@ -231,8 +232,8 @@ impl Takes {
     }
 
     /// Forgets a few of the tombstones beyond the `most` that there is room for.
-    pub fn forget_tombstones(&mut self, now: Time, most: usize, has_archive: bool) {
-        for key in self.tombstones.excess(now, &self.all, most, has_archive) {
+    pub fn forget_tombstones(&mut self, now: Time, most: usize, witnesses: &Witnesses<'_>) {
+        for key in self.tombstones.excess(now, &self.all, most, witnesses) {
             self.forget(&key);
         }
     }

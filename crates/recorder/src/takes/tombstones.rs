@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -15,6 +16,13 @@ use super::take::TakeState;
 const FORGOTTEN_PER_TICK: usize = 16;
 /// How often it looks again at tombstones that were all still needed.
 const SCAN_EVERY: TimeDelta = TimeDelta::ms(60_000);
+
+/// Who else knows of deletions.
+pub(crate) struct Witnesses<'a> {
+    pub has_archive: bool,
+    /// Whether the catalog hears from a relay, and so has told it.
+    pub is_running: &'a dyn Fn(RelayId) -> bool,
+}
 
 /// The tombstones that the disk has synced.
 #[derive(Debug, Default)]
@@ -48,37 +56,38 @@ impl Tombstones {
         now: Time,
         takes: &BTreeMap<Key, Box<TakeState>>,
         most: usize,
-        has_archive: bool,
+        witnesses: &Witnesses<'_>,
     ) -> Vec<Key> {
         let (scanned_at, left) = self.scanned;
         let is_due = now - scanned_at > SCAN_EVERY || self.count() > left + batch(most);
         if self.count() > most && is_due && self.chosen.is_empty() {
-            self.chosen = self.choose(takes, most, has_archive);
+            self.chosen = self.choose(takes, most, witnesses);
             self.scanned = (now, self.count() - self.chosen.len());
         }
         self.chosen.split_off(self.chosen.len().saturating_sub(FORGOTTEN_PER_TICK))
     }
 
-    /// First those beyond their call's share, and then the oldest. Within its call's share, one stays
-    /// that has yet to reach the archive.
+    /// First those beyond their call's share, then those that no absent holder has yet to hear of, and then the
+    /// oldest. Within its call's share, one stays that has yet to reach the archive.
     fn choose(
         &self,
         takes: &BTreeMap<Key, Box<TakeState>>,
         most: usize,
-        has_archive: bool,
+        &Witnesses { has_archive, is_running }: &Witnesses<'_>,
     ) -> Vec<Key> {
         let describe = |key| {
             let take: &TakeState = &takes[key];
-            (key, has_archive && take.owes_tombstone, take.manifest().heard_ms)
+            let is_awaited = !take.manifest().holders.iter().all(|&it| is_running(it));
+            (key, has_archive && take.owes_tombstone, (is_awaited, take.manifest().heard_ms))
         };
         let mut all: Vec<(&Key, _, _)> = self.keys.iter().map(describe).collect();
         let mut ranked = Vec::new();
         for of_call in all.chunk_by_mut(|(one, ..), (other, ..)| one.call == other.call) {
-            of_call.sort_by_key(|&(_, is_owed, heard_ms)| Reverse((is_owed, heard_ms)));
-            for (before, &(key, is_owed, heard_ms)) in of_call.iter().enumerate() {
+            of_call.sort_by_key(|&(_, is_owed, need)| Reverse((is_owed, need)));
+            for (before, &(key, is_owed, need)) in of_call.iter().enumerate() {
                 let is_within_share = before < most / 8;
                 if !is_within_share || !is_owed {
-                    ranked.push((is_within_share, heard_ms, key));
+                    ranked.push((is_within_share, need, key));
                 }
             }
         }

@@ -242,3 +242,39 @@ fn a_holder_that_was_away_erases_a_take_whose_tombstone_every_other_disk_has_for
     site.run(3.0);
     assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
 }
+
+/// Whether a deleted take stays so if many later deletions follow, the catalog is lost, and an old disk returns.
+fn outlasts_later_tombstones(is_from_backup: bool) -> bool {
+    let mut site = Site::new(3);
+    site.record(3.0);
+    let old_disk = site.relays[2].disk.clone();
+    if !is_from_backup {
+        site.kill(2);
+    }
+    site.operate(Task::Delete, "").unwrap();
+    (0..2).for_each(|relay| site.recorder(relay).set_max_takes(32));
+    site.run(60.0);
+    for nth in 0..20 {
+        let key = manifest(&format!("call-{nth}"), 1).key();
+        let delete = RecorderMessage::Delete { key, extent: Default::default() };
+        (0..2).for_each(|relay| site.pester(relay, 1, &[hello(Right::Administer), delete.clone()]));
+        site.run(5.0);
+    }
+    assert!(on_disk(&site, 0).len() <= 12, "no tombstone has been forgotten");
+    site.kill(2);
+    (site.store, site.relays[2].disk) = (Default::default(), old_disk);
+    site.start(2);
+    site.run(20.0);
+    site.listing().kept().count() == 0
+}
+
+#[test]
+fn a_tombstone_that_an_absent_holder_needs_is_the_last_to_be_forgotten() {
+    assert!(outlasts_later_tombstones(false));
+}
+
+#[test]
+#[should_panic(expected = "a deleted take is back")]
+fn known_issue_a_backup_brings_back_a_take_whose_tombstone_is_forgotten_and_lost() {
+    assert!(outlasts_later_tombstones(true), "a deleted take is back");
+}

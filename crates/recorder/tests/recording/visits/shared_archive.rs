@@ -30,7 +30,7 @@ fn a_cluster_expires_nothing_that_another_has_put_in_their_archive() {
 }
 
 /// Whether a take that names no cluster outlasts the expiries of one that finds it in its archive.
-fn keeps_old_take(has_made_call: bool, is_rebuilt: bool) -> bool {
+fn keeps_old_take(has_made_call: bool, is_rebuilt: bool, is_ranked: bool) -> bool {
     let mut calendar = cluster(1);
     let call = format!(r#"{{"created_s":{}}}"#, calendar.now_ms() / 1000);
     if has_made_call {
@@ -39,7 +39,8 @@ fn keeps_old_take(has_made_call: bool, is_rebuilt: bool) -> bool {
     calendar.site.run(60.0);
     let (mut take, now_ms) =
         (Manifest::new(calendar.site.key.call.clone(), crate::site::take()), calendar.now_ms());
-    (take.rank, take.began_ms, take.heard_ms) = (Some(now_ms), Some(now_ms), Some(now_ms));
+    (take.rank, take.began_ms, take.heard_ms) =
+        (is_ranked.then_some(now_ms), Some(now_ms), Some(now_ms));
     take.close(0);
     let upload =
         Upload { key: take.key(), manifest: Some(take.into()), frames: 0..0, continues: false };
@@ -54,7 +55,13 @@ fn keeps_old_take(has_made_call: bool, is_rebuilt: bool) -> bool {
 
 #[test]
 fn an_old_take_in_the_archive_expires_only_if_something_shows_it_to_be_the_clusters_own() {
-    assert!(keeps_old_take(false, false) && keeps_old_take(true, false));
-    assert!(keeps_old_take(false, true));
-    assert!(!keeps_old_take(true, true));
+    assert!(keeps_old_take(false, false, true) && keeps_old_take(true, false, true));
+    assert!(keeps_old_take(false, true, true));
+    assert!(!keeps_old_take(true, true, true));
+}
+
+#[test]
+#[should_panic(expected = "another cluster's take is erased")]
+fn known_issue_any_cluster_expires_what_a_release_without_a_catalog_has_archived() {
+    assert!(keeps_old_take(false, false, false), "another cluster's take is erased");
 }
