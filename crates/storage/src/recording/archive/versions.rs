@@ -15,14 +15,14 @@ use object_store::path::Path;
 use object_store::{ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, Result};
 use parking_lot::Mutex;
 
-use super::failure;
-use super::requests::if_found;
-
 /// A version that no blob on Azure has.
 const NO_SUCH_VERSION: &str = "2000-01-01T00:00:00.0000000Z";
 
 fn kept(path: &Path, why: impl std::fmt::Display) -> Error {
-    failure(format!("cannot delete a version of {path}: {why}"))
+    Error::Generic {
+        store: "archive",
+        source: format!("cannot delete a version of {path}: {why}").into(),
+    }
 }
 
 /// Makes the store's HTTP clients, which catch each request that has a [`Caught`] among its extensions.
@@ -108,7 +108,10 @@ impl Versions {
                 // Azure deletes a version only once it is hidden, when no later attempt would find it. So the
                 // right to do that is tried first.
                 self.delete(&path, NO_SUCH_VERSION).await?;
-                if_found(self.store.delete(&path).await)?;
+                match self.store.delete(&path).await {
+                    Err(Error::NotFound { .. }) => {}
+                    hidden => hidden?,
+                }
             }
             self.delete(&path, erased.insert(version)).await?;
         }
@@ -116,7 +119,10 @@ impl Versions {
     }
 
     async fn latest(&self, path: &Path) -> Result<Option<String>> {
-        Ok(if_found(self.store.head(path).await)?.and_then(|it| it.version))
+        match self.store.head(path).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => Ok(found?.version),
+        }
     }
 
     async fn delete(&self, path: &Path, version: &str) -> Result<()> {
