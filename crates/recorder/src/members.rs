@@ -41,7 +41,7 @@ pub(crate) struct Spread {
 #[derive(Debug)]
 pub(crate) struct Members {
     pub list: Arc<[Member]>,
-    /// Whether no other member is in this relay's region, and whether copies may then leave that.
+    /// Whether no other member is left in this relay's region, and whether copies may then leave that.
     pub is_alone: bool,
     pub may_go_abroad: bool,
     places: BTreeMap<RelayId, usize>,
@@ -56,7 +56,7 @@ impl Members {
     /// its copies go anywhere, if they `may_go_abroad`.
     pub fn new(me: &Member, list: Arc<[Member]>, may_go_abroad: bool) -> Self {
         let others = list.iter().filter(|it| it.id != me.id);
-        let is_alone = others.clone().all(|it| it.region != me.region);
+        let is_alone = others.clone().all(|it| it.region != me.region || it.is_gone());
         let near = others.filter(|it| is_alone && may_go_abroad || it.region == me.region);
         let region = Vec::from_iter(near.chain([me]).cloned());
         let zone_count = BTreeSet::from_iter(region.iter().map(|it| &it.zone)).len();

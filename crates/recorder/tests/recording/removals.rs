@@ -1,8 +1,11 @@
 //! A member that is removed takes its disk with it, and perhaps the end of a take.
 
+use panorelay_recorder::Redundancy;
+
 use crate::checks::{assert_fails_aloud, assert_stays_whole};
 use crate::new_disks::lost_beyond_a_cut;
 use crate::site::Site;
+use crate::zones::placed;
 
 #[test]
 fn a_removal_and_a_new_disk_fail_a_take_aloud_in_either_order_and_across_restarts() {
@@ -122,4 +125,18 @@ fn a_take_fails_aloud_if_both_homes_beyond_a_cut_are_taken_off_a_static_list() {
     site.unlist_last();
     site.unlist_last();
     assert_fails_aloud(&mut site);
+}
+
+#[test]
+fn a_regions_last_relay_copies_abroad_once_the_other_is_given_up_although_it_is_still_listed() {
+    let mut site = placed(5, Redundancy::Three, |it| it.region = (it.id.0 > 1).to_string());
+    let saved = site.record(3.0);
+    let abroad = |site: &Site| (2..5).filter(|&relay| site.on_disk(relay) == saved).count();
+    site.kill(1);
+    site.list_as_gone(1);
+    site.run(15.0);
+    assert_eq!(abroad(&site), 0);
+    site.remove_from_catalog(1);
+    site.run(10.0);
+    assert_eq!(abroad(&site), 2);
 }
