@@ -8,6 +8,7 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
+use crate::encode::Content;
 use crate::input::HURRY;
 use crate::{
     Advance, Claim, Error, Fisheye, Format, Jump, JumpLog, Losses, Settings, Source, SphereEncoder,
@@ -152,6 +153,10 @@ pub struct LiveEncoder {
     pace: Pace,
     /// When the next frame is expected. Until then, the frames before it are waited for.
     next_due: Time,
+    /// When the last frame was captured.
+    captured: Time,
+    /// How often the recording had been deleted by the last picture. A later deletion covers that picture.
+    erasures: u32,
     notices: VecDeque<Notice>,
     measured: bool,
     stalled: bool,
@@ -191,6 +196,8 @@ impl LiveEncoder {
             adapter,
             pace: Pace::new(clock, TimeDelta::secs(1.0 / format.fps)),
             next_due: clock(),
+            captured: clock(),
+            erasures: 0,
             notices: VecDeque::new(),
             measured: false,
             stalled: false,
@@ -245,7 +252,8 @@ impl LiveEncoder {
             }
             match &mut self.ending {
                 Some(_) if self.voices.as_ref().is_some_and(VoiceQueue::holds_voices) => {
-                    self.submit_still()?
+                    // Nothing new has been captured, or relays would take the camera to be back.
+                    self.submit_still(self.captured)?
                 }
                 Some(ending) => return std::mem::replace(ending, Ok(())).map(|()| Step::End),
                 None => {
@@ -271,7 +279,7 @@ impl LiveEncoder {
             && self.encoder.holds_sound(&*self.source)
         {
             // No other frame of that stream may come to carry it.
-            self.submit_still()?;
+            self.submit_still((self.pace.clock)())?;
         }
         match advance {
             Advance::Frame => self.submit()?,
@@ -296,9 +304,15 @@ impl LiveEncoder {
         Ok(advance)
     }
 
-    fn submit_still(&mut self) -> Result<(), Error> {
+    fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
         self.claims.push_back(None);
-        self.encoder.submit(&*self.source, (self.pace.clock)(), true)
+        self.captured = captured;
+        let content = if self.erasures == self.count_erasures() { Content::Still } else { Content::Blank };
+        self.encoder.submit(&*self.source, captured, content)
+    }
+
+    fn count_erasures(&self) -> u32 {
+        self.voices.as_ref().map_or(0, VoiceQueue::erasures)
     }
 
     /// Starts to encode the source's present frame, once it is due.
@@ -325,7 +339,8 @@ impl LiveEncoder {
             self.notices.extend(self.fisheye.map(Notice::Fisheye));
         }
         let began = clock();
-        self.encoder.submit(&*self.source, captured, false)?;
+        self.encoder.submit(&*self.source, captured, Content::Picture)?;
+        (self.captured, self.erasures) = (captured, self.count_erasures());
         let logged = self.source.log().zip(self.source.origin());
         self.claims.push_back(logged.map(|(log, origin)| log.claim(self.encoder.take(), origin)));
         // A backlog keeps its size, however long it takes.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::unit::Track;
 use panorelay_proto::units::{Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
@@ -51,11 +52,12 @@ fn camera_reading(
     router: &CallRouter,
     is_recent: impl Fn(Time) -> bool,
 ) -> Option<CameraReading> {
-    let (homes, frame) =
-        (router.call.homes.clone()?, router.call.cache.as_ref().and_then(|it| it.newest()));
+    let (homes, cache) = (router.call.homes.clone()?, router.call.cache.as_ref());
+    let frame = cache.and_then(|it| it.newest());
+    let captured = cache.and_then(|it| Some(it.units(Track::BASE).next_back()?.header.captured));
     let ended = homes.ended || router.keeper.decisions.is_ended();
     let is_heard = router.call.camera_heard_at().is_some_and(is_recent);
-    Some(CameraReading { call: call.clone(), homes, frame, ended, is_heard })
+    Some(CameraReading { call: call.clone(), homes, frame, captured, ended, is_heard })
 }
 
 impl Calls {

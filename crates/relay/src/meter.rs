@@ -89,6 +89,8 @@ pub struct CameraReading {
     pub homes: Arc<Homes>,
     /// The newest frame of that take, if any has come.
     pub frame: Option<Frame>,
+    /// When the newest base was captured. The stills that end a take repeat the time of its last picture.
+    pub captured: Option<Time>,
     /// Whether the camera has finished, or the call has been ended.
     pub ended: bool,
     /// Whether the camera itself has just been heard here.

@@ -176,7 +176,7 @@ impl Export {
         }
         self.remarks.is_new_take = true;
         self.places.begin(take.id, start_s);
-        let sound = SoundDecoder::new(start_s);
+        let sound = self.part.take().map_or_else(|| SoundDecoder::new(start_s), |it| it.sound.next(start_s));
         self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None });
         Ok(())
     }
@@ -269,7 +269,7 @@ impl Export {
             self.written.repeats += 1;
         } else {
             part.shown = Some((frame, anchor));
-            self.remarks.see(at_s, header, mark, 1.0 / fps, pause_s > 0.0);
+            self.remarks.see(at_s, header, mark, 1.0 / fps, pause_s);
         }
         self.remarks.add_notes(at_s, &notes, pause_s);
         self.part = Some(part);
@@ -351,6 +351,7 @@ impl Export {
     fn stand_still_until(&mut self, end_s: f64) -> Result<(), Error> {
         let (frames, fps) = (self.written.frames, self.written.fps);
         let still_s = self.allow_still((end_s - frames as f64 / fps).max(0.0));
+        self.remarks.add_still(frames as f64 / fps, still_s);
         self.show_until(frames + (still_s * fps).ceil() as u64).map(drop)
     }
 

@@ -8,6 +8,9 @@ use crate::note::Note;
 use crate::origin::Mark;
 use crate::{Jump, JumpLog};
 
+/// A take's last picture may stand still for this long without a remark, since its sound often ends a little later.
+const UNNOTICED_STILL_S: f64 = 0.5;
+
 /// Something that whoever watches an export should know.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Remark {
@@ -94,11 +97,21 @@ pub struct Remarks {
     last: Option<(Shown, f64)>,
     /// Whether a take has begun since that last frame.
     pub is_new_take: bool,
+    /// For how long that last frame has stood still.
+    still_s: f64,
 }
 
 impl Remarks {
     pub fn add(&mut self, at_s: f64, event: Event) {
         self.remarks.push(Remark { at_s, event });
+    }
+
+    /// Notes that a take's last picture stands still from `at_s`, for sound that outlasts it.
+    pub fn add_still(&mut self, at_s: f64, length_s: f64) {
+        if length_s > UNNOTICED_STILL_S {
+            self.still_s += length_s;
+            self.add(at_s, Event::Pause(length_s));
+        }
     }
 
     /// Takes in the notes of a frame at `at_s`, before which the file has a pause of `pause_s`.
@@ -113,14 +126,14 @@ impl Remarks {
         }
     }
 
-    /// Notes the next frame, which lasts `interval_s`, and whether the file `has_paused` for the time before it.
+    /// Notes the next frame, which lasts `interval_s`, and before which the file has a pause of `pause_s`.
     pub fn see(
         &mut self,
         at_s: f64,
         header: Header,
         mark: Option<Mark>,
         interval_s: f64,
-        has_paused: bool,
+        pause_s: f64,
     ) {
         let next = Shown { header, mark, interval_s };
         let (last, last_s) = self.last.unwrap_or((next, next.numbered_s()));
@@ -132,6 +145,7 @@ impl Remarks {
             _ => next.numbered_s(),
         };
         self.last = Some((next, next_s));
+        let kept_s = std::mem::take(&mut self.still_s) + pause_s;
         if !is_same_take {
             let gap_s = next_s - last_s - last.interval_s;
             // Only within one stream is it known exactly.
@@ -139,8 +153,8 @@ impl Remarks {
                 true => Some(if gap_s < last.interval_s { 0.0 } else { gap_s }),
                 false => Some(gap_s).filter(|&it| it > 0.0),
             };
-            self.add(at_s, Event::Take(header.take, gap_s));
-        } else if marks.is_some_and(|(one, next)| one.stream != next.stream) && !has_paused {
+            self.add(at_s, Event::Take(header.take, gap_s.map(|it| (it - kept_s).max(0.0))));
+        } else if marks.is_some_and(|(one, next)| one.stream != next.stream) && pause_s == 0.0 {
             let gap_s = (header.captured - last.header.captured).as_secs() - interval_s;
             self.add(at_s, Event::Absence(gap_s.max(0.0)));
         }

@@ -9,6 +9,7 @@
 
 mod mixer;
 mod queue;
+mod repeats;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use bytes::Buf;
 
 use self::mixer::{Mixer, Output};
 pub use self::queue::{VoiceInbox, VoiceQueue};
+use self::repeats::Repeats;
 use crate::Error;
 use crate::note::Note;
 use crate::sound::{self, LATE_FLAG, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE, VOICE_FLAG};
@@ -32,6 +34,7 @@ const MAX_VOICE_APART_S: f64 = 3600.0;
 pub(crate) struct SoundDecoder {
     opus: sound::Decoder,
     voices: Mixer,
+    repeats: Repeats,
     /// The camera's own sound is left out before this place in the file, which has it already.
     pub from_s: f64,
     /// So it is from this place on, which another take has.
@@ -47,7 +50,12 @@ impl SoundDecoder {
     pub fn new(start_s: f64) -> Self {
         let voices = Mixer::new(start_s);
         let (opus, until_s) = (sound::Decoder::default(), f64::INFINITY);
-        Self { opus, voices, from_s: start_s, until_s, voice_delay_s: 0.0, heard_s: start_s }
+        Self { opus, voices, from_s: start_s, until_s, voice_delay_s: 0.0, heard_s: start_s, repeats: Repeats::default() }
+    }
+
+    /// The same for the take after this one's.
+    pub fn next(self, start_s: f64) -> Self {
+        Self { repeats: self.repeats.for_next_take(), ..Self::new(start_s) }
     }
 
     /// Writes the voices that still wait for a place, once the take's pictures have ended at `shown_s`. Returns
@@ -88,6 +96,7 @@ impl SoundDecoder {
                         return Ok(false);
                     }
                     Some(Note::VoicesLater(later_s)) => frame_s = voices_s + later_s,
+                    _ if !self.repeats.is_new(entry) => {}
                     _ => self.voices.mix(entry, frame_s, Output { file, is_foreign })?,
                 },
                 Some((0, packet)) => {

@@ -1,6 +1,7 @@
 //! Gives each voice that a camera hears its place in the recording, and a frame to carry it.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{BufMut, Bytes};
@@ -8,6 +9,7 @@ use panorelay_proto::room::Voice;
 use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 
+use crate::Backlog;
 use crate::note::Note;
 use crate::origin::Mark;
 use crate::sound::{self, VOICE_FLAG};
@@ -27,9 +29,28 @@ const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
 
 /// The voices that a camera has heard, and that no take has taken. Clones are the same inbox.
 #[derive(Clone, Debug, Default)]
-pub struct VoiceInbox(Arc<Mutex<VecDeque<(Time, Voice)>>>);
+pub struct VoiceInbox {
+    packets: Arc<Mutex<VecDeque<(Time, Voice)>>>,
+    erasures: Arc<AtomicU32>,
+    /// Whether the time before its take's first frame is in an earlier take of the same stream.
+    has_past: bool,
+}
 
 impl VoiceInbox {
+    /// The voices of a backlog whose first frame is captured `now`.
+    pub fn of_backlog(backlog: &Backlog, now: Time) -> Self {
+        let inbox = Self { has_past: backlog.follows_kept_frames(), ..Self::default() };
+        backlog.voices.iter().for_each(|(after, voice)| inbox.push(now + *after, voice.clone()));
+        inbox
+    }
+
+    /// Drops all that no frame carries yet, here and in its takes, since their recording has been deleted.
+    pub fn erase(&self) {
+        let mut packets = self.packets();
+        packets.clear();
+        self.erasures.fetch_add(1, Ordering::Relaxed);
+    }
+
     /// Keeps a packet that arrived at `at`, on the clock of the frames' capture times.
     pub fn push(&self, at: Time, voice: Voice) {
         let mut packets = self.packets();
@@ -39,7 +60,7 @@ impl VoiceInbox {
     }
 
     fn packets(&self) -> MutexGuard<'_, VecDeque<(Time, Voice)>> {
-        self.0.lock().expect("nothing panics with it")
+        self.packets.lock().expect("nothing panics with it")
     }
 }
 
@@ -63,12 +84,15 @@ pub struct VoiceQueue {
     lag: TimeDelta,
     in_step_at: Time,
     is_closed: bool,
+    /// How many of the inbox's erasures it has followed.
+    erasures: u32,
 }
 
 impl VoiceQueue {
     /// One for a take whose frames are `interval` apart, and for the voices in an inbox that outlasts it.
     pub fn new(inbox: VoiceInbox, interval: TimeDelta) -> Self {
         Self {
+            erasures: inbox.erasures.load(Ordering::Relaxed),
             inbox,
             placed: VecDeque::new(),
             interval,
@@ -83,8 +107,25 @@ impl VoiceQueue {
 
     /// Leaves to the next take whatever reaches the inbox from now on.
     pub(crate) fn close(&mut self) {
-        let heard = std::mem::take(&mut *self.inbox.packets());
-        (self.inbox, self.is_closed) = (VoiceInbox(Arc::new(Mutex::new(heard))), true);
+        (self.inbox.packets, self.is_closed) = (Arc::new(Mutex::new(self.take_heard())), true);
+    }
+
+    /// How often its recording has been deleted.
+    pub(crate) fn erasures(&self) -> u32 {
+        self.inbox.erasures.load(Ordering::Relaxed)
+    }
+
+    /// Empties the inbox, and drops whatever has been erased.
+    fn take_heard(&mut self) -> VecDeque<(Time, Voice)> {
+        let mut packets = self.inbox.packets();
+        let erasures = self.erasures();
+        if std::mem::replace(&mut self.erasures, erasures) != erasures {
+            (self.placed, self.last_frame, self.lag) = (VecDeque::new(), None, TimeDelta::ZERO);
+            if self.is_closed {
+                packets.clear();
+            }
+        }
+        std::mem::take(&mut *packets)
     }
 
     /// Whether any voice still needs a frame.
@@ -99,7 +140,7 @@ impl VoiceQueue {
         let Some(base) = find(Track::BASE) else { return 0 };
         let (header, sound) = (units[base].header, find(Track::SOUND));
         let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
-        let heard = std::mem::take(&mut *self.inbox.packets());
+        let heard = self.take_heard();
         let pause = self.note_frame(header.captured, &bytes, heard.front().map(|&(at, _)| at));
         if pause > TimeDelta::ZERO {
             Note::Pause(pause.as_secs()).write(&mut bytes);
@@ -129,6 +170,7 @@ impl VoiceQueue {
                     earlier.zip(mark).is_some_and(|(one, next)| one.stream == next.stream);
                 (captured - last - self.interval, is_same && Note::all(unit).next().is_none())
             }
+            None if self.inbox.has_past => (TimeDelta::ZERO, true),
             None => (heard.map_or(TimeDelta::ZERO, |at| captured - at), false),
         };
         let is_quiet = heard.is_none() && captured - self.last_heard > self.lag + QUIET;
@@ -155,7 +197,9 @@ impl VoiceQueue {
         let mut later_ms = 0;
         for (place, voice) in self.placed.drain(..count) {
             let late_ms = (place - self.place).as_ms().round() as i64;
-            if i16::try_from(late_ms - later_ms).is_err() {
+            // An export puts no voice before its take, unless a note says so.
+            let is_before_take = self.inbox.has_past && place < self.interval && late_ms < later_ms;
+            if is_before_take || i16::try_from(late_ms - later_ms).is_err() {
                 later_ms = late_ms;
                 Note::VoicesLater(later_ms as f64 / 1e3).write(unit);
             }

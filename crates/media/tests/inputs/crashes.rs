@@ -125,10 +125,8 @@ impl Process {
         let record = |backlog: Backlog| {
             let log = StreamLog::start(self.folder.clone(), SETUP).unwrap();
             let source = InputTakes::of_backlog(Input::of_backlog(&backlog, log).unwrap(), None);
-            let (mut live, inbox) =
-                (encoder(source, backlog.take.0, || Time(0)), VoiceInbox::default());
-            backlog.voices.into_iter().for_each(|(after, it)| inbox.push(Time(0) + after, it));
-            live.record_voices(inbox);
+            let mut live = encoder(source, backlog.take.0, || Time(0));
+            live.record_voices(VoiceInbox::of_backlog(&backlog, Time(0)));
             recorded(live, |_, _, _| ())
         };
         Backlog::find(self.folder.path()).unwrap().into_iter().map(record).collect()
@@ -225,6 +223,18 @@ fn voices_that_no_kept_frame_carried_are_recorded_in_their_place() {
     let (played, _) = Played::exported(&takes, 30);
     let loud = Vec::from_iter((0..played.powers.len()).filter(|&at| played.powers[at] > 0.02));
     assert!(loud.len() >= 5 && loud.iter().all(|at| (268..278).contains(at)), "{loud:?}");
+}
+
+#[test]
+fn voices_that_waited_from_before_the_last_kept_frame_are_recorded_beside_earlier_pictures() {
+    let process = Process::new();
+    let (mut takes, claims) = first_take(process.receive(tags(30, "-an")), 150);
+    speech().for_each(|voice| claims[150].log_voice(TimeDelta::secs(-4.0), &voice));
+    claims.into_iter().take(150).for_each(Claim::release);
+    takes.extend(process.crash());
+    let (played, _) = Played::exported(&takes, 30);
+    let loud = Vec::from_iter((0..played.powers.len()).filter(|&at| played.powers[at] > 0.02));
+    assert!(loud.len() >= 5 && loud.iter().all(|at| (28..38).contains(at)), "{loud:?}");
 }
 
 #[test]

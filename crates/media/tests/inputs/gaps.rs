@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use panorelay_media::sound::Sample;
 use panorelay_media::{
-    Advance, Container, Error, Format, Input, Origin, Picture, Push, Source, VoiceInbox,
+    Advance, Container, Error, Event, Format, Input, Origin, Picture, Push, Source, VoiceInbox,
 };
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
@@ -129,4 +129,21 @@ fn the_daily_wrap_of_the_timestamps_of_mpeg_ts_is_no_jump() {
     played.shows_clip(1);
     played.hears(1..12);
     assert_eq!(played.jumps, []);
+}
+
+#[test]
+fn a_gap_between_takes_in_which_people_spoke_is_not_said_to_be_left_out() {
+    let takes = vec![take(0, Some(VoiceInbox::default())), take(0, None)];
+    let (played, written) = Played::exported(&takes, 10);
+    let (mut still_s, mut left_out_s) = (0.0, 0.0);
+    for remark in &written.remarks {
+        match remark.event {
+            Event::Pause(length_s) => still_s += length_s,
+            Event::Take(_, gap_s) => left_out_s += gap_s.unwrap(),
+            _ => {}
+        }
+    }
+    let stood_s = (played.pictures.len() - 120) as f64 / 10.0;
+    assert!(stood_s > 38.0 && (still_s - stood_s).abs() < 0.3, "{:?}", written.remarks);
+    assert!((still_s + left_out_s - 40.0).abs() < 0.3, "{:?}", written.remarks);
 }

@@ -3,21 +3,46 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use panorelay_media::{Claim, Ingredients, StreamLog};
+use panorelay_media::{Backlog, Claim, Ingredients, StreamLog};
 use panorelay_proto::room::Voice;
-use panorelay_proto::unit::{Frame, TakeId, Unit};
+use panorelay_proto::unit::{Frame, Header, TakeId, Unit};
 use panorelay_proto::units::Time;
 
-/// For each of some voices, the log that has it, if any does.
-type VoiceLogs = VecDeque<Option<Arc<StreamLog>>>;
+/// A packet of a voice that no kept frame carries.
+struct Heard {
+    at: Time,
+    voice: Voice,
+    /// The log that has it, if any does.
+    log: Option<Arc<StreamLog>>,
+}
+
+impl Heard {
+    /// Has it logged beside the frame that has this claim and capture time, and nowhere else.
+    fn log_beside(&mut self, claim: &Claim, captured: Time) {
+        claim.log_voice(self.at - captured, &self.voice);
+        self.release();
+        self.log = Some(claim.log().clone());
+    }
+
+    fn release(&self) {
+        self.log.iter().for_each(|log| log.release_voice());
+    }
+}
+
+/// A frame that is only in memory.
+struct Held {
+    frame: Frame,
+    claim: Option<Claim>,
+    voices: Vec<Heard>,
+}
 
 /// One camera's claims.
 #[derive(Default)]
 pub(crate) struct Claims {
     /// Each take's frames that are only in memory, oldest first.
-    frames: BTreeMap<TakeId, VecDeque<(Frame, Option<Claim>, VoiceLogs)>>,
+    frames: BTreeMap<TakeId, VecDeque<Held>>,
     /// The voices that no frame carries yet, oldest first.
-    pub voices: VoiceLogs,
+    voices: VecDeque<Heard>,
     /// The newest take, and the capture time and claim of its last frame. New voices are logged beside that.
     newest: Option<(TakeId, Time, Claim)>,
     /// Why a log has lacked some of its stream, since this was last taken.
@@ -25,6 +50,12 @@ pub(crate) struct Claims {
 }
 
 impl Claims {
+    /// Those of the take that records a backlog of `log`.
+    pub fn of_backlog(backlog: &Backlog, log: &Arc<StreamLog>, now: Time) -> Self {
+        let heard = |(after, voice)| Heard { at: now + after, voice, log: Some(log.clone()) };
+        Self { voices: backlog.voices.iter().cloned().map(heard).collect(), ..Self::default() }
+    }
+
     /// Notes a frame that the camera has been given.
     pub fn add_frame(&mut self, units: &[Unit], Ingredients { claim, voices }: Ingredients) {
         let Some(header) = units.first().map(|unit| unit.header) else { return };
@@ -32,26 +63,42 @@ impl Claims {
             self.problem = claim.log().problem().or(self.problem.take());
             if self.newest.as_ref().is_none_or(|(take, ..)| *take <= header.take) {
                 self.newest = Some((header.take, header.captured, claim.clone()));
+                self.gather_voices(header, claim);
             }
         }
         let voices = self.voices.drain(..voices.min(self.voices.len())).collect();
-        self.frames.entry(header.take).or_default().push_back((header.frame, claim, voices));
+        self.frames.entry(header.take).or_default().push_back(Held { frame: header.frame, claim, voices });
+    }
+
+    /// Moves the voices that still need a log to that of the newest frame, if its camera has connected anew.
+    /// After a crash, an earlier connection's log could record them only behind the whole take.
+    fn gather_voices(&mut self, header: Header, claim: &Claim) {
+        let frames = self.frames.get_mut(&header.take).into_iter().flatten();
+        let voices = frames.flat_map(|frame| &mut frame.voices).chain(&mut self.voices);
+        let is_elsewhere = |it: &Heard| it.log.as_ref().is_none_or(|log| !Arc::ptr_eq(log, claim.log()));
+        voices.take_while(|it| is_elsewhere(it)).for_each(|it| it.log_beside(claim, header.captured));
     }
 
     /// Logs a voice that has arrived at that time, and waits for a frame.
     pub fn add_voice(&mut self, at: Time, voice: &Voice) {
-        self.voices.push_back(self.newest.as_ref().map(|(_, captured, claim)| {
-            claim.log_voice(at - *captured, voice);
-            claim.log().clone()
-        }));
+        let mut heard = Heard { at, voice: voice.clone(), log: None };
+        if let Some((_, captured, claim)) = &self.newest {
+            heard.log_beside(claim, *captured);
+        }
+        self.voices.push_back(heard);
+    }
+
+    /// Releases the voices that no frame carries yet, since their recording has been deleted.
+    pub fn erase_voices(&mut self) {
+        self.voices.drain(..).for_each(|heard| heard.release());
     }
 
     /// Releases the frames of each take that come before its `first_in_memory`. That is none for a take that is done.
     pub fn release(&mut self, first_in_memory: impl Fn(TakeId) -> Option<Frame>) {
         self.frames.retain(|&take, frames| {
             let end = first_in_memory(take).unwrap_or(Frame::MAX);
-            while let Some((_, claim, voices)) = frames.pop_front_if(|(frame, ..)| *frame < end) {
-                voices.iter().flatten().for_each(|log| log.release_voice());
+            while let Some(Held { claim, voices, .. }) = frames.pop_front_if(|it| it.frame < end) {
+                voices.iter().for_each(Heard::release);
                 claim.into_iter().for_each(Claim::release);
             }
             !frames.is_empty()

@@ -9,7 +9,8 @@ use panorelay_node::clock;
 use panorelay_node::relay::Control;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
-use panorelay_proto::unit::{Frame, TakeId};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
 use panorelay_relay::CameraReading;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
@@ -116,7 +117,8 @@ struct Cameras(BTreeMap<CallName, Camera>);
 
 #[derive(Default)]
 struct Camera {
-    newest: Option<(TakeId, Frame)>,
+    /// Its take, and when the newest picture of that was captured.
+    newest: Option<(TakeId, Option<Time>)>,
     /// For how long frames have been coming.
     live_s: u64,
     has_ended: bool,
@@ -125,7 +127,7 @@ struct Camera {
 impl Cameras {
     fn review(&mut self, readings: Vec<CameraReading>) -> Vec<(CallName, Row)> {
         let (mut earlier, mut rows) = (std::mem::take(&mut self.0), Vec::new());
-        for CameraReading { call: name, homes, frame, ended, is_heard } in readings {
+        for CameraReading { call: name, homes, frame, captured, ended, is_heard } in readings {
             let (take, record, Some(frame)) = (homes.take.id, homes.record.is_on(), frame) else {
                 continue;
             };
@@ -134,7 +136,7 @@ impl Cameras {
             // A new home gets a take's last frames however old they are, from a cache or from a camera
             // that has stopped filming.
             let may_be_old = is_new_take && f64::from(frame) > 2.0 * homes.take.fps || !is_heard;
-            let has_advanced = (!may_be_old || ended) && before.newest != Some((take, frame));
+            let has_advanced = (!may_be_old || ended) && before.newest != Some((take, captured));
             if has_advanced && (before.live_s % LIVE_EVERY_S == 0 || is_new_take) {
                 rows.push((name.clone(), Row::Live { take, record }));
             }
@@ -144,7 +146,7 @@ impl Cameras {
                 rows.push((name.clone(), Row::Silent));
             }
             let live_s = if has_advanced && !ended { before.live_s + 1 } else { 0 };
-            self.0.insert(name, Camera { newest: Some((take, frame)), live_s, has_ended: ended });
+            self.0.insert(name, Camera { newest: Some((take, captured)), live_s, has_ended: ended });
         }
         rows.extend(earlier.into_iter().filter(|it| it.1.live_s > 0).map(|it| (it.0, Row::Silent)));
         rows
@@ -159,7 +161,7 @@ mod tests {
 
     use super::*;
 
-    fn reading(frame: Frame) -> Vec<CameraReading> {
+    fn reading(frame: u32) -> Vec<CameraReading> {
         let homes = Arc::new(Homes {
             take: panorelay_proto::sample::take(),
             epoch: 2,
@@ -171,7 +173,15 @@ mod tests {
             camera: None,
         });
         let call = "hall".parse().unwrap();
-        vec![CameraReading { call, homes, frame: Some(frame), ended: false, is_heard: true }]
+        vec![CameraReading { call, homes, frame: Some(frame), captured: Some(Time(frame.into())), ended: false, is_heard: true }]
+    }
+
+    #[test]
+    fn the_stills_that_end_a_take_are_no_return_of_its_camera() {
+        let mut cameras = Cameras::default();
+        [900, 930, 930].into_iter().for_each(|frame| drop(cameras.review(reading(frame))));
+        let stills = CameraReading { frame: Some(932), ended: true, ..reading(930).remove(0) };
+        assert!(matches!(cameras.review(vec![stills])[..], [(_, Row::Ended(_))]));
     }
 
     #[test]

@@ -73,6 +73,11 @@ impl Backlog {
         self.after.as_ref().map(|it| &it.take)
     }
 
+    /// Whether the take that it follows has kept any frame of this stream.
+    pub(crate) fn follows_kept_frames(&self) -> bool {
+        self.after.as_ref().is_some_and(|it| it.kept_s > it.from_s)
+    }
+
     /// Whether it may well have no picture that can be decoded: it is only the last moment of its stream,
     /// or that had never given one.
     pub fn may_be_empty(&self) -> io::Result<bool> {

@@ -2,6 +2,7 @@
 //! on the way, and the sum comes down again as the base does. Signals spread along every link of both.
 
 mod floor;
+mod recorded_voices;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody, Want};
 
 use self::floor::Floor;
+use self::recorded_voices::RecordedVoices;
 use super::call::Call;
 use super::links::Link;
 use super::tree::Parents;
@@ -58,6 +60,7 @@ pub(super) struct RoomRouter {
     pub everyone: Arc<RoomState>,
     refresh_at: Option<Time>,
     floor: Floor,
+    recorded_voices: RecordedVoices,
 }
 
 impl RoomRouter {
@@ -103,9 +106,8 @@ impl RoomRouter {
                 cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
             }
         });
-        // The camera puts voices into its frames, which is how they are recorded.
-        if let (Some(camera), SignalBody::Voice { .. }) = (recording_camera(call), &signal.body) {
-            cx.net.send_datagram(camera, Datagram::Signal(signal.clone()));
+        if let SignalBody::Voice { .. } = signal.body {
+            self.recorded_voices.pass_on(Some(&signal), call, cx);
         }
         call.post(|name| ShardMessage::SignalDown(name, signal.clone()), cx);
     }
@@ -139,6 +141,7 @@ impl RoomRouter {
         decisions: &Decisions,
         cx: &mut Context<'_>,
     ) {
+        self.recorded_voices.pass_on(None, call, cx);
         self.accounts.retain(|_, account| cx.now - account.at < params().refresh_interval * 3.0);
         if self.accounts.is_empty() && !self.everyone.is_in_use() && self.floor.is_silent() {
             return;
@@ -180,12 +183,4 @@ impl RoomRouter {
 /// Whether the base flows on a link, in either direction.
 fn carries_room(now: Time, link: &Link) -> bool {
     link.pull.want > Want::Nothing && link.is_alive(now)
-}
-
-/// The camera, if this relay is a home and the take is recorded.
-fn recording_camera(call: &Call) -> Option<ConnId> {
-    let is_recorded = call.homes.as_ref().is_some_and(|homes| homes.record.is_on());
-    let cameras = call.sources.iter().filter(|(_, it)| is_recorded && it.take.is_some());
-    // A camera that reconnects leaves a silent connection behind.
-    cameras.max_by_key(|(_, it)| it.heard).map(|(&conn, _)| conn)
 }
