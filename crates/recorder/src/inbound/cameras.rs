@@ -99,10 +99,12 @@ impl Camera<'_> {
         if held.len() > HeldTwice::MAX_PER_COMMIT {
             return Err(misbehaved("that commit has too many parts"));
         }
-        let Some(take) = self.takes.get(&self.key) else { return Ok(()) };
+        let Some(take) = self.takes.all.get_mut(&self.key) else { return Ok(()) };
+        held.iter_mut().for_each(|part| part.frames = part.proven(keys, &self.key));
+        take.leave_out_undecodable(&mut held);
+        let take = &self.takes.all[&self.key];
         let mut proven = FrameSet::default();
         held.retain_mut(|part| {
-            part.frames = part.proven(keys, &self.key);
             part.frames = confirmable(self.now, part, take, self.takes, self.peers);
             proven.add(&part.frames);
             !part.frames.is_empty()

@@ -1,5 +1,6 @@
 //! What one relay holds: its takes, and the way by which their frames and manifests reach its disk.
 
+mod chains;
 mod comparison;
 mod confirmation;
 mod group_commit;

@@ -11,6 +11,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::Time;
 
+use super::chains::Chains;
 use super::confirmation::Confirmation;
 use crate::params::params;
 
@@ -26,6 +27,7 @@ pub(crate) struct Session {
     /// What this relay asks the camera to send again.
     pub wanted: Wanted,
     pub confirmation: Confirmation,
+    pub chains: Chains,
     intake: Intake,
     heard: Time,
     /// Whether the camera had timed out at the last tick.
@@ -43,6 +45,7 @@ impl Session {
             claimed: FrameSet::default(),
             wanted: Wanted::default(),
             confirmation: Confirmation::default(),
+            chains: Chains::default(),
             intake: Intake::new(take, Levels::new(RecordMode::Fit)),
             heard: now,
             is_silent: false,

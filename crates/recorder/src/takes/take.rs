@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Manifest, RecordedFrame, ReplicaStatus};
+use panorelay_proto::recording::{FrameSet, HeldTwice, Manifest, RecordedFrame, ReplicaStatus};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Rate, Time};
 
@@ -221,7 +221,30 @@ impl TakeState {
         self.coming.insert(whole.frame);
         if let Some(session) = &mut self.session {
             session.on_written(now, whole);
+            if !self.held.union(&self.coming).covers(&ancestors(&self.manifest, whole.frame)) {
+                session.chains.add(whole);
+            }
         }
+    }
+
+    /// Takes out of proven `parts` the frames that are known to need one which no relay has.
+    pub fn leave_out_undecodable(&mut self, parts: &mut [HeldTwice]) {
+        let Some(session) = self.session.as_mut().filter(|it| !it.chains.is_empty()) else {
+            return;
+        };
+        let Manifest { saved, archived, take, .. } = &self.manifest;
+        let mut present = self.held.union(saved).union(&archived.frames);
+        session.chains.retain(|frame| !present.covers(&ancestors(&self.manifest, frame)));
+        let mut asked = FrameSet::default();
+        for HeldTwice { frames, receipts: [one, other] } in
+            parts.iter().filter(|it| !it.frames.is_empty())
+        {
+            present.add(&one.frames.common(&other.frames));
+            asked.add(&frames.without(saved));
+        }
+        let from = asked.first().unwrap_or(Frame::MAX).saturating_sub(take.chain_frames());
+        let broken = session.chains.broken(from, &present).common(&asked);
+        parts.iter_mut().for_each(|part| part.frames = part.frames.without(&broken));
     }
 
     /// The frames held for long enough that a peer which lacks them will go on lacking them.
@@ -292,4 +315,9 @@ impl TakeState {
             || self.comparison.is_some()
             || self.followers.values().any(|follower| follower.has_news)
     }
+}
+
+/// The frames that the chains of one may need.
+fn ancestors(manifest: &Manifest, frame: Frame) -> FrameSet {
+    (frame.saturating_sub(manifest.take.chain_frames())..frame).into()
 }

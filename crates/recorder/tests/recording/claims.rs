@@ -246,8 +246,8 @@ fn frames_are_lost_aloud_when_homes_forget_them_without_a_restart() {
     }
 }
 
-/// Take 7 is sound. Take 8 has saved frames that are predicted from frame 20, which was never sent.
-fn with_a_broken_take() -> Site {
+/// Take 7 is sound. Take 8 commits frames that are predicted from frame 20, which was never sent.
+fn with_a_broken_take(has_restart: bool) -> Site {
     let mut site = Site::new(3);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
     manifest.pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
@@ -263,6 +263,10 @@ fn with_a_broken_take() -> Site {
         }
     }
     site.run(1.0);
+    if has_restart {
+        site.start_all();
+        site.run(1.0);
+    }
     manifest.close(60);
     let receipts = [0, 1].map(|relay| receipt(&site, &manifest.key(), relay, &manifest.saved));
     let held = vec![HeldTwice { frames: manifest.saved.clone(), receipts }];
@@ -271,14 +275,25 @@ fn with_a_broken_take() -> Site {
 }
 
 #[test]
+fn frames_without_their_chains_are_not_confirmed_and_fail_no_read() {
+    assert!(
+        is_call_whole(&mut with_a_broken_take(false)),
+        "a broken take fails the read of its call"
+    );
+}
+
+#[test]
 #[should_panic(expected = "a broken take fails the read of its call")]
-fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole_call() {
-    assert!(is_call_whole(&mut with_a_broken_take()), "a broken take fails the read of its call");
+fn known_issue_homes_that_have_restarted_confirm_frames_without_their_chains() {
+    assert!(
+        is_call_whole(&mut with_a_broken_take(true)),
+        "a broken take fails the read of its call"
+    );
 }
 
 #[test]
 fn frames_that_a_camera_saved_without_their_chains_are_lost_aloud_and_spoil_no_other_take() {
-    let findings = with_a_broken_take().operate(Task::Verify, "").unwrap().into_iter();
+    let findings = with_a_broken_take(true).operate(Task::Verify, "").unwrap().into_iter();
     let mut lost = Vec::from_iter(findings.filter_map(|finding| match finding {
         Finding::Read(account) => Some((account.manifest.take.id.0, account.lost.first())),
         _ => None,
