@@ -307,7 +307,8 @@ impl LiveEncoder {
     fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
         self.claims.push_back(None);
         self.captured = captured;
-        let content = if self.erasures == self.count_erasures() { Content::Still } else { Content::Blank };
+        let content =
+            if self.erasures == self.count_erasures() { Content::Still } else { Content::Blank };
         self.encoder.submit(&*self.source, captured, content)
     }
 

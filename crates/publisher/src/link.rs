@@ -43,7 +43,12 @@ impl Outlets {
                 output => _ = self.news.send(News::Camera(output)),
             }
         }
-        *self.erasures.lock() = camera.erasures().collect();
+        let erasures = BTreeMap::from_iter(camera.erasures());
+        let known = std::mem::replace(&mut *self.erasures.lock(), erasures.clone());
+        if erasures.iter().any(|(take, frame)| known.get(take) != Some(frame)) {
+            self.voices.erase();
+            self.claims.lock().erase_voices();
+        }
         self.claims.lock().release(|take| camera.first_in_memory(take));
         if let Some(jobs) = &self.jobs {
             for (key, request) in camera.spool_requests(now) {

@@ -83,6 +83,17 @@ struct Pending {
     sound: Option<Unit>,
 }
 
+/// What a frame has of its source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Content {
+    /// The present picture, with its sound.
+    Picture,
+    /// That picture once more, in silence.
+    Still,
+    /// Grey, in silence.
+    Blank,
+}
+
 /// Encodes one take, on as many threads as the rayon pool has in which it is made.
 pub struct SphereEncoder {
     take: Take,
@@ -221,7 +232,7 @@ impl SphereEncoder {
     /// Encodes the source's present frame, and returns its units in the order of their tracks. The
     /// same frames always give the same units.
     pub fn encode(&mut self, source: &dyn Source, captured: Time) -> Result<Vec<Unit>, Error> {
-        self.submit(source, captured, false)?;
+        self.submit(source, captured, Content::Picture)?;
         Ok(self.finish(None)?.expect("a frame is pending"))
     }
 
@@ -238,14 +249,14 @@ impl SphereEncoder {
             .is_some_and(|(late, last)| late.holds_sound(last))
     }
 
-    /// Paints the source's present frame, and starts to encode it. A still of the last is silent.
+    /// Paints the source's present frame, and starts to encode it.
     pub(crate) fn submit(
         &mut self,
         source: &dyn Source,
         captured: Time,
-        is_still: bool,
+        content: Content,
     ) -> Result<(), Error> {
-        let (raw, frame) = (Arc::new(self.paint(source, captured)), self.next);
+        let (raw, frame) = (Arc::new(self.paint(source, captured, content)), self.next);
         let (done, results) = mpsc::channel();
         let (mut orders, restart_from) = ([None; 4], (self.restart_from)());
         for (rung, controller) in self.controllers.iter_mut().enumerate() {
@@ -276,7 +287,7 @@ impl SphereEncoder {
             }
         }
         let id = UnitId { track: Track::SOUND, frame };
-        let sound = self.encode_sound(source, is_still)?;
+        let sound = self.encode_sound(source, content != Content::Picture)?;
         let sound = sound.map(|bytes| Unit::seal(self.take.id, id, None, captured, bytes));
         self.pending.push_back(Pending { raw, results, done: Vec::new(), sound });
         self.next += 1;
@@ -350,7 +361,7 @@ impl SphereEncoder {
         (mean / detail(&self.base_mse[tile.index()])).log(PLAIN_RATIO).clamp(0.0, 1.0)
     }
 
-    fn paint(&mut self, source: &dyn Source, captured: Time) -> RawFrame {
+    fn paint(&mut self, source: &dyn Source, captured: Time, content: Content) -> RawFrame {
         let (format, layout) = (self.format, self.take.layout);
         self.spares.retain(|spare| spare.tiles[0].size() == format.tile(Tile(0)));
         let mut raw = self.spares.pop().unwrap_or_else(|| RawFrame {
@@ -362,7 +373,10 @@ impl SphereEncoder {
         let whole = raw.whole.size();
         let cells = raw.tiles.par_iter_mut().with_max_len(1).enumerate().map(|(index, picture)| {
             let tile = Tile(index as u8);
-            source.paint(tile, picture);
+            match content {
+                Content::Picture | Content::Still => source.paint(tile, picture),
+                Content::Blank => *picture = Picture::new(picture.size()),
+            }
             let (corner, size) = whole.cell(layout.rect(tile));
             let mut cell = Picture::new(size);
             cell.scale_from(picture);

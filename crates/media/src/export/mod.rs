@@ -176,7 +176,10 @@ impl Export {
         }
         self.remarks.is_new_take = true;
         self.places.begin(take.id, start_s);
-        let sound = self.part.take().map_or_else(|| SoundDecoder::new(start_s), |it| it.sound.next(start_s));
+        let sound = self
+            .part
+            .take()
+            .map_or_else(|| SoundDecoder::new(start_s), |it| it.sound.next(start_s));
         self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None });
         Ok(())
     }

@@ -50,7 +50,15 @@ impl SoundDecoder {
     pub fn new(start_s: f64) -> Self {
         let voices = Mixer::new(start_s);
         let (opus, until_s) = (sound::Decoder::default(), f64::INFINITY);
-        Self { opus, voices, from_s: start_s, until_s, voice_delay_s: 0.0, heard_s: start_s, repeats: Repeats::default() }
+        Self {
+            opus,
+            voices,
+            from_s: start_s,
+            until_s,
+            voice_delay_s: 0.0,
+            heard_s: start_s,
+            repeats: Repeats::default(),
+        }
     }
 
     /// The same for the take after this one's.

@@ -67,7 +67,11 @@ impl Claims {
             }
         }
         let voices = self.voices.drain(..voices.min(self.voices.len())).collect();
-        self.frames.entry(header.take).or_default().push_back(Held { frame: header.frame, claim, voices });
+        self.frames.entry(header.take).or_default().push_back(Held {
+            frame: header.frame,
+            claim,
+            voices,
+        });
     }
 
     /// Moves the voices that still need a log to that of the newest frame, if its camera has connected anew.
@@ -75,8 +79,11 @@ impl Claims {
     fn gather_voices(&mut self, header: Header, claim: &Claim) {
         let frames = self.frames.get_mut(&header.take).into_iter().flatten();
         let voices = frames.flat_map(|frame| &mut frame.voices).chain(&mut self.voices);
-        let is_elsewhere = |it: &Heard| it.log.as_ref().is_none_or(|log| !Arc::ptr_eq(log, claim.log()));
-        voices.take_while(|it| is_elsewhere(it)).for_each(|it| it.log_beside(claim, header.captured));
+        let is_elsewhere =
+            |it: &Heard| it.log.as_ref().is_none_or(|log| !Arc::ptr_eq(log, claim.log()));
+        voices
+            .take_while(|it| is_elsewhere(it))
+            .for_each(|it| it.log_beside(claim, header.captured));
     }
 
     /// Logs a voice that has arrived at that time, and waits for a frame.

@@ -210,13 +210,9 @@ fn encode_backlog(
         input => input?,
     };
     (config.report)(Report::Notice(format!("Encoding {what}")));
-    let (mut live, mut claims) = (encoder(backlog, input)?, Claims::default());
-    let (inbox, now) = (VoiceInbox::default(), clock::now());
-    for (after, voice) in backlog.voices.iter().cloned() {
-        inbox.push(now + after, voice);
-        claims.voices.push_back(Some(log.clone()));
-    }
-    live.record_voices(inbox);
+    let (mut live, now) = (encoder(backlog, input)?, clock::now());
+    let claims = Claims::of_backlog(backlog, &log, now);
+    live.record_voices(VoiceInbox::of_backlog(backlog, now));
     let continues = backlog.earlier_take().map(|take| take.id).or_else(|| continued_by(folder));
     spool_take(config, live, continues, spool, claims)
 }

@@ -146,7 +146,8 @@ impl Cameras {
                 rows.push((name.clone(), Row::Silent));
             }
             let live_s = if has_advanced && !ended { before.live_s + 1 } else { 0 };
-            self.0.insert(name, Camera { newest: Some((take, captured)), live_s, has_ended: ended });
+            self.0
+                .insert(name, Camera { newest: Some((take, captured)), live_s, has_ended: ended });
         }
         rows.extend(earlier.into_iter().filter(|it| it.1.live_s > 0).map(|it| (it.0, Row::Silent)));
         rows
@@ -173,7 +174,14 @@ mod tests {
             camera: None,
         });
         let call = "hall".parse().unwrap();
-        vec![CameraReading { call, homes, frame: Some(frame), captured: Some(Time(frame.into())), ended: false, is_heard: true }]
+        vec![CameraReading {
+            call,
+            homes,
+            frame: Some(frame),
+            captured: Some(Time(frame.into())),
+            ended: false,
+            is_heard: true,
+        }]
     }
 
     #[test]
