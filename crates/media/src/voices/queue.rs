@@ -141,13 +141,18 @@ impl VoiceQueue {
         let (header, sound) = (units[base].header, find(Track::SOUND));
         let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
         let heard = self.take_heard();
-        let pause = self.note_frame(header.captured, &bytes, heard.front().map(|&(at, _)| at));
+        let captured = match self.last_frame {
+            // The stills that end a take all have the time of its last picture.
+            Some((last, _)) if self.is_closed && header.captured <= last => last + self.interval,
+            _ => header.captured,
+        };
+        let pause = self.note_frame(captured, &bytes, heard.front().map(|&(at, _)| at));
         if pause > TimeDelta::ZERO {
             Note::Pause(pause.as_secs()).write(&mut bytes);
         }
         self.place += self.interval + pause;
         for (at, voice) in heard.into_iter().take(MAX_PACKETS - self.placed.len()) {
-            self.placed.push_back((self.place + (at - header.captured) + self.lag, voice));
+            self.placed.push_back((self.place + (at - captured) + self.lag, voice));
             self.last_heard = at;
         }
         let count = self.write(&mut bytes);

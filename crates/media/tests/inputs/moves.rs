@@ -94,7 +94,11 @@ fn what_was_said_before_and_after_a_move_is_heard_in_that_order() {
     for (take, frame) in [(0, 60), (1, 0)] {
         let inbox = VoiceInbox::default();
         let mut queue = VoiceQueue::new(inbox.clone(), TimeDelta::ms(33));
-        speech().for_each(|it| inbox.push(Time(0) + TimeDelta::ms(20 * i64::from(it.index)), it));
+        for mut voice in speech() {
+            let arrived = Time(0) + TimeDelta::ms(20 * i64::from(voice.index));
+            voice.index += 50 * take as u32;
+            inbox.push(arrived, voice);
+        }
         queue.add_to(&mut takes[take].1[frame]);
     }
     let (played, _) = Played::exported(&takes, 30);

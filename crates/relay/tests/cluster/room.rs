@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use panorelay_client::camera;
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::{ParticipantId, Presence, Role, RoomView, Ruling, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::Time;
@@ -12,7 +14,7 @@ use panorelay_proto::wire::Reason;
 
 use crate::calls::running;
 use crate::refusals::relays;
-use crate::world::{Node, Watched, World};
+use crate::world::{Node, Watched, World, take};
 
 /// Adds a participant whose token has this role. A guide takes no video.
 pub fn join(world: &mut World, role: &str, name: &str) -> usize {
@@ -416,5 +418,28 @@ fn a_relay_whose_packets_to_its_peers_stutter_interrupts_no_voice() {
             let has_gap = heard.windows(2).any(|pair| (pair[1].1 - pair[0].1).as_ms() > 500.0);
             assert!(!has_gap, "a voice had a gap");
         }
+    }
+}
+
+#[test]
+fn what_is_said_between_two_takes_reaches_the_second_if_both_are_recorded() {
+    for first_mode in [RecordMode::Top, RecordMode::Off] {
+        let mut world = World::new(3, 1000.0);
+        let first = world.add_camera_of("hall", 0, take(1), first_mode);
+        let guide = join(&mut world, "guide", "gus");
+        world.run(2500);
+        talk(&mut world, &[guide], 500);
+        world.nodes[first] = Node::Dead;
+        let unheard = (world.now().0 / 20_000) as u32;
+        talk(&mut world, &[guide], 1000);
+        let second = world.add_camera_of("hall", 0, take(2), RecordMode::Top);
+        world.run(1000);
+        let Node::Camera(.., outputs) = &world.nodes[second] else { unreachable!() };
+        let is_missed =
+            |it: &&_| matches!(it, camera::Output::Voice(_, voice) if voice.index >= unheard);
+        assert_eq!(
+            outputs.iter().filter(is_missed).count(),
+            if first_mode.is_on() { 50 } else { 0 }
+        );
     }
 }

@@ -1,0 +1,13 @@
+# Frames without their chains were confirmed
+
+**Found by.** An independent test of known bugs (known-40).
+
+**How it showed.** A camera left out frame 20, and had frames 21 to 39 confirmed. Every read of its call then failed, although the other takes were sound.
+
+**Cause.** A commit was checked only against its receipts. That a frame has its chain was left to the camera.
+
+**Fix.** A home remembers the parents of the frames that it writes closely behind a gap, and confirms none that needs a frame which no relay has. It passes a frame of which it knows nothing, as after its own restart, since an honest camera would otherwise wait for ever. Refusing the receipt, as the report proposed, would not do: a new home rightly holds frames without their chains, as the ancestors of later ones.
+
+So this stops a faulty camera, and not one that means harm, which could as well give its homes different bytes. It harms only reads of its own call, aloud.
+
+**Test.** `frames_without_their_chains_are_not_confirmed_and_fail_no_read`.
