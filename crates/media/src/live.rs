@@ -294,7 +294,7 @@ impl LiveEncoder {
             Advance::Ended => self.ending = Some(outcome.map(drop)),
         }
         if matches!(advance, Advance::Overtaken | Advance::Ended) {
-            self.voices.iter_mut().for_each(VoiceQueue::close);
+            self.voices.iter_mut().for_each(|voices| voices.close((self.pace.clock)()));
         }
         let (before, new) = (self.losses, self.source.take_losses());
         self.losses += new;

@@ -83,7 +83,7 @@ pub struct VoiceQueue {
     /// How much later than their arrival voices are put, and when that was last next to nothing.
     lag: TimeDelta,
     in_step_at: Time,
-    is_closed: bool,
+    closed_at: Option<Time>,
     /// How many of the inbox's erasures it has followed.
     erasures: u32,
 }
@@ -101,13 +101,13 @@ impl VoiceQueue {
             last_heard: Time(0),
             lag: TimeDelta::ZERO,
             in_step_at: Time(0),
-            is_closed: false,
+            closed_at: None,
         }
     }
 
     /// Leaves to the next take whatever reaches the inbox from now on.
-    pub(crate) fn close(&mut self) {
-        (self.inbox.packets, self.is_closed) = (Arc::new(Mutex::new(self.take_heard())), true);
+    pub(crate) fn close(&mut self, now: Time) {
+        (self.inbox.packets, self.closed_at) = (Arc::new(Mutex::new(self.take_heard())), Some(now));
     }
 
     /// How often its recording has been deleted.
@@ -121,7 +121,7 @@ impl VoiceQueue {
         let erasures = self.erasures();
         if std::mem::replace(&mut self.erasures, erasures) != erasures {
             (self.placed, self.last_frame, self.lag) = (VecDeque::new(), None, TimeDelta::ZERO);
-            if self.is_closed {
+            if self.closed_at.is_some() {
                 packets.clear();
             }
         }
@@ -141,9 +141,11 @@ impl VoiceQueue {
         let (header, sound) = (units[base].header, find(Track::SOUND));
         let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
         let heard = self.take_heard();
-        let captured = match self.last_frame {
-            // The stills that end a take all have the time of its last picture.
-            Some((last, _)) if self.is_closed && header.captured <= last => last + self.interval,
+        let captured = match self.last_frame.zip(self.closed_at) {
+            // The stills that end a take all have the time of its last picture, but follow all that was said.
+            Some(((last, _), closed_at)) if header.captured <= last => {
+                closed_at.max(last + self.interval)
+            }
             _ => header.captured,
         };
         let pause = self.note_frame(captured, &bytes, heard.front().map(|&(at, _)| at));
@@ -197,7 +199,7 @@ impl VoiceQueue {
     /// Writes as many packets as one frame may carry. The stills that end a take carry a second's each.
     /// Returns how many those are.
     fn write(&mut self, unit: &mut Vec<u8>) -> usize {
-        let span_s = self.interval.as_secs().max(if self.is_closed { 1.0 } else { 0.0 });
+        let span_s = self.interval.as_secs().max(if self.closed_at.is_some() { 1.0 } else { 0.0 });
         let count = self.placed.len().min((span_s * PACKETS_A_SECOND).ceil() as usize);
         let mut later_ms = 0;
         for (place, voice) in self.placed.drain(..count) {
