@@ -198,7 +198,7 @@ impl CatalogUpdate {
 }
 
 /// Remembers which catalog one connection has carried, in order to send only differences.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct CatalogSender {
     sent: Option<Arc<Catalog>>,
 }

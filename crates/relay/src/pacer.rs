@@ -9,6 +9,7 @@ use std::collections::BinaryHeap;
 use panorelay_cc::trunk::Limits;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::Message;
 
 use super::bucket::{Priority, paced_rate};
 use crate::params::egress::params;
@@ -80,6 +81,21 @@ impl Pacer {
 
     pub fn has_room_for_tiles(&self, now: Time) -> bool {
         self.queue(now) <= Priority::Tiles.depth()
+    }
+
+    /// Whether a message about tiles may go now, and if so counts it. Messages are sent whole and at
+    /// once, so one that is long enough to hold up the base waits while any base does.
+    pub fn admits(&mut self, now: Time, message: &Message) -> bool {
+        let mut encoded = Vec::new();
+        message.encode(&mut encoded);
+        if self.share.time_for(encoded.len()) <= params().depth_step {
+            return true;
+        }
+        let admits = self.waiting.is_empty() && self.queue(now) <= Priority::SpareBase.depth();
+        if admits {
+            self.occupy(now, encoded.len());
+        }
+        admits
     }
 
     /// Whether viewers have been waiting for over `most`, so that nothing but their bases should go.

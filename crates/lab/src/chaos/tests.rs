@@ -129,14 +129,23 @@ fn trials_that_once_froze_a_viewer_pass() {
 
 /// Its relays have 3 Mbit/s, and all viewers need a new chain of the base at once.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_viewers_of_a_small_full_relay_freeze_just_after_their_camera_returns() {
+fn viewers_of_a_small_full_relay_do_not_freeze_just_after_their_camera_returns() {
     for later_ms in (0..800).step_by(5) {
         let mut trial = Trial::new(20_000_088, None);
         let outage = trial.population.outages.get_mut(&ClientId::Camera(0)).unwrap();
         outage.end += TimeDelta::ms(later_ms - 400);
         let froze = trial.run(None).unwrap().report.violations.freeze;
         assert!(froze == 0, "viewers froze at {later_ms} ms");
+    }
+}
+
+/// The first relay that it reaches is cut off, and names a standby that has died.
+#[test]
+fn a_viewer_that_returns_to_a_stranded_relay_does_not_wait_for_a_dead_standby() {
+    for later in (0..16).map(|step| TimeDelta::ms(37 * step)) {
+        let mut trial = Trial::new(5_771_230_033, None);
+        trial.population.outages.get_mut(&ClientId::Viewer(0)).unwrap().end += later;
+        assert_eq!(trial.run(None).unwrap().wrong, [""; 0], "{later:?} later");
     }
 }
 

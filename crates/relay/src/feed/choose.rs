@@ -83,6 +83,7 @@ impl Feed {
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
         if let Some(recovery) = &mut flow.recovery {
+            recovery.has_waited |= self.yielding;
             recovery.queue_copies(now, self.sender.essential_room(now), &mut flow.history);
         }
         if self.sender.capacity() > base_rate * params().flooded_rate {

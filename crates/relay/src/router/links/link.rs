@@ -291,11 +291,16 @@ impl Link {
 
     /// Sends the catalog, if tiles flow to the far end and it lacks this version. With many tiles a
     /// catalog is as large as a keyframe of the base, so a relay that gets only the base goes without.
+    /// If the egress has no room for it, [`Self::update`] tries again at the next tick.
     pub fn send_catalog(&mut self, conn: ConnId, cache: &Cache, cx: &mut Context<'_>) {
+        let mut sent = self.catalog_sent.clone();
         if self.sends_tiles()
-            && let Some(update) = self.catalog_sent.update(cache.catalog(), cache.take())
+            && let Some(update) = sent.update(cache.catalog(), cache.take())
+            && let message = Message::Catalog(Box::new(update))
+            && cx.shard.pacer.admits(cx.now, &message)
         {
-            cx.net.send(conn, Message::Catalog(Box::new(update)));
+            self.catalog_sent = sent;
+            cx.net.send(conn, message);
         }
     }
 

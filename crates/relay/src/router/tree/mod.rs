@@ -189,9 +189,12 @@ impl Tree {
                 it.dialled && it.pull.want == Want::All && Some(it.relay) == source
             });
         for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
-            if is_news(&watched, told) {
+            if is_news(&watched, told)
+                && let message = watched.to_message(0)
+                && cx.shard.pacer.admits(cx.now, &message)
+            {
                 told.clone_from(&watched);
-                cx.net.send(conn, watched.to_message(0));
+                cx.net.send(conn, message);
             }
         }
     }
