@@ -18,3 +18,9 @@ running calls have a mark. A node gives the copies to a new catalog before it re
 
 A node that has not been level with the catalog for 500 ms asks three relays, four times a second, for the records that they have taken in since. Its place in each relay's changes is a count.
 A record's version would not do, because that follows a wall clock. Ingests have no member list, so relays leave a short one in the catalog.
+
+## Why two records give one answer
+
+Each fact has one master. The room alone decides the lock, the end and the opening, and the record alone the revocations and the keys. The record's copy of the room is only ever merged from it, and an order of the API is confirmed only after that.
+The closure is the one field that is written ahead of the room, so that ingests stop first. Every read of the room brings it into line: an end adds it, and a later opening lifts it.
+Going through the ways in which a close and an opening can cross showed [two that broke this](bugs/a-close-and-an-opening-crossed.md). A close that was answered with 503 can still leave only the closure, until it is sent again or the call is opened.

@@ -14,4 +14,4 @@ and each guess costs 2,048 rounds of PBKDF2.
 `srt-protocol` does the cryptography, on RustCrypto's AES, CTR and PBKDF2. Its handshake wants the passphrase in advance, and panics if the key sizes differ, so the key material
 is taken out before it looks and put back in its answer. Keys of 128 and 256 bits, and their renewal in mid-stream, were tried against libsrt.
 
-SRT has no challenge, so an overheard handshake is good a second time, and would put its camera out. An ingest remembers the last 16,384 salts. Other ingests do not learn of them.
+SRT has no challenge, so an overheard handshake is good a second time, and would put its camera out. An ingest remembers the last 16,384 salts. Other ingests learn of them [by the catalog](bugs/an-overheard-handshake-worked-at-another-ingest.md).

@@ -170,7 +170,9 @@ impl Args {
         let status = move || {
             Some(StatusAddress { address: address?, pin: identity.fingerprint().to_string() })
         };
+        directory.clone().share_handshakes(ingest);
         let entered = runtime.enter();
+        tokio::spawn(directory.clone().ask_entries(self.relay.clone(), trust.clone()));
         vital::task("relay list", directory.clone().learn_relays());
         vital::task("peers' calls", directory.clone().follow_relays(trust));
         vital::task("calls", directory.follow());

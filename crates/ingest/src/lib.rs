@@ -44,6 +44,7 @@ pub use self::config::{Config, Ports, Tiling};
 pub use self::key::{CallTerms, StreamKey, TermsOf};
 pub use self::peers::Peer;
 use self::registry::Registry;
+pub use self::srt::ClaimHandshake;
 pub use self::status::{CallState, CallStatus, Incoming, Status};
 
 /// Connections of each protocol that have not yet shown a stream key.
@@ -54,6 +55,7 @@ const HANG_MARGIN: Duration = Duration::from_secs(60);
 /// A running ingest. Dropping it cuts every camera off.
 pub struct Ingest {
     registry: Arc<Registry>,
+    handshakes: Arc<srt::Handshakes>,
     ports: Ports,
     resuming: resume::Work,
     _runtime: Runtime,
@@ -83,12 +85,13 @@ impl Ingest {
             (Arc::new(Registry::new(config, call::spawn)), || Room::new(MAX_UNAUTHENTICATED));
         vital::task("RTMP", rtmp::listen(rtmp.try_into()?, None, registry.clone(), room()));
         vital::task("RTMPS", rtmp::listen(rtmps.try_into()?, Some(tls), registry.clone(), room()));
-        vital::task("SRT", srt::listen(srt::prepare(srt)?, registry.clone(), room()));
+        let handshakes = Arc::new(srt::Handshakes::new(registry.clone()));
+        vital::task("SRT", srt::listen(srt::prepare(srt)?, handshakes.clone(), room()));
         if let Some(listener) = http {
             vital::task("HTTP", http::serve(listener.try_into()?, registry.clone()));
         }
         let resuming = resume::spawn(Arc::downgrade(&registry))?;
-        Ok(Self { registry, ports, resuming, _runtime: runtime })
+        Ok(Self { registry, handshakes, ports, resuming, _runtime: runtime })
     }
 
     /// The ports that it has bound.
@@ -109,6 +112,11 @@ impl Ingest {
     /// Takes in how the other ingests of its pool stand. Call it about once a second.
     pub fn set_peers(&self, peers: Vec<Peer>) {
         self.registry.set_peers(peers);
+    }
+
+    /// Has it refuse, from now on, each encrypted SRT handshake that is not new to the cluster.
+    pub fn share_handshakes(&self, claim: ClaimHandshake) {
+        self.handshakes.claim.get_or_init(|| claim);
     }
 
     /// Ends a call now, and cuts its camera off.

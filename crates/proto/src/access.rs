@@ -219,6 +219,9 @@ pub struct Terms {
     /// The take during which it was issued. A camera's ticket is good for no other.
     #[serde(skip_serializing_if = "is_default")]
     pub take: Option<TakeId>,
+    /// A camera's take, which began before every [opening](crate::decisions::Run::opened_ms) after this one.
+    #[serde(skip_serializing_if = "is_default")]
+    pub tied: Option<(TakeId, u64)>,
     /// When the bearer was in the call while that was recorded. A guide needs none.
     #[serde(skip_serializing_if = "is_default")]
     pub stays: Stays,

@@ -194,6 +194,12 @@ pub enum Order {
     },
     /// Begin a new run of a call that has been ended.
     Open,
+    /// Open it, unless it has been ended again since this was asked for.
+    #[serde(skip)]
+    Reopen {
+        /// When it had been ended, or 0 if it had not.
+        ended_ms: u64,
+    },
     /// Decide something about one participant, as a guide does.
     Rule(ParticipantId, Ruling),
 }
@@ -201,12 +207,15 @@ pub enum Order {
 /// Writes it as the end of a request's path.
 impl std::fmt::Display for Order {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        if let Self::Close { by_guide, opened_ms } = self {
-            return write!(out, "close/{by_guide}/{opened_ms}");
+        match self {
+            Self::Close { by_guide, opened_ms } => write!(out, "close/{by_guide}/{opened_ms}"),
+            Self::Reopen { ended_ms } => write!(out, "reopen/{ended_ms}"),
+            Self::Rule(seat, ruling) => {
+                write!(out, "seats/{}/", seat.0)?;
+                ruling.serialize(out)
+            }
+            _ => self.serialize(out),
         }
-        let Self::Rule(seat, ruling) = self else { return self.serialize(out) };
-        write!(out, "seats/{}/", seat.0)?;
-        ruling.serialize(out)
     }
 }
 

@@ -40,7 +40,8 @@ impl Remembered {
     fn age(&mut self, now: Time, lasting_memory: Option<TimeDelta>) -> bool {
         if !self.is_lasting && now - self.since >= params().memory {
             let decisions = Arc::new(self.memory.decisions.lasting());
-            (self.memory, self.is_lasting) = (Memory { decisions, ..Memory::default() }, true);
+            self.memory = Memory { decisions, is_saved: self.memory.is_saved, ..Memory::default() };
+            self.is_lasting = true;
         }
         let has_any = !self.memory.decisions.is_empty() || self.memory.finished.is_some();
         has_any && lasting_memory.is_none_or(|it| now - self.since < it)

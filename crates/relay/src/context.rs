@@ -44,6 +44,8 @@ pub(super) struct ShardState {
     pub ticket_expiry_s: u64,
     /// None in a cluster without a catalog.
     pub catalog: Option<Requests>,
+    /// Whether the calls' decisions are saved in a folder.
+    pub has_folder: bool,
     pub calendars: Calendars,
     pub pacer: Pacer,
     /// Its viewers' feeds at the last tick, and those that have started since.
@@ -112,6 +114,7 @@ impl ShardState {
             secrets: config.authority.secrets(),
             ticket_expiry_s: config.authority.calendar_s() + Ticket::LIFE_S,
             catalog: None,
+            has_folder: false,
             calendars: Calendars::default(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),

@@ -24,6 +24,8 @@ const SLOW_RENEWAL: TimeDelta = TimeDelta::secs(Ticket::LIFE_S as f64 / 10.0);
 const QUICK_RENEWAL: TimeDelta = TimeDelta::ms(500);
 /// A viewer whose ticket is no older than this has not been away. No lock keeps out one who has left so lately.
 const MAX_ABSENCE: TimeDelta = TimeDelta::ms(5000);
+/// The most by which the wall clocks of relays that work together differ: the life of their tokens.
+const MAX_SKEW_MS: u64 = 600_000;
 
 /// Says when to try again. The time is random, so that a crowd spreads out.
 pub(super) fn for_now(refusal: Refusal, cx: &mut Context<'_>) -> Refusal {
@@ -141,14 +143,28 @@ impl Credentials {
     }
 
     /// Whether it returns to a `take` that was under way before the call was ended and opened for this `run`.
-    /// A relay may issue a ticket before it knows the run, so the ticket's date must show that too.
+    /// A relay may issue a ticket before it knows the run, so unless the take is tied to one, dates must show that.
     pub fn missed_end(&self, take: TakeId, run: Run) -> bool {
         let is_earlier = |(resumed, expiry_s): (TakeId, u64)| {
             resumed == take && expiry_s < run.opened_ms() / 1000 + Ticket::LIFE_S
         };
-        self.run.opened_ms() < run.opened_ms()
+        let is_dated = self.run.opened_ms() < run.opened_ms()
             && run.follows(take)
-            && self.resumes.is_some_and(is_earlier)
+            && self.resumes.is_some_and(is_earlier);
+        is_dated || self.tied_ms(take).is_some_and(|it| it < run.opened_ms())
+    }
+
+    /// Notes that a camera's `take` has begun before any opening that follows this `run`.
+    pub fn tie(&mut self, take: TakeId, run: Run, cx: &Context<'_>) {
+        // An old opening that was lost with a folder or the catalog may yet come back.
+        let long_ago_ms = cx.shard.config.authority.calendar_ms().saturating_sub(MAX_SKEW_MS);
+        self.terms.tied = Some((take, run.opened_ms().max(long_ago_ms)));
+        self.renew_at = cx.now;
+    }
+
+    /// The date after which every opening is known to follow the start of a take.
+    pub fn tied_ms(&self, take: TakeId) -> Option<u64> {
+        self.terms.tied.filter(|&(tied, _)| tied == take).map(|(_, ms)| ms)
     }
 
     /// When its bearer has been in the call while that was recorded.

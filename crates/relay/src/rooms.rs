@@ -113,6 +113,17 @@ impl Shard {
             .collect()
     }
 
+    /// Notes what the relay's folder holds of each call. Without a catalog, a shard that has ever been
+    /// told that confirms only decisions that are saved.
+    pub fn note_saved<'a>(&mut self, saved: impl Fn(&CallName) -> Option<&'a Decisions>) {
+        self.state.has_folder = true;
+        if self.state.catalog.is_none() {
+            for (call, router) in &mut self.calls.routers {
+                saved(call).into_iter().for_each(|saved| router.keeper.note_saved(saved));
+            }
+        }
+    }
+
     /// For how long what [lasts](Decisions::lasting) of saved decisions is needed. None is for good.
     pub fn lasting_memory(&self) -> Option<TimeDelta> {
         self.calls.lasting_memory
@@ -129,7 +140,8 @@ impl Shard {
         // The call may have run on until they were due to be saved again.
         let age = (age - params().save_interval).max(TimeDelta::ZERO);
         if self.state.routers(call) {
-            self.calls.remember(call.clone(), Memory { decisions, ..Memory::default() }, now - age);
+            let memory = Memory { decisions, is_saved: true, ..Memory::default() };
+            self.calls.remember(call.clone(), memory, now - age);
         }
     }
 

@@ -77,9 +77,23 @@ pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<D
     Ok(rooms)
 }
 
-/// The same for one call. Returns when its room was last opened.
+/// The same for one call.
+pub async fn read_one(directory: &Directory, name: &CallName) -> io::Result<Decisions> {
+    Ok(read(directory, std::slice::from_ref(name)).await?.remove(0))
+}
+
+/// Brings a call's record into line, and returns when its room was last opened.
 pub async fn reconcile(directory: &Directory, name: &CallName) -> io::Result<u64> {
-    Ok(read(directory, std::slice::from_ref(name)).await?[0].run().opened_ms())
+    Ok(read_one(directory, name).await?.run().opened_ms())
+}
+
+/// Gives a call a closure, unless it has been opened again since `opened_ms`. Its room is then not ended either.
+pub fn close(call: &mut Call, asker: ClosedBy, opened_ms: u64) {
+    if call.opened_ms <= opened_ms {
+        let by = call.closed_by().map_or(asker, |it| it.max(asker));
+        call.closure =
+            Some(Closure { by, opened_ms, ..call.closure.unwrap_or(Closure::new(by, 0)) });
+    }
 }
 
 /// Lifts a call's closure. The next camera begins another recording.
@@ -130,6 +144,16 @@ mod tests {
         for (at_ms, by) in [(5, ClosedBy::Guide), (5, ClosedBy::Guide), (6, ClosedBy::Owner)] {
             call.closure = closure(&call, &ended_at(at_ms));
             assert_eq!(call.closed_by(), Some(by));
+        }
+    }
+
+    #[test]
+    fn a_close_that_an_opening_has_overtaken_leaves_the_record_as_open_as_the_room() {
+        let mut call = Call::default();
+        open(&mut call, 100, 100);
+        for (read_ms, by) in [(0, None), (100, Some(ClosedBy::Owner))] {
+            close(&mut call, ClosedBy::Owner, read_ms);
+            assert_eq!(call.closed_by(), by);
         }
     }
 

@@ -144,16 +144,18 @@ fn start_ingest(
     relays: &Relays,
 ) -> std::io::Result<Arc<Ingest>> {
     let unknown = || CallTerms { is_open: false, ..CallTerms::default() };
+    let known = directory.clone();
     let ingest = Ingest::start(panorelay_ingest::Config {
         listen: config.listen,
         ports: config.ingest_ports,
         identity: identity.clone(),
         keys: cluster.keys.clone(),
-        terms: Box::new(move |call| directory.terms(call).unwrap_or_else(unknown)),
+        terms: Box::new(move |call| known.terms(call).unwrap_or_else(unknown)),
         entries: relays.entries(),
         trust: cluster.trust.clone(),
         tiling: config.tiling,
         saving: config.saving.clone(),
-    });
-    ingest.map(Arc::new)
+    })?;
+    directory.share_handshakes(&ingest);
+    Ok(Arc::new(ingest))
 }

@@ -3,11 +3,13 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Instant;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use panorelay_node::clock;
+use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 use srt_protocol::packet::{
     ControlPacket, ControlTypes, CoreRejectReason, HandshakeControlInfo, HandshakeVsInfo, HsV5Info,
@@ -18,6 +20,7 @@ use srt_protocol::protocol::pending_connection::listen::Listen;
 use srt_protocol::protocol::pending_connection::{AccessControlResponse, ConnectionResult};
 use srt_protocol::settings::ConnInitSettings;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 use super::encryption::Decryptor;
 use super::receiver::Receiver;
@@ -32,6 +35,12 @@ use crate::registry::{Protocol, Refusal, Registry};
 /// How many encrypted handshakes are remembered. SRT has no challenge, so one that was overheard could
 /// be sent again, and would put its camera out.
 const REMEMBERED_SALTS: usize = 16_384;
+/// How long a camera waits to hear whether another ingest has seen its handshake. Callers give up after 3 s.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Tells the cluster of the salt in a call's handshake, and answers whether that is new.
+pub type ClaimHandshake =
+    Box<dyn Fn(CallName, Vec<u8>) -> Pin<Box<dyn Future<Output = bool> + Send>> + Send + Sync>;
 
 /// An admitted camera's connection.
 pub struct Admitted {
@@ -44,11 +53,12 @@ pub struct Admitted {
 pub struct Handshakes {
     registry: Arc<Registry>,
     salts: Mutex<VecDeque<Vec<u8>>>,
+    pub claim: OnceLock<ClaimHandshake>,
 }
 
 impl Handshakes {
     pub fn new(registry: Arc<Registry>) -> Self {
-        Self { registry, salts: Mutex::default() }
+        Self { registry, salts: Mutex::default(), claim: OnceLock::new() }
     }
 
     /// The answer for a caller whose socket ID at this end is `id`, and the connection unless it is refused.
@@ -150,13 +160,30 @@ impl Handshakes {
         });
         let unlocked = unlocked
             .ok_or("the passphrase is wrong: it is the last three groups of the stream key")?;
-        let mut salts = self.salts.lock();
-        if salts.contains(&material.salt) {
+        if !self.is_new_here(&material.salt) || self.is_known_elsewhere(&unlocked.0, &material.salt)
+        {
             return Err("its handshake is a copy of an earlier one");
         }
-        salts.push_front(material.salt.clone());
-        salts.truncate(REMEMBERED_SALTS);
         Ok(unlocked)
+    }
+
+    fn is_new_here(&self, salt: &[u8]) -> bool {
+        let mut salts = self.salts.lock();
+        let is_new = salts.iter().all(|it| it != salt);
+        if is_new {
+            salts.push_front(salt.into());
+            salts.truncate(REMEMBERED_SALTS);
+        }
+        is_new
+    }
+
+    fn is_known_elsewhere(&self, key: &str, salt: &[u8]) -> bool {
+        let (Some(claim), Ok(admission)) = (self.claim.get(), self.registry.check_key(key)) else {
+            return false;
+        };
+        // A claim that is late is still made.
+        let claim = tokio::spawn(claim(admission.key.call, salt.into()));
+        matches!(Handle::current().block_on(timeout(CLAIM_TIMEOUT, claim)), Ok(Ok(false)))
     }
 }
 

@@ -27,8 +27,8 @@ use tokio::time::sleep_until;
 
 use self::cookies::{Arrival, Cookies};
 use self::encryption::Opened;
-use self::handshake::{Admitted, Handshakes};
-use crate::registry::Registry;
+use self::handshake::Admitted;
+pub use self::handshake::{ClaimHandshake, Handshakes};
 
 /// Packets that may wait for one peer's task: a large keyframe. SRT retransmits what is dropped.
 const MAX_QUEUED_PACKETS: usize = 2048;
@@ -44,10 +44,9 @@ pub fn prepare(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
     socket.try_into()
 }
 
-pub async fn listen(socket: UdpSocket, registry: Arc<Registry>, room: Room) {
+pub async fn listen(socket: UdpSocket, handshakes: Arc<Handshakes>, room: Room) {
     let (socket, mut buffer, cookies) = (Arc::new(socket), [0; 1500], Cookies::new(Instant::now()));
     let (mut peers, mut tasks) = (HashMap::<_, mpsc::Sender<Bytes>>::new(), JoinSet::new());
-    let handshakes = Arc::new(Handshakes::new(registry));
     loop {
         let (len, address) = tokio::select! {
             Some(_) = tasks.join_next() => {

@@ -8,6 +8,7 @@ use srt_protocol::settings::{DataEncryption, KeySettings, KeySize, StreamEncrypt
 use super::receiver::Receiver;
 use super::wire::{ACK, ACK_ACK, FLAG, HANDSHAKE, NAK, SHUTDOWN, packet, word};
 use super::*;
+use crate::registry::Registry;
 use crate::testing::registry;
 
 /// Only a test that fails waits this long.
@@ -17,6 +18,7 @@ const FIRST: u32 = 1000;
 struct Listener {
     address: SocketAddr,
     registry: Arc<Registry>,
+    handshakes: Arc<Handshakes>,
     key: String,
     runtime: Option<tokio::runtime::Runtime>,
 }
@@ -24,14 +26,18 @@ struct Listener {
 impl Listener {
     /// With one thread, and one place for a caller that has shown no key.
     fn start() -> Self {
-        let (registry, key) = registry();
+        Self::of(registry())
+    }
+
+    fn of((registry, key): (Arc<Registry>, String)) -> Self {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = socket.local_addr().unwrap();
         let socket = runtime.block_on(async { prepare(socket) }).unwrap();
-        runtime.spawn(listen(socket, registry.clone(), Room::new(1)));
-        Self { address, registry, key, runtime: Some(runtime) }
+        let handshakes = Arc::new(Handshakes::new(registry.clone()));
+        runtime.spawn(listen(socket, handshakes.clone(), Room::new(1)));
+        Self { address, registry, handshakes, key, runtime: Some(runtime) }
     }
 
     fn caller(&self) -> Caller {
@@ -271,22 +277,9 @@ fn what_waits_behind_a_gap_is_passed_on_when_the_connection_ends() {
 #[test]
 fn an_overheard_handshake_admits_nobody_and_plain_data_cannot_join_an_encrypted_stream() {
     let listener = Listener::start();
-    let (id, passphrase) = crate::StreamKey::split(&listener.key);
-    let (key_size, passphrase) = (KeySize::AES128, passphrase.to_owned().try_into().unwrap());
-    let keys = StreamEncryptionKeys::new_random(key_size);
-    let material = keys.wrap_with(&KeySettings { key_size, passphrase }).unwrap();
-    let connect = |caller: &Caller| {
-        let mut conclusion = caller.conclusion(7, caller.induction(7));
-        // The flag for key material, and then that: two keys for AES-CTR, and their salt.
-        conclusion[23] |= 2;
-        conclusion.extend(packet([3 << 16 | 18, 0x1220_2903, 0, 0x0200_0200, 0x0404]));
-        caller.send(&[&conclusion[..], &material.salt, &material.wrapped_keys].concat());
-        let answer = caller.next(HANDSHAKE);
-        word(&answer, 10).filter(|_| word(&answer, 9) == Some(u32::MAX))
-    };
-    let [camera, other] = [(); 2].map(|()| Caller { key: id.into(), ..listener.caller() });
-    let to = connect(&camera).expect("the camera is admitted");
-    assert_eq!(connect(&other), None);
+    let keys = StreamEncryptionKeys::new_random(KeySize::AES128);
+    let (camera, to) = connect_encrypted(&listener, &keys).expect("the camera is admitted");
+    assert!(connect_encrypted(&listener, &keys).is_none());
 
     camera.send(&data(FIRST, 0, to, u32::from_be_bytes(*b"fake")));
     let mut text = *b"real";
@@ -294,4 +287,50 @@ fn an_overheard_handshake_admits_nobody_and_plain_data_cannot_join_an_encrypted_
     camera.send(&packet([FIRST, 1 << 27, 0, to, u32::from_be_bytes(text)]));
     camera.send(&packet([SHUTDOWN, 0, 0, to, 0]));
     assert_eq!(listener.stream(), b"real");
+}
+
+/// A caller that has shown these keys, and the listener's socket ID, unless it is refused.
+fn connect_encrypted(listener: &Listener, keys: &StreamEncryptionKeys) -> Option<(Caller, u32)> {
+    let (id, passphrase) = crate::StreamKey::split(&listener.key);
+    let (key_size, passphrase) = (KeySize::AES128, passphrase.to_owned().try_into().unwrap());
+    let material = keys.wrap_with(&KeySettings { key_size, passphrase }).unwrap();
+    let caller = Caller { key: id.into(), ..listener.caller() };
+    let mut conclusion = caller.conclusion(7, caller.induction(7));
+    // The flag for key material, and then that: two keys for AES-CTR, and their salt.
+    conclusion[23] |= 2;
+    conclusion.extend(packet([3 << 16 | 18, 0x1220_2903, 0, 0x0200_0200, 0x0404]));
+    caller.send(&[&conclusion[..], &material.salt, &material.wrapped_keys].concat());
+    let answer = caller.next(HANDSHAKE);
+    Some((caller, word(&answer, 10).filter(|_| word(&answer, 9) == Some(u32::MAX))?))
+}
+
+/// Whether a handshake is taken again by another listener, if the cluster `answers` their claims.
+fn is_taken_twice(answers: bool) -> bool {
+    let first = Listener::start();
+    let second = Listener::of((first.registry.clone(), first.key.clone()));
+    let seen = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+    for listener in [&first, &second] {
+        let seen = seen.clone();
+        listener.handshakes.claim.get_or_init(|| {
+            Box::new(move |call, salt| match answers {
+                true => Box::pin(std::future::ready(seen.lock().insert((call, salt)))),
+                false => Box::pin(std::future::pending()),
+            })
+        });
+    }
+    let [overheard, fresh] = [(); 2].map(|()| StreamEncryptionKeys::new_random(KeySize::AES128));
+    assert!(connect_encrypted(&first, &overheard).is_some());
+    assert!(connect_encrypted(&second, &fresh).is_some());
+    connect_encrypted(&second, &overheard).is_some()
+}
+
+#[test]
+fn an_overheard_handshake_admits_nobody_at_another_ingest() {
+    assert!(!is_taken_twice(true));
+}
+
+#[test]
+#[should_panic(expected = "the copy was admitted")]
+fn known_issue_an_overheard_handshake_admits_nobody_while_the_catalog_is_silent() {
+    assert!(!is_taken_twice(false), "the copy was admitted");
 }

@@ -43,6 +43,7 @@ pub(super) fn routes() -> Router<Arc<Control>> {
         .route("/calls/{call}/seats", get(list_seats))
         .route("/calls/{call}/seats/{seat}/{ruling}", post(rule))
         .route("/calls/{call}/close/{by_guide}/{opened_ms}", post(close))
+        .route("/calls/{call}/reopen/{ended_ms}", post(reopen))
         .route("/calls/{call}/{order}", post(obey))
 }
 
@@ -82,6 +83,14 @@ async fn close(
     obey(relay, Path(Target { call, order }), headers).await
 }
 
+async fn reopen(
+    relay: State<Arc<Control>>,
+    Path((call, ended_ms)): Path<(CallName, u64)>,
+    headers: HeaderMap,
+) -> Result<Response, Stopping> {
+    obey(relay, Path(Target { call, order: Some(Order::Reopen { ended_ms }) }), headers).await
+}
+
 async fn obey(
     State(relay): State<Arc<Control>>,
     Path(Target { call, order }): Path<Target>,
@@ -91,7 +100,8 @@ async fn obey(
         return Ok(refusal);
     }
     let (deadline, mut state) = (Instant::now() + PATIENCE, relay.order(&call, order).await?);
-    while state.is_none_or(|it| it.pending && order.is_some()) && Instant::now() < deadline {
+    // To a router that has only just learnt of them, old decisions are pending too.
+    while state.is_none_or(|it| it.pending) && Instant::now() < deadline {
         sleep(ASK_EVERY).await;
         state = relay.order(&call, order.filter(|_| state.is_none())).await?.or(state);
     }

@@ -159,7 +159,9 @@ impl CallRouter {
                 AssignOutcome::Nobody(waiting.map(|newcomer| self.number_seat(newcomer, cx)))
             });
             return self.answer(&request, outcome, cx);
-        } else if request.is_local() && !self.awaits_blocks(&request, cx) {
+        } else if (request.is_local() || self.is_capped(&request, cx))
+            && !self.awaits_blocks(&request, cx)
+        {
             self.pass_on(number, &mut request, cx);
         }
         self.admissions.waiting.insert(number, request);
@@ -208,7 +210,9 @@ impl CallRouter {
         // Neither home sees the other's assignments until they are taken, so the second gives few.
         let hears_ingest = || ingest.is_some_and(|it| self.call.links.is_alive(cx.now, it));
         let is_early = request.is_local() && age < params().home_timeout;
-        let defers = (is_early || self.is_capped(request, cx)) && hears_ingest();
+        let is_capped = self.is_capped(request, cx);
+        let defers =
+            ((is_early || is_capped) && hears_ingest()) || (is_capped && self.may_miss_viewers(cx));
         let is_settled = self.is_settled(cx.now);
         // A home without the camera may have been replaced while it was cut off. One that is
         // partitioned soon will be, unless the camera finds none better.
@@ -235,20 +239,6 @@ impl CallRouter {
     pub(super) fn awaits_choices(&self, region: &str, cx: &Context<'_>) -> bool {
         let table = &self.admissions.load_table;
         table.choices() <= table.spread(region) && self.call.links.is_settling(cx.now)
-    }
-
-    /// Whether it asks to come into a call with a limit, which only one home can count towards.
-    fn is_capped(&self, request: &Request, cx: &Context<'_>) -> bool {
-        request.newcomer.is_some_and(|it| !it.is_guide)
-            && cx.shard.config.authority.max_viewers(&self.call.name).is_some()
-    }
-
-    /// Whether a newcomer would be one more than the call's owner allows.
-    fn is_over_cap(&self, request: &Request, cx: &Context<'_>) -> bool {
-        let Some(newcomer) = request.newcomer.filter(|it| !it.is_guide) else { return false };
-        let cap = cx.shard.config.authority.max_viewers(&self.call.name);
-        let left = cap.map(|cap| (cap as usize).saturating_sub(self.seats.ledger.in_blocks()));
-        left.is_some_and(|left| self.seats.ledger.has_others(newcomer.seat, left))
     }
 
     /// Whether another ingest may have given assignments that no load shows yet.
@@ -402,7 +392,7 @@ impl CallRouter {
             return;
         }
         let mut homes: Vec<_> = self.call.homes.iter().flat_map(|homes| homes.relays()).collect();
-        let has_ingest = homes.first().is_some_and(|&it| !self.call.links.is_missing(cx.now, it));
+        let has_ingest = homes.first().is_some_and(|&it| self.call.links.is_alive(cx.now, it));
         if has_ingest && self.is_capped(request, cx) {
             homes.truncate(1);
         }

@@ -72,7 +72,8 @@ impl CallRouter {
     fn reserve(&mut self, applicant: &Applicant, count: u32, cx: &mut Context<'_>) -> Vec<Block> {
         let (call, table) = (self.call.name.clone(), &self.admissions.load_table);
         let is_large = table.viewers() >= params().viewers_per_edge && table.choices() > 1;
-        let is_ready = is_large && !self.awaits_choices(&applicant.region, cx);
+        let is_ready =
+            is_large && !self.counts_apart(cx) && !self.awaits_choices(&applicant.region, cx);
         let Some(homes) = self.call.homes.clone().filter(|_| is_ready) else { return Vec::new() };
         let taken = self.seats.ledger.count() as u32;
         let cap = cx.shard.config.authority.max_viewers(&call);

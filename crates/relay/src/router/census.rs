@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::{Decisions, SeatSet};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Census, Message};
 
 use super::CallRouter;
@@ -31,10 +31,15 @@ impl CallRouter {
         });
         let has_camera = self.call.has_heard_camera_since(cx.now - params().absent_after, cx);
         let (digest, lock) = (self.keeper.decisions.digest(), self.keeper.decisions.lock());
-        Census { digest, has_camera, lock, held, knocking, knocks }
+        let is_unsaved = self.keeper.awaits_folder(cx);
+        Census { digest, has_camera, lock, held, knocking, knocks, is_unsaved, places: None }
     }
 
     pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {
+        if let Some(places) = census.places.take() {
+            self.on_places(&places, cx);
+        }
+        self.keeper.needs_census |= census.is_unsaved && self.keeper.is_pending();
         let latest = &mut self.censuses.latest;
         if let Some((last, _)) = latest.remove(&relay).filter(|_| census.held.is_none()) {
             (census.lock, census.held) = (last.lock, last.held);
@@ -61,18 +66,22 @@ impl CallRouter {
         }
     }
 
+    /// How often another relay is asked for all its seats.
+    pub(super) fn seats_interval(&self) -> TimeDelta {
+        params().census_interval * (1 + self.room.everyone.audience / SEATS_PER_INTERVAL).into()
+    }
+
     /// Keeps the guides here up to date.
     pub(super) fn tend_census(&mut self, cx: &mut Context<'_>) {
         self.name_seats(cx);
         let Censuses { naming, asked_at, seats_asked_at, .. } = &self.censuses;
-        let is_time = |last: Option<Time>, intervals: u32| {
+        let is_time = |last: Option<Time>, interval: TimeDelta| {
             naming.as_ref().is_some_and(|naming| naming.is_own)
-                || last.is_none_or(|at| cx.now - at >= params().census_interval * intervals.into())
+                || last.is_none_or(|at| cx.now - at >= interval)
         };
-        let is_due = is_time(*asked_at, 1);
-        let with_seats =
-            is_time(*seats_asked_at, 1 + self.room.everyone.audience / SEATS_PER_INTERVAL);
-        if !self.keeper.is_directed(&self.call, cx.now) || !(is_due || self.keeper.have_changed) {
+        let is_due = is_time(*asked_at, params().census_interval);
+        let with_seats = is_time(*seats_asked_at, self.seats_interval());
+        if !self.keeper.is_directed(&self.call, cx.now) || !(is_due || self.keeper.needs_census) {
             return;
         }
         self.censuses.asked_at = is_due.then_some(cx.now).or(self.censuses.asked_at);
@@ -93,7 +102,7 @@ impl CallRouter {
     }
 
     fn ask_for_census(&mut self, with_seats: bool, cx: &mut Context<'_>) {
-        self.keeper.have_changed = false;
+        self.keeper.needs_census = false;
         if with_seats {
             (self.censuses.asked_at, self.censuses.seats_asked_at) = (Some(cx.now), Some(cx.now));
         }

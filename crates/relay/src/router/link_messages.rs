@@ -2,7 +2,7 @@
 
 use panorelay_proto::access::Right;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::wire::{Message, Refusal};
+use panorelay_proto::wire::{Census, Message, Refusal};
 
 use super::CallRouter;
 use super::links::Distance;
@@ -81,7 +81,9 @@ impl CallRouter {
             }),
             Message::Refused(_) => cx.close(conn),
             Message::AskCensus { with_seats } => {
-                let census = self.own_census(with_seats, cx);
+                let asks = link.relay;
+                let places = self.places_for(asks, cx);
+                let census = Census { places, ..self.own_census(with_seats, cx) };
                 cx.net.send(conn, Message::Census(Box::new(census)));
             }
             Message::Census(census) => {

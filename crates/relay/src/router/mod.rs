@@ -14,6 +14,7 @@ mod admissions;
 mod blocks;
 mod call;
 mod cameras;
+mod cap;
 mod census;
 mod census_state;
 mod decisions;

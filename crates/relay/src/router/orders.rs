@@ -25,7 +25,7 @@ impl CallRouter {
         self.on_own_decisions(&news, cx);
         self.tend_decisions(cx);
         let (locked, ended) = (self.keeper.decisions.is_locked(), self.keeper.decisions.is_ended());
-        Some(CallState { locked, ended, pending: self.keeper.is_pending(), saturated })
+        Some(CallState { locked, ended, pending: self.keeper.leaves_owner_waiting(), saturated })
     }
 
     /// Takes in decisions that have been made at this relay, or that a viewer's ticket has brought.

@@ -13,10 +13,21 @@ use crate::seats::ledger::Ledger;
 /// A seat, and the shard that has it.
 pub(super) type SeatKey = (ParticipantId, usize);
 
+/// How a home of a call with a limit stands with the other.
+#[derive(Default)]
+pub(super) struct Count {
+    pub asked_at: Option<Time>,
+    /// The most places that have been taken since the other last answered, but for those that were `given`.
+    pub taken: usize,
+    /// The seats that this home has given since then.
+    pub given: BTreeSet<ParticipantId>,
+}
+
 /// The seats of this relay and, at a home, of the whole call.
 #[derive(Default)]
 pub(super) struct Seats {
     pub ledger: Ledger,
+    pub count: Count,
     /// What the shards of this relay last said.
     pub own: BTreeMap<SeatKey, SeatChange>,
     /// For each link on which those are reported, the ones that it has yet to be told of.

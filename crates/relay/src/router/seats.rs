@@ -42,6 +42,8 @@ impl CallRouter {
     pub(super) fn give_seat(&mut self, newcomer: Newcomer, cx: &mut Context<'_>) -> ParticipantId {
         let seat = self.number_seat(newcomer, cx);
         self.seats.ledger.issue(cx.now, seat, newcomer.passes_lock);
+        let cap = cx.shard.config.authority.max_viewers(&self.call.name);
+        self.seats.count.given.extend(cap.map(|_| seat));
         seat
     }
 
@@ -126,6 +128,7 @@ impl CallRouter {
         }
         self.report_issued_seats(cx);
         self.seats.ledger.expire_reporters(cx.now, |conn| self.call.links.open.contains_key(&conn));
+        self.tend_cap(cx);
         self.report_seats(cx);
         self.review_seats(cx);
     }

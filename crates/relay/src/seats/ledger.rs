@@ -38,6 +38,8 @@ struct Record {
     /// Until when a lock would name it, and until when it has a lease. Never, while that is not running out.
     held_until: Time,
     leased_until: Time,
+    /// Until when it has a place on the other home's word alone.
+    vouched_until: Time,
     /// Since when two shards that are heard have both been feeding it.
     doubled_since: Option<Time>,
     passes_lock: bool,
@@ -55,6 +57,7 @@ impl Record {
             holders,
             held_until,
             leased_until,
+            vouched_until: now,
             doubled_since: None,
             passes_lock: false,
             is_admitted: false,
@@ -69,6 +72,11 @@ impl Record {
 
     fn is_present(&self) -> bool {
         self.has(&PRESENT)
+    }
+
+    /// Whether a relay that is heard has its viewer.
+    fn is_seen(&self, setting: &Setting<'_>) -> bool {
+        self.holders.iter().any(|it| PRESENT.contains(&it.usage) && (setting.is_heard)(it.reporter))
     }
 }
 
@@ -208,7 +216,8 @@ impl Ledger {
         record.doubled_since = (feeds.count() > 1).then(since);
         let has_lease =
             now < record.leased_until && record.doubled_since.is_none_or(|at| now - at < overlap);
-        let needs_place = now < record.leased_until || (record.is_admitted && record.is_present());
+        let kept_until = record.leased_until.max(record.vouched_until);
+        let needs_place = now < kept_until || (record.is_admitted && record.is_present());
         // A guide comes on top of the limit, so its place is not one that an absent viewer has left.
         let taken = self.places.len() - self.guides.len();
         if !needs_place {
@@ -231,10 +240,7 @@ impl Ledger {
         }
         // The name of a seat that a guide may look for is kept.
         let is_wanted = || decisions.is_ruled_on(id) || decisions.entry(id, false) == Entry::Named;
-        if record.holders.is_empty()
-            && now >= record.held_until.max(record.leased_until)
-            && !is_wanted()
-        {
+        if record.holders.is_empty() && now >= record.held_until.max(kept_until) && !is_wanted() {
             self.records.remove(&id);
         }
     }
@@ -244,9 +250,32 @@ impl Ledger {
         self.records.len() + self.in_blocks()
     }
 
-    /// Whether at least so many seats other than this one have a lease, or are in the call without one.
-    pub fn has_others(&self, seat: ParticipantId, count: usize) -> bool {
-        self.places.len() - usize::from(self.places.contains(&seat)) >= count
+    /// How many seats count towards the call's limit, with those that are reserved.
+    pub fn taken(&self) -> usize {
+        self.places.len() + self.in_blocks()
+    }
+
+    /// Whether a seat has a lease, or is in the call without one.
+    pub fn has_place(&self, seat: ParticipantId) -> bool {
+        self.places.contains(&seat)
+    }
+
+    /// The seats with a place whose viewers are at relays that it hears.
+    pub fn places_in_use(&self, setting: &Setting<'_>) -> SeatSet {
+        let seen = self.records.iter().filter(|(_, record)| record.is_seen(setting));
+        seen.map(|(&id, _)| id).filter(|&id| self.has_place(id)).collect()
+    }
+
+    /// Counts these seats `until` then, although their relays may not reach this one.
+    pub fn vouch_for(&mut self, seats: &SeatSet, until: Time, setting: &Setting<'_>) {
+        for id in seats.iter().take(MAX_SEARCHED) {
+            let record = self.records.entry(id).or_insert_with(|| Record::new(setting.now));
+            if !record.is_seen(setting) {
+                record.vouched_until = until;
+                self.due.insert((until, id));
+                self.review(id, setting);
+            }
+        }
     }
 
     /// The seats that a lock would have to name now.

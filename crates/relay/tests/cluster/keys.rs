@@ -17,6 +17,8 @@ use crate::world::TOKEN;
 /// second word "guide" or "speaker" gives that role.
 #[derive(Default)]
 pub struct Keys {
+    /// Whether no token is needed either, as without keys.
+    pub is_open: AtomicBool,
     pub expired: AtomicBool,
     /// Those that have expired before the rest.
     pub expired_tokens: Mutex<Vec<String>>,
@@ -102,6 +104,7 @@ impl Keys {
 impl Authority for Keys {
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
         let good = match right {
+            _ if self.is_open.load(Ordering::Relaxed) => true,
             Right::Peer => token.starts_with("peer"),
             _ if self.expired_tokens.lock().unwrap().iter().any(|it| it == token) => false,
             _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),

@@ -371,15 +371,3 @@ fn a_guide_can_go_back_in_the_last_take_only_until_the_call_is_ended_and_opened(
         assert_eq!((guide.refusal(&world), lookups == 0), (None, is_reopened));
     }
 }
-
-#[test]
-#[should_panic(expected = "the closed visit goes on")]
-fn known_issue_a_camera_with_a_fast_clock_does_not_outlast_a_close() {
-    let (mut world, take) = (World::new(2, 1000.0).with_catalog(), 3_600_000);
-    let ticket = publish(&mut world, TOKEN, None, take).ticket(&world);
-    world.keys.calendar_s.store(60, Ordering::Relaxed);
-    restart(&mut world, &[0, 1]);
-    [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
-    let refusal = publish(&mut world, TOKEN, ticket, take).refusal(&world);
-    assert_eq!(refusal, Some(Reason::Ended), "the closed visit goes on");
-}

@@ -368,3 +368,15 @@ fn tickets_that_were_collected_one_by_one_start_no_more_feeds_than_a_relay_can_c
         assert!(gap.as_ms() <= 500.0, "{gap:?}");
     }
 }
+
+/// Its token and its ticket are those of an honest viewer, whom the three steps must keep.
+#[test]
+#[should_panic(expected = "the thief stays in")]
+fn known_issue_a_thief_is_put_out_when_its_key_is_retired_in_three_steps() {
+    let mut world = running(2, 1000.0, 0);
+    let (address, ticket) = (door(&world, 0), admitted(&mut world, "good for thief"));
+    let thief = Puppet::join(&mut world, address, "good for thief", ticket);
+    thief.watch(&mut world, 1000);
+    replace_key(&mut world);
+    assert!(thief.refusal(&world).is_some(), "the thief stays in");
+}

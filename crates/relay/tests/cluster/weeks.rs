@@ -182,13 +182,16 @@ fn the_owners_word_holds_for_weeks_in_the_relays_folders() {
 }
 
 #[test]
-#[should_panic(expected = "ended: false")]
-fn known_issue_without_a_catalog_a_call_that_has_just_been_opened_admits() {
+fn without_a_catalog_a_call_that_has_just_been_opened_admits() {
     play(7, World::new(RELAYS, 1000.0));
 }
 
 #[test]
-#[should_panic(expected = "ended: true")]
-fn known_issue_without_a_catalog_an_end_outlasts_a_restart_of_all_relays_just_after_it() {
+fn without_a_catalog_an_end_outlasts_a_restart_of_all_relays_just_after_it() {
     play(13, World::new(RELAYS, 1000.0));
+}
+
+#[test]
+fn without_a_catalog_a_removal_lapses_although_several_relays_have_just_had_orders() {
+    [39, 127].into_iter().for_each(|seed| play(seed, World::new(RELAYS, 1000.0)));
 }

@@ -234,6 +234,8 @@ pub struct World {
     pub island: Vec<RelayId>,
     /// The decisions that each relay has saved and when, if relays have disks.
     pub disks: Option<BTreeMap<RelayId, Disk>>,
+    /// The relays whose disks take nothing more.
+    pub full_disks: Vec<RelayId>,
 }
 
 /// What a relay's monotonic clock reads.
@@ -284,6 +286,7 @@ impl World {
             deserted,
             island,
             disks,
+            full_disks: Vec::new(),
         };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
@@ -604,7 +607,11 @@ impl World {
                 }
                 if let Some(disks) = &mut self.disks {
                     let saved = shard.take_decisions(now).into_iter();
-                    disks.entry(*id).or_default().extend(saved.map(|(call, it)| (call, (it, now))));
+                    let disk = disks.entry(*id).or_default();
+                    if !self.full_disks.contains(id) {
+                        disk.extend(saved.map(|(call, it)| (call, (it, now))));
+                    }
+                    shard.note_saved(|call| disk.get(call).map(|(saved, _)| &**saved));
                 }
                 let (bucket, sent_bytes) = self.wires.egress.get_mut(&index).expect("it has one");
                 shard.sync_egress(now, *sent_bytes, bucket);

@@ -93,7 +93,7 @@ pub struct Target {
     pub site: Arc<Site>,
     pub name: CallName,
     /// The record when the request came.
-    call: Arc<Call>,
+    pub call: Arc<Call>,
     pub asker: ClosedBy,
     request: Option<String>,
 }

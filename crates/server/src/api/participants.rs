@@ -14,6 +14,8 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure, check_limit, check_range, invalid};
 use super::owner::{IdempotencyKey, Named, Target};
+use super::shares::revoke_shares;
+use crate::call::Call;
 use crate::site::Site;
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
@@ -199,9 +201,12 @@ async fn revoke(target: Target, Json(Revocation { viewer, token }): Json<Revocat
             target.commit(|call| _ = call.rules.revoked_viewers.insert(viewer.clone())).await
         }
         (None, Some(token)) if claimed_call(&token).as_ref() == Some(&target.name) => {
-            target
-                .commit(|call| call.rules.withdraw(signed_part(&token), Withdrawal::Revoked))
-                .await
+            let token = signed_part(&token);
+            let revoke = |call: &mut Call| {
+                revoke_shares(call, |share| share.token == token);
+                call.rules.withdraw(token, Withdrawal::Revoked);
+            };
+            target.commit(revoke).await
         }
         (None, Some(_)) => Err(invalid("token is not a whole token for this call alone")),
         _ => Err(invalid("give either viewer or token")),

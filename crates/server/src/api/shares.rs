@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::Path;
 use axum::http::StatusCode;
 use panorelay_node::keys::signed_part;
-use panorelay_proto::access::{Authority, Withdrawal};
+use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::MAX_RULED;
 use panorelay_proto::unit::TakeId;
@@ -100,7 +100,11 @@ impl ReplayLinks {
         let (call, now_s) = (site.directory.any_cached(name), site.keys.calendar_s());
         let shares = call.iter().flat_map(|call| &call.shares);
         let is_own = |it: &Share| it.recording == id || recording.takes.contains(&it.recording);
-        let shares = shares.filter(|it| is_own(it) && it.expires_s > now_s);
+        // The key file can revoke one too.
+        let holds = |it: &Share| {
+            site.keys.withdrawal(&site.keys.complete(&it.token), name, Right::Replay).is_none()
+        };
+        let shares = shares.filter(|it| is_own(it) && it.expires_s > now_s && holds(it));
         let token = site.keys.issue_share(name, id, recording.ranks(), now_s + WATCH_LIFE_S);
         Self {
             watch_link: link(site, name, id, &token),
@@ -169,6 +173,14 @@ fn add(call: &mut Call, share: &Share, now_s: u64) -> Answer<()> {
     Ok(())
 }
 
+/// Revokes some of a call's links, which makes room for others.
+pub(super) fn revoke_shares(call: &mut Call, is_meant: impl Fn(&Share) -> bool) {
+    for revoked in call.shares.extract_if(.., |it| is_meant(it)) {
+        call.rules.withdraw(&revoked.token, Withdrawal::Revoked);
+        call.revoked_shares.insert(revoked.id);
+    }
+}
+
 /// Revokes a link. Whoever plays the recording by it is stopped.
 #[utoipa::path(delete, path = "/api/recordings/{name}/{id}/shares/{share}",
     params(RecordingPath, SharePath), responses((status = NO_CONTENT), Failure))]
@@ -180,10 +192,7 @@ async fn revoke_share(
 ) -> Answer {
     owner.check(&name)?;
     let revoke = |call: &mut Call| -> Answer<()> {
-        for revoked in call.shares.extract_if(.., |it| it.id == share) {
-            call.rules.withdraw(&revoked.token, Withdrawal::Revoked);
-            call.revoked_shares.insert(revoked.id);
-        }
+        revoke_shares(call, |it| it.id == share);
         call.revoked_shares.contains(&share).then_some(()).ok_or(not_found("there is no such link"))
     };
     site.directory.update_or_add(&name, revoke).await?;

@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure};
 use super::owner::{Guided, IdempotencyKey, Named, Target};
-use crate::call::{Call, ClosedBy, Closure};
+use crate::call::{Call, ClosedBy};
 use crate::rooms;
 use crate::site::Site;
 
@@ -59,12 +59,7 @@ async fn close_call(target: Target) -> Answer {
 async fn refuse_cameras(target: &Target, opened_ms: u64) -> io::Result<()> {
     let close = |call: &mut Call| {
         if !target.has_changed(call) {
-            let by = call.closed_by().map_or(target.asker, |it| it.max(target.asker));
-            call.closure = Some(Closure {
-                by,
-                opened_ms: opened_ms.max(call.opened_ms),
-                ..call.closure.unwrap_or(Closure::new(by, 0))
-            });
+            rooms::close(call, target.asker, opened_ms.max(target.call.opened_ms));
         }
         Ok(())
     };
@@ -76,14 +71,25 @@ async fn refuse_cameras(target: &Target, opened_ms: u64) -> io::Result<()> {
     responses((status = NO_CONTENT), Failure))]
 async fn open_call(target: Target) -> Answer {
     let Target { site, name, asker, .. } = &target;
-    rooms::reconcile(&site.directory, name).await?;
+    let before = rooms::read_one(&site.directory, name).await?;
     if site.directory.cached(name).and_then(|call| call.closed_by()) > Some(*asker) {
         let why = "the owner has ended the call, and only the owner can open it again";
         return Err(Failure(StatusCode::FORBIDDEN, why.into()));
     }
-    target.order(Order::Open).await?;
-    let opened_ms = rooms::reconcile(&site.directory, name).await?;
-    target.commit(|call| rooms::open(call, opened_ms, site.keys.calendar_ms())).await
+    if target.is_retry() {
+        return Ok(StatusCode::NO_CONTENT);
+    }
+    target.order(Order::Reopen { ended_ms: before.ended_ms().unwrap_or_default() }).await?;
+    let room = rooms::read_one(&site.directory, name).await?;
+    let opened_ms = room.run().opened_ms();
+    if room.is_ended() && opened_ms == before.run().opened_ms() {
+        return Err(io::Error::other("the call was closed while it was being opened").into());
+    }
+    let status =
+        target.commit(|call| rooms::open(call, opened_ms, site.keys.calendar_ms())).await?;
+    // That may have lifted the closure of a later end.
+    rooms::reconcile(&site.directory, name).await?;
+    Ok(status)
 }
 
 /// Has newcomers knock, unless their token names them or is a guide's.

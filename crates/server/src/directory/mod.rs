@@ -10,11 +10,13 @@
 //! | `call-log/reports/RELAY` | The last epoch in which that relay has given the catalog its calls |
 //! | `call-log/relays` | Some relays that an ingest can ask while the catalog is out of its reach |
 //! | `call-log/whole` | The last epoch in which all relays have |
+//! | `handshakes/NAME` | Digests of the last encrypted SRT handshakes of its cameras |
 
 mod changes;
 mod earlier;
 mod file;
 mod follow;
+mod handshakes;
 mod lost_rooms;
 mod merge;
 pub(crate) mod peers;

@@ -6,17 +6,20 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use panorelay_node::http::Client;
-use panorelay_node::keys::READ_EVERY;
+use panorelay_node::keys::{PEER_TOKEN_LIFE, READ_EVERY};
+use panorelay_node::recording::find_members;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Directory;
@@ -103,6 +106,22 @@ impl Directory {
         loop {
             let entry = stored::get(&self.store, RELAYS).await;
             if let Ok(Some(relays)) = entry.and_then(|it| stored::value(it.as_ref())) {
+                self.changes.lock().relays = relays;
+            }
+            sleep(TIMEOUT).await;
+        }
+    }
+
+    /// Takes that list from the relays that an ingest publishes to, until it has first reached the catalog.
+    pub async fn ask_entries(self: Arc<Self>, entries: Vec<SocketAddr>, trust: Trust) {
+        while self.changes.lock().level_at.is_none() {
+            let token = self.keys.issue(None, &[Right::Read], PEER_TOKEN_LIFE);
+            let (entries, trust, (answer, answered)) =
+                (entries.clone(), trust.clone(), oneshot::channel());
+            // A runtime that stops would wait for a blocking task of its own.
+            std::thread::spawn(move || answer.send(find_members(entries, token, trust)).ok());
+            // Calls report relays that are out of reach.
+            if let Ok(Ok(relays)) = answered.await {
                 self.changes.lock().relays = relays;
             }
             sleep(TIMEOUT).await;

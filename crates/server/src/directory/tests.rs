@@ -204,3 +204,13 @@ fn a_node_has_a_copy_of_the_calls_once_it_has_read_the_catalog_even_if_there_are
     }
     assert!(catalog.node(Some(path)).keys.kept_decisions(&name).is_some());
 }
+
+#[test]
+fn a_handshake_is_new_to_only_one_of_the_ingests_that_see_it() {
+    let (catalog, call) = (Catalog::new(), "site".parse().unwrap());
+    let nodes = [catalog.node(None), catalog.node(None)];
+    let claims =
+        [b"a", b"b", b"c"].map(|salt| nodes.each_ref().map(|it| it.claim_handshake(&call, salt)));
+    let are_new = run(futures_util::future::try_join_all(claims.into_iter().flatten()));
+    assert!(are_new.chunks(2).all(|pair| pair[0] != pair[1]), "{are_new:?}");
+}

@@ -109,8 +109,17 @@ mod tests {
         let [named, waiting, has_arrived, outlasts_link] = [true; 4];
         // Only a guide has the rulings, which take more room than the stays that it lacks.
         let stays = Default::default();
-        let terms =
-            Terms { role, named, waiting, has_arrived, outlasts_link, take, stays, decisions };
+        let terms = Terms {
+            role,
+            named,
+            waiting,
+            has_arrived,
+            outlasts_link,
+            take,
+            tied: None,
+            stays,
+            decisions,
+        };
         let mut hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
         hello.newcomer =
             Some(Box::new(Presence { name: "🙂".repeat(32), ..Presence::default() }));

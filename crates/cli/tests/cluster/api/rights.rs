@@ -160,3 +160,47 @@ fn a_viewer_is_revoked_although_the_camera_and_a_home_are_dead() {
     let hello = panorelay_proto::wire::Hello::new(&"site".parse().unwrap(), &eve);
     assert!(crate::decisions::is_denied(&service.cluster.members()[home], &hello));
 }
+
+#[test]
+fn a_share_link_whose_token_is_revoked_is_not_listed() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    assert!(service.publish("site", "--record --duration-s 1").succeeds());
+    let listed = || service.ask(0, "GET recordings", NONE)["recordings"][0].clone();
+    let request = format!("POST recordings/site/{}/shares", listed()["id"]);
+    let [kept, revoked] = [(); 2].map(|()| service.ask(0, &request, NONE));
+    service.ask(0, "POST calls/site/revoke", json!({ "token": revoked["token"] }));
+    assert_eq!(each(&listed()["shares"], "id"), [kept["id"].clone()]);
+}
+
+#[test]
+fn a_new_ingest_that_cannot_reach_the_catalog_takes_only_the_calls_present_key() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let keys = service.cluster.plan().keys_file().unwrap();
+    let replaced =
+        Process::start(&format!("token --stream-key --call site --keys {}", keys.display())).line();
+    let call = service.ask(0, "POST calls/site/replace-key", NONE);
+    (0..3).for_each(|relay| _ = service.ask(relay, "GET calls/site", NONE));
+    service.etcd.signal(Signal::KILL);
+    let ingest = service.ingest_with("spool", "--cores 2");
+    let said = complaint(camera(PATTERN, &ingest.url("rtmp", &replaced)));
+    assert!(ingest.status()["refusals"]["key"] == 1, "{said}");
+    assert_eq!(ingest.status()["calls"]["site"]["frames"].as_u64().unwrap_or(0), 0);
+    let _pushing = camera(PATTERN, &ingest.url("rtmp", text(&call["stream_key"])));
+    eventually("the camera is in", || ingest.status()["calls"]["site"]["state"] == "live");
+}
+
+#[test]
+fn a_relay_that_has_just_found_a_call_does_not_call_its_confirmed_lock_pending() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    service.ask(0, "POST calls/site/lock", NONE);
+    for relay in 0..3 {
+        let http = service.cluster.http(relay);
+        let line =
+            Process::start(&format!("call site --http {http} --token={}", service.token)).line();
+        let state: Value = serde_json::from_str(&line).unwrap();
+        assert!(state["locked"] == true && state["pending"] == false, "{state}");
+    }
+}

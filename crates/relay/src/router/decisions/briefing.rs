@@ -59,7 +59,8 @@ impl DecisionKeeper {
         if news.is_empty() {
             return;
         }
-        (self.saved_at, self.stored.is_behind, self.have_changed) = (None, true, true);
+        (self.saved_at, self.stored.is_behind, self.needs_census) = (None, true, true);
+        self.is_saved = false;
         self.confirmation.await_since(cx.now);
         call.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
         // The seats that a lock names may take a megabyte, and come by the trees too.
@@ -89,6 +90,16 @@ impl DecisionKeeper {
             self.saved_at = Some(now);
             self.decisions.clone()
         })
+    }
+
+    /// Notes what the relay's folder holds.
+    pub fn note_saved(&mut self, saved: &Decisions) {
+        self.is_saved = self.is_saved || *saved == *self.decisions;
+    }
+
+    /// Whether the decisions are to be kept by the relay's folder, and are not yet.
+    pub fn awaits_folder(&self, cx: &Context<'_>) -> bool {
+        cx.shard.catalog.is_none() && cx.shard.has_folder && !self.is_saved
     }
 
     /// Takes in the decisions and the clock of the relay on a link.

@@ -7,6 +7,7 @@
 use panorelay_proto::cache::Cache;
 use panorelay_proto::placement;
 use panorelay_proto::units::Time;
+use panorelay_proto::wire::Census;
 
 use super::DecisionKeeper;
 use super::state::Confirmation;
@@ -20,9 +21,13 @@ impl DecisionKeeper {
     /// Tells the shards that the decisions hold, once they are in effect and stored.
     pub fn confirm_decisions(&mut self, call: &Call, censuses: &Censuses, cx: &mut Context<'_>) {
         let Some(since) = self.confirmation.since else { return };
-        let is_stored = cx.shard.catalog.is_none() || !self.stored.is_behind;
+        let echoes =
+            Vec::from_iter(censuses.since(since).filter(|it| it.digest == self.decisions.digest()));
         let is_whole = !self.decisions.is_locked() || self.decisions.named_seats().is_some();
-        if is_stored && is_whole && self.are_in_effect(call, censuses, since, cx) {
+        if is_whole
+            && self.are_stored(call, &echoes, cx)
+            && self.are_in_effect(call, &echoes, since, cx)
+        {
             let confirmed = self.decisions.clone();
             self.confirmation = Confirmation { confirmed, ..Confirmation::default() };
             call.shards.keys().for_each(|&shard| self.confirm_to(call, shard, cx));
@@ -31,19 +36,26 @@ impl DecisionKeeper {
         }
     }
 
+    /// Whether the catalog has the decisions, or else the folder of a relay that the next camera will ask.
+    fn are_stored(&self, call: &Call, echoes: &[&Census], cx: &Context<'_>) -> bool {
+        if cx.shard.catalog.is_some() {
+            return !self.stored.is_behind;
+        }
+        let is_asked = call.is_home(cx) || echoes.is_empty();
+        (is_asked && !self.awaits_folder(cx)) || echoes.iter().any(|census| !census.is_unsaved)
+    }
+
     /// Whether a home that has the camera knows the decisions. Every relay that has frames to give then
     /// does too, since they come along the same links. Without a camera there are no frames to withhold,
     /// unless it has gone to a relay that is not heard here.
     fn are_in_effect(
         &self,
         call: &Call,
-        censuses: &Censuses,
+        echoes: &[&Census],
         since: Time,
         cx: &Context<'_>,
     ) -> bool {
         let hears_all = call.links.hears_all_sought(cx.now);
-        let echoes: Vec<_> =
-            censuses.since(since).filter(|it| it.digest == self.decisions.digest()).collect();
         let Some(homes) = &call.homes else {
             if cx.shard.catalog.is_some() {
                 return hears_all || !call.may_miss_homes(cx.now);
@@ -57,10 +69,11 @@ impl DecisionKeeper {
             return call.shards.is_empty() || (has_frames && call.advanced > since);
         }
         let informed = echoes.len() + usize::from(call.is_home(cx));
+        let are_all_informed = informed >= homes.relays().count() && hears_all;
         if homes.ended || self.decisions.is_ended() || self.decisions.run().follows(homes.take.id) {
-            informed > 0 && (hears_all || cx.shard.catalog.is_some())
+            are_all_informed || (informed > 0 && cx.shard.catalog.is_some())
         } else {
-            informed >= homes.relays().count() && hears_all && !call.is_live(cx.now)
+            are_all_informed && !call.is_live(cx.now)
         }
     }
 

@@ -23,6 +23,8 @@ use crate::clock::CallClock;
 #[derive(Default)]
 pub(crate) struct Memory {
     pub decisions: Arc<Decisions>,
+    /// Whether the relay's folder is known to have them.
+    pub is_saved: bool,
     /// The last take, if its camera has finished it, and when that was heard.
     pub finished: Option<(Finish, Time)>,
     /// The last take whose finish this relay saw as it happened.
@@ -34,10 +36,12 @@ pub(crate) struct DecisionKeeper {
     pub decisions: Arc<Decisions>,
     /// The call's clock, once this relay knows that it has heard all decisions.
     pub clock: Option<CallClock>,
-    /// Whether the decisions have changed since the homes were last asked what they know.
-    pub have_changed: bool,
+    /// Whether the homes should be asked again what they know, as when the decisions have changed.
+    pub needs_census: bool,
     /// When they were last handed over to be saved, unless they have changed since.
     saved_at: Option<Time>,
+    /// Whether the relay's folder is known to have them.
+    is_saved: bool,
     /// When the clock was last repeated on the links.
     clock_sent: Time,
     confirmation: Confirmation,
@@ -46,11 +50,15 @@ pub(crate) struct DecisionKeeper {
 }
 
 impl DecisionKeeper {
-    pub fn new(now: Time, Memory { decisions, finished, seen_finishing }: Memory) -> Self {
+    pub fn new(
+        now: Time,
+        Memory { decisions, is_saved, finished, seen_finishing }: Memory,
+    ) -> Self {
         Self {
             clock: None,
-            have_changed: false,
+            needs_census: false,
             saved_at: None,
+            is_saved: is_saved || decisions.is_empty(),
             clock_sent: now,
             confirmation: Confirmation::new(now, &decisions),
             stored: Stored::default(),
@@ -61,7 +69,7 @@ impl DecisionKeeper {
 
     pub fn into_memory(self) -> Memory {
         let Runs { finished, seen_finishing, .. } = self.runs;
-        Memory { decisions: self.decisions, finished, seen_finishing }
+        Memory { decisions: self.decisions, is_saved: self.is_saved, finished, seen_finishing }
     }
 
     /// Whether a decision is not yet known to hold.

@@ -27,13 +27,15 @@ impl DecisionKeeper {
                 || self.stored.has_answered.is_some()
                 || call.homes.is_some());
         let now_ms = self.clock.filter(|_| has_asked_all)?.ms(cx.now);
-        if let Some(order @ (Order::Open | Order::Close { .. })) = order
-            && !self.is_current(call, order, cx)
+        let opens = matches!(order, Some(Order::Open | Order::Reopen { .. }));
+        if (opens || matches!(order, Some(Order::Close { .. })))
+            && !self.is_current(call, opens, cx)
         {
             return None;
         }
         let known = &self.decisions;
         let decide = |decision| known.deciding(decision, (ParticipantId::OWNER, None), now_ms);
+        let reopen = || known.reopening(call.homes.as_ref().map(|homes| homes.take.id), now_ms);
         Some(match order {
             Some(Order::Lock) => decide(Decision::Lock),
             Some(Order::Unlock) => decide(Decision::Unlock),
@@ -43,9 +45,8 @@ impl DecisionKeeper {
                 let author = if by_guide { ParticipantId::MAX } else { ParticipantId::OWNER };
                 known.deciding(Decision::End, (author, None), now_ms)
             }
-            Some(Order::Open) if known.is_ended() => {
-                known.reopening(call.homes.as_ref().map(|homes| homes.take.id), now_ms)
-            }
+            Some(Order::Open) if known.is_ended() => reopen(),
+            Some(Order::Reopen { ended_ms }) if known.ended_ms() == Some(ended_ms) => reopen(),
             Some(Order::Rule(whom, ruling)) => decide(Decision::Rule(whom, ruling)),
             _ => Decisions::default(),
         })
@@ -53,21 +54,40 @@ impl DecisionKeeper {
 
     /// Whether it has heard how the call stands since an order came that depends on that. Written
     /// regardless, such an order would end a run that is under way.
-    fn is_current(&mut self, call: &Call, order: Order, cx: &Context<'_>) -> bool {
+    fn is_current(&mut self, call: &Call, opens: bool, cx: &Context<'_>) -> bool {
         let waiting =
             self.runs.unanswered.filter(|&(_, last)| cx.now - last < params().briefing_timeout);
         let since = waiting.map_or(cx.now, |(since, _)| since);
         let is_evident = self.decisions.is_ended() || call.advanced > since;
         let knows = match cx.shard.catalog {
             // The picture must stop even if the catalog is silent.
-            Some(_) if order != Order::Open => {
+            Some(_) if !opens => {
                 self.stored.answers >= Some(since) || cx.now - since >= params().briefing_timeout
             }
             Some(_) => self.stored.answers >= Some(since) && (self.hears_catalog() || is_evident),
-            None => order != Order::Open || is_evident || call.links.hears_all_sought(cx.now),
+            None => {
+                !opens
+                    || call.links.has_heard_all_since(since)
+                    || (is_evident && cx.now - since >= params().briefing_timeout)
+            }
         };
         self.runs.unanswered = (!knows).then_some((since, cx.now));
         knows
+    }
+
+    /// Ties each camera's take to the present run, once it has heard how the call stands since the camera
+    /// came. Any later opening then follows the start of that take, whatever the clocks say.
+    fn tie_takes(&self, call: &mut Call, cx: &Context<'_>) {
+        for source in call.sources.values_mut().filter(|_| !self.decisions.is_ended()) {
+            let Some(take) = source.untied_take() else { continue };
+            let knows = match cx.shard.catalog {
+                Some(_) => self.hears_catalog() && self.stored.answers >= Some(source.since),
+                None => self.clock.is_some() && call.links.has_heard_all_since(source.since),
+            };
+            if knows {
+                source.credentials.tie(take, self.decisions.run(), cx);
+            }
+        }
     }
 
     /// Ends a call that has been deleted while it has a camera.
@@ -86,6 +106,12 @@ impl DecisionKeeper {
         self.runs.ordered_at = Some(now);
     }
 
+    /// Whether the owner must be told that a decision is pending. The router then stays to see it through.
+    pub fn leaves_owner_waiting(&mut self) -> bool {
+        self.confirmation.is_owners = self.is_pending();
+        self.confirmation.is_owners
+    }
+
     /// Whether a guide or the owner is at this relay.
     pub fn is_directed(&self, call: &Call, now: Time) -> bool {
         self.has_owner(now) || call.shards.values().any(|interest| interest.has_guide)
@@ -93,7 +119,7 @@ impl DecisionKeeper {
 
     /// Whether the owner has lately asked, or an order of its has yet to be confirmed.
     pub fn has_owner(&self, now: Time) -> bool {
-        let time = if self.confirmation.is_awaited() { params().memory } else { params().catch_up };
+        let time = if self.confirmation.is_owners { params().memory } else { params().catch_up };
         self.runs.ordered_at.is_some_and(|at| now - at < time)
     }
 
@@ -188,6 +214,7 @@ impl DecisionKeeper {
     /// Settles a dispute: if that take is still live, its run has not ended.
     pub fn tend_run(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         self.end_if_deleted(call, cx);
+        self.tie_takes(call, cx);
         self.void_tickets_of_finished_take(call, cx);
         self.share_finish(call, cx);
         let is_ripe = |(.., at): &mut (_, _, Time)| cx.now - *at >= params().catch_up;

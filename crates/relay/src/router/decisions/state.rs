@@ -14,6 +14,8 @@ pub(super) struct Confirmation {
     pub confirmed: Arc<Decisions>,
     /// When the latest of any others came.
     pub since: Option<Time>,
+    /// Whether the owner has been told here that they are pending.
+    pub is_owners: bool,
     /// When guides were last sent to another relay, and how often they have been.
     pub carried_at: Option<Time>,
     pub tries: usize,

@@ -23,7 +23,10 @@ impl DecisionKeeper {
         let keeps_run = !call.is_live(cx.now)
             && self.decisions.has_any()
             && self.is_active(call, newcomers, cx.now);
+        let untied = call.sources.values().filter(|source| source.untied_take().is_some());
+        let untied_since = untied.map(|source| source.since).max();
         let is_concerned = ends_run
+            || untied_since.is_some()
             || keeps_run
             || call.is_ingest(cx)
             || self.is_directed(call, cx.now)
@@ -39,7 +42,8 @@ impl DecisionKeeper {
             || (!self.decisions.is_empty()
                 && self.is_active(call, newcomers, cx.now)
                 && is_due(self.stored.marked_at, params().save_interval));
-        let is_awaited = self.stored.asked_at < self.runs.unanswered.map(|(since, _)| since);
+        let is_awaited =
+            self.stored.asked_at < self.runs.unanswered.map(|(since, _)| since).max(untied_since);
         if is_awaited || is_due(self.stored.asked_at, interval) || (marks && self.hears_catalog()) {
             let writes = self.stored.is_behind.then(|| self.decisions.clone());
             self.ask_catalog(call, Exchange { writes, marks }, cx);

@@ -120,6 +120,11 @@ impl Links {
         self.with(relay).any(|(_, link)| link.region.is_some() && link.heard >= Some(since))
     }
 
+    /// The same of all relays that are sought.
+    pub fn has_heard_all_since(&self, since: Time) -> bool {
+        self.sought.keys().all(|&relay| self.has_heard_since(since, relay))
+    }
+
     /// A link on which a relay has lately spoken, whoever dialled it.
     pub fn living(&self, now: Time, relay: RelayId) -> Option<ConnId> {
         self.with(relay).find(|(_, link)| link.is_alive(now)).map(|(conn, _)| conn)

@@ -1,0 +1,95 @@
+//! The owner's limit on viewers, while links are cut and homes change.
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::{Message, Reason};
+
+use crate::calls::{ingest, ranked, running};
+use crate::locks::{cut_off, homes_and_others, show, stay};
+use crate::tickets::{LINK, Puppet, door};
+use crate::world::World;
+
+/// Four relays with a limit: the ingest, the second home and the others.
+fn capped(cap: u32) -> (World, [RelayId; 4]) {
+    let (mut world, others) = homes_and_others();
+    *world.keys.max_viewers.lock().unwrap() = Some(cap);
+    world.run(3000);
+    let first = ingest(&world);
+    let second = (0..4).map(RelayId).find(|it| !others.contains(it) && *it != first).unwrap();
+    (world, [first, second, others[0], others[1]])
+}
+
+/// Has a newcomer ask at a relay, and watch there with those who are `inside` if it is admitted.
+fn enter(world: &mut World, relay: RelayId, inside: &mut Vec<Puppet>) -> bool {
+    let newcomer = Puppet::join(world, door(world, relay.0), LINK, None);
+    stay(world, inside, 1000);
+    if newcomer.is_assigned(world) {
+        assert!(!newcomer.messages(world).contains(&Message::Waiting), "the camera is live");
+        let ticket = newcomer.ticket(world);
+        inside.push(show(world, relay.0, ticket));
+        stay(world, inside, 500);
+    } else {
+        assert_eq!(newcomer.refusal(world), Some(Reason::Full));
+    }
+    newcomer.is_assigned(world)
+}
+
+#[test]
+fn a_relay_that_is_cut_off_from_the_ingest_admits_and_its_viewers_count() {
+    let (mut world, [first, _, entry, _]) = capped(2);
+    world.is_cut = Box::new(move |from, to| [[from, to], [to, from]].contains(&[first, entry]));
+    let mut inside = Vec::new();
+    assert_eq!([(); 3].map(|()| enter(&mut world, entry, &mut inside)), [true, true, false]);
+    stay(&mut world, &inside, 45_000);
+    assert!(inside.iter().all(|it| it.was_fed(&world) && it.refusal(&world).is_none()));
+    assert!(!enter(&mut world, first, &mut inside));
+    inside.pop();
+    stay(&mut world, &inside, 45_000);
+    assert!(enter(&mut world, first, &mut inside));
+    assert_eq!(ingest(&world), first);
+}
+
+#[test]
+fn homes_that_do_not_hear_each_other_share_the_free_places() {
+    let (mut world, [first, second, near, far]) = capped(7);
+    let mut inside = Vec::new();
+    assert_eq!([near, far].map(|it| enter(&mut world, it, &mut inside)), [true; 2]);
+    cut_off(&mut world, [second, far]);
+    for wait_ms in [3000, 60_000] {
+        stay(&mut world, &inside, wait_ms);
+        [first, second].repeat(5).into_iter().for_each(|it| _ = enter(&mut world, it, &mut inside));
+        assert_eq!(inside.len(), 7);
+    }
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &inside, 5000);
+    assert!(inside.iter().all(|it| it.was_fed(&world) && it.refusal(&world).is_none()));
+}
+
+#[test]
+fn the_last_relay_gives_all_places() {
+    for dead in (0..2).map(RelayId) {
+        let mut world = running(2, 1000.0, 0);
+        *world.keys.max_viewers.lock().unwrap() = Some(4);
+        world.kill(dead);
+        world.run(10_000);
+        let mut inside = Vec::new();
+        while enter(&mut world, RelayId(1 - dead.0), &mut inside) && inside.len() < 9 {}
+        assert_eq!(inside.len(), 4);
+    }
+}
+
+#[test]
+fn new_homes_count_those_who_are_in_before_they_admit() {
+    let mut world = running(8, 1000.0, 0);
+    *world.keys.max_viewers.lock().unwrap() = Some(2);
+    let ranked = ranked(&world.members);
+    let mut inside = Vec::new();
+    assert_eq!([(); 2].map(|()| enter(&mut world, ranked[7], &mut inside)), [true; 2]);
+    ranked[..2].iter().for_each(|&home| world.kill(home));
+    let (address, mut newcomers) = (door(&world, ranked[2].0), Vec::new());
+    for _ in 0..40 {
+        newcomers.push(Puppet::join(&mut world, address, LINK, None));
+        stay(&mut world, &inside, 100);
+    }
+    stay(&mut world, &inside, 2000);
+    assert!(newcomers.iter().all(|it| it.refusal(&world) == Some(Reason::Full)));
+}

@@ -1,0 +1,116 @@
+//! When an order is confirmed, and what comes before and after it whatever the clocks say.
+
+use std::sync::atomic::Ordering;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Order;
+use panorelay_proto::wire::Reason;
+
+use crate::calls::{ingest, running, running_with_catalog};
+use crate::decisions::{restart, stop_camera};
+use crate::locks::not_homes;
+use crate::runs::order;
+use crate::tickets::{LINK, knock, publish};
+use crate::world::{TOKEN, World};
+
+#[test]
+fn a_camera_with_a_fast_clock_does_not_outlast_a_close() {
+    assert_fast_camera_is_refused(false);
+}
+
+#[test]
+#[should_panic(expected = "the closed visit goes on")]
+fn known_issue_without_keys_a_camera_with_a_fast_clock_does_not_outlast_a_close() {
+    assert_fast_camera_is_refused(true);
+}
+
+fn assert_fast_camera_is_refused(is_open: bool) {
+    let (mut world, take) = (World::new(2, 1000.0).with_catalog(), 3_600_000);
+    world.keys.is_open.store(is_open, Ordering::Relaxed);
+    let ticket = publish(&mut world, TOKEN, None, take).ticket(&world);
+    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    restart(&mut world, &[0, 1]);
+    [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
+    let refusal = publish(&mut world, TOKEN, ticket, take).refusal(&world);
+    assert_eq!(refusal, Some(Reason::Ended), "the closed visit goes on");
+}
+
+#[test]
+fn a_camera_does_not_outlast_a_close_at_a_relay_whose_clock_is_behind() {
+    for mut world in [World::new(2, 1000.0), World::new(2, 1000.0).with_catalog()] {
+        world.keys.calendar_s.store(5000, Ordering::Relaxed);
+        world.keys.behind_s.lock().unwrap().insert(RelayId(1), 90);
+        let camera = publish(&mut world, TOKEN, None, 5_000_000);
+        world.run(500);
+        restart(&mut world, &[0, 1]);
+        [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 1, Some(it)));
+        let ticket = camera.ticket(&world);
+        let refusals = [5_000_000, 5_020_000]
+            .map(|take| publish(&mut world, TOKEN, ticket.clone(), take).refusal(&world));
+        assert_eq!(refusals, [Some(Reason::Ended), None]);
+    }
+}
+
+#[test]
+fn a_take_goes_on_that_began_after_an_opening_of_which_its_relay_had_not_heard() {
+    let mut world = World::new(2, 1000.0).with_catalog();
+    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.is_cut = Box::new(|_, _| true);
+    world.catalog.as_mut().unwrap().cut_off = vec![RelayId(0)];
+    let states = [Order::End, Order::Open].map(|it| order(&mut world, 1, Some(it)));
+    assert_eq!(states.map(|it| (it.ended, it.pending)), [(true, false), (false, false)]);
+    world.keys.calendar_s.store(70, Ordering::Relaxed);
+    let camera = publish(&mut world, TOKEN, None, 70_000);
+    let ticket = camera.ticket(&world);
+    world.is_cut = Box::new(|_, _| false);
+    world.catalog.as_mut().unwrap().cut_off.clear();
+    world.run(6000);
+    let again = publish(&mut world, TOKEN, ticket, 70_000);
+    assert_eq!([camera, again].map(|it| it.refusal(&world)), [None; 2]);
+}
+
+#[test]
+fn without_a_catalog_an_order_is_pending_until_the_folder_of_a_home_has_it() {
+    for relay in 0..4 {
+        let mut world = running(4, 1000.0, 0);
+        let others = not_homes(&world);
+        world.full_disks = (0..4).map(RelayId).filter(|it| !others.contains(it)).collect();
+        world.disks = Some(Default::default());
+        world.run(100);
+        assert!(order(&mut world, relay, Some(Order::Lock)).pending);
+        assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Locked));
+        world.full_disks.pop();
+        assert!(!order(&mut world, relay, Some(Order::Lock)).pending);
+    }
+}
+
+#[test]
+fn an_opening_that_comes_late_does_not_undo_a_later_end() {
+    let mut world = World::new(2, 1000.0).with_catalog();
+    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.disks = Some(Default::default());
+    let ends = [Order::Close { by_guide: true, opened_ms: 0 }, Order::End].map(|end| {
+        order(&mut world, 0, Some(end));
+        let (saved, _) = world.disks.as_ref().unwrap()[&RelayId(0)].values().next().unwrap();
+        saved.ended_ms().unwrap()
+    });
+    let are_ended =
+        ends.map(|ended_ms| order(&mut world, 1, Some(Order::Reopen { ended_ms })).ended);
+    assert_eq!(are_ended, [true, false]);
+}
+
+/// To the others, the ingest and the camera may as well be cut off together, and still be admitting.
+#[test]
+#[should_panic(expected = "the lock is pending")]
+fn known_issue_a_lock_is_confirmed_once_the_camera_and_its_ingest_are_dead() {
+    let mut world = running_with_catalog(3);
+    let dead = ingest(&world);
+    (0..3).for_each(|relay| _ = world.add_viewer(relay));
+    world.run(2000);
+    stop_camera(&mut world);
+    world.kill(dead);
+    world.run(60_000);
+    let states = [1, 2].map(|it| order(&mut world, (dead.0 + it) % 3, Some(Order::Lock)));
+    assert_eq!(knock(&mut world, (dead.0 + 1) % 3, LINK).refusal(&world), Some(Reason::Locked));
+    assert!(states.iter().all(|it| !it.pending), "the lock is pending");
+}
