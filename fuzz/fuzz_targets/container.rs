@@ -3,6 +3,8 @@
 #![no_main]
 #![allow(dead_code, unused_imports, reason = "what starts ffmpeg is not fuzzed")]
 
+#[path = "../../crates/media/src/input/push/books.rs"]
+mod books;
 #[path = "../../crates/media/src/input/clock/mod.rs"]
 mod clock;
 #[path = "../../crates/media/src/input/demux/mod.rs"]

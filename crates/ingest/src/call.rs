@@ -28,10 +28,10 @@ pub fn spawn(registry: Arc<Registry>, call: CallName) -> io::Result<()> {
         loop {
             let outcome = catch_unwind(AssertUnwindSafe(|| publish(&registry, &call)));
             if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("internal error"))) {
+                registry.note_failure(&call, &error);
                 let error = format!("{error:#}");
                 tracing::warn!(%call, why = %error, "call failed");
                 registry.update(&call, |status| status.problem = Some(error.clone()));
-                registry.note_loss(&call, &error);
             }
             if registry.retire(&call) {
                 return;
@@ -90,7 +90,12 @@ fn publish_run(
     let [outcome, ending] = [outcome, ending].map(unless_ended);
     match ending {
         // The camera is back, and its next publisher goes on with the spool.
-        Err(error) if is_kept(&error) && registry.has_connection(call) => outcome,
+        Err(error)
+            if error.downcast_ref().is_some_and(Unfinished::is_kept)
+                && registry.has_connection(call) =>
+        {
+            outcome
+        }
         ending => combine(outcome, ending),
     }
 }
@@ -101,11 +106,6 @@ fn unless_ended(outcome: anyhow::Result<()>) -> anyhow::Result<()> {
         Err(error) if error.downcast_ref().is_some_and(Refused::is_end_of_call) => Ok(()),
         outcome => outcome,
     }
-}
-
-/// Whether all that a publisher has left unsaved is safe.
-fn is_kept(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Unfinished::Spooled { .. } | Unfinished::Unconfirmed(_)))
 }
 
 /// Publishes a take for each kind of stream that the camera sends. Returns the last, if it has fallen silent.

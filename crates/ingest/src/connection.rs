@@ -80,6 +80,8 @@ pub struct Connection {
     pub content: Content,
     /// Cuts the camera off.
     pub closer: Closer,
+    /// Whether the one before it was never played. A take of that may then come between.
+    pub follows_gap: bool,
     arrived: Arc<Mutex<Option<Duration>>>,
     sent_bytes: Arc<AtomicUsize>,
 }
@@ -124,7 +126,10 @@ pub fn pair(container: Container, admission: Admission, offer: Offer) -> (Writer
     let (closer, sent_bytes) = (writer.closer.clone(), writer.sent_bytes.clone());
     let (arrived, content) =
         (reader.arrived.clone(), Content::Unread(container, reader, provenance));
-    (writer, Connection { admission, fit, content, closer, arrived, sent_bytes })
+    (
+        writer,
+        Connection { admission, fit, content, closer, follows_gap: false, arrived, sent_bytes },
+    )
 }
 
 impl Connection {
@@ -134,11 +139,9 @@ impl Connection {
         Self { content: Content::Read(self.content.read(arrivals, Some(log)).into()), ..self }
     }
 
-    /// Leaves a closed connection to be recorded from the spool, if it is logged there.
-    pub fn leave_to_log(self) {
-        if let Content::Read(stream) = self.content {
-            stream.leave_to_log();
-        }
+    /// Whether all that it brings is logged.
+    pub fn is_logged(&self) -> bool {
+        matches!(self.content, Content::Read(_))
     }
 
     /// Its stream.

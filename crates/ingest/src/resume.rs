@@ -30,11 +30,11 @@ impl Work {
         let Some(spool) = &registry.config.saving.spool else { return };
         let _alone = self.0.write();
         StreamLog::await_closing();
-        // Once the drain has failed, the rest waits for the next start.
-        for call in spool.calls().iter().take_while(|_| registry.losses().is_empty()) {
-            encode(registry, call);
-            save(registry, call);
-        }
+        let calls = spool.calls();
+        calls.iter().for_each(|call| encode(registry, call));
+        // All at once, since each may have to wait as long for relays that do not answer.
+        let untried = calls.iter().filter(|call| !registry.has_timed_out(call));
+        side_by_side(thread::Builder::new, untried, |call| save(registry, call));
         for call in &spool.calls() {
             if let Some(why) = left_alone(registry, call) {
                 registry.note_loss(call, &why);
@@ -101,7 +101,9 @@ fn scan(
 fn encode(registry: &Arc<Registry>, call: &CallName) {
     if let Err(error) = encode_backlogs(&config(registry, call, RecordMode::Off)) {
         let why = format!("{error:#}");
-        registry.note_dropped(call, 0, &why);
+        let lost =
+            if let Some(&Unfinished::Unrecorded(lost)) = error.downcast_ref() { lost } else { 0 };
+        registry.note_dropped(call, lost, &why);
         registry.note_outcome(call, Some(why));
     }
 }
@@ -116,7 +118,7 @@ fn save(registry: &Arc<Registry>, call: &CallName) {
         Err(error) => {
             tracing::warn!(%call, "{error}");
             if !registry.is_running(call) {
-                registry.note_loss(call, &error.to_string());
+                registry.note_failure(call, &error);
             }
             registry.note_outcome(call, Some(error.to_string()));
         }

@@ -36,8 +36,8 @@ pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
-    Backlog, Claim, Container, CutPoint, Cutter, Fisheye, Input, InputTakes, LogFolder, LogSetup,
-    Probe, Push, Sequel, StreamLog, Timekeeper,
+    Account, Backlog, Balance, Claim, Container, CutPoint, Cutter, Fisheye, Input, InputTakes,
+    LogFolder, LogSetup, Probe, Push, Sequel, StreamLog, Timekeeper,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::{Lineage, Provenance};

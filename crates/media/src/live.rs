@@ -231,7 +231,7 @@ impl LiveEncoder {
     }
 
     /// Takes no more from the source. The steps that are left give what has been taken, and then the end.
-    /// A recorded take that is far behind is [overtaken](Step::Overtaken) first, and ends with what has arrived.
+    /// A recorded take that is behind is [overtaken](Step::Overtaken) first, and ends with what has arrived.
     pub fn stop(&mut self) {
         self.is_stopped = true;
     }
@@ -289,7 +289,9 @@ impl LiveEncoder {
             }
             Advance::Overtaken => {
                 self.is_overtaken = true;
-                self.encoder.move_to_background();
+                if !self.is_stopped {
+                    self.encoder.move_to_background();
+                }
             }
             Advance::Ended => self.ending = Some(outcome.map(drop)),
         }

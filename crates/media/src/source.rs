@@ -25,7 +25,7 @@ pub enum Advance {
 /// What has reached a source, and is in none of its frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Losses {
-    /// Pictures that did not come out of the decoder.
+    /// Pictures that its [account](crate::Account) has as lost, as when they did not come out of the decoder.
     pub undecoded: u64,
     /// Whether any sound came after its frame had left. Only a recording has it: see [`Origin`].
     pub has_late_sound: bool,
@@ -119,7 +119,7 @@ pub trait Source: Send + Sync {
         None
     }
 
-    /// If much has arrived that is in no frame yet, has the source end after that, as if it had been
+    /// If anything has arrived that is in no frame yet, has the source end after that, as if it had been
     /// [overtaken](Advance::Overtaken). Says whether that is so.
     fn end_after_backlog(&mut self) -> bool {
         false

@@ -12,6 +12,9 @@ pub enum Unfinished {
     /// Frames were given up, and have been named.
     #[error("{0} frames were not saved")]
     Lost(usize),
+    /// Pictures have arrived that are in no frame, and wait nowhere.
+    #[error("{0} pictures could not be decoded, and are not recorded")]
+    Unrecorded(u64),
     /// Frames wait in the spool, for the call's next publisher.
     #[error("{frames} frames are not saved yet, and wait in the spool {}", folder.display())]
     Spooled {
@@ -29,6 +32,11 @@ pub enum Unfinished {
 }
 
 impl Unfinished {
+    /// Whether all that is unsaved is safe, and only waits for the cluster.
+    pub fn is_kept(&self) -> bool {
+        matches!(self, Self::Spooled { .. } | Self::Unconfirmed(_))
+    }
+
     /// All that is undone, the worst first.
     pub(crate) fn all(lost: usize, unsaved: Unsaved, spool: Option<&Spool>) -> Vec<Self> {
         let spooled = |spool: &Spool| Self::Spooled {
@@ -48,9 +56,15 @@ fn listed(folders: &[PathBuf]) -> String {
     Vec::from_iter(folders.iter().map(|it| it.display().to_string())).join(", ")
 }
 
+/// Whether an outcome says that pictures or frames are lost.
+pub fn is_lossy<T>(outcome: &anyhow::Result<T>) -> bool {
+    let unfinished = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref);
+    matches!(unfinished, Some(Unfinished::Lost(_) | Unfinished::Unrecorded(_)))
+}
+
 /// The outcome of publishing and then ending, with neither error hiding the other.
 pub fn combine(published: anyhow::Result<()>, ended: anyhow::Result<()>) -> anyhow::Result<()> {
-    match (published, ended) {
+    match if is_lossy(&published) { (ended, published) } else { (published, ended) } {
         // The exit status says what has become of the frames.
         (Err(first), Err(second)) if second.is::<Unfinished>() => {
             Err(second.context(format!("{first:#}")))
@@ -63,6 +77,12 @@ pub fn combine(published: anyhow::Result<()>, ended: anyhow::Result<()>) -> anyh
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frames_that_wait_do_not_hide_a_loss() {
+        let (lost, waiting) = (Unfinished::Unrecorded(3), Unfinished::Unconfirmed(1));
+        assert!(is_lossy(&combine(Err(lost.into()), Err(waiting.into()))));
+    }
 
     #[test]
     fn a_failed_input_does_not_hide_that_frames_wait() {

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use panorelay_proto::unit::TakeId;
 
 pub use self::config::{Config, Saving};
-pub use self::ending::{Unfinished, combine};
+pub use self::ending::{Unfinished, combine, is_lossy};
 pub use self::publisher::Publisher;
 pub use self::report::{Progress, Report};
 pub use self::spool::{Destination, Spool, encode_backlogs};

@@ -8,7 +8,7 @@ mod synthetic;
 use std::process::ExitCode;
 
 use panorelay_proto::units::Rate;
-use panorelay_publisher::{Publisher, Refused, Unfinished, combine, encode_backlogs};
+use panorelay_publisher::{Publisher, Refused, Unfinished, combine, encode_backlogs, is_lossy};
 
 pub use self::args::Args;
 pub use self::spool::SpoolArgs;
@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Outcome {
             SPOOLED
         }
         Some(Unfinished::LeftAlone(_)) => SPOOLED,
-        Some(Unfinished::Lost(_)) | None => return Err(error),
+        Some(Unfinished::Lost(_) | Unfinished::Unrecorded(_)) | None => return Err(error),
     };
     failure::report(&error);
     Ok(status.into())
@@ -59,7 +59,7 @@ fn publish(args: &Args) -> anyhow::Result<()> {
     panorelay_media::StreamLog::await_closing();
     let encoded = encode_backlogs(&config).and_then(|has_more| Ok(encoded? || has_more));
     if outcome.as_ref().is_err_and(|error| error.is::<Unfinished>() || error.is::<Refused>()) {
-        return outcome;
+        return combine(outcome, if is_lossy(&encoded) { encoded.map(drop) } else { Ok(()) });
     }
     // A live take may have ended before the last backlog was in the spool.
     let may_have_more = args.spool_only || !matches!(encoded, Ok(false));

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::atomic::Ordering;
+use std::sync::mpsc;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -10,7 +10,7 @@ use panorelay_media::{
     Error, Format, Input, InputTakes, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
 };
 use panorelay_node::clock;
-use panorelay_publisher::{Destination, Publisher, combine, new_take_id};
+use panorelay_publisher::{Destination, Publisher, Unfinished, combine, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
@@ -53,7 +53,10 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
         Error::Stalled(_) | Error::Io(_) => error.into(),
         _ => bad_input(error),
     })?;
-    let mut undecoded = Vec::new();
+    let (closing, closed) = mpsc::channel();
+    if config.record.is_on() {
+        input.account().demand_all(move |balance, _| _ = closing.send(balance.lost));
+    }
     let outcome = with_publisher(|publisher| {
         let mut next = Some(input);
         while let Some(input) = next {
@@ -61,17 +64,13 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
             say!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
             let width = size.width.min(max_width);
             let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
-            undecoded.push(source.undecoded());
             take(args, format(args, width, source.fps())?, Box::new(source), publisher)?;
             next = successor.try_recv().ok();
         }
         Ok(())
     });
-    match undecoded.iter().map(|count| count.load(Ordering::Relaxed)).sum::<u64>() {
-        lost @ 1.. if config.record.is_on() => combine(
-            outcome,
-            Err(anyhow::anyhow!("{lost} pictures could not be decoded, and are not recorded")),
-        ),
+    match closed.try_recv() {
+        Ok(lost @ 1..) => combine(outcome, Err(Unfinished::Unrecorded(lost).into())),
         _ => outcome,
     }
 }

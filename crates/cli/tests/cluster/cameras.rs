@@ -67,7 +67,7 @@ fn exit_code(ingest: &mut Ingest) -> Option<i32> {
     ingest.process.child.wait().unwrap().code()
 }
 
-fn children(pid: u32) -> Vec<Pid> {
+pub fn children(pid: u32) -> Vec<Pid> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
     let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
     let text = lists.collect::<Vec<_>>().join(" ");

@@ -211,12 +211,7 @@ impl Source for Feed {
     fn advance(&mut self) -> Result<Advance, Error> {
         if self.is_overtaken {
             return self.advance_backlog().or_else(|error| {
-                let why = format!("the rest of a backlog cannot be recorded: {error}");
-                self.registry.note_dropped(
-                    &self.call,
-                    (self.stream.input.behind_s() * self.fps()) as u64,
-                    &why,
-                );
+                tracing::warn!(call = %self.call, %error, "the rest of a backlog is left to the spool");
                 Ok(Advance::Ended)
             });
         }
@@ -265,7 +260,10 @@ impl Source for Feed {
     }
 
     fn end_after_backlog(&mut self) -> bool {
-        self.is_overtaken = self.is_connected && self.stream.input.end_after_backlog();
+        // A closed connection ends by itself, after whatever is still on its way to the decoder.
+        let is_closed = self.stream.closer.is_closed();
+        self.is_overtaken =
+            self.is_connected && (is_closed || self.stream.input.end_after_backlog());
         self.is_overtaken
     }
 }

@@ -35,6 +35,8 @@ pub struct Stream {
     pub grant: Grant,
     /// Whether it goes on with the connection of an earlier one.
     pub is_sequel: bool,
+    /// Whether the connection before its own was never played.
+    pub follows_gap: bool,
     /// Whether it has sent nothing for so long that its call has ended.
     pub is_silent: bool,
     /// Its rate before any thinning.
@@ -47,7 +49,7 @@ impl Stream {
     /// Probes a connection, reserves cores for it and starts decoding, at `fps` if that is about its
     /// own rate. A connection that fails is closed with the reason.
     pub fn open(
-        registry: &Registry,
+        registry: &Arc<Registry>,
         call: &CallName,
         connection: Connection,
         fps: Option<f64>,
@@ -55,7 +57,7 @@ impl Stream {
         let (closer, admission) = (connection.closer.clone(), connection.admission.clone());
         let opening =
             Opening { registry, call, closer, admission, fit: connection.fit, is_sequel: false };
-        let arrivals = connection.arrivals();
+        let (arrivals, follows_gap) = (connection.arrivals(), connection.follows_gap);
         let opened = std::thread::scope(|scope| {
             let ((_running, done), closer) = (mpsc::channel::<()>(), &opening.closer);
             scope.spawn(move || {
@@ -70,11 +72,13 @@ impl Stream {
             });
             opening.decode(Push::resume(connection.read()), fps)
         });
-        opening.finish(opened).inspect(|_| registry.update(call, |status| status.problem = None))
+        let stream = opening.finish(opened)?;
+        registry.update(call, |status| status.problem = None);
+        Some(Self { follows_gap, ..stream })
     }
 
     /// Goes on with the same connection, if its input has ended only because the stream has changed.
-    pub fn sequel(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
+    pub fn sequel(&mut self, registry: &Arc<Registry>, call: &CallName) -> Option<Self> {
         let opening = self.opening(registry, call);
         if let Some(rest) = self.input.rest() {
             return opening.finish(Ok((rest, self.camera_fps)));
@@ -98,7 +102,7 @@ impl Stream {
     }
 
     /// Waits for a silent camera to send what it has held back, unless it connects anew or the call is stopped.
-    pub fn await_return(mut self, registry: &Registry, call: &CallName) -> Option<Self> {
+    pub fn await_return(mut self, registry: &Arc<Registry>, call: &CallName) -> Option<Self> {
         let began = Instant::now();
         let is_wanted = || {
             !self.closer.is_closed() && !registry.is_draining() && began.elapsed() < SILENCE_TIMEOUT
@@ -114,7 +118,7 @@ impl Stream {
     }
 
     /// Goes on from the camera's present, if viewers should jump there. This one keeps what comes before.
-    pub fn overtaker(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
+    pub fn overtaker(&mut self, registry: &Arc<Registry>, call: &CallName) -> Option<Self> {
         let edge = self.input.live_edge()?;
         tracing::info!(%call, "{:.0} s behind its camera: viewers jump ahead", self.input.behind_s());
         let opening = self.opening(registry, call);
@@ -132,7 +136,7 @@ impl Stream {
 
     /// Has a backlog go on through a change of its stream, in its take and without cores of its own.
     /// False at its end.
-    pub fn continue_backlog(&mut self, registry: &Registry) -> Result<bool, Error> {
+    pub fn continue_backlog(&mut self, registry: &Arc<Registry>) -> Result<bool, Error> {
         let fps = self.grant.fps;
         let decode = |sequel| {
             let mut push = Push::resume(sequel)?;
@@ -157,14 +161,18 @@ impl Stream {
             }
             // That peer may yet have its stream tiled elsewhere, and only a new take outranks that.
             false if earlier.closer.is_from_peer() => false,
+            // What that one has left is recorded from the spool, in a take which must come between.
+            false if earlier.is_recorded() && earlier.input.account().balance().waiting > 0 => {
+                false
+            }
             false => {
                 self.input.size() == earlier.input.size() && self.grant.width >= earlier.grant.width
             }
         };
-        kind(self) == kind(earlier) && has_room
+        kind(self) == kind(earlier) && has_room && !self.follows_gap
     }
 
-    fn opening<'a>(&self, registry: &'a Registry, call: &'a CallName) -> Opening<'a> {
+    fn opening<'a>(&self, registry: &'a Arc<Registry>, call: &'a CallName) -> Opening<'a> {
         let (closer, admission) = (self.closer.clone(), self.admission.clone());
         Opening { registry, call, closer, admission, fit: Fit::Any, is_sequel: true }
     }
@@ -172,7 +180,7 @@ impl Stream {
 
 /// A stream that has yet to give a picture.
 struct Opening<'a> {
-    registry: &'a Registry,
+    registry: &'a Arc<Registry>,
     call: &'a CallName,
     closer: Closer,
     admission: Admission,
@@ -208,16 +216,23 @@ impl Opening<'_> {
         Ok((push.decode(fps).map_err(unusable)?, camera_fps))
     }
 
+    fn demand_all(&self, input: &Input) {
+        if self.admission.records() {
+            self.registry.demand_all(self.call, input.account());
+        }
+    }
+
     /// Reserves cores for the size that pictures have turned out to have, or closes the connection.
     fn finish(mut self, opened: Result<(Input, f64), Failure>) -> Option<Stream> {
         let granted = opened.and_then(|(input, camera_fps)| {
             // Its take would put out the camera that has the new key, so it is recorded from the spool.
             if !self.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
-                input.log().inspect(|log| log.leave_rest());
+                self.demand_all(&input);
                 return Err(("key", WITHDRAWN.into()));
             }
             let grant = self.reserve(input.size(), camera_fps, input.is_converted())?;
             let grant = Grant { fps: input.fps(), ..grant };
+            self.demand_all(&input);
             Ok((input, camera_fps, grant))
         });
         let Self { registry, call, closer, admission, is_sequel, .. } = self;
@@ -231,6 +246,7 @@ impl Opening<'_> {
             grant,
             camera_fps,
             is_sequel,
+            follows_gap: false,
             is_silent: false,
             backlogs: Arc::default(),
         })

@@ -1,6 +1,7 @@
 //! The calls of one ingest: whom to admit, which call a connection joins, and how many cores it gets.
 
 mod drain;
+mod losses;
 #[cfg(test)]
 mod tests;
 
@@ -117,6 +118,8 @@ struct State {
     holds: Vec<Weak<CallName>>,
     /// What has been lost during the drain.
     losses: Vec<String>,
+    /// The calls whose frames relays have not taken in the time that the drain waits for that.
+    timed_out: Vec<CallName>,
 }
 
 impl State {
@@ -124,22 +127,6 @@ impl State {
         self.status.calls.entry(call.clone()).or_default().cores = grant.cores;
         if let Some(running) = self.running.get_mut(call) {
             running.troubles.granted_width = grant.width;
-        }
-    }
-
-    fn note_loss(&mut self, call: &CallName, why: &str) {
-        let loss = format!("{call}: {why}");
-        if self.status.draining && !self.losses.contains(&loss) {
-            self.losses.push(loss);
-        }
-    }
-
-    fn note_dropped(&mut self, call: &CallName, pictures: u64, why: &str) {
-        tracing::warn!(%call, "{why}");
-        self.note_loss(call, why);
-        self.status.calls.entry(call.clone()).or_default().dropped += pictures;
-        if let Some(running) = self.running.get_mut(call) {
-            running.troubles.loss = Some((Instant::now(), why.into()));
         }
     }
 }
@@ -163,7 +150,9 @@ impl Running {
     fn take_excess(&mut self) -> Option<Connection> {
         let bytes: usize = self.pending.iter().rev().skip(1).map(Connection::sent_bytes).sum();
         let is_full = self.pending.len() > MAX_PENDING || bytes > MAX_PENDING_BYTES;
-        is_full.then(|| self.pending.pop_front())?
+        let excess = is_full.then(|| self.pending.pop_front())?;
+        self.pending.front_mut().into_iter().for_each(|next| next.follows_gap = true);
+        excess
     }
 }
 
@@ -247,7 +236,7 @@ impl Registry {
                 (old.closer, old.since_ms) = (closer, since_ms);
                 old.pending.push_back(connection);
                 for excess in Vec::from_iter(std::iter::from_fn(|| old.take_excess())) {
-                    self.discard(state, &call, excess);
+                    self.discard(state, excess);
                 }
                 state.status.calls.entry(call.clone()).or_default().reconnects += 1;
                 self.changed.notify_all();
@@ -289,22 +278,6 @@ impl Registry {
         let destination = Destination::new(entries, "");
         let log = spool.log_stream(call, destination, tiling.fisheye_fov_deg, tiling.max_width)?;
         Ok(connection.with_log(log))
-    }
-
-    /// Drops a connection that has been closed and never played. Its pictures are counted a little later.
-    fn discard(self: &Arc<Self>, state: &mut State, call: &CallName, connection: Connection) {
-        let why =
-            "the camera has connected more often than its streams could be played: one is dropped";
-        if connection.sent_bytes() > 0 {
-            state.note_dropped(call, 0, why);
-            let (registry, call) = (self.clone(), call.clone());
-            let count = move || {
-                let pictures = connection.read().count_pictures();
-                registry.update(&call, |status| status.dropped += pictures);
-            };
-            // Without a thread, the loss has still been told of.
-            let _ = std::thread::Builder::new().name("count".into()).spawn(count);
-        }
     }
 
     /// The oldest connection that the call has not taken, if it has one or gets one within `wait`.
@@ -399,26 +372,6 @@ impl Registry {
         }
     }
 
-    /// Notes that some of what a camera sent will never be saved, which makes a drain fail.
-    pub fn note_loss(&self, call: &CallName, why: &str) {
-        self.state.lock().note_loss(call, why);
-    }
-
-    /// Logs, counts and tells of pictures that are dropped with their connection.
-    pub fn note_dropped(&self, call: &CallName, pictures: u64, why: &str) {
-        self.state.lock().note_dropped(call, pictures, why);
-    }
-
-    /// Notes that the drain has cut a camera off without reading all that had come from it.
-    pub fn note_unread(&self, peer: SocketAddr) {
-        self.state.lock().losses.push(format!("not all that {peer} had sent was read"));
-    }
-
-    /// What has been lost during the drain.
-    pub fn losses(&self) -> Vec<String> {
-        self.state.lock().losses.clone()
-    }
-
     /// Takes in what a call's publisher reports.
     pub fn report(&self, call: &CallName, report: Report) {
         let state = &mut *self.state.lock();
@@ -496,14 +449,14 @@ impl Registry {
         true
     }
 
-    pub fn end(&self, call: &CallName) {
+    pub fn end(self: &Arc<Self>, call: &CallName) {
         if let Some(running) = self.state.lock().running.get_mut(call) {
             running.stop = Some(Stop::End);
             if let Some(spool) = &self.config.saving.spool {
                 spool.end_visit(call, running.take.take());
             }
-            for connection in running.pending.drain(..) {
-                std::thread::spawn(|| connection.leave_to_log());
+            for connection in running.pending.drain(..).filter(|it| it.admission.records()) {
+                self.skip(connection);
             }
             running.closer.close("the call has been ended");
         }

@@ -3,8 +3,9 @@
 //! FLV or MPEG-TS is taken apart (`demux`), timed (`clock`) and only then decoded (`push`, `decode`). Any other input is
 //! decoded first, and then timed by the same clock (`retime`). Either way the `timeline` makes frames of it,
 //! on a thread of their own (`reader`), and `playback` gives them out at their pace. Until it is in a take, a
-//! recorded stream is also on disk (`stream_log`).
+//! recorded stream is also on disk (`stream_log`). Its `account` says what has become of each picture.
 
+mod account;
 mod clock;
 mod decode;
 mod demux;
@@ -24,11 +25,12 @@ mod take;
 mod takes;
 mod timeline;
 
+pub use self::account::Account;
 pub use self::decode::{Fisheye, Probe};
 pub use self::demux::{Container, CutPoint, Cutter};
 pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::Push;
-pub use self::push::Timekeeper;
+pub use self::push::{Balance, Timekeeper};
 pub use self::stream_log::{Backlog, Claim, LogFolder, LogSetup, StreamLog};
 pub use self::take::{Input, Sequel};
 pub use self::takes::InputTakes;

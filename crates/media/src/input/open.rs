@@ -5,14 +5,17 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use super::account::Account;
 use super::clock::MAX_DRIFT;
 use super::decode::{Decoder, Pipe, Probe, Process, Pushed, is_live, stall_or};
-use super::demux::{Container, Kind};
-use super::ledger::{Handover, Ledger};
+use super::demux::Container;
+use super::ledger::{Handover, Ledger, ROUNDING_S};
 use super::local::{Local, Supply};
 use super::playback::Playback;
 use super::pull::Pull;
-use super::push::{Pump, Queue, Remainder, Study, TimedPieces, Window, decoded_s};
+use super::push::{
+    Books, Pump, Queue, Remainder, Study, TimedPieces, Window, decoded_s, undecoded,
+};
 use super::reader::Timing;
 use super::retime::Retimer;
 use super::stream_log::{Backlog, StreamLog};
@@ -94,12 +97,15 @@ impl Input {
             None => Lineage::of(backlog.setup.provenance),
         };
         after.inspect(|it| stream.note(it.take.id));
-        let window = Window::new(backlog.container, Queue::replay(backlog.pieces()));
+        let start = after.map_or(i64::MIN, |_| undecoded(pictures_s.start + ROUNDING_S));
+        let books = Books::of(start..undecoded(pictures_s.end - ROUNDING_S));
+        let window = Window::new(backlog.container, Queue::replay(backlog.pieces(), books));
+        let account = Account::new(window.queue.tap().books().clone(), Some(log));
         let mut remainder = Remainder::new(window, 0, Ledger::of_stream(stream.into()));
         remainder.ledger.from_s = Some(pictures_s.start);
         remainder.handover =
             backlog.until_s.map(|sound_s| Handover { picture_s: pictures_s.end, sound_s });
-        let push = Push::resume(Sequel { remainder, log: Some(log), supply: Supply::Live })?;
+        let push = Push::resume(Sequel { remainder, account, supply: Supply::Live })?;
         let fps = backlog.fps()?.unwrap_or(push.found().fps);
         let mut input =
             Push { fisheye_fov_deg: backlog.setup.fisheye_fov_deg, ..push }.decode(fps)?;
@@ -164,19 +170,13 @@ impl Sequel {
         pieces.log = log.as_ref().map(|log| Box::new(log.appender(container, provenance)) as _);
         let window = Window::new(container, Queue::start(pieces));
         let ledger = Ledger::of_stream(Lineage::of(provenance).into());
-        Self { remainder: Remainder::new(window, 0, ledger), log, supply: Supply::Live }
+        let account = Account::new(window.queue.tap().books().clone(), log);
+        Self { remainder: Remainder::new(window, 0, ledger), account, supply: Supply::Live }
     }
 
-    /// Reads it to its end into its log, from which it is recorded as after a crash.
-    pub fn leave_to_log(self) {
-        self.log.iter().for_each(|log| log.leave_rest());
-        self.count_pictures();
-    }
-
-    /// Reads it to its end without decoding it, and counts its pictures.
-    pub fn count_pictures(mut self) -> u64 {
-        let pieces = std::iter::from_fn(|| self.remainder.window.queue.next());
-        pieces.filter(|it| it.piece.kind == Kind::Picture && it.piece.begins_picture).count() as u64
+    /// Reads it to its end, into its account and its log, without decoding it.
+    pub fn skip(mut self) {
+        while self.remainder.window.queue.next().is_some() {}
     }
 }
 
@@ -188,7 +188,7 @@ pub struct Push {
     from: i64,
     ledger: Ledger,
     handover: Option<Handover>,
-    log: Option<Arc<StreamLog>>,
+    account: Arc<Account>,
     fisheye_fov_deg: Option<f32>,
     supply: Supply,
     is_recorded: bool,
@@ -214,7 +214,7 @@ impl Push {
     }
 
     /// Probes the rest of a stream.
-    pub fn resume(Sequel { remainder, log, supply }: Sequel) -> Result<Self, Error> {
+    pub fn resume(Sequel { remainder, account, supply }: Sequel) -> Result<Self, Error> {
         let Remainder { window, from, ledger, handover, .. } = remainder;
         let (began, study) = (Instant::now(), Study::of(window)?);
         check_rate(study.probe.fps)?;
@@ -226,7 +226,7 @@ impl Push {
             from,
             ledger,
             handover,
-            log,
+            account,
             supply,
             fisheye_fov_deg,
             is_recorded,
@@ -268,15 +268,15 @@ impl Push {
         let spacing_s = (probe.fps >= 1.5 * fps).then(|| 1.0 / fps - 0.5 / probe.fps);
         let thinning = spacing_s.map(|it| format!("select=not(lt(t-prev_selected_t\\,{it})),"));
         let (container, thinning) = (window.container, &thinning.unwrap_or_default());
-        let pump = Arc::new(Pump::new(&window, spacing_s, self.handover));
+        let from_s = decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0));
+        let pump = Arc::new(Pump::new(&window, spacing_s, from_s, self.handover));
         let feed = |decoder| {
             let pump = pump.clone();
             std::thread::spawn(move || pump.run(start, window, decoder));
         };
         let stream = Pushed { container, analysis_s, thinning };
         let decoder = Decoder::pushed(&stream, &probe, self.fisheye_fov_deg, feed, START_TIMEOUT)?;
-        let (streams, from_s) =
-            (decoder.1.streams, decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0)));
+        let streams = decoder.1.streams;
         let plan = Plan {
             fps: check_rate(fps)?,
             is_thinned,
@@ -290,7 +290,7 @@ impl Push {
         playback.began = gathered;
         playback.waited = (self.supply == Supply::Pipe).then(|| self.began.elapsed());
         let mut input = Input::new(playback, Picture::new(streams.size), streams.has_sound);
-        (input.log, input.supply) = (self.log, self.supply);
+        (input.account, input.supply) = (self.account, self.supply);
         Ok(input)
     }
 }

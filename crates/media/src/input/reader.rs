@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use super::decode::{Decoder, Packet};
-use super::push::Pump;
+use super::push::{Fate, Pump, undecoded};
 use super::retime::Retimer;
 use super::timeline::{Frame, Timeline};
 use crate::{Error, Losses, Picture};
@@ -41,6 +41,11 @@ impl Reader {
             let frame = self.timeline.pop();
             *self.losses.lock().expect("nothing panics with it") +=
                 std::mem::take(&mut self.timeline.losses);
+            for time_s in self.timeline.thinned_s.drain(..) {
+                if let Timing::Pumped(pump) = &self.timing {
+                    pump.tap.books().settle_decoded(undecoded(time_s), Fate::Thinned);
+                }
+            }
             if let Some(frame) = frame {
                 return Ok(Some(Decoded { frame, arrived: Instant::now() }));
             }
@@ -60,7 +65,7 @@ impl Reader {
         match &mut self.timing {
             Timing::Pumped(pump) => {
                 let packet = self.decoder.next(spare)?;
-                timeline.losses.undecoded += pump.see(packet.as_ref());
+                packet.iter().for_each(|packet| pump.see(Some(packet)));
                 timeline.has_sequel = packet.is_none() && pump.has_sequel();
                 for (time_s, jump) in pump.take_jumps() {
                     timeline.ledger.add_jump(time_s, jump);

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use rayon::prelude::*;
 
+use super::account::Account;
 use super::decode::{Fisheye, Process};
 use super::jitter_buffer::JitterBuffer;
 use super::lag::{LagWatch, Progress};
 use super::ledger::{Handover, Ledger};
 use super::local::Supply;
 use super::playback::Playback;
-use super::push::{Pump, Remainder};
+use super::push::{Fate, Pump, Remainder, decoded_s, undecoded};
 use super::stream_log::StreamLog;
 use super::timeline::Frame;
 use crate::remap::Remap;
@@ -35,8 +36,7 @@ pub struct Input {
     lag: LagWatch,
     is_hurried: bool,
     cut: Cut,
-    /// None unless its stream is kept on disk until takes have it.
-    pub(super) log: Option<Arc<StreamLog>>,
+    pub(super) account: Arc<Account>,
     /// That of its stream, if that passes through our hands.
     pub(super) supply: Supply,
     /// A take that has crashed may or may not have kept the frames before this time.
@@ -47,10 +47,15 @@ pub struct Input {
 pub struct Sequel {
     pub(super) remainder: Remainder,
     pub(super) supply: Supply,
-    pub(super) log: Option<Arc<StreamLog>>,
+    pub(super) account: Arc<Account>,
 }
 
 impl Sequel {
+    /// That of its stream.
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
     /// For how many seconds its picture stands still at first, beside the sound of earlier pictures.
     pub fn repeated_s(&self) -> f64 {
         self.remainder.repeated_s()
@@ -84,11 +89,16 @@ impl Input {
             lag: LagWatch::new(playback.began.elapsed()),
             is_hurried: false,
             cut: Cut::Rectangles(Layout::DEFAULT),
-            log: None,
+            account: Arc::default(),
             supply: Supply::Live,
             repeats_until_s: None,
             playback: Some(playback),
         }
+    }
+
+    /// That of its stream. It stays empty if ffmpeg opens the input itself.
+    pub fn account(&self) -> &Account {
+        &self.account
     }
 
     /// The size of its first picture. Later ones are no wider.
@@ -134,7 +144,12 @@ impl Input {
         playback.jitter_buffer = playback.jitter_buffer.map(|_| JitterBuffer::new(interval));
         (playback.began, playback.live_at) = (Instant::now(), Some(Instant::now()));
         let rest = Self::new(playback, self.picture.clone(), self.has_sound);
-        Some(Self { from_s: self.from_s, log: self.log.clone(), supply: self.supply, ..rest })
+        Some(Self {
+            from_s: self.from_s,
+            account: self.account.clone(),
+            supply: self.supply,
+            ..rest
+        })
     }
 
     /// Once it has ended: the rest of its stream, if that needs a decoder of its own.
@@ -142,7 +157,7 @@ impl Input {
         let mut remainder = self.pump()?.take_sequel()?;
         remainder.ledger.from_s = remainder.ledger.from_s.or(self.from_s);
         remainder.ledger.last_picture = Some(self.picture.clone());
-        Some(Sequel { remainder, log: self.log.clone(), supply: self.supply })
+        Some(Sequel { remainder, account: self.account.clone(), supply: self.supply })
     }
 
     /// Ends one that has stalled. The input that is returned has no frames of its own, but may have a
@@ -154,7 +169,7 @@ impl Input {
             picture: self.picture.clone(),
             lag: LagWatch::default(),
             cut: Cut::Rectangles(Layout::DEFAULT),
-            log: self.log.take(),
+            account: std::mem::take(&mut self.account),
             ..*self
         }
     }
@@ -192,7 +207,7 @@ impl Input {
         let progress = self.progress().filter(|_| self.is_far_behind())?;
         self.lag.should_jump(Instant::now(), progress).then_some(())?;
         let remainder = self.pump()?.fork(Ledger::of_stream(self.frame.origin.stream.clone()))?;
-        Some(Sequel { remainder, log: self.log.clone(), supply: self.supply })
+        Some(Sequel { remainder, account: self.account.clone(), supply: self.supply })
     }
 
     /// Skips the time that it took to open, and has `earlier` end where this now begins. Between them they
@@ -223,6 +238,7 @@ impl Input {
         playback.live_at = playback.live_at.map(|at| at + skipped);
         self.lag = LagWatch::new(playback.began.elapsed());
         self.from_s = Some(handover.picture_s - 0.5 / self.fps);
+        self.account.books.divide(undecoded(handover.picture_s));
         earlier.pump().inspect(|pump| pump.hand_over(handover));
     }
 
@@ -266,7 +282,8 @@ impl Source for Input {
     }
 
     fn take_losses(&mut self) -> Losses {
-        self.playback.as_ref().map(Playback::take_losses).unwrap_or_default()
+        let of_sound = self.playback.as_ref().map(Playback::take_losses).unwrap_or_default();
+        Losses { undecoded: self.account.books.take_lost(), ..of_sound }
     }
 
     fn prepare(&mut self, format: &Format) {
@@ -286,8 +303,13 @@ impl Source for Input {
 
     fn advance(&mut self) -> Result<Advance, Error> {
         let Some(playback) = &mut self.playback else { return Ok(Advance::Ended) };
-        let leave_rest = |_: &Error| self.log.iter().for_each(|log| log.leave_rest());
-        if playback.wait().inspect_err(leave_rest)? == Advance::Stalled {
+        let waited = playback.wait();
+        // What a failure has left in the decoder still waits in the log, unless another would fail too.
+        let is_final = || self.account.log.is_none() || playback.process.lacks_memory();
+        if waited.as_ref().map_or_else(|_| is_final(), |it| *it == Advance::Ended) {
+            playback.pump.iter().for_each(|pump| pump.see(None));
+        }
+        if waited? == Advance::Stalled {
             return Ok(Advance::Stalled);
         }
         let fits = |frame: &mut Frame| {
@@ -295,9 +317,13 @@ impl Source for Input {
             frame.fps == self.fps && width <= self.size.width
         };
         let Some(frame) = playback.next.take_if(fits) else { return Ok(Advance::Ended) };
+        let is_repeat = frame.origin.is_repeat;
         self.frame = frame;
         self.frame.origin.is_repeat |= Some(self.frame.origin.time_s) < self.repeats_until_s;
-        if let Some((_, picture)) = self.frame.picture.take() {
+        if let Some((time_s, picture)) = self.frame.picture.take() {
+            if !is_repeat {
+                self.account.books.settle_decoded(undecoded(time_s), Fate::Published);
+            }
             playback.recycle(std::mem::replace(&mut self.picture, picture));
         }
         self.due = playback.wait_until_due();
@@ -332,20 +358,22 @@ impl Source for Input {
     }
 
     fn log(&self) -> Option<&Arc<StreamLog>> {
-        self.log.as_ref()
+        self.account.log.as_ref()
     }
 
     fn end_after_backlog(&mut self) -> bool {
-        let progress =
-            self.progress().filter(|it| it.is_far_behind() && self.supply == Supply::Live);
-        let Some((progress, pump)) = progress.zip(self.pump()) else {
-            // An earlier take's backlog would have the stream read, and logged, for as long as that lasts.
-            self.pump().inspect(|pump| pump.tap.stop_reading());
-            return false;
-        };
-        let end_s = progress.arrived_s + 1.0 / self.fps;
-        pump.hand_over(Handover { picture_s: end_s, sound_s: end_s });
+        // The rest of a file is still there afterwards.
+        let last = (self.supply == Supply::File)
+            .then(|| undecoded(self.frame.origin.time_s - 1.0 / self.fps));
+        let Some((progress, pump)) = self.progress().zip(self.pump()) else { return false };
+        let newest = self.account.books.end_after(last).filter(|_| last.is_none());
         pump.tap.end_now();
+        if !progress.is_far_behind() {
+            // An earlier take's backlog would have the stream read, and logged, for as long as that lasts.
+            pump.tap.stop_reading();
+        }
+        let Some(end_s) = newest.map(|it| decoded_s(it) + 1.0 / self.fps) else { return false };
+        pump.hand_over(Handover { picture_s: end_s, sound_s: end_s });
         true
     }
 }

@@ -1,7 +1,6 @@
 //! An input as the source of one take, which hands whatever needs another take on.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
@@ -25,9 +24,8 @@ pub struct InputTakes {
     successor: Option<Sender<Input>>,
     /// Whether it has yet to say that all its frames are only for a recording.
     starts_overtaken: bool,
-    /// What its inputs have lost since that was last taken, and how many pictures they have lost in all.
+    /// What its inputs have lost since that was last taken.
     losses: Losses,
-    undecoded: Arc<AtomicU64>,
 }
 
 impl InputTakes {
@@ -50,7 +48,6 @@ impl InputTakes {
                 successor: Some(successor),
                 starts_overtaken: false,
                 losses: Losses::default(),
-                undecoded: Arc::default(),
             },
             next,
         )
@@ -61,11 +58,6 @@ impl InputTakes {
         let fps = Some(input.fps());
         let (live, _) = Self::new(input, fps, fisheye_fov_deg, Duration::MAX);
         Self { successor: None, starts_overtaken: true, ..live }
-    }
-
-    /// Counts the pictures that its decoders lose, for as long as it lives.
-    pub fn undecoded(&self) -> Arc<AtomicU64> {
-        self.undecoded.clone()
     }
 
     fn decode(&self, sequel: Sequel) -> Result<Input, Error> {
@@ -120,11 +112,9 @@ impl Source for InputTakes {
             self.successor.take().inspect(|successor| drop(successor.send(live)));
             return Ok(Advance::Overtaken);
         }
-        let (advance, losses) = (self.input.advance(), self.input.take_losses());
-        self.losses += losses;
-        // After a failure, what was left in the decoder is recorded from the log.
+        let advance = self.input.advance();
+        self.losses += self.input.take_losses();
         let advance = advance?;
-        self.undecoded.fetch_add(losses.undecoded, Ordering::Relaxed);
         if advance != Advance::Ended {
             return Ok(advance);
         }

@@ -76,6 +76,8 @@ pub struct Timeline {
     pub has_sequel: bool,
     /// What has been dropped, until it is taken.
     pub losses: Losses,
+    /// The times of the pictures that the frame rate has no room for, until they are taken.
+    pub thinned_s: Vec<f64>,
     wait_for_sound_s: f64,
     wait_for_picture_s: f64,
     has_ended: bool,
@@ -100,6 +102,7 @@ impl Timeline {
             has_sequel: false,
             ledger,
             losses: Losses::default(),
+            thinned_s: Vec::new(),
             wait_for_sound_s: MIN_WAIT_S,
             wait_for_picture_s: MIN_WAIT_S,
             has_ended: false,
@@ -208,7 +211,9 @@ impl Timeline {
             );
         }
         let is_spare = |(at_s, _): &mut (f64, _)| self.plan.is_thinned && *at_s < time_s - reach_s;
-        while self.pictures.pop_front_if(is_spare).is_some() {}
+        while let Some((at_s, _)) = self.pictures.pop_front_if(is_spare) {
+            self.thinned_s.push(at_s);
+        }
         let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
         let next_s =
             picture_s.into_iter().chain(self.sound.start_s()).reduce(f64::min).unwrap_or(time_s);

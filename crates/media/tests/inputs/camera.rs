@@ -186,9 +186,21 @@ impl Played {
             let found = push.found().fps;
             let mut input = push.decode(found / (found / 40.0).ceil()).unwrap();
             played.add(&mut input, fps);
-            let Some(sequel) = input.sequel() else { return played };
+            let Some(sequel) = input.sequel() else { return played.balanced(&input) };
             push = Push::resume(sequel).unwrap();
         }
+    }
+
+    /// Asserts that the account of a stream that has been played to its end agrees with what was seen.
+    fn balanced(self, input: &Input) -> Self {
+        let it = input.account().balance();
+        let mut shown = self.pictures.clone();
+        shown.dedup();
+        assert_eq!(it.received, it.published + it.thinned + it.incomplete + it.lost, "{it:?}");
+        assert_eq!(it.lost, self.losses.undecoded, "{it:?}");
+        // A picture whose reference was never sent can look like the one before it.
+        assert!((shown.len()..=self.pictures.len()).contains(&(it.published as usize)), "{it:?}");
+        self
     }
 
     /// Plays whatever `publish` would make of a name, through all its takes.

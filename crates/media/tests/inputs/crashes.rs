@@ -285,7 +285,9 @@ fn a_log_is_given_up_only_once_its_takes_have_kept_its_stream() {
 fn a_stream_that_is_left_to_its_log_is_recorded_from_there() {
     let (process, bytes) = (Process::new(), Cursor::new(flv(tags(30, "-an"))));
     let (log, is_spent) = (Some(process.log.clone()), process.folder.is_spent.clone());
-    Sequel::of_stream(Container::Flv, bytes, || None, log, None).leave_to_log();
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, log, None);
+    stream.account().demand_all(|balance, _| assert_eq!((balance.waiting, balance.lost), (180, 0)));
+    stream.skip();
     assert_eq!(Played::exported(&process.crash(), 30).0.pictures, Vec::from_iter(0..180));
     assert!(!is_spent.load(Ordering::Relaxed));
 }
@@ -380,7 +382,7 @@ fn what_comes_after_a_stop_is_not_read() {
     let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
     input.hurry(240.0);
     (0..80).for_each(|_| _ = crate::next_picture(&mut input));
-    assert!(!panorelay_media::Source::end_after_backlog(&mut input));
+    assert!(panorelay_media::Source::end_after_backlog(&mut input));
     _ = parts.take(5).try_for_each(&mut send);
     let send = Mutex::new(send);
     eventually(|| send.lock().unwrap()(vec![0]).is_err());

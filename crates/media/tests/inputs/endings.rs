@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use panorelay_media::{
-    Container, Export, Format, Input, LiveEncoder, Push, Settings, Source, Step,
+    Container, Export, Format, Input, LiveEncoder, Push, Sequel, Settings, Source, Step,
 };
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
@@ -125,4 +125,24 @@ fn a_files_sound_is_recorded_to_its_last_sample_without_a_frame_more() {
         [0, 1].map(|id| take(Input::open(&path, &[], None, TIMEOUT).unwrap(), id, usize::MAX));
     let heard_ms = heard_ms(&takes);
     assert!((heard_ms - 4200.0).abs() < 5.0 && takes[0].1.len() == 63, "{heard_ms} ms");
+}
+
+#[test]
+fn a_recorded_take_that_is_stopped_has_every_picture_that_had_arrived() {
+    let (bytes, mut camera) = std::io::pipe().unwrap();
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, None);
+    let sent = tags(30, "-an").into_iter().filter(|tag| tag.ms < 4000);
+    std::io::Write::write_all(&mut camera, &flv(sent)).unwrap();
+    stream.account().demand_all(|it, _| assert_eq!((it.published, it.lost), (120, 0)));
+    while stream.account().balance().received < 120 {
+        std::thread::yield_now();
+    }
+    let mut live = encoder(Push::resume(stream).unwrap().decode(30.0).unwrap(), 0, || Time(0));
+    live.record_voices(Default::default());
+    let (_, frames) = recorded(live, |live, _, frames| {
+        if frames == 100 {
+            live.stop();
+        }
+    });
+    assert_eq!(frames.len(), 120);
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
@@ -32,7 +33,7 @@ use super::folder::{
 use super::order::{claim_number, continued_by};
 use super::take::Destination;
 use crate::config::Config;
-use crate::ending::Unfinished;
+use crate::ending::{Unfinished, combine};
 use crate::new_take_id;
 use crate::report::Report;
 
@@ -136,9 +137,9 @@ pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
     // Several connections may have fed one take, and their backlogs are numbered on from it in turn.
     all.sort_by_cached_key(|folder| stream_began_ms(folder));
     let mut numbers = BTreeSet::from_iter(spool.beginnings_ms(&config.call));
-    let mut outcome = Ok(false);
+    let (mut outcome, (losses, lost)) = (Ok(false), mpsc::channel());
     for folder in all.into_iter().filter(is_log).filter(|it| !spool.set_aside.lock().contains(it)) {
-        match encode_log(config, spool, &folder, &mut numbers) {
+        match encode_log(config, spool, &folder, &mut numbers, &losses) {
             Ok(has_encoded) => outcome = outcome.map(|earlier| earlier || has_encoded),
             // The rest is encoded once relays have saved enough to make room.
             Err(error) if error.is::<Full>() => {
@@ -151,14 +152,19 @@ pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
             }
         }
     }
-    outcome
+    match lost.try_iter().sum() {
+        0 => outcome,
+        lost => combine(outcome.map(drop), Err(Unfinished::Unrecorded(lost).into())).map(|()| true),
+    }
 }
 
+/// `losses` is told how many pictures each backlog has lost.
 fn encode_log(
     config: &Config,
     spool: &Spool,
     folder: &Path,
     numbers: &mut BTreeSet<u64>,
+    losses: &Sender<u64>,
 ) -> anyhow::Result<bool> {
     let Some(lock) = adopt(folder)? else { return Ok(false) };
     let StateFile::First { destination } = serde_json::from_reader(&lock)?;
@@ -172,7 +178,7 @@ fn encode_log(
         backlog.take = claim_number(numbers, backlog.take);
         let takes = CallSpool::new(spool.clone(), &config.call, destination.clone())
             .for_backlog(cluster.clone());
-        encode_backlog(config, backlog, folder, takes)
+        encode_backlog(config, backlog, folder, takes, losses.clone())
     });
     StreamLog::await_closing();
     encoded?;
@@ -194,6 +200,7 @@ fn encode_backlog(
     backlog: &Backlog,
     folder: &Path,
     spool: CallSpool,
+    losses: Sender<u64>,
 ) -> anyhow::Result<()> {
     spool.check_room_for_segment().map_err(Full)?;
     let what = match backlog.earlier_take() {
@@ -209,6 +216,7 @@ fn encode_backlog(
         }
         input => input?,
     };
+    input.account().demand_all(move |balance, _| _ = losses.send(balance.lost));
     (config.report)(Report::Notice(format!("Encoding {what}")));
     let (mut live, now) = (encoder(backlog, input)?, clock::now());
     let claims = Claims::of_backlog(backlog, &log, now);

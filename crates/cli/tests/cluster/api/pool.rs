@@ -240,3 +240,17 @@ fn known_issue_a_tiler_that_is_lost_with_its_spool_takes_what_it_had_not_saved()
         "pictures are missing: {shades:?}"
     );
 }
+
+#[test]
+fn a_call_that_is_ended_just_behind_its_camera_saves_every_picture() {
+    let service = Service::new();
+    let [ingest] = service.pool([2]);
+    let url = ingest.url("rtmp", &service.recorded_key("site"));
+    // At this rate twelve pictures are no backlog, and take seconds to play.
+    ffmpeg(&format!("-f lavfi -i testsrc2=s=768x384:r=1:d=13 -c:v libx264 -bf 0 -f flv {url}"));
+    let call = || ingest.status()["calls"]["site"].clone();
+    eventually("a frame is saved", || call()["saved"].as_u64() > Some(1));
+    service.ask(0, "POST calls/site/end", NONE);
+    eventually("the call ends", || call()["state"] == "ended");
+    assert_eq!([&call()["saved"], &call()["dropped"]], [13, 0]);
+}

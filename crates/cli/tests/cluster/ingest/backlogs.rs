@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use super::{Cluster, Ingest, camera};
-use crate::cameras::{ffmpeg, recorded_shades, shaded};
+use crate::cameras::{children, ffmpeg, recorded_shades, shaded};
 use crate::live_call::{Process, eventually};
 
 const FRAMES: usize = 200;
@@ -245,4 +245,67 @@ fn a_recorded_publish_whose_decoder_loses_pictures_fails() {
     let mut publisher = publish(&cluster, &spool, &format!("{} --record", file.path().display()));
     while !publisher.line().contains("could not be decoded") {}
     assert!(!publisher.succeeds());
+}
+
+#[test]
+fn connections_for_which_there_is_no_room_to_wait_are_recorded_in_their_place() {
+    let (cluster, [spool, parts]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    // Its decoders wait for this file, so that all connections have come before the first is played.
+    let (gate, stub) = (parts.path().join("open"), parts.path().join("ffprobe"));
+    let path = std::env::var("PATH").unwrap();
+    let wait =
+        format!("[ \"$1\" = -version ] || until [ -e {} ]; do sleep 0.1; done", gate.display());
+    fs::write(&stub, format!("#!/bin/sh\n{wait}\nPATH='{path}' exec ffprobe \"$@\"\n")).unwrap();
+    fs::set_permissions(&stub, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let ingest = cluster.ingest_by(
+        cluster.command().env("PATH", format!("{}:{path}", parts.path().display())),
+        &format!(
+            "--cores 2 --set ingest.reconnect_timeout=5000ms --spool {}",
+            spool.path().display()
+        ),
+    );
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    let urls = url.replace("/live/", "/live%d/");
+    send(&format!("-map 0 -g 8 -f segment -segment_format flv -segment_time 0.1 {urls}"));
+    eventually("all have come", || ingest.status()["calls"]["hall"]["reconnects"] == 24);
+    fs::write(gate, "").unwrap();
+    eventually("the spool is saved", || is_empty(&spool));
+    assert_eq!(ingest.status()["calls"]["hall"]["dropped"], 0);
+    has_the_ramp(&cluster);
+}
+
+#[test]
+fn a_drain_that_has_failed_for_one_call_still_saves_the_others() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    drop(publisher_with_a_backlog(&cluster, &spool));
+    let hidden = TempDir::new().unwrap();
+    fs::rename(spool.path().join("hall"), hidden.path().join("hall")).unwrap();
+    let mut drained = cluster.ingest(&format!(
+        "--cores 2 --set ingest.reconnect_timeout=5000ms --spool {}",
+        spool.path().display()
+    ));
+    let pushing = camera(super::PATTERN, &drained.url("rtmp", &cluster.key("yard")));
+    drained.saves_more("yard");
+    drained.process.signal(Signal::TERM);
+    eventually("it drains", || drained.get("/ready").is_err());
+    fs::create_dir_all(spool.path().join("attic/0.stream")).unwrap();
+    fs::write(spool.path().join("attic/0.stream/stream.json"), "damaged").unwrap();
+    fs::rename(hidden.path().join("hall"), spool.path().join("hall")).unwrap();
+    drop(pushing);
+    assert!(!drained.process.succeeds());
+    has_the_ramp(&cluster);
+}
+
+#[test]
+fn what_a_dead_decoder_has_left_is_recorded_before_the_next_connection() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let ingest = ingest(&cluster, &spool, " --set ingest.reconnect_timeout=15000ms");
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    send(&format!("-frames 170 {url}"));
+    eventually("it is live", || ingest.status()["calls"]["hall"]["state"] == "live");
+    kill_process(children(ingest.process.child.id())[0], Signal::KILL).unwrap();
+    send(&format!("-ss 17 {url}"));
+    eventually("the spool is saved", || is_empty(&spool));
+    assert_eq!(ingest.status()["calls"]["hall"]["dropped"], 0);
+    has_the_ramp(&cluster);
 }

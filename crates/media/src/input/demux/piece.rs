@@ -58,6 +58,11 @@ impl Piece {
         self.time.filter(|_| self.kind == kind)
     }
 
+    /// When the picture that it begins is shown, if it begins one.
+    pub fn shown_at(&self) -> Option<i64> {
+        Some(self.time_of(Kind::Picture).filter(|_| self.begins_picture)? + self.shown_after)
+    }
+
     /// The memory that it takes.
     pub fn weight(&self) -> usize {
         self.bytes.capacity() + self.codec.setup.len() + OVERHEAD_BYTES

@@ -3,6 +3,7 @@
 //! They become pieces with times (`timed`), which wait for their decoder (`read_ahead`, `spill`). The
 //! `window` keeps enough of the past for a decoder to start with (`study`), and the `pump` feeds it.
 
+mod books;
 mod holdback;
 mod pump;
 mod read_ahead;
@@ -13,7 +14,8 @@ mod timed;
 mod timekeeper;
 mod window;
 
-pub use self::pump::{Pump, Remainder, decoded_s};
+pub use self::books::{Balance, Books, Fate};
+pub use self::pump::{Pump, Remainder, decoded_s, undecoded};
 pub use self::read_ahead::Queue;
 pub use self::study::Study;
 pub use self::timed::{Continuation, MAX_BYTES, PieceLog, Timed, TimedPieces};

@@ -49,6 +49,8 @@ impl Remainder {
 pub struct Pump {
     pub container: Container,
     pub tap: Tap,
+    /// The time before which the pictures are another decoder's.
+    from: i64,
     /// Whether the decoder is being written to, or has been given all.
     is_offering: AtomicBool,
     has_offered: AtomicBool,
@@ -72,13 +74,24 @@ pub fn decoded_s(time: i64) -> f64 {
     seconds(time) + TIME_OFFSET_S
 }
 
+/// The time of a piece that leaves the decoder with this timestamp.
+pub fn undecoded(time_s: f64) -> i64 {
+    ticks(time_s - TIME_OFFSET_S)
+}
+
 impl Pump {
     /// One for a decoder that leaves out pictures within `spacing_s` of another, if that is given.
-    pub fn new(window: &Window, spacing_s: Option<f64>, handover: Option<Handover>) -> Self {
+    pub fn new(
+        window: &Window,
+        spacing_s: Option<f64>,
+        from_s: f64,
+        handover: Option<Handover>,
+    ) -> Self {
         let tally = Tally::new(spacing_s.map(ticks));
         Self {
             container: window.container,
             tap: window.queue.tap().clone(),
+            from: undecoded(from_s),
             is_offering: AtomicBool::default(),
             has_offered: AtomicBool::default(),
             notes: Mutex::new(Notes { tally, handover, ..Notes::default() }),
@@ -109,7 +122,7 @@ impl Pump {
     /// Has this decoder's share end where that one's begins.
     pub fn hand_over(&self, handover: Handover) {
         self.notes().handover = Some(handover);
-        self.tap.end_at(ticks(handover.sound_s - TIME_OFFSET_S));
+        self.tap.end_at(undecoded(handover.sound_s));
     }
 
     pub fn handover(&self) -> Option<Handover> {
@@ -144,15 +157,18 @@ impl Pump {
         self.notes().jumps.drain(..).map(|(time, jump)| (decoded_s(time), jump)).collect()
     }
 
-    /// Notes what has come out of the decoder, or its end. Returns how many pictures that shows it to have lost.
-    pub fn see(&self, packet: Option<&Packet>) -> u64 {
-        let tally = &mut self.notes().tally;
+    /// Notes what has come out of the decoder, or that it has ended well, and enters what it has left out.
+    pub fn see(&self, packet: Option<&Packet>) {
+        let Notes { tally, handover, .. } = &mut *self.notes();
         match packet {
-            Some(Packet::Picture(time_s, _)) => tally.see_picture(ticks(time_s - TIME_OFFSET_S)),
-            Some(Packet::Sound(time_s, _)) => tally.see_sound(ticks(time_s - TIME_OFFSET_S)),
+            Some(&Packet::Picture(time_s, _)) => tally.see_picture(undecoded(time_s)),
+            Some(&Packet::Sound(time_s, _)) => tally.see_sound(undecoded(time_s)),
             None => tally.see_end(),
         }
-        tally.take_missing()
+        let share = self.from..handover.map_or(i64::MAX, |it| undecoded(it.picture_s));
+        for (time, fate) in tally.take_missing().into_iter().filter(|it| share.contains(&it.0)) {
+            self.tap.books().settle(time, fate);
+        }
     }
 
     fn notes(&self) -> MutexGuard<'_, Notes> {
@@ -160,8 +176,8 @@ impl Pump {
     }
 
     fn expect(&self, piece: &Piece) {
-        if let Some(time) = piece.time.filter(|_| piece.begins_picture) {
-            self.notes().tally.expect(time + piece.shown_after);
+        if let Some(time) = piece.shown_at() {
+            self.notes().tally.expect(time);
         }
     }
 

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Instant;
 
+use super::books::Books;
 use super::holdback::MAX_LAG;
 use super::spill::{Spill, Spilled};
 use super::timed::{MAX_BYTES, MAX_SKEW, Timed, TimedPieces, ticks};
@@ -115,6 +116,7 @@ impl State {
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
+    books: Arc<Books>,
 }
 
 impl Shared {
@@ -182,7 +184,12 @@ impl Producer {
             state.is_full = state.queued_bytes() >= Some(MAX_BYTES);
             state.is_full
         };
-        self.shared.wait_while(lacks_room).add(Entry { timed, spilled });
+        let mut state = self.shared.wait_while(lacks_room);
+        if let Some(time) = timed.piece.shown_at().filter(|_| !state.has_ended) {
+            self.shared.books.receive(time);
+        }
+        state.add(Entry { timed, spilled });
+        drop(state);
         self.shared.changed.notify_all();
         Some(())
     }
@@ -215,8 +222,11 @@ impl Queue {
     }
 
     /// Starts to read pieces that were logged.
-    pub fn replay(pieces: impl Iterator<Item = io::Result<Timed>> + Send + 'static) -> Self {
-        let shared = Arc::<Shared>::default();
+    pub fn replay(
+        pieces: impl Iterator<Item = io::Result<Timed>> + Send + 'static,
+        books: Books,
+    ) -> Self {
+        let shared = Arc::new(Shared { books: books.into(), ..Shared::default() });
         // Waiting for sound takes no time here.
         shared.lock().announces_sound = true;
         Self::spawn(shared, pieces)
@@ -268,6 +278,10 @@ pub struct Tap {
 }
 
 impl Tap {
+    pub fn books(&self) -> &Arc<Books> {
+        &self.shared.books
+    }
+
     pub fn announces_sound(&self) -> bool {
         self.shared.lock().announces_sound
     }

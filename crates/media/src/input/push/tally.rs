@@ -4,12 +4,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use super::books::{DISORDER, Fate, ROUNDING};
 use crate::input::demux::SECOND;
 
-/// How much a timestamp may have been rounded on its way.
-const ROUNDING: i64 = SECOND / 500;
-/// Pictures come out in the order of their timestamps, but for a jitter of less than this.
-const DISORDER: i64 = SECOND / 4;
 /// While only sound comes out: how many pictures a decoder may hold, for its threads and their
 /// order, and how far behind that sound a picture may still be of use.
 const MAX_IN_DECODER: usize = 64;
@@ -26,7 +23,8 @@ pub struct Tally {
     decoded: VecDeque<i64>,
     /// If the decoder thins pictures, it leaves out those that are this near to another.
     spacing: Option<i64>,
-    missing: u64,
+    /// Those that have not come out, until they are taken.
+    missing: Vec<(i64, Fate)>,
 }
 
 impl Tally {
@@ -73,22 +71,30 @@ impl Tally {
         }
     }
 
-    /// Notes that the decoder has ended. The last picture may have been cut short with its stream.
+    /// Notes that the decoder has ended well. The last picture may have been cut short with its stream.
     pub fn see_end(&mut self) {
         while self.awaited.len() > 1 {
             self.give_up_oldest();
         }
+        self.give_up_oldest_as(Fate::Incomplete);
     }
 
-    /// How many have been found missing since this was last asked.
-    pub fn take_missing(&mut self) -> u64 {
+    /// Those that have been found missing since this was last asked.
+    pub fn take_missing(&mut self) -> Vec<(i64, Fate)> {
         std::mem::take(&mut self.missing)
     }
 
     fn give_up_oldest(&mut self) {
+        self.give_up_oldest_as(Fate::Lost);
+    }
+
+    /// Gives the oldest that fate, unless it was thinned out.
+    fn give_up_oldest_as(&mut self, fate: Fate) {
         let Some(time) = self.awaited.pop_first() else { return };
         let is_near = |spacing| self.decoded.iter().any(|it| (it - time).abs() <= spacing);
         let is_thinned = self.spacing.is_some_and(|spacing| is_near(spacing + ROUNDING));
-        self.missing += u64::from(!is_thinned && !self.decoded.is_empty());
+        if !self.decoded.is_empty() {
+            self.missing.push((time, if is_thinned { Fate::Thinned } else { fate }));
+        }
     }
 }

@@ -101,7 +101,7 @@ impl StreamLog {
     }
 
     /// Has all that no take has kept be recorded as after a crash, however little that is.
-    pub fn leave_rest(&self) {
+    pub(in crate::input) fn leave_rest(&self) {
         lock(&self.queue.health).is_left = true;
     }
 

@@ -1,0 +1,47 @@
+//! The one account of a stream: each picture that has arrived is published, waiting, left out as documented, or lost.
+
+use std::sync::{Arc, OnceLock};
+
+use super::push::{Balance, Books};
+use super::stream_log::StreamLog;
+
+/// Is given a closed account's balance, and how many of its lost pictures were never among an input's losses.
+type OnClose = Box<dyn FnOnce(Balance, u64) + Send + Sync>;
+
+/// All the inputs of a stream share it, and it closes when the last is dropped, for whatever reason.
+#[derive(Default)]
+pub struct Account {
+    pub(super) books: Arc<Books>,
+    /// None unless the stream is kept on disk until takes have it.
+    pub(super) log: Option<Arc<StreamLog>>,
+    on_close: OnceLock<OnClose>,
+}
+
+impl Account {
+    pub(super) fn new(books: Arc<Books>, log: Option<Arc<StreamLog>>) -> Arc<Self> {
+        Arc::new(Self { books, log, on_close: OnceLock::new() })
+    }
+
+    /// How it stands.
+    pub fn balance(&self) -> Balance {
+        self.books.balance()
+    }
+
+    /// Says that every picture is needed. Those that wait when it closes are then left to be recorded from the
+    /// log, as after a crash, or else are lost. Only the first `on_close` counts. It is given the balance, and
+    /// how many of the lost pictures were never among an input's [losses](crate::Source::take_losses).
+    pub fn demand_all(&self, on_close: impl FnOnce(Balance, u64) + Send + Sync + 'static) {
+        self.on_close.get_or_init(|| Box::new(on_close));
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        let Some(on_close) = self.on_close.take() else { return };
+        if let Some(log) = self.log.as_ref().filter(|_| self.balance().waiting > 0) {
+            log.leave_rest();
+        }
+        self.books.close(self.log.as_ref().is_some_and(|log| log.problem().is_none()));
+        on_close(self.balance(), self.books.take_lost());
+    }
+}
