@@ -3,16 +3,18 @@
 //! Run [`Overview::ops`], give the result to [`Overview::read`], and run the operations that a method
 //! returns. If they have not [taken effect](took_effect), something changed in between: begin again.
 
+mod tombstone;
+
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Key;
 use panorelay_store::{Applied, List, Op, Outcome, Revision};
 
+pub use self::tombstone::FoundTombstone;
 use crate::interface::{CatalogError, Scope};
 use crate::keys;
 use crate::rebuild::Epoch;
 use crate::results::Results;
-use crate::roster::{DiskState, Roster};
+use crate::roster::Roster;
 use crate::status::{AuditRecord, Status};
 
 /// The catalog has never heard of a relay.
@@ -63,14 +65,12 @@ impl Overview {
     pub fn remove_relay(&self, relay: RelayId) -> Result<Vec<Op>, UnknownRelay> {
         let epoch = self.epoch.as_ref().ok_or(UnknownRelay(relay))?;
         let awaited = epoch.awaited(&self.roster).contains(&relay).then(Default::default);
-        let mut record = self.roster.get(relay).cloned().or(awaited).ok_or(UnknownRelay(relay))?;
-        record.state = DiskState::Removed;
-        (record.report.epoch, record.report.is_done) = (epoch.number, true);
+        let record = self.roster.get(relay).cloned().or(awaited).ok_or(UnknownRelay(relay))?;
         let unchanged = vec![
             (keys::EPOCH.into(), self.epoch_revision),
             (keys::ROSTER.into(), self.roster.version()),
         ];
-        let then = self.roster.write([(relay, record)]);
+        let then = self.roster.write([(relay, epoch.given_up(record))]);
         Ok(vec![Op::If { unchanged, then, otherwise: Vec::new() }])
     }
 }
@@ -84,9 +84,4 @@ pub fn took_effect(applied: &Applied) -> bool {
 pub fn any_take(call: &CallName) -> Vec<Op> {
     let scope = Scope::Call(call.clone());
     [keys::TAKES, keys::RETIRED].map(|it| Op::List(List::under(keys::scope(it, &scope), 1))).into()
-}
-
-/// The reads of which one finds an entry if the catalog has a record of this take.
-pub fn get_take(key: &Key) -> [Op; 2] {
-    [keys::TAKES, keys::RETIRED].map(|prefix| Op::Get(keys::take(prefix, key)))
 }

@@ -10,6 +10,7 @@ use panorelay_proto::recording::{FrameSet, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
+use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
 use crate::interface::Event;
@@ -21,6 +22,15 @@ use crate::results::Results;
 use crate::terms::Terms;
 use crate::update;
 
+/// The value of [`keys::ADOPTED`].
+#[derive(Serialize, Deserialize)]
+struct Adopted {
+    epoch: u64,
+    /// False from 979a6056, which removed a tombstone's record once the archive had it.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    has_tombstones: bool,
+}
+
 /// How far one auditor has come through the archive. Its successor starts again.
 #[derive(Clone, Debug, Default)]
 pub struct Adoption {
@@ -28,6 +38,7 @@ pub struct Adoption {
     after: Option<Key>,
     /// The epoch for which a page has been asked for, while that is awaited.
     asked_in: Option<u64>,
+    lacks_only_tombstones: bool,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
     /// The finished takes of the page that they are for.
@@ -38,11 +49,13 @@ pub struct Adoption {
 impl Adoption {
     /// Asks for the next page, unless `results` show that this epoch has had them all.
     pub fn ask(&mut self, now: Time, epoch: u64, results: &Results) -> Option<Event> {
-        let is_done = results.value(keys::ADOPTED) == Ok(Some(epoch));
+        let adopted = results.value::<Adopted>(keys::ADOPTED).ok().flatten();
+        let adopted = adopted.filter(|it| it.epoch == epoch);
+        let is_done = adopted.as_ref().is_some_and(|it| it.has_tombstones);
         if is_done || self.asked_in.is_some() || !self.writes.is_empty() || now < self.due {
             return None;
         }
-        self.asked_in = Some(epoch);
+        (self.asked_in, self.lacks_only_tombstones) = (Some(epoch), adopted.is_some());
         Some(Event::ListArchive { after: self.after.clone() })
     }
 
@@ -59,10 +72,13 @@ impl Adoption {
             self.due = now + params().patience;
             return;
         };
-        self.finished = manifests.iter().filter(|it| is_finished(it)).cloned().collect();
+        let is_wanted =
+            |it: &&Manifest| it.deleted || is_finished(it) && !self.lacks_only_tombstones;
+        self.finished = manifests.iter().filter(is_wanted).cloned().collect();
         let ops = self.finished.iter().filter_map(|it| adopt(it, region)).collect();
         self.writes = update::batches(ops).into();
-        let last = || (vec![Op::Put(keys::ADOPTED.into(), encode(&epoch))], 1);
+        let adopted = Adopted { epoch, has_tombstones: true };
+        let last = || (vec![Op::Put(keys::ADOPTED.into(), encode(&adopted))], 1);
         self.writes.extend(next.is_none().then(last));
         self.after = next;
     }

@@ -43,6 +43,9 @@ pub struct Record {
     pub keepers: BTreeSet<Holder>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     first_of_stream: Option<TakeId>,
+    /// When the take was imported, in milliseconds since 1970, if that is known.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub imported_ms: Option<u64>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -106,6 +109,7 @@ impl Record {
             belonging: Belonging::default(),
             keepers: BTreeSet::new(),
             first_of_stream: None,
+            imported_ms: None,
             is_retired: false,
         }
     }

@@ -57,7 +57,7 @@ impl Registration {
         let is_done = !has_takes || is_blank && epoch.is_ready;
         let awaits = match is_blank && epoch.is_ready {
             true => BTreeSet::new(),
-            false => members | &view.memory.relays,
+            false => &(members - &view.memory.removed) | &view.memory.relays,
         };
         let report = Report { epoch: epoch.number, is_done, is_blank, is_partial: false, awaits };
         self.wanted.report = stored.map_or(report, |stored| stored.report.clone());
@@ -144,6 +144,9 @@ impl Registration {
         } else if !epoch.is_ready && self.may_end_rebuild(now, epoch, view) {
             unchanged.push((keys::ROSTER.into(), view.roster.version()));
             vec![epoch.finished(&view.roster, wall_clock_ms).put()]
+        } else if let Some(relay) = epoch.forgotten_removal(&view.roster, &view.memory.removed) {
+            unchanged.push((keys::ROSTER.into(), view.roster.version()));
+            view.roster.write([(relay, epoch.given_up(view.roster.get(relay)?.clone()))])
         } else {
             return None;
         };

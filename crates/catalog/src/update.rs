@@ -40,6 +40,8 @@ pub struct Update<'a> {
     pub is_recovery: bool,
     /// Whether a scan has come upon the take, so that its log may have been imported.
     pub is_found: bool,
+    /// The date, if a take that it finds without a record is surely new to the cluster.
+    pub imported_ms: Option<u64>,
     /// The take's entry in its progress key.
     pub progress: Option<&'a Progress>,
     pub commit: Option<&'a Commit>,
@@ -120,7 +122,9 @@ impl Update<'_> {
         let manifest = (self.commit.map(|commit| &commit.manifest))
             .or(self.stored.as_ref().filter(needs_record).map(|stored| &stored.manifest))
             .or(tombstone.as_ref())?;
-        Some(Record::new(&manifest.take, &self.config.region))
+        let mut record = Record::new(&manifest.take, &self.config.region);
+        record.imported_ms = self.imported_ms.filter(|_| self.commit.is_none());
+        Some(record)
     }
 
     /// Lists this relay for exactly what its disk has. That never shrinks what is owed, so a disk that
@@ -234,10 +238,13 @@ pub fn if_record_unchanged(
     revision: Revision,
     then: Vec<Op>,
 ) -> Op {
+    Op::If { unchanged: same_record(key, old, revision), then, otherwise: vec![read_record(key)] }
+}
+
+/// The comparisons that hold while a take's record is still `old`, of this revision.
+pub fn same_record(key: &Key, old: Option<&Record>, revision: Revision) -> Vec<(String, Revision)> {
     let prefix = old.map(|old| if old.is_retired { keys::RETIRED } else { keys::TAKES });
-    let unchanged =
-        prefix.map_or_else(|| no_record(key), |it| vec![(keys::take(it, key), revision)]);
-    Op::If { unchanged, then, otherwise: vec![read_record(key)] }
+    prefix.map_or_else(|| no_record(key), |it| vec![(keys::take(it, key), revision)])
 }
 
 /// The size of the values that operations may put.

@@ -32,6 +32,9 @@ pub struct Memory {
     pub fingerprint: u64,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub fingerprint_parts: Vec<u32>,
+    /// The relays that have been given up, which a backup of the store may not know.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub removed: BTreeSet<RelayId>,
 }
 
 /// What a reply shows of the store.
@@ -170,6 +173,10 @@ impl View {
         if self.is_ready() && own.map(|it| it.report.epoch) == self.memory.position.epoch {
             self.memory.relays.clear();
         }
-        self.memory.relays.append(&mut self.roster.those(RelayRecord::may_be_needed));
+        let Memory { relays, removed, position, .. } = &mut self.memory;
+        let reporters = self.roster.those(|it| Some(it.report.epoch) == position.epoch);
+        *removed =
+            &(&*removed - &reporters) | &self.roster.those(|it| it.state == DiskState::Removed);
+        relays.extend(self.roster.those(RelayRecord::may_be_needed).difference(removed));
     }
 }

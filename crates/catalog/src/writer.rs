@@ -31,6 +31,8 @@ pub struct Turn<'a> {
     pub is_ready: bool,
     /// Whether the relay is reporting to a rebuild.
     pub is_recovery: bool,
+    /// The date, once the epoch's first rebuild has given the cluster's own takes their records.
+    pub imported_ms: Option<u64>,
     /// Whether it is the relay's turn to write its progress.
     pub may_write_progress: bool,
     /// Whether it must, as a heartbeat.
@@ -213,6 +215,7 @@ impl Writer {
             // Frames that a scan finds without a record were confirmed by another store, if by any.
             is_recovery: turn.is_recovery || is_found && has_frames && old.is_none(),
             is_found,
+            imported_ms: turn.imported_ms,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),
             placed: demands.placed.as_ref().map(|it| &it.take),

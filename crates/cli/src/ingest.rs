@@ -146,7 +146,7 @@ impl Args {
             let stamp = calls.with_file_name(format!("cluster-{tag}.json"));
             let kept =
                 Folder { stamp, calls, others: Vec::new(), recorder: None, is_relays: false };
-            (store, _) = folder::admit(kept, &self.store, store)?;
+            (store, _) = folder::admit(kept, &self.store, store, Default::default())?;
         }
         Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?.in_cluster(None))))
     }

@@ -80,6 +80,7 @@ impl Catalog {
             inventory,
             is_ready: self.view.is_ready(),
             is_recovery: self.registration.owes_report(),
+            imported_ms: self.view.epoch().filter(|it| it.ready_ms > 0).map(|_| wall_clock_ms),
             may_write_progress: now >= self.schedule.progress_due,
             must_write_progress: now >= self.schedule.heartbeat_due,
         };

@@ -72,8 +72,7 @@ fn with_two_copies_no_rebuild_waits_for_a_relay_that_has_drained() {
 }
 
 #[test]
-#[should_panic(expected = "the rebuild waits for it")]
-fn known_issue_a_backup_from_before_a_relay_was_given_up_waits_for_it() {
+fn a_backup_from_before_a_relay_was_given_up_does_not_wait_for_it() {
     let mut cluster = Cluster::new("aaaa");
     let backup = cluster.store.clone();
     cluster.kill(3);
@@ -83,4 +82,26 @@ fn known_issue_a_backup_from_before_a_relay_was_given_up_waits_for_it() {
     cluster.store = backup;
     cluster.run(10.0);
     assert_eq!(cluster.status().state, State::Ready, "the rebuild waits for it");
+}
+
+#[test]
+fn a_backup_waits_for_a_relay_that_was_given_up_if_any_other_has_seen_it_return() {
+    let mut cluster = Cluster::new("aaaa");
+    let backup = cluster.store.clone();
+    cluster.kill(3);
+    cluster.remove_relay(3);
+    cluster.run(15.0);
+    cluster.kill(0);
+    cluster.restart(3);
+    cluster.run(15.0);
+    (1..4).for_each(|relay| cluster.kill(relay));
+    cluster.store = backup;
+    for relay in 0..3 {
+        cluster.restart(relay);
+        cluster.run(10.0);
+        assert_ne!(cluster.status().state, State::Ready);
+    }
+    cluster.restart(3);
+    cluster.run(10.0);
+    assert_eq!(cluster.status().state, State::Ready);
 }

@@ -4,6 +4,7 @@ mod auditing;
 mod cluster;
 mod draining;
 mod exploring;
+mod importing;
 mod load;
 mod rebuilding;
 mod relay;

@@ -293,3 +293,21 @@ fn a_folder_from_before_the_last_rebuild_begins_no_other() {
         assert_eq!(cluster.relays[0].disk.frames(&take.key()), (0..30).into());
     }
 }
+
+#[test]
+fn an_unreadable_tombstone_whose_record_an_earlier_release_removed_fails_no_listing() {
+    let mut cluster = Cluster::unstarted("aaa", true);
+    cluster.run(10.0);
+    let mut tombstone = Manifest { deleted: true, ..manifest("old", 1) };
+    tombstone.archived.erased = true;
+    cluster.archive.as_mut().unwrap().insert(tombstone.key(), tombstone.clone());
+    // That release stored only the epoch.
+    let mut adopted = cluster.store.entries().find(|it| it.key == "adopted").unwrap().value.clone();
+    adopted.pop();
+    cluster.store.transact(&[panorelay_store::Op::Put("adopted".into(), adopted)]).unwrap();
+    cluster.relays[0].disk.write(&tombstone, &Default::default());
+    cluster.relays[0].disk.toggle_reads();
+    (0..3).for_each(|relay| cluster.restart(relay));
+    cluster.run(20.0);
+    assert_eq!(cluster.page(1, Scope::All, None).unwrap().doubt, None);
+}

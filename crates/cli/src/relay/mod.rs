@@ -16,6 +16,7 @@ use std::{env, io, thread};
 use anyhow::{bail, ensure};
 use panorelay_media::test_clip;
 use panorelay_node::http::Page;
+use panorelay_node::recording::tombstones::ClusterIds;
 use panorelay_node::recording::{Archive, ArchiveError, ArchiveUser, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::store::StoreClient;
@@ -212,8 +213,10 @@ impl Args {
             Archive::ensure_not_needed(folder).map_err(bad_input)?;
         }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
+        let ids = ClusterIds::default();
+        let store = store.map(|store| store.in_cluster(ids.clone()));
         let (catalog, may_be_foreign) =
-            catalog.map(|catalog| self.admit_folder(catalog)).transpose()?.unzip();
+            catalog.map(|catalog| self.admit_folder(catalog, ids)).transpose()?.unzip();
         let settings = Settings {
             member: Member {
                 zone: self.zone.clone(),
@@ -244,7 +247,11 @@ impl Args {
     }
 
     /// Makes sure that what the relay has kept is of the catalog's cluster.
-    fn admit_folder(&self, catalog: StoreClient) -> anyhow::Result<(StoreClient, bool)> {
+    fn admit_folder(
+        &self,
+        catalog: StoreClient,
+        ids: ClusterIds,
+    ) -> anyhow::Result<(StoreClient, bool)> {
         let stamp = self.lasting_path("cluster", ".json")?;
         let Some((stamp, calls)) = stamp.zip(self.lasting_path("calls", ".jsonl")?) else {
             return Ok((catalog, false));
@@ -258,6 +265,7 @@ impl Args {
             Folder { stamp, calls, others, recorder, is_relays: true },
             &self.membership.store,
             catalog,
+            ids,
         )
     }
 

@@ -18,7 +18,7 @@ mod store;
 mod sync_log;
 #[cfg(test)]
 mod tests;
-mod tombstones;
+pub mod tombstones;
 mod workers;
 
 pub use archive::{Archive, ArchiveError, ArchiveUser};
@@ -30,6 +30,5 @@ pub use replay::{ClusterAccess, ReplayService};
 pub use service::{RecorderThreads, Tap, start};
 pub use store::{Store, StoreConfig};
 pub use sync_log::{SyncLogReply, Synced, read_sync_log};
-pub use tombstones::find_tombstones;
 pub use workers::bind;
 pub use workers::thread_count;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use panorelay_proto::recording::{Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, Unit, checksum};
+use serde::Serialize;
 
 use super::crc;
 
@@ -77,6 +78,33 @@ pub(super) struct Encoded {
 }
 
 impl Encoded {
+    /// The record of a manifest, or of anything that has its fields.
+    pub fn manifest(manifest: &impl Serialize, mark: Option<Mark>, synced_bytes: u64) -> Self {
+        let mut own = vec![0; HEAD_BYTES];
+        serde_json::to_writer(&mut own, manifest).expect("a manifest has only string keys");
+        let sum = checksum(&own[HEAD_BYTES..]);
+        Self { own, units: Arc::default() }.with_head(MANIFEST, sum, mark, synced_bytes)
+    }
+
+    fn with_head(
+        mut self,
+        frame: u32,
+        body_checksum: u32,
+        mark: Option<Mark>,
+        synced_bytes: u64,
+    ) -> Self {
+        let mut head = Vec::with_capacity(HEAD_BYTES);
+        head.put_slice(&MAGIC);
+        head.put_u32(frame);
+        head.put_u32(self.size() as u32 - HEAD_BYTES as u32);
+        head.put_u32(mark.map_or(0, Mark::get));
+        head.put_u32(synced_bytes.try_into().unwrap_or(u32::MAX));
+        head.put_u32(body_checksum);
+        head.put_u32(checksum(&head));
+        self.own[..HEAD_BYTES].copy_from_slice(&head);
+        self
+    }
+
     /// Its bytes, in order.
     pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
         let (front, headers) = self.own.split_at(self.own.len() - self.units.len() * Header::BYTES);
@@ -102,35 +130,19 @@ impl Record {
 
     /// Encodes it for a log with this mark.
     pub(super) fn encode_marked(&self, mark: Option<Mark>, synced_bytes: u64) -> Encoded {
-        let mut own = vec![0; HEAD_BYTES];
-        let (frame, units, body_checksum) = match self {
-            Self::Manifest(manifest) => {
-                serde_json::to_writer(&mut own, manifest).expect("a manifest has only string keys");
-                (MANIFEST, Arc::default(), checksum(&own[HEAD_BYTES..]))
-            }
-            Self::Frame(RecordedFrame { frame, units }) => {
-                own.reserve(units.len() * Header::BYTES);
-                let mut sum = checksum(&[]);
-                for header in units.iter().map(|unit| unit.header) {
-                    header.encode(&mut own);
-                    let encoded = &own[own.len() - Header::BYTES..];
-                    sum = crc::combine(sum, checksum(encoded), Header::BYTES as u32);
-                    sum = crc::combine(sum, header.checksum, header.size);
-                }
-                (*frame, units.clone(), sum)
-            }
+        let RecordedFrame { frame, units } = match self {
+            Self::Manifest(manifest) => return Encoded::manifest(manifest, mark, synced_bytes),
+            Self::Frame(frame) => frame,
         };
-        let mut encoded = Encoded { own, units };
-        let mut head = Vec::with_capacity(HEAD_BYTES);
-        head.put_slice(&MAGIC);
-        head.put_u32(frame);
-        head.put_u32(encoded.size() as u32 - HEAD_BYTES as u32);
-        head.put_u32(mark.map_or(0, Mark::get));
-        head.put_u32(synced_bytes.try_into().unwrap_or(u32::MAX));
-        head.put_u32(body_checksum);
-        head.put_u32(checksum(&head));
-        encoded.own[..HEAD_BYTES].copy_from_slice(&head);
-        encoded
+        let (mut own, mut sum) = (vec![0; HEAD_BYTES], checksum(&[]));
+        own.reserve(units.len() * Header::BYTES);
+        for header in units.iter().map(|unit| unit.header) {
+            header.encode(&mut own);
+            let encoded = &own[own.len() - Header::BYTES..];
+            sum = crc::combine(sum, checksum(encoded), Header::BYTES as u32);
+            sum = crc::combine(sum, header.checksum, header.size);
+        }
+        Encoded { own, units: units.clone() }.with_head(*frame, sum, mark, synced_bytes)
     }
 
     /// None unless `body` is intact and is what `head` says.

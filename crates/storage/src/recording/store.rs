@@ -4,6 +4,7 @@ mod direct;
 mod dirty;
 mod load;
 mod marks;
+mod sifting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -21,6 +22,7 @@ use super::index::{Index, Position};
 use super::record::{Mark, Record, write_records};
 use super::sorted_map::SortedMap;
 use super::sync_log::SyncLog;
+use super::tombstones::{ClusterIds, Sifting};
 
 /// A log goes on in a new file once its last has this size. Whole files are removed.
 pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
@@ -57,6 +59,10 @@ struct UnreadTake {
 pub struct Store {
     index: Index,
     relay: RelayId,
+    /// Without it, every tombstone holds.
+    cluster: Option<ClusterIds>,
+    /// Only while logs are being loaded.
+    sifting: Option<Sifting>,
     /// The directory itself, locked: two relays on one directory would be one copy, not two.
     directory: File,
     limit_bytes: u64,
@@ -109,6 +115,8 @@ impl Store {
         Ok(Self {
             index: Index::new(&path),
             relay: RelayId(0),
+            cluster: None,
+            sifting: None,
             directory,
             limit_bytes: config.limit_bytes.unwrap_or(u64::MAX),
             used_bytes: 0,
@@ -135,6 +143,11 @@ impl Store {
     /// Says whose it is.
     pub fn of(self, relay: RelayId) -> Self {
         Self { relay, ..self }
+    }
+
+    /// Has it name this cluster in its tombstones, and doubt those of any other.
+    pub fn in_cluster(self, ids: ClusterIds) -> Self {
+        Self { cluster: Some(ids), ..self }
     }
 
     /// Has large writes bypass the page cache, where the file system can do that.
@@ -387,7 +400,10 @@ impl Store {
         // Should the other segments outlast it, they must still fit its mark.
         let mark = self.mark_for(&key)?;
         let file = File::create(&fresh)?;
-        let record = Record::Manifest(manifest).encode_marked(Some(mark), 0);
+        let record = match self.cluster.as_ref().filter(|_| manifest.deleted) {
+            Some(cluster) => cluster.sign(&manifest, mark),
+            None => Record::Manifest(manifest).encode_marked(Some(mark), 0),
+        };
         let bytes = record.size();
         write_records(&file, &[record])?;
         file.sync_data()?;

@@ -2,6 +2,7 @@
 
 mod names;
 mod recovery;
+mod tombstones;
 
 use std::fs;
 use std::sync::Arc;

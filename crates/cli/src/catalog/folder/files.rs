@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use panorelay_catalog::cluster_id;
 use panorelay_node::recording::identity::{self, CATALOG_MEMORY, DISK, replace_durably};
+use panorelay_node::recording::tombstones;
 use panorelay_proto::member::RelayId;
 use serde::{Deserialize, Serialize};
 
@@ -91,13 +92,13 @@ impl Folder {
         memory.map_or(Ok(()), |it| replace_durably(&self.path().join(CATALOG_MEMORY), &it))
     }
 
-    /// Moves another cluster's records and these `logs` into a new folder, and returns that. What shows whose they
+    /// Moves another cluster's records into a new folder, and returns that. What shows whose they
     /// are goes last, so a node that crashes meanwhile comes to the same verdict again.
-    pub(super) fn set_aside(&self, logs: Vec<PathBuf>) -> io::Result<PathBuf> {
+    pub(super) fn set_aside(&self) -> io::Result<PathBuf> {
+        self.recorder.map(|_| tombstones::accept_none(self.path())).transpose()?;
         let aside = tempfile::Builder::new().prefix("foreign.").tempdir_in(self.path())?.keep();
         let signs = [self.stamp.clone()].into_iter().chain(self.among_recordings(DISK));
-        for path in logs.into_iter().chain(self.records()).chain(signs.filter(|path| path.exists()))
-        {
+        for path in self.records().chain(signs.filter(|path| path.exists())) {
             fs::rename(&path, aside.join(path.file_name().unwrap_or_default()))?;
             File::open(self.path())?.sync_all()?;
         }

@@ -3,23 +3,22 @@
 //! A node compares its folder with the catalog before it reads the one or writes to the other. Of
 //! another cluster's folder it uses only the recordings.
 
+mod deletions;
 mod files;
 mod former;
 mod verdict;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use panorelay_catalog::admin::{get_take, took_effect};
+use panorelay_catalog::admin::took_effect;
 use panorelay_catalog::cluster_id::{self, Cluster};
 use panorelay_node::clock::calendar_ms;
-use panorelay_node::recording::find_tombstones;
+use panorelay_node::recording::tombstones::{self, ClusterIds};
 use panorelay_node::store::StoreClient;
-use panorelay_store::{MAX_OPS, Outcome};
 
 use self::files::Stamp;
 pub use self::files::{Folder, MEMBERS};
@@ -43,10 +42,12 @@ struct Check {
     founded_ms: Option<u64>,
     location: Location,
     store: StoreClient,
+    shared_ids: ClusterIds,
 }
 
 /// Sets aside what another cluster has left in a folder, and keeps that stamped from then on. Returns
 /// the client that the node must use, and whether the folder may yet turn out to be foreign.
+/// It keeps `shared_ids` current, which a store of recordings needs before it loads them.
 ///
 /// Live calls never wait for the catalog, so a node that cannot reach it starts on its folder as it is.
 /// Its client then runs nothing until the comparison is made, and a foreign folder ends the process.
@@ -54,17 +55,34 @@ pub fn admit(
     folder: Folder,
     location: &Location,
     store: StoreClient,
+    shared_ids: ClusterIds,
 ) -> anyhow::Result<(StoreClient, bool)> {
     let stamp = folder.read_stamp();
     let evidence = folder.evidence(stamp.as_ref(), &location.address());
     let has_moved = evidence.is_renumbered || evidence.has_records && !evidence.has_same_address;
+    if stamp.is_none() && evidence.disk.is_some() && !evidence.is_renumbered {
+        // Its own tombstones may name an id that it has lost with its stamp.
+        tombstones::accept_all(folder.path()).ok();
+    }
     let answer = read_cluster(store.clone())?;
     let early = answer.recv_timeout(if has_moved { WAIT_AFTER_MOVE } else { USUAL_WAIT }).ok();
     let (held, release) = store.held_back();
-    let mut check =
-        Check { folder, stamp, evidence, founded_ms: None, location: location.clone(), store };
+    let mut check = Check {
+        folder,
+        stamp,
+        evidence,
+        founded_ms: None,
+        location: location.clone(),
+        store,
+        shared_ids,
+    };
     let ids = early.map(|cluster| check.settle(&cluster)).transpose()?;
     let may_be_foreign = has_moved && ids.is_none();
+    match &ids {
+        Some(ids) => check.shared_ids.set(ids),
+        None if check.evidence.is_renumbered => {}
+        None => check.shared_ids.set(&check.evidence.known_ids()),
+    }
     if check.evidence.is_renumbered {
         check.folder.renumber().context("cannot give the recordings' folder to this relay")?;
     }
@@ -109,12 +127,15 @@ impl Check {
                     self.founded_ms = self.evidence.founded_ms.map(|it| it.min(founded_ms));
                 }
                 self.ensure_former_catalog_is_unused(cluster)?;
+                if self.evidence.is_newcomer_to(cluster) {
+                    // A folder that takes no files fails aloud as soon as it is loaded.
+                    tombstones::accept_none(self.folder.path()).ok();
+                }
                 Ok(&cluster.ids | &self.evidence.known_ids())
             }
             Verdict::Foreign => {
                 let blame = || format!("cannot set another cluster's records aside in {path}");
-                let deletions = self.deletions_of_own_takes(cluster).with_context(blame)?;
-                let aside = self.folder.set_aside(deletions).with_context(blame)?;
+                let aside = self.folder.set_aside().with_context(blame)?;
                 tracing::warn!(
                     "{path} was another cluster's, so only its recordings are used. Its calls, \
                      revocations and members are set aside in {}",
@@ -125,34 +146,22 @@ impl Check {
             }
             Verdict::Conflict => {
                 let id = self.evidence.known_ids().pop_first().unwrap_or_default();
+                let is_first = self.evidence.is_renumbered;
+                let state = if is_first { "has no relay yet" } else { "is in use already" };
                 let import = match self.folder.recorder {
+                    Some(_) if is_first => {
+                        "start a relay on an empty folder before this one".into()
+                    }
                     Some(_) => "give the relay a new id, and it imports only the recordings".into(),
                     None => format!("remove {}", self.folder.calls.display()),
                 };
                 Err(bad_input(format!(
-                    "{path} was last used with another catalog, and this one is in use already. If \
+                    "{path} was last used with another catalog, and this one {state}. If \
                      it is the same cluster, whose catalog was lost or moved, run `panorelay \
                      catalog join {id}` to bring back its calls and revocations. If not, {import}"
                 )))
             }
         }
-    }
-
-    /// The logs in which another cluster has deleted its copies of takes that this one has, or may have.
-    fn deletions_of_own_takes(&self, cluster: &Cluster) -> anyhow::Result<Vec<PathBuf>> {
-        let tombstones = self.folder.recorder.map(|_| find_tombstones(self.folder.path()));
-        let mut own = Vec::new();
-        for some in tombstones.transpose()?.unwrap_or_default().chunks(MAX_OPS / 2) {
-            let reads = some.iter().flat_map(|(key, _)| get_take(key)).collect();
-            let outcomes = self.store.transact_blocking(reads)?.outcomes;
-            for ((_, files), found) in some.iter().zip(outcomes.chunks(2)) {
-                let has_record = found.iter().any(|it| matches!(it, Outcome::Got(Some(_))));
-                if has_record || !cluster.awaited.is_empty() {
-                    own.extend_from_slice(files);
-                }
-            }
-        }
-        Ok(own)
     }
 
     /// As [`Self::settle`], for a node that already goes by its folder, and so cannot do without it.
@@ -187,7 +196,7 @@ impl Check {
     /// Keeps the same ids in the catalog and the stamp, for ever. The catalog gets them before the
     /// node may `release` anything else to it, unless it takes no writes.
     fn keep_stamped(mut self, mut ids: BTreeSet<u64>, release: impl FnOnce()) {
-        share_ids(&self.store, &mut ids, self.folder.is_relays).ok();
+        self.exchange(&mut ids);
         release();
         let (catalog, mut has_warned) = (self.location.address(), false);
         loop {
@@ -201,8 +210,18 @@ impl Check {
                 }
             }
             thread::sleep(CHECK_EVERY);
-            share_ids(&self.store, &mut ids, self.folder.is_relays).ok();
+            self.exchange(&mut ids);
+            if self.folder.recorder.is_some()
+                && let Err(error) = deletions::judge(self.folder.path(), &self.store, &ids)
+            {
+                tracing::debug!(%error, "imported tombstones have yet to be judged");
+            }
         }
+    }
+
+    fn exchange(&self, ids: &mut BTreeSet<u64>) {
+        share_ids(&self.store, ids, self.folder.is_relays).ok();
+        self.shared_ids.set(ids);
     }
 }
 

@@ -33,7 +33,7 @@ pub enum Verdict {
     Own,
     /// Only its recordings may be used.
     Foreign,
-    /// The catalog is in use, and may or may not have replaced its own. Only the operator knows.
+    /// The catalog may or may not have replaced its own. Only the operator knows.
     Conflict,
 }
 
@@ -50,6 +50,13 @@ impl Evidence {
             || self.disk.is_some_and(|disk| cluster.disks.contains(&disk))
     }
 
+    /// Whether it is a new relay's in a cluster that has recorded, so that any logs there were copied in.
+    pub fn is_newcomer_to(&self, cluster: &Cluster) -> bool {
+        let is_blank = self.ids.is_empty() && self.disk.is_none() && !self.has_records;
+        let is_new = self.recorder.is_some_and(|relay| !cluster.awaited.contains(&relay));
+        is_blank && is_new && cluster.has_takes
+    }
+
     pub fn verdict(&self, cluster: &Cluster) -> Verdict {
         let is_unstamped = self.ids.is_empty();
         // Earlier releases left nothing to go by in a folder without recordings.
@@ -64,7 +71,8 @@ impl Evidence {
             return Verdict::Foreign;
         }
         if is_first {
-            return Verdict::Own;
+            let may_be_import = self.is_renumbered && !is_unstamped && !self.has_same_address;
+            return if may_be_import { Verdict::Conflict } else { Verdict::Own };
         }
         if self.is_renumbered {
             return Verdict::Foreign;
@@ -127,6 +135,7 @@ mod tests {
     fn a_folder_is_known_by_its_id_whatever_else_has_changed() {
         let folder = Evidence { is_renumbered: true, ..folder() };
         assert_eq!([1, 2].map(|id| folder.verdict(&used(id))), [Own, Foreign]);
+        let folder = Evidence { has_same_address: true, ..folder };
         assert_eq!(folder.verdict(&Cluster::default()), Own);
     }
 
@@ -153,10 +162,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the import brings its calls and members")]
-    fn known_issue_an_imported_folder_founds_a_cluster_that_has_no_relay_yet() {
+    fn an_imported_folder_founds_no_cluster() {
         let verdict = Evidence { is_renumbered: true, ..folder() }.verdict(&Cluster::default());
-        assert_eq!(verdict, Foreign, "the import brings its calls and members");
+        assert_eq!(verdict, Conflict, "the import brings its calls and members");
+    }
+
+    #[test]
+    #[should_panic(expected = "the import brings its calls and members")]
+    fn known_issue_an_imported_folder_of_an_earlier_release_founds_a_cluster() {
+        let folder = Evidence { is_renumbered: true, ids: [].into(), ..folder() };
+        let verdict = folder.verdict(&Cluster::default());
+        assert_ne!(verdict, Own, "the import brings its calls and members");
     }
 
     #[test]

@@ -1,8 +1,10 @@
 //! Relays on folders that another cluster, another relay or another catalog has had.
 
 use std::fs;
+use std::path::PathBuf;
 
 use panorelay_catalog::cluster_id;
+use panorelay_node::recording::tombstones::{doubted, read_tombstone};
 use panorelay_node::relay::ClusterStatus;
 use panorelay_node::store::StoreClient;
 use panorelay_store::Revision;
@@ -121,7 +123,7 @@ fn an_old_relay_whose_new_catalog_is_in_use_stops_until_it_is_said_to_belong_the
     new.ask(0, "GET calls/yard", NONE);
 }
 
-fn logs(cluster: &LocalCluster, relay: usize) -> impl Iterator<Item = std::path::PathBuf> + use<> {
+fn logs(cluster: &LocalCluster, relay: usize) -> impl Iterator<Item = PathBuf> + use<> {
     let files =
         fs::read_dir(cluster.plan().recordings(relay)).unwrap().map(|it| it.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|it| it == "log"))
@@ -146,17 +148,18 @@ fn outlasts_the_import(import: fn(&mut LocalCluster, &LocalCluster)) {
     copy_logs(&ours.cluster, &mut other.cluster);
     eventually("it is imported", || each(&recordings(&other), "call") == ["hall"]);
     assert!(other.start("recording delete hall", &other.token).succeeds());
-    let folder = other.cluster.plan().recordings(0);
-    let tombstones = || panorelay_node::recording::find_tombstones(&folder).unwrap_or_default();
+    let is_tombstone = |log: PathBuf| read_tombstone(&log).is_ok_and(|it| it.is_some());
     record(&other, "tour");
     eventually("the folder has both", || {
-        tombstones().len() == 1 && logs(&other.cluster, 0).count() > 1
+        logs(&other.cluster, 0).any(is_tombstone) && logs(&other.cluster, 0).count() > 1
     });
     await_safe(&other.cluster, 0);
     other.cluster.kill(0).unwrap();
 
     import(&mut ours.cluster, &other.cluster);
     eventually("the tour is listed", || each(&recordings(&ours), "call").contains(&json!("tour")));
+    let is_judged = |relay| doubted(&ours.cluster.plan().recordings(relay)).unwrap().is_empty();
+    eventually("the tombstone is judged", || (0..4).all(is_judged));
     assert!(each(&recordings(&ours), "call").contains(&json!("hall")), "our recording is deleted");
 }
 
@@ -169,9 +172,29 @@ fn another_clusters_folder_deletes_no_recording_of_ours() {
 }
 
 #[test]
-#[should_panic(expected = "our recording is deleted")]
-fn known_issue_another_clusters_tombstone_that_is_copied_in_as_a_log_deletes_our_recording() {
+fn another_clusters_tombstone_that_is_copied_in_as_a_log_deletes_no_recording_of_ours() {
     outlasts_the_import(|ours, other| copy_logs(other, ours));
+}
+
+#[test]
+fn a_recording_stays_deleted_although_a_folder_that_missed_that_is_imported_first() {
+    let (mut ours, mut other) = (Service::new(), Service::new());
+    record(&other, "private");
+    eventually("the third relay has a copy", || logs(&other.cluster, 2).count() > 0);
+    await_safe(&other.cluster, 0);
+    [1, 2].into_iter().for_each(|relay| await_stamp(&other.cluster, relay));
+    other.cluster.kill(2).unwrap();
+    assert!(other.start("recording delete private", &other.token).succeeds());
+    other.cluster.kill(1).unwrap();
+    for (from, to, calls) in [(2, 3, vec!["private"]), (1, 4, vec![])] {
+        fs::rename(other.cluster.plan().recordings(from), ours.cluster.plan().recordings(to))
+            .unwrap();
+        ours.cluster.add(1).unwrap();
+        eventually("the folder is imported", || {
+            let (status, page) = ours.request(0, "GET recordings", &NONE);
+            status == 200 && each(&page["recordings"], "call") == calls
+        });
+    }
 }
 
 #[test]

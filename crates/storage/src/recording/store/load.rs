@@ -68,15 +68,12 @@ impl Store {
 
     /// Tries again whatever could not be read. Returns the takes with the frames that this adds.
     pub(in crate::recording) fn reload(&mut self) -> Vec<(Manifest, FrameSet)> {
-        if !self.is_listed {
-            match self.list() {
-                Ok(()) => self.is_listed = true,
-                Err(error) => {
-                    tracing::error!("cannot read {}: {error}", self.index.directory.display());
-                    return Vec::new();
-                }
-            }
+        let listed = if self.is_listed { Ok(()) } else { self.list() };
+        if let Err(error) = listed.and_then(|()| self.begin_sifting()) {
+            tracing::error!("cannot read {}: {error}", self.index.directory.display());
+            return Vec::new();
         }
+        self.is_listed = true;
         let mut unread = Vec::from_iter(std::mem::take(&mut self.unread));
         unread.sort_by_key(|(key, _)| key.camera == Some(CameraId::default()));
         let mut takes = Vec::new();
@@ -87,6 +84,7 @@ impl Store {
                 None => {}
             }
         }
+        self.finish_sifting();
         takes
     }
 
@@ -233,8 +231,8 @@ impl Store {
         let mut tail_bytes = log::LIVE_TAIL_BYTES;
         for &segment in take.segments.iter().rev() {
             let path = self.index.path(key, segment);
-            let found =
-                log::recover(&path, key, self.derived_mark(key), &mut log.manifest, tail_bytes);
+            let found = self.recover((key, segment), &mut log.manifest, tail_bytes);
+            let Some(found) = found.transpose() else { continue };
             let found = found.unwrap_or_else(|error| log::Recovered {
                 bytes: fs::metadata(&path).map_or(0, |it| it.len()),
                 error: Some(error),
