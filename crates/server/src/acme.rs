@@ -235,12 +235,17 @@ impl Client {
         self.acme.authorities.as_ref().map_or_else(Account::builder, Account::builder_with_root)
     }
 
-    /// The account in the file. An account holds nothing of worth, so a damaged file is replaced.
+    /// The account in the file. An account holds nothing of worth, so one that is damaged, or is with another
+    /// directory of the same host, is replaced.
     async fn account(&self) -> anyhow::Result<Account> {
         let json = fs::read(&self.account_file).unwrap_or_default();
-        match serde_json::from_slice(&json) {
-            Ok(credentials) => Ok(self.builder()?.from_credentials(credentials).await?),
-            Err(_) => self.new_account().await,
+        let stored: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
+        let is_current = stored["directory"] == self.acme.directory;
+        match serde_json::from_value(stored) {
+            Ok(credentials) if is_current => {
+                Ok(self.builder()?.from_credentials(credentials).await?)
+            }
+            _ => self.new_account().await,
         }
     }
 
@@ -280,13 +285,13 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_young_certificate_is_renewed_if_its_authority_says_so_with_ever_longer_pauses() {
+    /// The client of a new authority, and the times of the orders that this refuses.
+    async fn authority(folder: &Path) -> (Client, Identity, mpsc::UnboundedReceiver<Instant>) {
         let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-        let (folder, key) = (tempfile::tempdir().unwrap(), rcgen::KeyPair::generate().unwrap());
+        let key = rcgen::KeyPair::generate().unwrap();
         let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
         params.use_authority_key_identifier_extension = true;
-        let file = folder.path().join("name.pem");
+        let file = folder.join("name.pem");
         fs::write(&file, params.self_signed(&key).unwrap().pem() + &key.serialize_pem()).unwrap();
         let (identity, listener) = (
             Identity::load(&file, &file).unwrap(),
@@ -321,11 +326,29 @@ mod tests {
             authorities: Some(file.clone()),
             http_port: 0,
         };
-        let account_file = folder.path().join("account.json");
-        tokio::spawn(
-            Client { acme, account_file, certificate_file: file, answers: Arc::default() }
-                .renew(identity),
-        );
+        let account_file = folder.join("account.json");
+        let client = Client { acme, account_file, certificate_file: file, answers: Arc::default() };
+        (client, identity, orders)
+    }
+
+    #[tokio::test]
+    async fn an_account_is_kept_until_the_directory_changes() {
+        let folder = tempfile::tempdir().unwrap();
+        for _ in 0..2 {
+            let (client, ..) = authority(folder.path()).await;
+            let id = client.acme.directory.replace("directory", "me");
+            assert_eq!(client.account().await.unwrap().id(), id);
+            let stored = fs::read(&client.account_file).unwrap();
+            client.account().await.unwrap();
+            assert_eq!(fs::read(&client.account_file).unwrap(), stored);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_young_certificate_is_renewed_if_its_authority_says_so_with_ever_longer_pauses() {
+        let folder = tempfile::tempdir().unwrap();
+        let (client, identity, mut orders) = authority(folder.path()).await;
+        tokio::spawn(client.renew(identity));
         let mut times = Vec::new();
         for _ in 0..3 {
             times.push(timeout(ORDER_TIMEOUT, orders.recv()).await.unwrap().unwrap());
