@@ -32,12 +32,16 @@ const READ_TIMEOUT: Duration = Duration::from_secs(1);
 const FILE_TIMEOUT: Duration = Duration::from_secs(45);
 /// How many relays are tried for what any one can do.
 const ENTRIES: usize = 3;
+/// So many silent relays can hide anyone.
+const RELAYS_OF_A_VIEWER: usize = 2;
 
 /// The relays of a cluster, as one node knows them.
 #[derive(Clone)]
 pub struct Cluster {
     /// The present members, with the best to ask first.
     pub members: Arc<dyn Fn() -> Vec<Member> + Send + Sync>,
+    /// Whether the node has been told who those are. One that has just started knows only itself.
+    pub knows_members: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Which relays to believe.
     pub trust: Trust,
     /// The flags that have a command believe the same authorities.
@@ -85,9 +89,10 @@ impl Cluster {
     ) -> (Vec<Occupant>, usize) {
         let path = &format!("/calls/{name}/seats?after={}&limit={limit}", after.0);
         let ask = |member| async move { self.get::<Vec<Occupant>>(&member, path).await };
+        let unknown = if (self.knows_members)() { 0 } else { RELAYS_OF_A_VIEWER };
         let answers: Vec<_> =
             stream::iter((self.members)()).map(ask).buffer_unordered(AT_ONCE).collect().await;
-        let silent = answers.iter().filter(|it| it.is_err()).count();
+        let silent = unknown + answers.iter().filter(|it| it.is_err()).count();
         let mut all: Vec<_> = answers.into_iter().flatten().flatten().collect();
         // A viewer is at two relays, and the later entry stands.
         all.sort_by_key(|it| (it.is_fed, !it.seat.name.is_empty()));
@@ -133,4 +138,24 @@ impl Cluster {
 
 fn http_address(member: &Member) -> SocketAddr {
     SocketAddr::new(member.host, member.web.as_ref().map_or(0, |web| web.http_port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_without_a_member_list_does_not_call_its_participants_complete() {
+        for (knows_members, silent) in [(false, 2), (true, 0)] {
+            let cluster = Cluster {
+                members: Arc::new(Vec::new),
+                knows_members: Arc::new(move || knows_members),
+                trust: Trust::loopback(),
+                trust_flags: Vec::new(),
+                keys: Keys::parse(&Keys::generate()).unwrap().into(),
+            };
+            let found = cluster.occupants(&"hall".parse().unwrap(), (ParticipantId(0), 9)).await;
+            assert_eq!(found.1, silent);
+        }
+    }
 }

@@ -63,7 +63,13 @@ impl Server {
         let (trust, members) = (Trust::loopback(), relays.members());
         trust.pin(config.acme.is_none().then(|| identity.fingerprint()));
         let members = Arc::new(move || members.clone());
-        let cluster = Cluster { members, trust, trust_flags: Vec::new(), keys: keys.clone() };
+        let cluster = Cluster {
+            members,
+            knows_members: Arc::new(|| true),
+            trust,
+            trust_flags: Vec::new(),
+            keys: keys.clone(),
+        };
         let directory = open_directory(&folder, keys.clone())?;
         let ingest = start_ingest(&config, &identity, (directory.clone(), &cluster), &relays)?;
 

@@ -63,8 +63,15 @@ pub fn prepare(
         vital::task("usage", reporter.get_or_init(new).clone().run());
         webhook.map(|webhook| vital::task("webhook", webhook.run(store)));
         let (member, relay) = (relay.member(), relay.clone());
-        let cluster =
-            Cluster { members: Arc::new(move || members(&relay)), trust, trust_flags, keys };
+        let listed = relay.clone();
+        let knows_members = Arc::new(move || !listed.members().is_empty());
+        let cluster = Cluster {
+            members: Arc::new(move || members(&relay)),
+            knows_members,
+            trust,
+            trust_flags,
+            keys,
+        };
         Ok(routes(Arc::new(Site::of_relay(&member, (directory, cluster), links_url, exports)?)))
     })
 }
