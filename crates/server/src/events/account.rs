@@ -67,6 +67,9 @@ pub struct Account {
     /// When any of its runs was live.
     pub live: Spans,
     pub past: Past,
+    /// Until when reports are awaited from relays that were cut off along with the homes.
+    #[serde(default)]
+    pub unseen_until_ms: u64,
 }
 
 /// What has been told, and the usage that has been reported for it since.
@@ -290,8 +293,13 @@ impl Account {
 
     /// Closes what is over by this time, given up to when each relay has reported.
     pub fn advance(&mut self, now_ms: u64, reported_ms: &BTreeMap<u32, u64>, news: &mut News) {
+        if self.run.as_ref().is_some_and(|run| run.is_out_of_sight(now_ms, reported_ms)) {
+            self.unseen_until_ms = now_ms + PATIENCE_MS;
+        }
+        let is_unseen = now_ms <= self.unseen_until_ms;
         let is_over = |stay: &Stay| match stay.doubted_until_ms {
             Some(until_ms) => now_ms > until_ms,
+            None if is_unseen && stay.may_have_moved(now_ms) => false,
             None => stay.is_over(now_ms, reported_ms),
         };
         self.close_stays(is_over, news);

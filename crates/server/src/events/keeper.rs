@@ -48,9 +48,16 @@ struct Snapshot {
     parts: usize,
     /// The key of the last report that it includes.
     through: String,
+    /// Whether it has a format that 979a6056 cannot read.
+    #[serde(default)]
+    is_upgraded: bool,
 }
 
 impl Snapshot {
+    async fn read(store: &StoreClient) -> io::Result<Self> {
+        Ok(stored::value(stored::get(store, SNAPSHOT).await?.as_ref())?.unwrap_or_default())
+    }
+
     fn key(&self, part: usize) -> String {
         format!("{SNAPSHOT}/{}/{part}", u8::from(self.is_second))
     }
@@ -103,7 +110,7 @@ impl Keeper {
             self.lease.rest();
             return Ok(());
         }
-        if !self.lease.is_available(&self.store).await? {
+        if !self.lease.is_available(&self.store).await? && !self.is_holder_stuck().await? {
             return Ok(());
         }
         let books = books.filter(|_| self.lease.is_held);
@@ -137,6 +144,11 @@ impl Keeper {
         Ok(())
     }
 
+    /// Whether a node keeps renewing the lease although it cannot read the snapshot, as in a rolling upgrade.
+    async fn is_holder_stuck(&self) -> io::Result<bool> {
+        Ok(self.lease.has_earlier_holder && Snapshot::read(&self.store).await?.is_upgraded)
+    }
+
     /// Keeps the lease through long work.
     async fn hold_on(&mut self) -> io::Result<()> {
         if self.renewed_at.elapsed() > PERIOD {
@@ -148,8 +160,7 @@ impl Keeper {
 
     /// Reads the snapshot. `own` is the key of this keeper's first report.
     async fn open(&mut self, own: &str) -> io::Result<Books> {
-        let snapshot: Snapshot =
-            stored::value(stored::get(&self.store, SNAPSHOT).await?.as_ref())?.unwrap_or_default();
+        let snapshot = Snapshot::read(&self.store).await?;
         let mut json = Vec::new();
         for part in 0..snapshot.parts {
             json.extend(
@@ -256,8 +267,12 @@ impl Keeper {
     async fn write_snapshot(&mut self, books: &mut Books, through: String) -> io::Result<()> {
         let json = serde_json::to_vec(&books.ledger)?;
         let parts = json.chunks(MAX_REQUEST_BYTES / 2);
-        let snapshot =
-            Snapshot { is_second: !books.snapshot.is_second, parts: parts.len(), through };
+        let snapshot = Snapshot {
+            is_second: !books.snapshot.is_second,
+            parts: parts.len(),
+            through,
+            is_upgraded: true,
+        };
         for (nth, part) in parts.enumerate() {
             self.lease.write(&self.store, vec![Op::Put(snapshot.key(nth), part.into())]).await?;
             self.hold_on().await?;

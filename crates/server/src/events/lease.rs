@@ -22,11 +22,20 @@ pub struct Lease {
     revision: Revision,
     seen_at: Instant,
     pub is_held: bool,
+    /// Whether a node of 979a6056 has it, which leaves its value empty.
+    pub has_earlier_holder: bool,
 }
 
 impl Lease {
     pub fn new(key: &'static str, life: Duration) -> Self {
-        Self { key, life, revision: Revision::ABSENT, seen_at: Instant::now(), is_held: false }
+        Self {
+            key,
+            life,
+            revision: Revision::ABSENT,
+            seen_at: Instant::now(),
+            is_held: false,
+            has_earlier_holder: false,
+        }
     }
 
     pub fn revision(&self) -> Revision {
@@ -40,7 +49,9 @@ impl Lease {
 
     /// Whether this node holds it, or may take it.
     pub async fn is_available(&mut self, store: &StoreClient) -> io::Result<bool> {
-        let revision = stored::revision(stored::get(store, self.key).await?.as_ref());
+        let entry = stored::get(store, self.key).await?;
+        let revision = stored::revision(entry.as_ref());
+        self.has_earlier_holder = entry.is_some_and(|it| it.value.is_empty());
         if revision != self.revision {
             (self.revision, self.seen_at, self.is_held) = (revision, Instant::now(), false);
         }
@@ -49,7 +60,7 @@ impl Lease {
 
     /// Takes or renews it, and does `also` in the same step. False if another node came first.
     pub async fn renew(&mut self, store: &StoreClient, mut also: Vec<Op>) -> io::Result<bool> {
-        also.push(Op::Put(self.key.into(), Vec::new()));
+        also.push(Op::Put(self.key.into(), b"2".into()));
         let renewed = stored::swap(store, (self.key.into(), self.revision), also).await?;
         (self.revision, self.is_held) = (renewed.unwrap_or(self.revision), renewed.is_some());
         Ok(self.is_held)

@@ -79,6 +79,13 @@ impl Run {
         }
     }
 
+    /// Whether all its homes owe a report, given up to when each relay has reported.
+    pub fn is_out_of_sight(&self, now_ms: u64, reported_ms: &BTreeMap<u32, u64>) -> bool {
+        let is_overdue =
+            |home| reported_ms.get(home).is_some_and(|at_ms| now_ms > at_ms + 2000 * LIVE_EVERY_S);
+        self.finished_ms.is_none() && !self.homes.is_empty() && self.homes.keys().all(is_overdue)
+    }
+
     /// When the camera counts as lost, unless more is heard.
     pub fn lost_ms(&self) -> u64 {
         let due = self.homes.values().map(|it| it.0 + 2000 * LIVE_EVERY_S);

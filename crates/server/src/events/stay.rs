@@ -105,6 +105,11 @@ impl Stay {
         now_ms > self.ends_ms() && !self.sessions.iter().any(is_awaited)
     }
 
+    /// Whether its viewer may have moved to a relay that cannot report, and is still waited for.
+    pub fn may_have_moved(&self, now_ms: u64) -> bool {
+        !self.has_left && now_ms <= self.span.end + MAX_RELAY_WAIT_MS
+    }
+
     pub fn length_ms(&self) -> u64 {
         self.span.end.saturating_sub(self.span.start)
     }

@@ -143,6 +143,42 @@ fn a_relay_that_is_cut_off_from_the_catalog_is_waited_for() {
 }
 
 #[test]
+fn a_viewer_who_moves_into_the_cameras_region_while_that_is_cut_off_has_one_stay() {
+    for lag_s in [0, 5] {
+        let mut cluster = Cluster::default();
+        cluster.camera(1, &[1], (1, 81), true);
+        cluster.viewer(7, 0, (1, 13), Some(false));
+        cluster.viewer(7, 2, (13, 81), Some(true));
+        cluster.cut(&[1, 2], (12, 52)).cut(&[2], (52, 52 + lag_s)).run_to(300);
+        assert_eq!(
+            (cluster.stays(), cluster.bills()),
+            (vec![(80.0, false)], vec![[80.0, 80.0, 8000.0]])
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the stay is split")]
+fn known_issue_a_move_to_an_edge_that_cannot_report_splits_a_stay() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1], (1, 81), true);
+    cluster.viewer(7, 0, (1, 13), Some(false));
+    cluster.viewer(7, 2, (13, 81), Some(true));
+    cluster.cut(&[2], (12, 52)).run_to(300);
+    assert_eq!(cluster.total(), [80.0, 80.0, 8000.0]);
+    assert_eq!(cluster.stays(), [(80.0, false)], "the stay is split");
+}
+
+#[test]
+#[should_panic(expected = "the camera is called lost")]
+fn known_issue_a_camera_is_called_lost_while_its_homes_cannot_report() {
+    let mut cluster = one_call();
+    cluster.cut(&[1, 2], (6, 36)).run_to(300);
+    assert_eq!(cluster.bills(), [[45.0, 45.0, 4500.0]]);
+    assert_eq!(types(&cluster.events), USUAL, "the camera is called lost");
+}
+
+#[test]
 fn usage_that_comes_after_the_wait_is_one_addition_and_starts_nothing() {
     let mut cluster = one_call();
     cluster.cut(&[1], (7, 600)).run_to(700);

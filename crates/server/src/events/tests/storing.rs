@@ -259,6 +259,22 @@ async fn reports_that_a_keeper_of_the_first_format_had_not_told_are_billed() {
 }
 
 #[tokio::test]
+async fn an_earlier_release_loses_the_lease_only_once_it_cannot_read_the_ledger() {
+    for is_upgraded in [false, true] {
+        let catalog = Catalog::new();
+        if is_upgraded {
+            catalog.send([minutes_ago(&[])]).await;
+            catalog.fold(Closed(false)).await;
+        }
+        catalog.write(Op::Put(KEEPER.into(), Vec::new())).await;
+        catalog.send([minutes_ago(&whole_call())]).await;
+        Keeper::new(catalog.store.clone(), Arc::new(Closed(false))).turn().await.unwrap();
+        let lease = stored::get(&catalog.store, KEEPER).await.unwrap().unwrap();
+        assert_eq!(lease.value.is_empty(), !is_upgraded);
+    }
+}
+
+#[tokio::test]
 async fn old_events_are_kept_until_the_webhook_has_them() {
     let catalog = Catalog::new();
     let (mut span, lease, events) = catalog.log_call(0).await;
