@@ -1,8 +1,8 @@
 # A restored catalog waited for a relay that had been given up
 
-**Found by.** a review of the guide's procedures, which left an expected failure.
+**Found by.** a review of the guide's procedures, and an independent test of the operator's tools (tools-19).
 
-**How it showed.** After a restore of etcd, all reads failed until `catalog remove-relay` was run again.
+**How it showed.** After a restore of etcd, all reads failed until `catalog remove-relay` was run again. So they did after any rebuild in which a relay started from a saved member list.
 
 **Cause.** Only the store knew of the removal.
 

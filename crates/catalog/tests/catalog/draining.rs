@@ -85,6 +85,18 @@ fn a_backup_from_before_a_relay_was_given_up_does_not_wait_for_it() {
 }
 
 #[test]
+fn a_rebuild_does_not_wait_for_a_relay_that_was_given_up_and_is_still_on_a_member_list() {
+    let mut cluster = Cluster::new("aaaa");
+    cluster.kill(3);
+    cluster.remove_relay(3);
+    cluster.run(15.0);
+    cluster.store = Default::default();
+    cluster.restart(0);
+    cluster.run(10.0);
+    assert_eq!(cluster.status().state, State::Ready);
+}
+
+#[test]
 fn a_backup_waits_for_a_relay_that_was_given_up_if_any_other_has_seen_it_return() {
     let mut cluster = Cluster::new("aaaa");
     let backup = cluster.store.clone();

@@ -63,7 +63,9 @@ pub fn run(args: Args) -> Outcome {
         }
         Task::Join { id } => {
             let store = args.location.open_existing()?;
-            read_used(&store)?;
+            if let Err(doubt) = read_used(&store) {
+                tracing::warn!("unless the cluster is moving to an empty catalog: {doubt}");
+            }
             folder::share_ids(&store, &mut [id].into(), false)?;
             println!("Relays with folders of cluster {id} can now start, and bring their calls.");
         }
