@@ -301,7 +301,7 @@ mod tests {
         let url = |path| format!("https://{address}/{path}");
         let directory = json!({ "newNonce": url("nonce"), "newAccount": url("account"), "newOrder": url("order"), "renewalInfo": url("advice") });
         let advice = json!({ "suggestedWindow": { "start": "2020-01-01T00:00:00Z", "end": "2020-01-02T00:00:00Z" } });
-        let (ordered, mut orders) = mpsc::unbounded_channel();
+        let (ordered, orders) = mpsc::unbounded_channel();
         let refuse = async move || {
             ordered.send(Instant::now()).map(|()| StatusCode::SERVICE_UNAVAILABLE).unwrap()
         };

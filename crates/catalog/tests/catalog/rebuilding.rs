@@ -311,3 +311,23 @@ fn an_unreadable_tombstone_whose_record_an_earlier_release_removed_fails_no_list
     cluster.run(20.0);
     assert_eq!(cluster.page(1, Scope::All, None).unwrap().doubt, None);
 }
+
+#[test]
+#[should_panic(expected = "the listing is short, and does not say so")]
+fn known_issue_members_that_saved_to_another_catalog_and_stopped_are_not_missed() {
+    let mut cluster = Cluster::unstarted("aaaaa", false);
+    (0..3).for_each(|relay| cluster.kill(relay));
+    cluster.run(1.0);
+    let mut take = manifest("hall", 1);
+    cluster.save(&mut take, 0..30, [3, 4]);
+    cluster.run(10.0);
+    assert_eq!(cluster.told[&take.key()], (0..30).into());
+    (3..5).for_each(|relay| cluster.kill(relay));
+    cluster.run(1.0);
+    cluster.store = Default::default();
+    cluster.relays[..3].iter_mut().for_each(|relay| relay.runs_from = cluster.now);
+    cluster.run(10.0);
+    let page = cluster.page(0, Scope::All, None);
+    let is_short = page.is_ok_and(|it| it.takes.is_empty() && it.doubt.is_none());
+    assert!(!is_short, "the listing is short, and does not say so");
+}
