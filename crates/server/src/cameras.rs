@@ -14,6 +14,7 @@ use panorelay_ingest::{CallState, CallStatus, Ingest, Peer};
 use panorelay_node::clock;
 use panorelay_node::keys::READ_EVERY;
 use panorelay_node::tls::Trust;
+use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -119,7 +120,13 @@ impl IngestLink {
 
     /// Has it share cameras only with the ingests that give the same name.
     pub fn in_pool(self, name: &str) -> Self {
-        Self { pool: Membership::new(name), ..self }
+        let (mut pool, secrets) = (Membership::new(name), self.directory.keys.secrets());
+        if let Some(ingest) = self.ingest.upgrade()
+            && let Some((spool, secret)) = ingest.spool().zip(secrets.first())
+        {
+            pool.keep_in(spool.folder(), secret);
+        }
+        Self { pool, ..self }
     }
 
     /// Runs until `stop`, and then says once more how things stand. Without a `status_address`, only this
@@ -131,6 +138,7 @@ impl IngestLink {
     ) -> io::Result<()> {
         let follow = async {
             loop {
+                self.tell_peers();
                 // The next turn tries again, and the store's client logs its outages.
                 self.tend(status_address()).await.ok();
                 tokio::time::sleep(2 * READ_EVERY).await;
@@ -159,14 +167,17 @@ impl IngestLink {
         outcome = outcome.and(self.filming.report(store, &running, clock::calendar_ms()).await);
         let Some(own) = own else { return outcome };
         let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
-        match self.pool.exchange(store, peer).await {
-            Ok(peers) => _ = self.ingest.upgrade().inspect(|ingest| ingest.set_peers(peers)),
-            Err(error) => outcome = Err(error),
-        }
+        outcome = outcome.and(self.pool.exchange(store, peer).await);
+        self.tell_peers();
         for (name, status) in cameras {
             self.tell(name, &status, &own).await?;
         }
         outcome
+    }
+
+    /// Tells the ingest how its pool last stood, which also moves a drain on.
+    fn tell_peers(&self) {
+        self.ingest.upgrade().inspect(|ingest| ingest.set_peers(self.pool.peers.clone()));
     }
 
     /// Says where cameras should dial, at its start and whenever the catalog has lost that.

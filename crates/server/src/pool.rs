@@ -1,14 +1,18 @@
 //! Lets the ingests of a pool find each other.
 //!
 //! Each keeps writing its room to the catalog's `pools/NAME/ADDRESS`, and reads the entries that follow its
-//! own. So its work does not grow with the pool. While the catalog is down, the last known peers stand.
+//! own. So its work does not grow with the pool. While the catalog is down, the last known peers stand,
+//! and a file in its spool keeps them through a restart.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use panorelay_ingest::Peer;
+use panorelay_node::recording::identity::replace_durably;
 use panorelay_node::store::StoreClient;
+use panorelay_proto::access::Secret;
 use panorelay_store::{Entry, List, Op, Revision};
 
 use crate::stored;
@@ -32,15 +36,29 @@ pub struct Membership {
     written: Option<(Peer, Instant)>,
     /// The revision of each peer's entry, and when that was first seen.
     seen: BTreeMap<String, (Revision, Instant)>,
+    /// How the others last stood.
+    pub peers: Vec<Peer>,
+    file: Option<PathBuf>,
 }
 
 impl Membership {
     pub fn new(pool: &str) -> Self {
-        Self { prefix: format!("{POOLS}{pool}/"), written: None, seen: BTreeMap::new() }
+        let (written, seen, peers, file) = Default::default();
+        Self { prefix: format!("{POOLS}{pool}/"), written, seen, peers, file }
     }
 
-    /// Says how this ingest stands, and returns how the others do.
-    pub async fn exchange(&mut self, store: &StoreClient, own: Peer) -> io::Result<Vec<Peer>> {
+    /// Keeps its peers in a folder, and begins with any that are there. The cluster's `secret` names the
+    /// file, since ingests of several clusters may share the folder.
+    pub fn keep_in(&mut self, folder: &Path, secret: &Secret) {
+        let key = blake3::derive_key("panorelay pool file", secret);
+        let tag = blake3::keyed_hash(&key, self.prefix.as_bytes()).to_hex();
+        let file = folder.join(format!("pool-{tag:.16}.json"));
+        let kept = std::fs::read(&file).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        (self.peers, self.file) = (kept.unwrap_or_default(), Some(file));
+    }
+
+    /// Says how this ingest stands, and learns how the others do.
+    pub async fn exchange(&mut self, store: &StoreClient, own: Peer) -> io::Result<()> {
         let key = format!("{}{}", self.prefix, own.address);
         if self.written.as_ref().is_none_or(|(peer, at)| *peer != own || at.elapsed() > LIFE / 4) {
             stored::write(store, stored::put(&key, &own)).await?;
@@ -58,7 +76,23 @@ impl Membership {
                 stored::swap(store, (entry.key, entry.revision), removal).await?;
             }
         }
-        Ok(peers)
+        self.keep(peers)
+    }
+
+    /// The file is written only when a peer comes, goes, fills up or has room again.
+    fn keep(&mut self, peers: Vec<Peer>) -> io::Result<()> {
+        let outline = |it: &Peer| (it.address, it.pin.clone(), it.free_cores > 0.0);
+        let has_changed = peers.iter().map(outline).ne(self.peers.iter().map(outline));
+        self.peers = peers;
+        let Some(file) = self.file.clone().filter(|_| has_changed) else { return Ok(()) };
+        let json = serde_json::to_vec(&self.peers)?;
+        // A disk that hangs must not take this ingest out of the pool, so nothing waits for it.
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = replace_durably(&file, &json) {
+                tracing::warn!(%error, "cannot keep the pool's addresses in {}", file.display());
+            }
+        });
+        Ok(())
     }
 
     /// The entries after a key, with the first following the last.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use super::link;
 use super::tail::Tail;
@@ -13,6 +14,8 @@ use crate::registry::{Protocol, Refusal, Registry};
 
 /// How many of the peers with the most room are offered a stream.
 const PEERS_TRIED: usize = 3;
+/// How long a stream whose last keyframe is no longer kept may take to bring the next.
+const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
 
 /// Admits a camera that shows a stream key.
 pub fn admit(
@@ -74,6 +77,7 @@ impl Route {
         let (mut offers, mut taken) = (self.offers(Fit::Narrowed, None), None);
         let mut moved_ms = None;
         loop {
+            let mut lacks_cut_since = None;
             // The old stream of a camera that has since connected anew must not take the call over.
             while taken == Some(self.tail.end) || self.tail.cut_from(0).is_none() {
                 if self.tail.is_over {
@@ -81,8 +85,13 @@ impl Route {
                 }
                 if self.tail.cut_from(0).is_none() {
                     let why = "its tiler has gone, and the stream has had no keyframe for too long";
-                    self.registry.note_dropped(&self.admission.key.call, 0, why);
-                    return why.into();
+                    let since = lacks_cut_since.get_or_insert_with(|| {
+                        self.registry.note_dropped(&self.admission.key.call, 0, why);
+                        Instant::now()
+                    });
+                    if !self.tail.expects_cuts() || since.elapsed() > KEYFRAME_WAIT {
+                        return why.into();
+                    }
                 }
                 self.tail.trim(0, self.tail.settled());
                 self.read().await;

@@ -12,6 +12,9 @@ pub struct Tail {
     timekeeper: Timekeeper,
     /// Where a tiler can begin, oldest first.
     cuts: VecDeque<CutPoint>,
+    /// Whether any later keyframe will be a cut. In MPEG-TS that takes parameter sets which are repeated.
+    expects_cuts: bool,
+    has_had_cut: bool,
     /// The stream's bytes, each piece after its offset.
     pieces: VecDeque<(u64, Bytes)>,
     /// How many bytes have arrived.
@@ -24,7 +27,16 @@ impl Tail {
     pub fn new(container: Container) -> Self {
         let (cutter, cuts) = (Cutter::new(container), [CutPoint::default()].into());
         let timekeeper = Timekeeper::new(container);
-        Self { cutter, timekeeper, cuts, pieces: VecDeque::new(), end: 0, is_over: false }
+        Self {
+            cutter,
+            timekeeper,
+            cuts,
+            expects_cuts: container == Container::Flv,
+            has_had_cut: false,
+            pieces: VecDeque::new(),
+            end: 0,
+            is_over: false,
+        }
     }
 
     pub fn push(&mut self, bytes: Bytes) {
@@ -35,6 +47,7 @@ impl Tail {
             self.time_until(cut.offset);
             self.timekeeper.mark_cut();
             self.cuts.push_back(cut);
+            self.expects_cuts |= std::mem::replace(&mut self.has_had_cut, true);
         }
         self.time_until(self.settled());
     }
@@ -53,6 +66,11 @@ impl Tail {
     /// Up to where the stream can be passed on without passing a cut that is yet to be found.
     pub fn settled(&self) -> u64 {
         if self.is_over { self.end } else { self.cutter.settled().max(self.oldest_kept()) }
+    }
+
+    /// Whether it is worth waiting for another cut.
+    pub fn expects_cuts(&self) -> bool {
+        self.expects_cuts
     }
 
     /// The first cut at an offset or after it.

@@ -1,5 +1,7 @@
 //! The API while etcd is full, and while its relay stops.
 
+use std::fs;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use rustix::process::Signal;
@@ -49,4 +51,34 @@ fn a_relay_that_is_stopped_while_it_lists_recordings_does_not_panic() {
     eventually("the relay ends", || !service.cluster.is_running(0));
     let log = service.cluster.log(0);
     assert!(!log.contains("panicked") && !log.contains("cannot stop in order"), "{log}");
+}
+
+#[test]
+fn without_etcd_a_front_restarts_into_its_pool_and_a_tiler_drains() {
+    let service = Service::new();
+    let start = |name, cores| service.ingest_with(name, &format!("--cores {cores}"));
+    let [front, first, second] = [start("front", 0), start("first", 8), start("second", 2)];
+    let key = service.ask(0, "POST calls", json!({ "name": "site" }))["stream_key"].clone();
+    let knows = |ingest: &Ingest, cores| ingest.status()["peers_free_cores"] == json!(cores);
+    let keeps = |spool, word, times| {
+        let files = fs::read_dir(service.etcd.folder.path().join(spool)).unwrap().flatten();
+        let mut texts = files.filter_map(|it| fs::read_to_string(it.path()).ok());
+        texts.any(|it| it.matches(word).count() >= times)
+    };
+    eventually("the pool forms", || knows(&front, 10.0) && knows(&first, 2.0));
+    eventually("all have it on disk", || {
+        keeps("front", "free_cores", 2)
+            && ["front", "first", "second"].into_iter().all(|spool| keeps(spool, "site", 1))
+    });
+    service.etcd.signal(Signal::KILL);
+    drop(front);
+
+    let front = start("front", 0);
+    eventually("it knows its peers again", || knows(&front, 10.0));
+    let mut pushing = camera(PATTERN, &front.url("rtmp", text(&key)));
+    let is_live = |ingest: &Ingest| ingest.status()["calls"]["site"]["state"] == "live";
+    eventually("the first tiles it", || is_live(&first));
+    first.process.signal(Signal::TERM);
+    eventually("it moves to the second", || is_live(&second));
+    assert!(pushing.is_running());
 }
