@@ -17,6 +17,12 @@ impl Camera {
     pub fn resume(&mut self, now: Time, take: SpooledTake) {
         self.earlier.uploaders.push_back(Uploader::resume(now, self.search.token().into(), take));
         self.is_idle = false;
+        // A spooled take has no age, so without this only relays' wall clocks would say which came first.
+        if let Some(live) = self.recording.as_mut().map(|it| &mut it.uploader) {
+            let spooled = self.earlier.uploaders.iter().map(Uploader::take);
+            let last = spooled.filter(|&take| take < live.take()).max();
+            last.into_iter().for_each(|take| live.follow_take(take));
+        }
     }
 
     /// What the spool is to do next. Without a spool, this is never called.
@@ -101,5 +107,42 @@ impl Camera {
         let (idle, take) = (self.tracks.idle_bandwidth().unwrap_or_default(), self.cache.take());
         self.tracks.backpressure = recording.backpressure(now, idle, take, &self.watched);
         congested.or(stuck)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use panorelay_proto::recording::RecordMode;
+    use panorelay_proto::sample;
+    use panorelay_proto::take::Take;
+    use panorelay_proto::unit::{Header, Unit};
+
+    use super::super::{Config, TakeState};
+    use super::*;
+
+    /// The checkpoint of a take whose camera has found others in its spool.
+    fn checkpoint(id: u64, spooled: Vec<TakeState>) -> TakeState {
+        let (take, call) = (Take { id: TakeId(id), ..sample::take() }, "hall".parse().unwrap());
+        let (entries, token, secret) = Default::default();
+        let config = Config { entries, call, token, take, secret, record: RecordMode::Top };
+        let mut camera = Camera::new(Time(0), config);
+        for state in spooled {
+            camera.resume(Time(0), SpooledTake { state, frames: Vec::new() });
+        }
+        let header = |track| Header { take: TakeId(id), ..sample::unit(track, 0).header };
+        camera.push(Time(0), sample::take().tracks().map(|it| Arc::new(Unit::hollow(header(it)))));
+        let state = |(key, request): (Key, _)| match request {
+            SpoolRequest::Checkpoint { state, .. } if key.take.0 == id => Some(*state),
+            _ => None,
+        };
+        camera.spool_requests(Time(60_000_000)).into_iter().find_map(state).unwrap()
+    }
+
+    #[test]
+    fn a_take_follows_the_last_earlier_one_that_its_camera_finds_in_the_spool() {
+        let spooled = [2000, 1000, 9000].map(|id| checkpoint(id, Vec::new()));
+        assert_eq!(checkpoint(5000, spooled.into()).manifest.follows, Some(TakeId(2000)));
     }
 }
