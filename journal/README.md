@@ -85,6 +85,9 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The cluster's id](cluster-id.md) | A folder says whose it is |
 | [Where the owner's orders last](lasting-orders.md) | Locks and ends are rebuilt with the catalog |
 | [Usage by measured time](usage-by-measured-time.md) | Reports count by when they were measured |
+| [Which of another cluster's deletions hold](foreign-tombstones.md) | Tombstones in imported folders and logs |
+| [What no survivor can know](what-no-survivor-can-know.md) | Short reads and losses that look like a sound history |
+| [Faults of access that no relay can tell](what-access-cannot-know.md) | Wrong admissions that look like right ones |
 
 ## The relay as a process
 

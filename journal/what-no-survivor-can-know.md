@@ -1,0 +1,22 @@
+# What no survivor can know
+
+**The problem.** Five known issues of recording remain in which frames are lost, or a read is short and succeeds. For each, this entry gives two histories that leave
+the running relays with the same bytes, and in which the promises ask for different answers. No rule can then be right in both.
+
+| Known issue | The history that looks the same | What that one is owed | What is done |
+|---|---|---|---|
+| The catalog's files are put back from the moment when the survivor stopped, while all who wrote later are down | All relays lose power at that moment, and one returns | A read, since the catalog and one copy answer (P84) | Reads warn and name the relays that could tell. They fail if the catalog shows that it went on without the survivor |
+| A lone relay has an empty disk and an empty etcd | A new cluster | A normal listing | It warns, and `status` is not safe |
+| The archive loses a retired take along with the catalog | That take was never recorded | A read of the rest | While any manifest, object, record or disk names the take, its read fails |
+| An early release ended a take for an idle camera, and archived it | The camera ended it there | A whole read, since stored data opens in every later release (P222) | The read has a note |
+| The catalog is put back with every disk after a deletion | The deletion was never asked for | The recording | An archive elsewhere keeps the tombstone |
+
+**What was weighed.** The first could fail the reads of takes that have no end, while two of their holders are down and unheard. That passes both of its expected failures.
+It would also fail a read after every power cut from which one relay returns, which needs no mistake at all, and it would miss every take that began after the copy. So it
+trades a rare silent fault for a common loud one without closing the first, and was not built. The guide's procedure, `catalog rebuild` after putting files back, closes it.
+
+For the third, relays could keep the name of every take for good. Their memory would then grow with the archive, which [retiring](retired-takes.md) exists to prevent, and the names would
+still go when disks are replaced.
+
+**A third failure before repair has ended** is no question of knowledge. What a relay held must cross the network before its last copy fails, and
+[the bound](limits-of-the-promises.md#3-saved-is-saved) follows from the spare egress. The catalog still names the lost frames, so reads of them fail aloud.
