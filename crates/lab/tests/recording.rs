@@ -7,7 +7,7 @@ use panorelay_lab::history::{CameraLog, Kept};
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
 use panorelay_lab::scenario::{Scenario, Target, moment};
-use panorelay_lab::sim::{self, Ailment, InjectedFault, Options};
+use panorelay_lab::sim::{self, Ailment, Cut, InjectedFault, Options, Peers};
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -360,5 +360,60 @@ fn known_issue_saving_pauses_when_homes_of_a_camera_on_a_swinging_uplink_can_sen
             let camera = ailing(("'fit'", 4, 58), &uplink, faults);
             assert!(longest_pause(&camera) <= TimeDelta::ms(2000), "saving pauses for over 2 s");
         }
+    }
+}
+
+/// Runs one recorded call in two regions, whose relays have the even and the odd numbers.
+fn in_two_regions(injected_faults: Vec<(Time, InjectedFault)>) -> CameraLog {
+    let text = "name = 'recording'
+        duration_s = 50
+        cluster = { relays = 8, regions = 2, threads = 1, region_rtt_ms = 60 }
+        [[calls]]
+        record = true
+        viewers = 2
+        camera = { grid = [2, 1], top_mbps = 2 }";
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options { injected_faults, ..Options::default() }, |_| {});
+    history.run.cameras[0].clone()
+}
+
+fn homes_at(camera: &CameraLog, at_s: f64) -> &[usize] {
+    &camera.homes.iter().rfind(|it| it.0 <= moment(at_s)).unwrap().1
+}
+
+#[test]
+fn a_camera_returns_to_its_region_only_once_that_can_save() {
+    for ailment in [Ailment::CutFromCatalog, Ailment::RecorderCut] {
+        let relay = Target::Region(0);
+        let cut = Cut { inbound: Peers::ALL, outbound: Peers::ALL };
+        let camera = in_two_regions(vec![
+            (
+                moment(4.0),
+                InjectedFault::Partition { relay, cut, span: Some(TimeDelta::secs(10.0)) },
+            ),
+            (moment(13.0), InjectedFault::Ail { relay, ailment, span: TimeDelta::secs(20.0) }),
+        ]);
+        let regions = |at_s| Vec::from_iter(homes_at(&camera, at_s).iter().map(|it| it % 2));
+        assert_eq!([3.0, 13.0, 48.0].map(regions), [[0, 0], [1, 1], [0, 0]], "{ailment:?}");
+        let during = moment(13.0)..moment(33.0);
+        assert!(camera.homes.iter().all(|it| !during.contains(&it.0)), "{:?}", camera.homes);
+        let pairs = camera.saved.windows(2).filter(|pair| pair[1].at > during.start);
+        assert!(pairs.map(|pair| pair[1].at - pair[0].at).max().unwrap() <= TimeDelta::secs(2.0));
+        assert_all_saved(&camera);
+    }
+}
+
+#[test]
+fn a_camera_finds_the_one_relay_of_its_region_that_reaches_the_catalog() {
+    let homes = homes_at(&in_two_regions(vec![]), 9.0).to_vec();
+    for sound in [0, 2, 4, 6].into_iter().filter(|it| !homes.contains(it)) {
+        let cut = [0, 2, 4, 6].into_iter().filter(|&it| it != sound).map(|relay| {
+            let (ailment, span) = (Ailment::CutFromCatalog, TimeDelta::secs(35.0));
+            (moment(10.0), InjectedFault::Ail { relay: Target::Index(relay), ailment, span })
+        });
+        let camera = in_two_regions(cut.collect());
+        assert!(homes_at(&camera, 25.0).contains(&sound), "{:?}", camera.homes);
+        assert!(longest_pause(&camera) < TimeDelta::secs(12.0), "{:?}", longest_pause(&camera));
+        assert_all_saved(&camera);
     }
 }

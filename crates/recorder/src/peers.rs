@@ -316,6 +316,7 @@ impl Peers {
                 catalog: None,
                 disk: None,
                 lacks_catalog: false,
+                cannot_commit: false,
                 hears_other_zone: false,
             }
             .send(conn, net);

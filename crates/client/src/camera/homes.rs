@@ -117,6 +117,8 @@ impl Camera {
         let spare = self.precedence.spare_for_dials(now, self.homes.first());
         let have_failed = self.have_homes_failed(now);
         self.search.records = self.recording.is_some() || !self.earlier.uploaders.is_empty();
+        let uncommitted_since = self.uploaders().next().and_then(|it| it.uncommitted_since());
+        self.search.uncommitted_since = uncommitted_since;
         self.search.seek(now, &self.homes, (self.epoch > 0, have_failed), spare, net);
     }
 

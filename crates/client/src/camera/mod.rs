@@ -389,6 +389,9 @@ impl Machine for Camera {
         match (event, home) {
             _ if self.is_done() => {}
             (event, None) if self.search.is_showing(conn) => self.search.on_shown(&event, net),
+            (event, None) if self.search.is_vetting(conn) => {
+                self.search.on_vetted(now, conn, event, net)
+            }
             (Event::Message(Message::Refused(refusal)), _) => {
                 self.on_refused(now, conn, refusal, net)
             }

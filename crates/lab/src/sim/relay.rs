@@ -41,6 +41,7 @@ pub struct Relay {
     pub listed: bool,
     /// Which of its packets are lost.
     pub cut: Cut,
+    pub ailment: Option<Ailment>,
     /// All that it has sent.
     pub egress: ByteSeries,
     /// The part of that which went to other relays.
@@ -72,6 +73,7 @@ impl Relay {
             member: Member { region, zone: zone.unwrap_or_default(), ..member },
             listed: true,
             cut: Cut::default(),
+            ailment: None,
             egress: ByteSeries::default(),
             to_relays: ByteSeries::default(),
             process: 0,
@@ -248,6 +250,7 @@ impl Relay {
 
     /// Has it fail in part, or no longer. A disk that hung goes on at the recorder's next tick.
     pub fn ail(&mut self, ailment: Option<Ailment>) {
+        self.ailment = ailment;
         let recorder_port = self.member.ports.len();
         for (port, Thread { ailing, .. }) in self.threads.iter_mut().enumerate() {
             (ailing.ailment, ailing.is_recorder) = (ailment, port == recorder_port);

@@ -10,6 +10,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::{Applied, MemoryStore, Op, Outcome, Reply, Request, StoreError};
 
+use super::faults::Ailment;
 use super::regions::Regions;
 use super::relay::Relay;
 use crate::population::stream;
@@ -135,6 +136,7 @@ impl Store {
         let done = now + self.regions.delay_to_first(asker.relay) + TimeDelta(self.rng.i64(usual));
         let (lands, is_answered) = match (self.fault_at(now), self.rng.u8(..6)) {
             _ if relay.cut.outbound.relays => (None, false),
+            _ if relay.ailment == Some(Ailment::CutFromCatalog) => (None, false),
             _ if relay.cut.inbound.relays => (Some(done), false),
             (Some((over, CatalogFaultKind::Election)), 0..3) => (Some(over.max(done)), true),
             (Some((_, CatalogFaultKind::Flaky)), 0) => (None, false),

@@ -161,6 +161,9 @@ pub enum RecorderMessage {
         /// Whether the catalog is out of its reach, and within that of another relay.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         lacks_catalog: bool,
+        /// To a camera: whether the catalog is out of its reach, whatever it knows of other relays.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        cannot_commit: bool,
         /// To a recorder: whether it hears a relay that accepts frames in another zone of its region.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         hears_other_zone: bool,

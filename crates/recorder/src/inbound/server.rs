@@ -317,6 +317,7 @@ impl Server<'_> {
             catalog: self.catalog.get().filter(|_| tells_epoch).and_then(|it| it.epoch()),
             disk: self.takes.disk.filter(|_| to == Right::Publish),
             lacks_catalog: !reaches_catalog && self.peers.any_reaches_catalog(self.now),
+            cannot_commit: to == Right::Publish && !reaches_catalog,
             hears_other_zone: to == Right::Peer && self.peers.hears_other_zone,
         }
     }

@@ -2,6 +2,7 @@
 
 mod moves;
 mod region;
+mod vetting;
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Hello, Message, Reason, Refusal};
 
 use self::region::Region;
+use self::vetting::Vetting;
 use super::backoff::Backoff;
 use super::home::Home;
 use super::interface::Config;
@@ -26,6 +28,8 @@ pub(super) struct Search {
     pub ticket: Option<Ticket>,
     /// Whether the camera has frames to save, of its live take or of earlier ones.
     pub records: bool,
+    /// Since when both homes have said that the catalog is out of their reach.
+    pub uncommitted_since: Option<Time>,
     /// A connection that only shows a home the other home's ticket.
     showing: Option<ConnId>,
     /// How long its first handshake took, which no media was in the way of.
@@ -47,6 +51,7 @@ pub(super) struct Search {
     /// Spaces the moves of a sound home to a better place, and the earliest that one is next tried.
     moves: Backoff,
     move_at: Time,
+    vetting: Vetting,
     tried: BTreeMap<RelayId, Time>,
     /// Whether the take has had a home, after which even a full relay must take it.
     is_running: bool,
@@ -90,6 +95,7 @@ impl Search {
         Self {
             ticket: None,
             records: config.record.is_on(),
+            uncommitted_since: None,
             showing: None,
             first_handshake: None,
             hello: Hello { secret: Some(config.secret), ..Hello::new(&config.call, &config.token) },
@@ -102,6 +108,7 @@ impl Search {
             is_uplink_out: false,
             moves: Backoff::default(),
             move_at: now,
+            vetting: Vetting::default(),
             tried: BTreeMap::new(),
             began: None,
             was_put_off: false,
@@ -207,7 +214,8 @@ impl Search {
             self.on_answer(now, net);
         }
         for attempt in std::mem::take(&mut self.attempts) {
-            let is_of_use = healthy < 2 || self.worse_home(homes, attempt.endpoint.relay).is_some();
+            let is_of_use =
+                healthy < 2 || self.worse_home(now, homes, attempt.endpoint.relay).is_some();
             if is_of_use && now - attempt.since <= params().attempt_timeout {
                 self.attempts.push(attempt);
             } else {
@@ -216,6 +224,7 @@ impl Search {
                 net.close(attempt.conn);
             }
         }
+        self.vetting.give_up(now - params().attempt_timeout, net);
         if healthy == 2 && spare > Rate::ZERO {
             self.seek_better(now, homes, spare, net);
         }
@@ -318,6 +327,7 @@ impl Search {
 
     pub fn stop(&mut self, net: &mut dyn Net) {
         self.showing.take().into_iter().for_each(|conn| net.close(conn));
+        self.vetting.give_up(Time::NEVER, net);
         self.attempts.drain(..).for_each(|attempt| net.close(attempt.conn));
         self.dialer.shut(net);
     }

@@ -60,6 +60,12 @@ impl Uploader {
         is_due.then_some(second.relay)
     }
 
+    /// Since when both homes have said that they cannot enter frames in the catalog.
+    pub fn uncommitted_since(&self) -> Option<Time> {
+        let [ingest, second] = &self.replicas[..] else { return None };
+        Some(ingest.uncommitted_since?.max(second.uncommitted_since?))
+    }
+
     /// Whether a home may now be replaced although the uplink may be to blame. It is then counted.
     pub fn may_guess(&mut self, now: Time) -> bool {
         let may = self.holdup.guesses.allows(now, params().slow_after, params().max_move_backoff);

@@ -382,7 +382,11 @@ impl Machine for Uploader {
                 self.count_held(now, net);
             }
             RecorderMessage::Saved { frames, ended } => self.on_saved(&frames, ended),
-            RecorderMessage::Alive { refusal, catalog, disk, lacks_catalog, .. } => {
+            RecorderMessage::Alive {
+                refusal, catalog, disk, lacks_catalog, cannot_commit, ..
+            } => {
+                replica.uncommitted_since =
+                    cannot_commit.then(|| replica.uncommitted_since.unwrap_or(now));
                 replica.lacks_catalog_since =
                     lacks_catalog.then(|| replica.lacks_catalog_since.unwrap_or(now));
                 self.cluster.meet(relay, catalog, disk);

@@ -21,6 +21,8 @@ pub(super) struct Replica {
     pub refusing: bool,
     /// Since when it has said that other relays reach the catalog, and it does not.
     pub lacks_catalog_since: Option<Time>,
+    /// Since when it has said that it does not reach the catalog, whether or not others do.
+    pub uncommitted_since: Option<Time>,
     /// When it last synced a frame, or had none to sync.
     moved: Time,
 }
@@ -35,6 +37,7 @@ impl Replica {
             status: None,
             refusing: false,
             lacks_catalog_since: None,
+            uncommitted_since: None,
             moved: now,
         }
     }
