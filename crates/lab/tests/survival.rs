@@ -98,8 +98,7 @@ fn viewers_cross_a_cut_between_the_relays_of_two_regions_and_come_back() {
 }
 
 #[test]
-#[should_panic(expected = "newcomers stay dark")]
-fn known_issue_newcomers_in_a_region_that_is_cut_off_wait_for_a_camera_that_is_live() {
+fn newcomers_in_a_region_that_is_cut_off_find_the_camera_in_another() {
     let cut = (Target::Region(1), Ailment::CutFromOtherRegions, 60.0);
     let calls = call(24).replace("join_over_s = 2", "join_over_s = 12");
     let outcome = run(&format!("{REGIONS}{calls}"), &[cut]);

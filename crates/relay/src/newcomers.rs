@@ -173,7 +173,7 @@ impl ViewerSession {
     fn on_admission_answered(
         &mut self,
         conn: ConnId,
-        AssignResponse { outcome, homes, decisions }: AssignResponse,
+        AssignResponse { outcome, homes, decisions, unreached }: AssignResponse,
         has_call: bool,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
@@ -211,6 +211,9 @@ impl ViewerSession {
                 self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
                 if decisions.is_locked() {
                     cx.net.send(conn, Message::Marks(CallMarks { locked: true, recorded: false }));
+                }
+                if !unreached.is_empty() {
+                    cx.net.send(conn, Message::Fallbacks { endpoints: unreached, has_near: false });
                 }
                 cx.net.send(conn, Message::Waiting);
                 self.ask(conn, Constraints::default(), cx);

@@ -109,6 +109,8 @@ pub(super) struct AssignResponse {
     pub homes: Option<Arc<Homes>>,
     /// What the router knows. A shard without viewers of the call has not been briefed.
     pub decisions: Arc<Decisions>,
+    /// Relays of other regions that may have the call, and that the router cannot ask.
+    pub unreached: Vec<Endpoint>,
 }
 
 #[derive(Debug)]

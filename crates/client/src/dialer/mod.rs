@@ -4,6 +4,7 @@ mod fallbacks;
 pub mod params;
 mod probe;
 mod redial;
+mod referrals;
 mod refusals;
 
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use self::fallbacks::Fallbacks;
 use self::params::params;
 use self::probe::Prober;
 use self::redial::Redials;
+use self::referrals::Referrals;
 use self::refusals::Refusals;
 pub(crate) use self::refusals::{Peer, is_brief};
 
@@ -35,6 +37,7 @@ pub(crate) struct Dialer {
     entries: Vec<SocketAddr>,
     learned: Vec<SocketAddr>,
     fallbacks: Fallbacks,
+    referrals: Referrals,
     /// The hosts that are passed over, and until which turn.
     useless: Vec<SocketAddr>,
     useless_until: usize,
@@ -68,6 +71,7 @@ impl Dialer {
             entries,
             learned: Vec::new(),
             fallbacks: Fallbacks::default(),
+            referrals: Referrals::default(),
             useless: Vec::new(),
             useless_until: 0,
             turn: 0,
@@ -169,6 +173,14 @@ impl Dialer {
         match &mut self.prober {
             Some(prober) => endpoints.for_each(|it| prober.learn(it)),
             None => self.fallbacks = Fallbacks::new(endpoints.map(|it| it.address), has_near),
+        }
+    }
+
+    /// Takes the relays of other regions that one which knows of no camera could not ask.
+    pub fn refer(&mut self, now: Time, endpoints: Vec<Endpoint>) {
+        if self.referrals.replace(now, endpoints) {
+            // That relay is no longer believed for long.
+            self.opened = self.opened.min(1);
         }
     }
 
@@ -303,6 +315,7 @@ impl Dialer {
             return;
         }
         if let Some(prober) = &mut self.prober {
+            prober.set_referrals(self.referrals.current(now));
             let step = prober.step(now, self.urgent_interval.is_some(), &self.refusals, net);
             self.next_at = now + step.wait;
             if let Some(endpoint) = step.dial {
@@ -328,7 +341,8 @@ impl Dialer {
             self.turn >= MAX_ATTEMPTS && latest.any(|it| is_same_host(to, it.peer.address))
         };
         let is_fit = |to| is_allowed(to) && !is_useless(to) && !is_repeat(to);
-        let next = self.fallbacks.next(self.turn, is_fit).or_else(|| {
+        let referral = self.referrals.next(now).filter(|&it| is_allowed(it));
+        let next = referral.or_else(|| self.fallbacks.next(self.turn, is_fit)).or_else(|| {
             // What was learned is mostly where the client is no longer being answered, so it is tried less.
             let given = self.entries.len() * (self.entries.len() + 1);
             let addresses = self.entries.iter().cycle().take(given).chain(&self.learned).copied();

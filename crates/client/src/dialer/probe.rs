@@ -28,6 +28,8 @@ pub(super) struct Prober {
     secure: bool,
     /// One for each relay, the latest learned last.
     endpoints: Vec<Endpoint>,
+    /// Those of them that it knows only by a referral.
+    referred: Vec<RelayId>,
     /// The relay that answers for the host that the page named.
     origin: Option<RelayId>,
     is_searching: bool,
@@ -57,6 +59,7 @@ impl Prober {
         Self {
             secure,
             endpoints: Vec::new(),
+            referred: Vec::new(),
             origin: None,
             is_searching: false,
             found: None,
@@ -80,6 +83,21 @@ impl Prober {
             self.endpoints.remove(0);
         }
         self.endpoints.push(endpoint.clone());
+    }
+
+    /// Probes these relays too, in place of those that it was last referred to. They may well be dead, so
+    /// none is dialled blindly.
+    pub fn set_referrals(&mut self, referrals: &[Endpoint]) {
+        let former = std::mem::take(&mut self.referred);
+        self.endpoints.retain(|it| !former.contains(&it.relay));
+        for endpoint in referrals.iter().take(MAX_ENDPOINTS / 2) {
+            if self.can_probe(endpoint)
+                && self.endpoints.iter().all(|it| it.relay != endpoint.relay)
+            {
+                self.learn(endpoint);
+                self.referred.push(endpoint.relay);
+            }
+        }
     }
 
     /// The relays that it knows of.

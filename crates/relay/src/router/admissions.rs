@@ -426,7 +426,8 @@ impl CallRouter {
         match request.from {
             Asker::Shard(shard, conn) => {
                 let (homes, decisions) = (self.call.homes.clone(), self.keeper.decisions.clone());
-                let response = AssignResponse { outcome, homes, decisions };
+                let unreached = self.reach.regions.unreached.clone();
+                let response = AssignResponse { outcome, homes, decisions, unreached };
                 cx.shard.post(shard, ShardMessage::AssignResponse(conn, response));
             }
             Asker::Relay(conn, request_id) if self.call.links.open.contains_key(&conn) => {

@@ -188,3 +188,20 @@ fn a_camera_replaces_a_home_that_is_cut_off_from_only_the_other() {
         world.assert_all_well(500);
     }
 }
+
+#[test]
+fn newcomers_who_wait_for_a_camera_stay_in_their_region_once_a_cut_is_mended() {
+    for wait_ms in (20_000..50_000).step_by(5000) {
+        let mut world = with_region(6, &NEAR);
+        world.is_cut = Box::new(|from, to| NEAR.contains(&from) != NEAR.contains(&to));
+        let entries = vec![world.members[0].endpoint(0).address];
+        world.add_viewer_with(0, |it| panorelay_client::viewer::Config { entries, ..it });
+        world.run(8000);
+        world.is_cut = Box::new(|_, _| false);
+        world.run(wait_ms);
+        world.add_camera(3, take(1));
+        world.run(5000);
+        let edges = world.hall().into_iter().filter(|(_, call)| call.viewers > 0);
+        assert_eq!(Vec::from_iter(edges.map(|(edge, _)| NEAR.contains(&edge))), [true]);
+    }
+}

@@ -2,12 +2,14 @@
 
 mod absence;
 mod partition;
+mod regions;
 
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
 use self::absence::Absence;
 use self::partition::PartitionDetector;
+use self::regions::Regions;
 use super::call::Call;
 use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
@@ -17,6 +19,7 @@ use crate::shard_message::ShardMessage;
 pub(super) struct Reach {
     pub absence: Absence,
     pub partition: PartitionDetector,
+    pub regions: Regions,
     /// Whether it last reported itself as partitioned.
     was_partitioned: bool,
     /// Whether neither home answered, at the last tick.
@@ -28,7 +31,14 @@ pub(super) struct Reach {
 impl Reach {
     pub fn new(now: Time) -> Self {
         let (absence, partition) = (Absence::new(now), PartitionDetector::default());
-        Self { absence, partition, was_partitioned: false, misses_homes: false, apart_since: None }
+        Self {
+            absence,
+            partition,
+            regions: Regions::default(),
+            was_partitioned: false,
+            misses_homes: false,
+            apart_since: None,
+        }
     }
 
     /// Notes that another relay has answered.
@@ -71,6 +81,7 @@ impl Reach {
         let is_missing = |home| call.links.is_missing(cx.now, home);
         let live = call.homes.as_ref().filter(|homes| !homes.ended);
         let misses_homes = live.is_some_and(|homes| homes.relays().all(is_missing));
+        self.regions.review(call, misses_homes, cx);
         if std::mem::replace(&mut self.misses_homes, misses_homes) || misses_homes {
             call.post(|name| ShardMessage::MissesHomes(name, misses_homes), cx);
         }
