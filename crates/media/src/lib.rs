@@ -8,6 +8,7 @@
 mod adapter;
 mod child;
 mod codec;
+mod deleted_input;
 mod encode;
 mod error;
 mod export;

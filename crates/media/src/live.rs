@@ -8,6 +8,7 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
+use crate::deleted_input::DeletedInput;
 use crate::encode::Content;
 use crate::input::HURRY;
 use crate::{
@@ -162,6 +163,7 @@ pub struct LiveEncoder {
     stalled: bool,
     is_stopped: bool,
     is_overtaken: bool,
+    deleted: DeletedInput,
     losses: Losses,
     jumps: JumpLog,
     fisheye: Option<Fisheye>,
@@ -203,6 +205,7 @@ impl LiveEncoder {
             stalled: false,
             is_stopped: false,
             is_overtaken: false,
+            deleted: DeletedInput::default(),
             losses: Losses::default(),
             jumps: JumpLog::default(),
             fisheye: None,
@@ -282,6 +285,16 @@ impl LiveEncoder {
             self.submit_still((self.pace.clock)())?;
         }
         match advance {
+            Advance::Frame
+                if self.deleted.covers(
+                    &*self.source,
+                    self.encoder.restart_from(),
+                    self.is_overtaken,
+                ) =>
+            {
+                // Otherwise the log would keep it as a backlog.
+                self.claim().into_iter().for_each(Claim::release);
+            }
             Advance::Frame => self.submit()?,
             Advance::Stalled => {
                 self.stalled = true;
@@ -344,13 +357,17 @@ impl LiveEncoder {
         let began = clock();
         self.encoder.submit(&*self.source, captured, Content::Picture)?;
         (self.captured, self.erasures) = (captured, self.count_erasures());
-        let logged = self.source.log().zip(self.source.origin());
-        self.claims.push_back(logged.map(|(log, origin)| log.claim(self.encoder.take(), origin)));
+        self.claims.push_back(self.claim());
         // A backlog keeps its size, however long it takes.
         if !self.is_overtaken {
             self.review(clock() - began);
         }
         Ok(())
+    }
+
+    /// The take's claim on the source's present frame, if that is logged.
+    fn claim(&self) -> Option<Claim> {
+        Some(self.source.log()?.claim(self.encoder.take(), self.source.origin()?))
     }
 
     /// Takes stock after a frame that took so long to paint.

@@ -87,6 +87,11 @@ pub trait Source: Send + Sync {
         Duration::ZERO
     }
 
+    /// How many seconds of its stream have arrived after the present frame.
+    fn backlog_s(&self) -> f64 {
+        0.0
+    }
+
     /// What has been lost since this was last asked.
     fn take_losses(&mut self) -> Losses {
         Losses::default()

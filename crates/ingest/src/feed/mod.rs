@@ -199,6 +199,10 @@ impl Source for Feed {
         self.stream.input.has_sound()
     }
 
+    fn backlog_s(&self) -> f64 {
+        self.stream.input.behind_s()
+    }
+
     fn due(&self) -> Option<Instant> {
         self.stream.input.due()
     }

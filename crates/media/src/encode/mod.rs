@@ -216,6 +216,11 @@ impl SphereEncoder {
         self.restart_from = Box::new(from);
     }
 
+    /// The present answer of what [`Self::restart_chains`] was given.
+    pub(crate) fn restart_from(&self) -> Frame {
+        (self.restart_from)()
+    }
+
     /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
     /// recording needs. A frame without that unit is given one, so the take must be declared with sound.
     pub fn record_origins(&mut self) {
@@ -258,7 +263,7 @@ impl SphereEncoder {
     ) -> Result<(), Error> {
         let (raw, frame) = (Arc::new(self.paint(source, captured, content)), self.next);
         let (done, results) = mpsc::channel();
-        let (mut orders, restart_from) = ([None; 4], (self.restart_from)());
+        let (mut orders, restart_from) = ([None; 4], self.restart_from());
         for (rung, controller) in self.controllers.iter_mut().enumerate() {
             let bytes = frame_bytes(self.ladder[rung], &self.take);
             let frames =

@@ -268,6 +268,10 @@ impl Source for Input {
         self.has_sound
     }
 
+    fn backlog_s(&self) -> f64 {
+        self.behind_s()
+    }
+
     fn due(&self) -> Option<Instant> {
         self.due
     }

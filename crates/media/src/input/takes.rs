@@ -79,6 +79,10 @@ impl Source for InputTakes {
         self.input.has_sound()
     }
 
+    fn backlog_s(&self) -> f64 {
+        self.input.behind_s()
+    }
+
     fn due(&self) -> Option<Instant> {
         self.input.due()
     }

@@ -309,3 +309,15 @@ fn what_a_dead_decoder_has_left_is_recorded_before_the_next_connection() {
     assert_eq!(ingest.status()["calls"]["hall"]["dropped"], 0);
     has_the_ramp(&cluster);
 }
+
+#[test]
+fn a_backlog_goes_with_its_deleted_recording() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let mut publisher = publisher_with_a_backlog(&cluster, &spool);
+    let token = cluster.relays.token(&[Right::Administer]).unwrap();
+    let run =
+        |command| cluster.run(&format!("recording {command} hall --token {token}")).succeeds();
+    assert!(run("delete"));
+    eventually("the publisher ends", || publisher.child.try_wait().unwrap().is_some());
+    assert!(!run("verify") && is_empty(&spool));
+}

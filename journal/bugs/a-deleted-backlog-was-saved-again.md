@@ -1,0 +1,13 @@
+# A deleted recording's backlog was saved again
+
+**Found by.** An independent test of the clients (clients-21).
+
+**How it showed.** A camera delivered 30 s at once and left. A second later the recording was deleted. Most of those seconds then became a new recording.
+
+**Cause.** A camera that has not finished goes on in a new visit after a deletion, and an encoder with a backlog has not finished.
+
+**Fix.** The encoder notes with each picture how far its stream has arrived. After a deletion it leaves out the pictures up to there, or all of them if its take has been overtaken, and the log lets them go.
+
+**Test.** `a_backlog_goes_with_its_deleted_recording`.
+
+**Cost.** Viewers do not see those pictures either. So a delay of under a second is left alone, and the new visit can begin that much before the deletion.
