@@ -149,6 +149,7 @@ fn publish_streams(
             };
             publisher.run(live)
         })?;
+        last_id = last_id.max(publisher.as_ref().and_then(Publisher::renumbered));
     }
     Ok(None)
 }

@@ -150,6 +150,8 @@ impl fmt::Display for Notice {
 pub struct LiveEncoder {
     source: Box<dyn Source>,
     encoder: SphereEncoder,
+    /// What it was begun with.
+    setup: (Format, Settings),
     adapter: ResolutionAdapter,
     pace: Pace,
     /// When the next frame is expected. Until then, the frames before it are waited for.
@@ -194,6 +196,7 @@ impl LiveEncoder {
         let width = adapter.format().width;
         Ok(Self {
             encoder: SphereEncoder::at_width(id, &format, width, &mut *source, settings)?,
+            setup: (format, settings),
             source,
             adapter,
             pace: Pace::new(clock, TimeDelta::secs(1.0 / format.fps)),
@@ -237,6 +240,23 @@ impl LiveEncoder {
     /// A recorded take that is behind is [overtaken](Step::Overtaken) first, and ends with what has arrived.
     pub fn stop(&mut self) {
         self.is_stopped = true;
+    }
+
+    /// Ends the take with the frames that have been begun, and leaves the rest of the source to a
+    /// [`Self::successor`]. Says whether there may be such a rest.
+    pub fn cut(&mut self) -> bool {
+        let has_rest = self.ending.is_none() && !self.is_stopped;
+        if has_rest {
+            self.voices.iter_mut().for_each(|it| it.close((self.pace.clock)()));
+            self.ending = Some(Ok(()));
+        }
+        has_rest
+    }
+
+    /// Begins another take of the same source.
+    pub fn successor(self, id: TakeId) -> Result<Self, Error> {
+        let (format, settings) = self.setup;
+        Self::new(self.source, format, id, settings, self.pace.clock)
     }
 
     /// Waits for whatever comes next, for a few seconds at most.

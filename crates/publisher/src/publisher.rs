@@ -12,12 +12,13 @@ use panorelay_node::runner::Stopped;
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::Unit;
+use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::config::Config;
 use crate::ending::Unfinished;
 use crate::link::{Inlet, Link};
+use crate::new_take_id;
 use crate::report::{News, Report};
 use crate::spool::{CallSpool, Destination};
 use crate::tally::{Tally, WAIT_NOTICE};
@@ -31,6 +32,9 @@ const POLL_INTERVAL: TimeDelta = TimeDelta::ms(10);
 /// How often it asks how the camera is doing.
 const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(50);
 
+/// How far a take is numbered above a misdated one. Only a little would make it that one's rest.
+const RENUMBER_STEP: u64 = 1000;
+
 /// Publishes one take after another, whatever makes their units.
 pub struct Publisher {
     config: Config,
@@ -42,6 +46,9 @@ pub struct Publisher {
     /// Whether one of those has the newest take.
     is_overtaken: bool,
     review_at: Time,
+    /// The number under which the take must begin again.
+    due_number: Option<TakeId>,
+    renumbered: Option<TakeId>,
 }
 
 impl Publisher {
@@ -82,7 +89,17 @@ impl Publisher {
         let (sender, news) = mpsc::channel();
         let link = Link::start(&config, camera, spool, sender)?;
         let (backlogs, review_at) = (Vec::new(), tally.started);
-        Ok(Self { config, link, news, tally, backlogs, is_overtaken: false, review_at })
+        Ok(Self {
+            config,
+            link,
+            news,
+            tally,
+            backlogs,
+            is_overtaken: false,
+            review_at,
+            due_number: None,
+            renumbered: None,
+        })
     }
 
     /// Publishes what `live` makes, until its source ends or is overtaken, or the publisher is to stop.
@@ -93,12 +110,13 @@ impl Publisher {
             let erased_before = self.link.erased_before(live.encoder().take().id);
             live.encoder().restart_chains(erased_before);
         }
-        let (mut last_notice, mut is_stopped) = (None, false);
+        let (mut last_notice, mut is_stopped, mut is_cut) = (None, false, false);
         loop {
             if !is_stopped && !self.wait_until(clock::now())? {
                 is_stopped = true;
                 live.stop();
             }
+            is_cut = is_cut || self.due_number.is_some() && live.cut();
             match live.step()? {
                 Step::Frame(units) => {
                     self.describe(live.encoder().catalog().clone())?;
@@ -114,6 +132,12 @@ impl Publisher {
                     }
                 }
                 Step::Overtaken => return self.record_backlog(live),
+                Step::End if is_cut => {
+                    let mut live =
+                        live.successor(self.take_due_number().expect("it was cut for that"))?;
+                    self.begin(live.encoder().take().clone(), self.config.record)?;
+                    return self.run(live);
+                }
                 Step::End if is_stopped => return Ok(()),
                 Step::End => {
                     self.tally.notice("The input has ended");
@@ -121,6 +145,17 @@ impl Publisher {
                 }
             }
         }
+    }
+
+    /// The number with which to [`Self::begin`] again, if a wrong clock has left the call with a higher one than
+    /// this take's. [`Self::run`] sees to that itself.
+    pub fn take_due_number(&mut self) -> Option<TakeId> {
+        self.due_number.take()
+    }
+
+    /// The newest take's number, if there has been such a one. The next must be above it.
+    pub fn renumbered(&self) -> Option<TakeId> {
+        self.renumbered
     }
 
     /// Has a thread give the camera the rest of a take, if that is recorded.
@@ -152,6 +187,8 @@ impl Publisher {
         self.review()?;
         self.check_refusal()?;
         self.config.record = record;
+        self.renumbered = self.renumbered.map(|it| it.max(take.id));
+        self.due_number.take_if(|it| *it <= take.id);
         announce(&self.config, &take, &mut self.tally);
         let config = camera_config(&self.config, take);
         Ok(self.link.camera.act(|now, camera, net| camera.begin(now, config, net))?)
@@ -292,6 +329,14 @@ impl Publisher {
 
     fn take_news(&mut self) {
         self.news.try_iter().for_each(|news| self.tally.on_news(clock::now(), news));
+        let is_new = clock::now() - self.tally.started < RELAY_TIMEOUT;
+        let refused = self.tally.refused.as_ref().filter(|_| is_new && !self.tally.has_ended);
+        if let Some(TakeId(number)) = refused.and_then(|it| it.misdated_take(new_take_id())) {
+            self.due_number = Some(TakeId(number.saturating_add(RENUMBER_STEP)));
+            (self.renumbered, self.tally.refused) = (self.due_number, None);
+            self.tally
+                .warn("the call's last take is dated in the future, so a clock is or was wrong");
+        }
         if let Some(make_way) = &self.config.on_superseded
             && self.tally.refused.take_if(|it| it.is_superseded()).is_some()
         {

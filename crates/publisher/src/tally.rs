@@ -28,6 +28,11 @@ impl Refused {
         self.was_live && self.refusal.reason == Reason::Ended
     }
 
+    /// The take that keeps this one from ever having been live, although it has stopped and is dated after `now`.
+    pub(crate) fn misdated_take(&self, now: TakeId) -> Option<TakeId> {
+        self.refusal.idle_take.filter(|&it| it > now && !self.was_live)
+    }
+
     pub(crate) fn is_superseded(&self) -> bool {
         self.refusal.reason == Reason::Superseded
     }

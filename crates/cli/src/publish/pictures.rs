@@ -10,6 +10,7 @@ use panorelay_media::{
     Error, Format, Input, InputTakes, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
 };
 use panorelay_node::clock;
+use panorelay_proto::unit::TakeId;
 use panorelay_publisher::{Destination, Publisher, Unfinished, combine, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
@@ -103,7 +104,9 @@ fn take(
         stamped: args.stamp,
         keep_size: args.keep_size,
     };
-    let mut live = LiveEncoder::new(source, format, new_take_id(), settings, clock::now)?;
+    let least = publisher.as_ref().and_then(Publisher::renumbered).map_or(0, |it| it.0 + 1);
+    let mut live =
+        LiveEncoder::new(source, format, new_take_id().max(TakeId(least)), settings, clock::now)?;
     let take = live.encoder().take().clone();
     let publisher = match publisher {
         Some(publisher) => {
@@ -123,11 +126,16 @@ pub fn pre_encoded(args: &Args, path: &Path) -> anyhow::Result<()> {
     let stored =
         PreEncodedLoop::load(path, &format).map_or_else(|| encode_loop(path, &format), Ok)?;
     let take = stored.take(new_take_id());
-    let (id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
+    let (mut id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
     let mut publisher = args.start(take)?;
     publisher.describe(stored.catalog(id))?;
     let mut frame = 0;
     while publisher.wait_until(clock::now())? {
+        if let Some(due) = publisher.take_due_number() {
+            (id, frame) = (due, 0);
+            publisher.begin(stored.take(id), args.record.unwrap_or_default())?;
+            publisher.describe(stored.catalog(id))?;
+        }
         publisher.push(stored.replay(id, frame, pace.wait()))?;
         frame += 1;
     }

@@ -2,6 +2,7 @@
 
 use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
 use panorelay_node::clock;
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_publisher::new_take_id;
 
@@ -13,10 +14,17 @@ const DEFAULT_RATE: Rate = Rate::mbps(60.0);
 pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
     let (fps, top_rate) = (args.fps.unwrap_or(DEFAULT_FPS), args.top_mbps.unwrap_or(DEFAULT_RATE));
     let (id, footage) = (new_take_id(), Footage { layout: args.layout(), fps, top_rate, motion });
-    let mut source = Source::new(id, footage, Structure::default(), Payload::Random, id.0);
+    let new_source =
+        |id: TakeId| Source::new(id, footage, Structure::default(), Payload::Random, id.0);
+    let mut source = new_source(id);
     let mut publisher = args.start(source.take().clone())?;
-    let started = clock::now();
+    let mut started = clock::now();
     loop {
+        if let Some(id) = publisher.take_due_number() {
+            source = new_source(id);
+            publisher.begin(source.take().clone(), args.record.unwrap_or_default())?;
+            started = clock::now();
+        }
         let captured = started + TimeDelta::secs(f64::from(source.next_frame()) / fps);
         if !publisher.wait_until(captured)? {
             return publisher.finish();

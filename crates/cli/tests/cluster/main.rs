@@ -5,6 +5,7 @@ mod api;
 mod archive;
 mod cameras;
 mod catalog;
+mod clocks;
 mod commands;
 mod decisions;
 mod etcd;

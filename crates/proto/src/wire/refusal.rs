@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::unit::TakeId;
+
 /// Why a relay says no.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{detail}")]
@@ -13,12 +15,16 @@ pub struct Refusal {
     /// When to try again; none if that would not help.
     #[serde(default)]
     pub retry_ms: Option<u32>,
+    /// The take that supersedes a camera's, if that is not live. A camera that has only just started can go on
+    /// above it, since one of their clocks was wrong.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idle_take: Option<TakeId>,
 }
 
 impl Refusal {
     /// A refusal that trying again would not change.
     pub fn new(reason: Reason, detail: impl ToString) -> Self {
-        Self { reason, detail: detail.to_string(), retry_ms: None }
+        Self { reason, detail: detail.to_string(), retry_ms: None, idle_take: None }
     }
 
     /// What a driver tells a newcomer whose handshake has been refused. No time comes with that, so

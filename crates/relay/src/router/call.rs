@@ -78,10 +78,16 @@ impl Call {
     /// Refuses the cameras that have declared earlier takes. They may come back with a backlog.
     pub fn dismiss_old_cameras(&mut self, cx: &mut Context<'_>) {
         let newest = self.homes.as_ref().map(|homes| homes.take.id);
+        let is_idle = |it: &&Arc<Homes>| {
+            it.ended
+                || cx.now - self.advanced > room_params().absent_after + it.take.frame_interval()
+        };
+        let idle_take = self.homes.as_ref().filter(is_idle).and(newest);
         for (&conn, _) in
             self.sources.iter().filter(|(_, it)| it.homes.is_some() && it.take < newest)
         {
-            cx.refuse(conn, Refusal::new(Reason::Superseded, "a later camera has the call"));
+            let refusal = Refusal::new(Reason::Superseded, "a later camera has the call");
+            cx.refuse(conn, Refusal { idle_take, ..refusal });
         }
     }
 

@@ -272,20 +272,28 @@ fn viewers_find_the_call_again_after_losing_both_relays_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "the viewer stays dark")]
-fn known_issue_a_camera_whose_clock_was_set_back_is_refused_while_a_viewer_waits() {
+fn a_camera_whose_clock_was_set_back_is_told_which_take_to_go_on_above() {
     let mut world = World::new(3, 1000.0);
     world.add_viewer(1);
     let camera = world.add_camera(0, take(9));
     world.run(3000);
     let shown = |world: &World| world.viewers().next().unwrap().last_picture.unwrap().1;
     assert_eq!(shown(&world), TakeId(9));
+    let idle_take = |world: &mut World| {
+        let camera = world.add_camera(2, take(5));
+        world.run(1000);
+        let Node::Camera(.., outputs) = &world.nodes[camera] else { panic!() };
+        let Some(camera::Output::Refused(refusal)) = outputs.last() else { panic!("{outputs:?}") };
+        refusal.idle_take
+    };
+    assert_eq!(idle_take(&mut world), None, "a live take keeps the call");
     let now = world.now();
     if let Node::Camera(camera, ..) = &mut world.nodes[camera] {
         camera.finish(now);
     }
     world.run(20_000);
-    world.add_camera(2, take(5));
+    let TakeId(last) = idle_take(&mut world).unwrap();
+    world.add_camera(2, take(last + 1));
     world.run(3000);
     assert_ne!(shown(&world), TakeId(9), "the viewer stays dark");
 }
