@@ -9,10 +9,11 @@ use panorelay_proto::wire::{Datagram, Signal};
 use crate::context::Context;
 use crate::router::call::Call;
 
-/// What is said between two takes is kept for this long, which covers a move between tilers.
-const KEPT_FOR: TimeDelta = TimeDelta::ms(3000);
+/// A take that begins this soon after the last frame is taken to go on with the same pictures, as when a stream
+/// moves between tilers. After a longer gap the recording has no place for what was said.
+const LONGEST_MOVE: TimeDelta = TimeDelta::ms(2000);
 /// A frame that arrives has the voices that were sent to its camera at least this long before.
-const CARRIED_AFTER: TimeDelta = TimeDelta::ms(1000);
+const CARRIED_AFTER: TimeDelta = TimeDelta::ms(250);
 
 /// The latest voices that frames may not have carried, for the next take. An export leaves out any repeats.
 #[derive(Default)]
@@ -20,6 +21,8 @@ pub(super) struct RecordedVoices {
     recent: VecDeque<(Time, Signal)>,
     /// The take whose camera has been sent all of those.
     told: Option<TakeId>,
+    /// When the last frame of that take came.
+    last_frame_at: Time,
 }
 
 impl RecordedVoices {
@@ -30,11 +33,15 @@ impl RecordedVoices {
             *self = Self::default();
             return;
         };
-        let mut oldest = cx.now - KEPT_FOR;
         if self.told == Some(take) {
-            oldest = oldest.max(call.advanced - CARRIED_AFTER);
+            self.last_frame_at = call.advanced;
         }
-        while self.recent.pop_front_if(|(at, _)| *at < oldest).is_some() {}
+        if cx.now - self.last_frame_at > LONGEST_MOVE {
+            self.recent.clear();
+        }
+        while self.recent.pop_front_if(|(at, _)| *at < self.last_frame_at - CARRIED_AFTER).is_some()
+        {
+        }
         let mut first_unsent = self.recent.len();
         self.recent.extend(voice.map(|it| (cx.now, it.clone())));
         // A camera that reconnects leaves a silent connection behind.
