@@ -88,3 +88,11 @@ Opus holds up to 26 ms. A flushed copy in each frame would have more than double
 next one's sound instead. The delay to the screen has not been measured again.
 
 Stills during an absence would have saved voices sooner, but would tell viewers that the camera is back. So later frames carry them, with a note that has the export pause.
+
+## The eased limits, put back
+
+`is_mended` allowed 67 ms at 15 frames/s if the fault was named. It passes at 40 ms, which is its limit again. Of the cases that let 6 seeds of 60 miss, random lateness misses none, and may now miss none.
+Large jitter misses by 0.1 ms, long bursts in 2 seeds of 60 (48 and 67 ms), and a loss within the scatter in at least 3 (77 to 81 ms). Each has an expected failure that allows no miss.
+
+Three other cases have no fix, since another camera sends the very same packets and needs the other reading. A jump in one track of a sorted stream is, byte for byte, a loss in that track.
+Sound that is 5 s late from its start is a microphone whose clock is 5 s behind. Pictures at 15 frames/s whose clock runs at half speed are those of a camera at 30 whose uplink carries half of them in time.

@@ -25,6 +25,8 @@ use crate::{Error, Lineage, Picture, Provenance};
 
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
+/// Has ffmpeg go on with a track of MPEG-TS whose PID changes. It would take that for a new one, and leave it out.
+const FOLLOW_PIDS: [&str; 2] = ["-merge_pmt_versions", "1"];
 
 impl Input {
     /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
@@ -68,14 +70,19 @@ impl Input {
             Push { fisheye_fov_deg, timeout, ..push }.decode(fps)
         };
         let pipe = Pipe::named(name);
-        if options.is_empty()
-            && let Some(local) = Local::open(name, pipe.clone(), timeout)?
+        let names_format = options.windows(2).any(|it| it[0] == "-f" && it[1] != "mpegts");
+        let local = if names_format { None } else { Local::open(name, pipe.clone(), timeout)? };
+        let is_mpegts = local.as_ref().is_some_and(|it| it.container == Container::MpegTs);
+        if let Some(local) = local.filter(|_| options.is_empty())
             && let Ok(push) = Push::resume(Sequel::of_local(local, log.clone()))
         {
             pipe.inspect(|pipe| pipe.limit_keeping());
             return decode(push);
         }
         let decoder = match Pull::start(name, options, timeout)? {
+            None if is_mpegts => {
+                open(name, pipe, &[&FOLLOW_PIDS.map(String::from), options].concat())?
+            }
             None => open(name, pipe, options)?,
             Some(pull) => match pull
                 .container()
@@ -167,10 +174,13 @@ impl Sequel {
         log: Option<Arc<StreamLog>>,
         provenance: Option<Provenance>,
     ) -> Self {
-        pieces.log = log.as_ref().map(|log| Box::new(log.appender(container, provenance)) as _);
-        let window = Window::new(container, Queue::start(pieces));
+        let books = Arc::<Books>::default();
+        pieces.log = log
+            .as_ref()
+            .map(|log| Box::new(log.appender(container, provenance, books.clone())) as _);
+        let window = Window::new(container, Queue::start(pieces, books.clone()));
         let ledger = Ledger::of_stream(Lineage::of(provenance).into());
-        let account = Account::new(window.queue.tap().books().clone(), log);
+        let account = Account::new(books, log);
         Self { remainder: Remainder::new(window, 0, ledger), account, supply: Supply::Live }
     }
 

@@ -176,3 +176,30 @@ fn each_picture_is_exported_at_a_move_of_a_camera_whose_clock_drifts() {
         }
     });
 }
+
+#[test]
+fn mpeg_ts_can_be_cut_although_it_sends_its_parameter_sets_only_once() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let clip = crate::camera::clip(30, "-an -bf 0 -x264-params intra-refresh=1 -f flv");
+    std::fs::write(&file, clip).unwrap();
+    let bytes = crate::ffmpeg(&format!("-i {} -c copy -f mpegts -", file.path().display()));
+    let cuts = Cutter::new(Container::MpegTs).push(&bytes);
+    assert_eq!(cuts.len(), 6);
+    let rest = [&cuts[2].preface, &bytes[cuts[2].offset as usize..]].concat();
+    let played = Played::pushed(Container::MpegTs, rest, 30);
+    assert!(played.pictures.ends_with(&Vec::from_iter(90..180)), "{played:?}");
+}
+
+#[test]
+#[should_panic(expected = "it clicks")]
+fn known_issue_a_tone_can_click_where_another_tiler_takes_over() {
+    let tone = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
+    for pictures in [[0..150, 30..180], [0..66, 60..180], [0..100, 90..180]] {
+        let (played, _) = Played::exported(&tiled(shares(&tone, &pictures)), 30);
+        let steps = &played.largest_steps[10..170];
+        assert!(
+            steps.iter().all(|it| (0.02..0.07).contains(it)),
+            "it clicks: {pictures:?} {steps:.2?}"
+        );
+    }
+}

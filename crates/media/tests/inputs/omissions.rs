@@ -54,20 +54,31 @@ fn a_file_whose_pids_change_is_played_whole() {
 }
 
 #[test]
-#[should_panic(expected = "it ends early, in silence")]
-fn known_issue_a_file_whose_pids_change_ends_there_if_ffmpeg_is_given_options() {
+fn a_file_whose_pids_change_is_played_to_its_end_if_ffmpeg_is_given_options() {
+    for times in [1, 2] {
+        let mut shown = repeated_with_other_pids(times).pictures;
+        shown.dedup();
+        shown.retain(|&it| it != 179);
+        assert_eq!(shown, Vec::from_iter(0..179).repeat(2 * times));
+    }
+}
+
+#[test]
+#[should_panic(expected = "Played {")]
+fn known_issue_ffmpeg_drops_the_last_picture_before_a_change_of_pids() {
+    repeated_with_other_pids(1).shows_clip(2);
+}
+
+/// What ffmpeg plays, so many times over, of a file that has the clip twice.
+fn repeated_with_other_pids(times: usize) -> Played {
     let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 6 -f mpegts";
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, [clip(30, "-an -f mpegts"), clip(30, switched)].concat()).unwrap();
-    let options = ["-stream_loop", "0"].map(String::from);
-    let mut input = Input::open(file.path().to_str().unwrap(), &options, None, TIMEOUT).unwrap();
-    for pictures in 0.. {
-        match input.advance() {
-            Ok(Advance::Ended) => return assert!(pictures >= 360, "it ends early, in silence"),
-            Ok(_) => {}
-            Err(_) => return,
-        }
-    }
+    let (options, mut played) =
+        (["-stream_loop".into(), (times - 1).to_string()], Played::default());
+    played
+        .add(&mut Input::open(file.path().to_str().unwrap(), &options, None, TIMEOUT).unwrap(), 30);
+    played
 }
 
 #[test]

@@ -177,6 +177,11 @@ fn a_drain_keeps_the_pictures_of_a_gradual_refresh() {
     drain_keeps_all("intra-refresh=1:repeat-headers=1:keyint=12:scenecut=0:qp=4", "x264");
 }
 
+#[test]
+fn a_drain_moves_a_gradual_refresh_that_never_repeats_its_parameter_sets() {
+    drain_keeps_all("intra-refresh=1:keyint=12:scenecut=0:qp=4", "x264");
+}
+
 /// Drains the tiler of a stream by RTMP, and of one by SRT in this `codec`.
 fn drain_keeps_all(encoding: &str, codec: &str) {
     let service = Service::new();
@@ -217,8 +222,7 @@ fn drain_keeps_all(encoding: &str, codec: &str) {
 }
 
 #[test]
-#[should_panic(expected = "pictures are missing")]
-fn known_issue_a_tiler_that_is_lost_with_its_spool_takes_what_it_had_not_saved() {
+fn a_tiler_that_is_lost_with_its_spool_costs_no_picture() {
     let mut service = Service::new();
     let [front, lost, second] = service.pool([0, 8, 2]);
     let picture = shaded("30+mod(N\\,200)");
@@ -253,4 +257,26 @@ fn a_call_that_is_ended_just_behind_its_camera_saves_every_picture() {
     service.ask(0, "POST calls/site/end", NONE);
     eventually("the call ends", || call()["state"] == "ended");
     assert_eq!([&call()["saved"], &call()["dropped"]], [13, 0]);
+}
+
+#[test]
+#[should_panic(expected = "pictures are missing")]
+fn known_issue_a_tiler_that_is_lost_after_its_camera_has_left_takes_what_it_had_not_saved() {
+    let mut service = Service::new();
+    let [front, lost, _second] = service.pool([0, 8, 2]);
+    let pushing = camera(PATTERN, &front.url("rtmp", &service.recorded_key("site")));
+    lost.saves_more("site");
+    let relays = 0..service.cluster.members().len();
+    relays.clone().for_each(|relay| service.cluster.kill(relay).unwrap());
+    let call = || lost.status()["calls"]["site"].clone();
+    eventually("frames wait", || call()["spooled"].as_u64() > Some(30));
+    drop(pushing);
+    eventually("the stream is over", || call()["behind_s"] == 0.0);
+    let frames = call()["frames"].as_u64().unwrap();
+    drop(lost);
+    relays.for_each(|relay| service.cluster.restart(relay).unwrap());
+    let movie = service.etcd.folder.path().join("site.mp4").display().to_string();
+    let export = format!("recording export site -o {movie}");
+    eventually("it is exported", || service.start(&export, &service.token).succeeds());
+    assert!(shades_of(&movie).len() as u64 >= frames, "pictures are missing");
 }

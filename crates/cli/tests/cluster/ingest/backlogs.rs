@@ -171,15 +171,28 @@ fn a_drain_saves_what_the_spool_has_of_calls_that_are_not_running() {
 
 #[test]
 fn a_publish_of_a_pipe_that_is_killed_has_what_it_had_read_recorded_by_the_next() {
+    has_the_ramp(&after_a_kill_with_a_pipe_of(send("-")));
+}
+
+#[test]
+#[should_panic(expected = "pictures are missing")]
+fn known_issue_a_publish_of_a_pipe_of_matroska_that_is_killed_loses_what_it_had_read() {
+    let cluster = after_a_kill_with_a_pipe_of(send("-f matroska -"));
+    assert!(recorded_shades(&cluster, "hall").len() >= FRAMES, "pictures are missing");
+}
+
+/// A cluster whose publisher has read a whole clip from a pipe, was killed, and has had its spool saved.
+fn after_a_kill_with_a_pipe_of(clip: Vec<u8>) -> Cluster {
     let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
     let pipe = folder.path().join("pipe");
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     let mut killed = publish(&cluster, &spool, &format!("{} --record --keep-size", pipe.display()));
-    fs::write(pipe, send("-")).unwrap();
-    while !killed.line().contains(" saved") {}
+    fs::write(pipe, clip).unwrap();
+    let has_saved = |line: String| line.contains(" saved") && !line.contains(" 0 saved");
+    while !has_saved(killed.line()) {}
     drop(killed);
     assert!(publish(&cluster, &spool, "--spool-only").succeeds() && is_empty(&spool));
-    has_the_ramp(&cluster);
+    cluster
 }
 
 #[test]

@@ -83,8 +83,7 @@ impl Outcome {
 }
 
 /// Tries a `fault` of each size, in each of the `tracks`, at several rates and moments. Sound must be
-/// within 40 ms of its picture from `after_s` later, or within one frame at 15 frames/s if the fault is named.
-/// The rate must be the camera's.
+/// within 40 ms of its picture from `after_s` later. The rate must be the camera's.
 #[track_caller]
 fn is_mended(
     tracks: &[&[Kind]],
@@ -103,9 +102,7 @@ fn is_mended(
             fault(&mut sent, tracks, at_s, size);
             let outcome = Outcome::of(&sent);
             let (skew_s, found) = (outcome.skew_s(at_s + after_s), outcome.fps);
-            let limit_s =
-                if fps == 15.0 && !outcome.jumps().is_empty() { 1.01 / fps } else { IN_STEP_S };
-            if skew_s > limit_s || found != fps {
+            if skew_s > IN_STEP_S || found != fps {
                 failures.push(format!(
                     "{size} in {tracks:?} at {at_s} s and {fps}: {skew_s:.3} s at {found}"
                 ));
@@ -219,9 +216,9 @@ fn timestamps_may_begin_to_jitter() {
 }
 
 /// Tries a `fault` on a camera of 15 frames/s, in each track and both, with 60 seeds in all. From `from_s` on,
-/// sound must be in step in nine of ten, and never out of step in silence.
+/// sound must be in step in nine of ten, and never out of step in silence. Returns the other skews.
 #[track_caller]
-fn is_mostly_mended(from_s: f64, fault: impl Fn(&mut Vec<Made>, &[Kind], f64)) {
+fn is_mostly_mended(from_s: f64, fault: impl Fn(&mut Vec<Made>, &[Kind], f64)) -> Vec<f64> {
     let outcomes = (0..60).map(|seed| {
         let mut sent = camera(15.0, AAC_S);
         fault(&mut sent, [PICTURES, SOUND, BOTH][seed % 3], seed as f64 / 61.0);
@@ -230,6 +227,7 @@ fn is_mostly_mended(from_s: f64, fault: impl Fn(&mut Vec<Made>, &[Kind], f64)) {
     let skews = outcomes.inspect(Outcome::is_in_step_or_named).map(|it| it.skew_s(from_s));
     let large = Vec::from_iter(skews.filter(|&it| it > IN_STEP_S));
     assert!(large.len() <= 6, "{large:?}");
+    large
 }
 
 #[test]
@@ -244,28 +242,38 @@ fn a_very_large_jitter_at_fifteen_frames_a_second_leaves_sound_in_step() {
 
 #[test]
 fn timestamps_may_begin_to_be_late_at_random() {
-    is_mostly_mended(0.0, |sent, tracks, at_s| {
+    let large = is_mostly_mended(0.0, |sent, tracks, at_s| {
         let mut random = fastrand::Rng::with_seed(at_s.to_bits());
         restamp(sent, tracks, 4.0 + at_s, |it| it + 0.12 * random.f64());
     });
+    assert!(large.is_empty(), "{large:?}");
 }
 
 #[test]
 fn long_bursts_at_fifteen_frames_a_second_leave_sound_in_step() {
-    is_mostly_mended(0.0, |sent, tracks, at_s| bursts(sent, tracks, 4.0 + at_s, 0.5));
+    skews_of_long_bursts();
+}
+
+fn skews_of_long_bursts() -> Vec<f64> {
+    is_mostly_mended(0.0, |sent, tracks, at_s| bursts(sent, tracks, 4.0 + at_s, 0.5))
 }
 
 #[test]
 fn a_loss_that_is_shorter_than_the_scatter_is_found() {
+    skews_of_hidden_losses();
+}
+
+fn skews_of_hidden_losses() -> Vec<f64> {
     let coarse = |sent: &mut [Made], tracks: &[Kind], at_s, _| {
         restamp(sent, tracks, at_s, |it| (it / 0.4).floor() * 0.4);
     };
-    for scatter in [jitter, coarse] {
+    let skews = [jitter, coarse].map(|scatter| {
         is_mostly_mended(15.0, |sent, tracks, at_s| {
             scatter(sent, tracks, 4.0 + at_s, 0.08);
             sent.retain(|it| it.1.kind != tracks[0] || !(10.0..10.1).contains(&(it.0 - at_s)));
-        });
-    }
+        })
+    });
+    skews.concat()
 }
 
 #[test]
@@ -377,4 +385,18 @@ fn known_issue_a_very_large_jitter_now_and_then_puts_sound_out_of_step() {
         jitter(&mut sent, [PICTURES, SOUND, BOTH][seed % 3], start_s + seed as f64 / 61.0, 0.1);
         assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
     }
+}
+
+#[test]
+#[should_panic(expected = "sound is out of step:")]
+fn known_issue_long_bursts_now_and_then_put_sound_out_of_step() {
+    let large = skews_of_long_bursts();
+    assert!(large.is_empty(), "sound is out of step: {large:?}");
+}
+
+#[test]
+#[should_panic(expected = "sound is out of step:")]
+fn known_issue_a_loss_within_the_scatter_now_and_then_puts_sound_out_of_step() {
+    let large = skews_of_hidden_losses();
+    assert!(large.is_empty(), "sound is out of step: {large:?}");
 }

@@ -6,6 +6,7 @@ use bytes::Buf;
 
 use super::flv::{FILE_HEADER_BYTES, parse_tag, split_tag, stamp_ms};
 use super::mpegts::{MpegTs, Role, shown_at, split_packet};
+use super::parameter_sets::ParameterSets;
 use super::piece::{Container, Kind, SECOND};
 use super::{flv_tag, starts};
 
@@ -253,6 +254,7 @@ fn is_intra(packet: &flv_tag::Packet<'_>) -> bool {
 #[derive(Default)]
 struct MpegTsCuts {
     demuxer: MpegTs,
+    parameter_sets: ParameterSets,
     /// The packets of the latest program association table and program map, and of sound that is not whole.
     context: [Vec<u8>; 3],
 }
@@ -270,8 +272,15 @@ impl MpegTsCuts {
                     let sound = cuts.sound_ahead().unwrap_or(unfinished);
                     cuts.begin(packet_end - packet.len() as u64, [programs, map, sound].concat());
                 }
+                if kind == Kind::Picture {
+                    self.parameter_sets.push(packet, is_start);
+                }
                 if let Role::Picture { is_key: Some(is_key), is_intra } = role {
-                    cuts.decide(is_key, is_intra);
+                    let lacking = self.parameter_sets.lacking(self.demuxer.is_hevc(), is_intra);
+                    if let Some((sets, begun)) = lacking.as_ref().zip(cuts.pending.last_mut()) {
+                        begun.cut.preface.extend(sets);
+                    }
+                    cuts.decide(is_key || lacking.is_some(), is_intra);
                 }
                 cuts.push(kind, packet, packet_end);
             }

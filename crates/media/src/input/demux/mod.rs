@@ -8,6 +8,7 @@ mod flv_tag;
 mod h264;
 mod matroska;
 mod mpegts;
+mod parameter_sets;
 mod pes;
 mod piece;
 mod slices;

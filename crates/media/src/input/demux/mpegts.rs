@@ -6,7 +6,7 @@ use super::piece::{Codec, Demuxer, Kind, Piece};
 use super::starts::{self, Scanner};
 use super::{duration, h264, pes};
 
-const PACKET_BYTES: usize = 188;
+pub const PACKET_BYTES: usize = 188;
 const SYNC_BYTE: u8 = 0x47;
 /// The PIDs of the stream that ffmpeg is given.
 const PICTURE_PID: u16 = 0x100;
@@ -54,7 +54,7 @@ pub struct MpegTs {
 }
 
 /// A transport packet whose adaptation field makes up for a short payload.
-fn stuffed([high, low]: [u8; 2], counter: u8, payload: &[u8]) -> Option<Vec<u8>> {
+pub fn stuffed([high, low]: [u8; 2], counter: u8, payload: &[u8]) -> Option<Vec<u8>> {
     let start = PACKET_BYTES.checked_sub(payload.len()).filter(|&start| start >= 6)?;
     let mut packet = vec![SYNC_BYTE, high, low, 0x30 | counter & 15, start as u8 - 5, 0];
     packet.resize(start, 0xff);
@@ -94,6 +94,10 @@ pub fn shown_at(packet: &[u8; PACKET_BYTES]) -> Option<i64> {
 }
 
 impl MpegTs {
+    pub fn is_hevc(&self) -> bool {
+        self.picture.as_ref().is_some_and(|it| it.codec.id == HEVC)
+    }
+
     /// Follows a packet without keeping its pieces. Also says whether it is the first of what it is part of.
     pub fn skim(&mut self, packet: &[u8; PACKET_BYTES]) -> (Role, bool) {
         self.take(*packet, &mut Vec::new());
@@ -325,7 +329,7 @@ fn length_of(bytes: &[u8]) -> usize {
 }
 
 /// Where a packet's payload starts, if it has one.
-fn payload_at(packet: &[u8; PACKET_BYTES]) -> Option<usize> {
+pub fn payload_at(packet: &[u8; PACKET_BYTES]) -> Option<usize> {
     let has_adaptation_field = packet[3] & 0x20 != 0;
     let at = if has_adaptation_field { 5 + usize::from(packet[4]) } else { 4 };
     (packet[3] & 0x10 != 0 && at < PACKET_BYTES).then_some(at)

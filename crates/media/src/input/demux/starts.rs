@@ -74,6 +74,16 @@ pub fn is_sequence_header(is_hevc: bool, unit: &[u8]) -> bool {
     })
 }
 
+/// Whether a unit is a parameter set of any kind.
+pub fn is_parameter_set(is_hevc: bool, unit: &[u8]) -> bool {
+    role(is_hevc, unit) == Role::Preface && !is_side_data(is_hevc, unit)
+}
+
+/// Whether a unit is side data that begins with a recovery point, from which a decoder can start.
+pub fn is_recovery_point(is_hevc: bool, unit: &[u8]) -> bool {
+    is_side_data(is_hevc, unit) && unit.get(1 + usize::from(is_hevc)) == Some(&6)
+}
+
 /// Follows units that have start codes, in packets of which only the first bytes are known when they begin.
 #[derive(Default)]
 pub struct Scanner {
@@ -108,8 +118,7 @@ impl Scanner {
             self.is_key |= is_sequence_header(is_hevc, &unit);
             self.is_intra = is_intra(is_hevc, &unit);
             has_begun |= match role {
-                Role::Delimiter => true,
-                Role::Preface | Role::FirstSlice => !self.awaits_slice,
+                Role::Delimiter | Role::Preface | Role::FirstSlice => !self.awaits_slice,
                 Role::LaterSlice => false,
                 Role::Other => continue,
             };

@@ -223,7 +223,10 @@ mod tests {
     use super::*;
 
     fn window(container: Container, stream: Box<dyn Read + Send>) -> Window {
-        Window::new(container, Queue::start(TimedPieces::new(container, stream, Box::new(|| None))))
+        Window::new(
+            container,
+            Queue::start(TimedPieces::new(container, stream, Box::new(|| None)), Arc::default()),
+        )
     }
 
     #[test]

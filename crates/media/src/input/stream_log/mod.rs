@@ -9,6 +9,7 @@ mod backlog;
 mod files;
 mod log;
 mod syncer;
+mod unsaved;
 mod writer;
 
 pub use self::backlog::Backlog;
