@@ -1,6 +1,6 @@
 # A call that was ended lost up to its last 1.5 s
 
-**Found by.** an independent test of the recording core under load, as a lead (push-335).
+**Found by.** an independent test of the recording core under load, as a lead (push-335), and then as core-20 and clients-23.
 
 **How it showed.** An RTMP push exited with 0, and the call was ended 2 s later. Its recording lacked the last 19 of 585 pictures, and `dropped` was 0. Ctrl-C did the same to `publish`.
 

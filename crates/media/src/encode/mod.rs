@@ -315,6 +315,8 @@ impl SphereEncoder {
         };
         let encoded = self.sound.as_mut().map(|opus| opus.encode_whole(own, next)).transpose()?;
         let (bytes, unsent) = encoded.unzip();
+        // A backlog stays in its take even if sound begins within it. That is then saved as late sound is.
+        let unsent = unsent.or_else(|| source.has_sound().then(|| own.into()));
         let Some(origin) = source.origin() else { return Ok(bytes) };
         let mut unit = bytes.map_or(sound::SILENT_UNIT.to_vec(), Vec::from);
         match is_still {

@@ -294,8 +294,21 @@ impl Push {
             looks_ahead: self.is_recorded,
             from_s,
         };
-        let mut playback =
-            Playback::start(decoder, Timing::Pumped(pump), plan, self.ledger, START_TIMEOUT)?;
+        let timing = Timing::Pumped(pump.clone());
+        let mut playback = match Playback::start(decoder, timing, plan, self.ledger, START_TIMEOUT)
+        {
+            Ok(playback) => playback,
+            // The stream may need another decoder between its keyframe and the first picture that is wanted.
+            Err(error) => {
+                let remainder =
+                    pump.take_sequel().filter(|_| matches!(error, Error::Unreadable(_)));
+                let mut remainder = remainder.ok_or(error)?;
+                remainder.from = remainder.from.max(self.from);
+                let Self { account, supply, fisheye_fov_deg, is_recorded, timeout, .. } = self;
+                let next = Self::resume(Sequel { remainder, account, supply })?;
+                return Self { fisheye_fov_deg, is_recorded, timeout, ..next }.decode(fps);
+            }
+        };
         (playback.timeout, playback.live_at) = (self.timeout, Some(self.began));
         playback.began = gathered;
         playback.waited = (self.supply == Supply::Pipe).then(|| self.began.elapsed());

@@ -16,7 +16,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use tempfile::TempDir;
 
 use crate::TIMEOUT;
-use crate::camera::{AAC, Played, Recording, Tag, flv, tags};
+use crate::camera::{AAC, Played, Recording, SOUND, Tag, flv, tags};
 use crate::endings::{encoder, recorded};
 use crate::late_sound::speech;
 use crate::moves::{gaps, shares, tiled};
@@ -386,4 +386,42 @@ fn what_comes_after_a_stop_is_not_read() {
     _ = parts.take(5).try_for_each(&mut send);
     let send = Mutex::new(send);
     eventually(|| send.lock().unwrap()(vec![0]).is_err());
+}
+
+/// The export of a stream whose process has crashed after keeping so many frames.
+fn after_a_crash(tags: Vec<Tag>, kept: usize) -> Played {
+    let process = Process::new();
+    let (mut takes, claims) = first_take(process.receive(tags), kept);
+    claims.into_iter().take(kept).for_each(Claim::release);
+    takes.extend(process.crash());
+    Played::exported(&takes, 30).0
+}
+
+#[test]
+fn a_backlog_whose_sound_is_seconds_ahead_is_recorded() {
+    let mut tags = tags(30, &format!("{AAC} -t 8"));
+    let sent_ms = |tag: &Tag| {
+        if tag.kind == SOUND { tag.ms.saturating_sub(2200).max(tag.ms / 8) } else { tag.ms }
+    };
+    tags.sort_by_key(|tag| (!tag.is_header(), sent_ms(tag)));
+    let played = after_a_crash(tags, 110);
+    played.shows(0..240);
+    played.hears(9..16);
+}
+
+#[test]
+fn sound_that_begins_within_a_backlog_is_recorded() {
+    let mut tags = tags(30, AAC);
+    tags.retain(|tag| tag.kind != SOUND || tag.is_header() || tag.ms > 3200);
+    let played = after_a_crash(tags, 20);
+    played.shows(0..180);
+    played.hears(7..12);
+}
+
+#[test]
+#[should_panic(expected = "beep 5")]
+fn known_issue_a_backlog_loses_the_sound_before_its_first_picture() {
+    let mut tags = tags(30, &format!("{AAC} -bf 0"));
+    tags.retain(|tag| tag.kind == SOUND || !(1990..3990).contains(&tag.ms));
+    after_a_crash(tags, 68).hears(5..12);
 }

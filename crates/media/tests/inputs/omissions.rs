@@ -58,14 +58,15 @@ fn a_file_whose_pids_change_is_played_to_its_end_if_ffmpeg_is_given_options() {
     for times in [1, 2] {
         let mut shown = repeated_with_other_pids(times).pictures;
         shown.dedup();
-        shown.retain(|&it| it != 179);
+        // The last picture before the change is the subject of the next test.
+        shown.retain(|&it| it < 179);
         assert_eq!(shown, Vec::from_iter(0..179).repeat(2 * times));
     }
 }
 
 #[test]
 #[should_panic(expected = "Played {")]
-fn known_issue_ffmpeg_drops_the_last_picture_before_a_change_of_pids() {
+fn known_issue_ffmpeg_misplaces_the_last_picture_before_a_change_of_pids() {
     repeated_with_other_pids(1).shows_clip(2);
 }
 

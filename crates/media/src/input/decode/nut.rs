@@ -72,11 +72,21 @@ pub struct Reader<R> {
     tracks: Vec<Track>,
 }
 
+/// The next byte, which stays unread. A read that has a timeout is interrupted by any pause of the process.
+fn peek(from: &mut impl BufRead) -> io::Result<Option<u8>> {
+    loop {
+        match from.fill_buf() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            filled => return Ok(filled?.first().copied()),
+        }
+    }
+}
+
 impl<R: Read> Reader<R> {
     /// Reads the headers. None if the stream ends before a frame.
     pub fn new(from: R) -> Result<Option<Self>, Error> {
         let mut from = BufReader::new(from);
-        if from.fill_buf()?.is_empty() {
+        if peek(&mut from)?.is_none() {
             return Ok(None);
         }
         if array(&mut from)? != *FILE_ID {
@@ -112,7 +122,7 @@ impl<R: Read> Reader<R> {
 
     /// Takes in whatever stands before the next frame. False if there is none.
     fn find_frame(&mut self) -> io::Result<bool> {
-        while self.from.fill_buf()?.first() == Some(&START) {
+        while peek(&mut self.from)? == Some(START) {
             let code = u64::from_be_bytes(array(&mut self.from)?);
             let len = number(&mut self.from)?;
             take(&mut self.from, if len > SHORT_BYTES { 4 } else { 0 })?;
@@ -125,7 +135,7 @@ impl<R: Read> Reader<R> {
                 _ => {}
             }
         }
-        Ok(!self.from.fill_buf()?.is_empty())
+        Ok(peek(&mut self.from)?.is_some())
     }
 
     fn main_header(&mut self, body: &mut &[u8]) -> io::Result<()> {
@@ -279,4 +289,20 @@ fn numbers<const N: usize>(from: &mut impl Read) -> io::Result<[u64; N]> {
 /// The numbers 0, 1, 2, 3, 4 stand for 0, 1, -1, 2, -2.
 fn signed(number: u64) -> i64 {
     if number % 2 == 1 { (number / 2 + 1) as i64 } else { -((number / 2) as i64) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_a_pause_interrupts_is_tried_again() {
+        struct Paused(bool);
+        impl Read for Paused {
+            fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+                if std::mem::take(&mut self.0) { Err(ErrorKind::Interrupted.into()) } else { Ok(0) }
+            }
+        }
+        assert!(Reader::new(Paused(true)).is_ok_and(|it| it.is_none()));
+    }
 }

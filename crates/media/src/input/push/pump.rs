@@ -143,6 +143,7 @@ impl Pump {
         let mut notes = self.has_sequel().then(|| self.notes())?;
         Some(Remainder {
             ledger: std::mem::take(&mut notes.ledger).resumed(),
+            handover: notes.handover,
             ..notes.sequel.take()?
         })
     }
