@@ -2,6 +2,7 @@
 //!
 //! A note is an entry of the frame's [unit of sound](crate::sound) with [`VOICE_FLAG`] set, which viewers
 //! pass over. It is shorter than any voice: its kind (one byte), and a signed number of milliseconds (six).
+//! Kind 10 is shorter, and [for relays](panorelay_proto::sound::write_waited).
 
 use bytes::{Buf, BufMut};
 

@@ -12,6 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::{Buf, BufMut, Bytes};
 use opus_rs::{Application, OpusDecoder, OpusEncoder};
+pub(crate) use panorelay_proto::sound::{LATE_FLAG, SILENT_UNIT, VOICE_FLAG, entries};
 use panorelay_proto::units::Rate;
 
 use crate::Error;
@@ -32,12 +33,6 @@ pub(crate) const LOOKAHEAD_SAMPLES: usize = PACKET_SAMPLES + DELAY_SAMPLES;
 pub(crate) const BITRATE: Rate = Rate(64_000);
 /// The most that Opus makes of 20 ms.
 const MAX_PACKET_BYTES: usize = 1276;
-/// Set in the length of an entry that viewers do not play, such as a participant's voice.
-pub(crate) const VOICE_FLAG: u16 = 0x8000;
-/// Set as well for the camera's own sound that belongs to an earlier frame.
-pub(crate) const LATE_FLAG: u16 = 0x4000;
-/// A unit without packets.
-pub(crate) const SILENT_UNIT: [u8; 4] = [0; 4];
 
 /// The sample at which a frame starts.
 pub(crate) fn start_of(frame: u64, fps: f64) -> u64 {
@@ -58,18 +53,6 @@ pub(crate) fn raw_offset(time_s: f64) -> u64 {
 pub(crate) fn delayed(mut unit: &[u8], seconds: u32) -> Bytes {
     let first = unit.get_u32() + seconds * (SAMPLE_RATE / PACKET_SAMPLES as u32);
     [&first.to_be_bytes(), unit].concat().into()
-}
-
-/// A unit's entries, each after the flags of its length. The last is none if the unit is cut short.
-pub(crate) fn entries(unit: &[u8]) -> impl Iterator<Item = Option<(u16, &[u8])>> {
-    let mut rest = unit.get(SILENT_UNIT.len()..).unwrap_or_default();
-    std::iter::from_fn(move || {
-        let word = rest.try_get_u16().ok()?;
-        let flags = word & (VOICE_FLAG | LATE_FLAG);
-        let entry = rest.split_off(..usize::from(word - flags));
-        rest = if entry.is_some() { rest } else { &[] };
-        Some(entry.map(|entry| (flags, entry)))
-    })
 }
 
 /// Those of a unit's entries that have exactly these flags.

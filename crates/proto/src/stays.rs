@@ -29,6 +29,11 @@ impl Stays {
         true
     }
 
+    /// Whether the viewer was in the call for all the time from the frame before this one until this one.
+    pub fn covers_time_before(&self, take: TakeId, frame: Frame) -> bool {
+        self.in_take(take).any(|stay| stay.start < frame && frame < stay.end)
+    }
+
     /// The frames of its stays in one take.
     pub fn in_take(&self, take: TakeId) -> impl Iterator<Item = Range<Frame>> {
         self.0.iter().filter(move |(id, _)| *id == take).map(|&(_, [first, end])| first..end)

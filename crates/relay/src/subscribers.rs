@@ -11,6 +11,7 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::room::CallMarks;
+use panorelay_proto::sound;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
@@ -237,7 +238,8 @@ impl Subscribers {
         // The units were written on another core, so they are not in this one's cache.
         units.iter().for_each(|unit| prefetch(&**unit));
         for unit in units {
-            cache.insert(unit.clone());
+            // Live, voices come another way. Those in a frame may be older than a viewer's admission.
+            cache.insert(sound::for_viewer(unit, |_| false).map_or_else(|| unit.clone(), Arc::new));
         }
         if cache.newest() > before {
             (self.advanced, self.has_only_old) = (cx.now, false);

@@ -11,8 +11,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Buf;
 use opus_rs::OpusDecoder;
+use panorelay_proto::sound::VOICE_HEADER_BYTES;
 
-use super::queue::HEADER_BYTES;
 use crate::Error;
 use crate::sound::{self, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE};
 
@@ -50,7 +50,7 @@ impl Mixer {
 
     /// Adds one entry, whose frame is at `frame_s` in the file.
     pub fn mix(&mut self, mut entry: &[u8], frame_s: f64, out: Output) -> Result<(), Error> {
-        if entry.len() <= HEADER_BYTES {
+        if entry.len() <= VOICE_HEADER_BYTES {
             return Ok(());
         }
         let (id, index) = (entry.get_u32(), entry.get_u32());

@@ -6,6 +6,7 @@
 //! Each is an entry of that unit whose length has [`VOICE_FLAG`] set. It holds the speaker (four
 //! bytes), the packet's index (four), the milliseconds from the frame's capture to the packet's
 //! arrival (two, signed), and 20 ms of mono Opus. A [note](crate::note) adds whatever two bytes cannot hold.
+//! [Another](panorelay_proto::sound::write_waited) tells relays when it was said.
 
 mod mixer;
 mod queue;

@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{BufMut, Bytes};
 use panorelay_proto::room::Voice;
-use panorelay_proto::unit::{Track, Unit, UnitId};
+use panorelay_proto::sound::{VOICE_HEADER_BYTES, write_waited};
+use panorelay_proto::unit::{Frame, Track, Unit, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::Backlog;
@@ -14,8 +15,6 @@ use crate::note::Note;
 use crate::origin::Mark;
 use crate::sound::{self, VOICE_FLAG};
 
-/// The bytes of an entry that come before its Opus packet.
-pub(super) const HEADER_BYTES: usize = 10;
 /// The packets in a second of four voices, with room to spare. Frames carry no more, since relays limit sound.
 const PACKETS_A_SECOND: f64 = 250.0;
 /// The most that is kept for frames yet to come: an hour of one voice.
@@ -24,6 +23,8 @@ const MAX_PACKETS: usize = 180_000;
 const MAX_HICCUP: TimeDelta = TimeDelta::ms(2500);
 /// A silence of this length ends what was being said.
 const QUIET: TimeDelta = TimeDelta::ms(200);
+/// A voice waits for a frame that ends at most this long before its place. A replay that seeks has no earlier ones.
+const MAX_AHEAD: TimeDelta = TimeDelta::ms(250);
 /// Frames that have not made up for a hiccup in this long never will.
 const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
 
@@ -72,8 +73,8 @@ impl VoiceInbox {
 #[derive(Debug)]
 pub struct VoiceQueue {
     inbox: VoiceInbox,
-    /// Packets that wait for room in a frame, each after its place in the take.
-    placed: VecDeque<(TimeDelta, Voice)>,
+    /// Packets that wait for a frame, each after its place in the take and the first frame that followed it.
+    placed: VecDeque<(TimeDelta, Frame, Voice)>,
     interval: TimeDelta,
     /// When the last frame was captured, where in its input it is from, and its place in the take.
     last_frame: Option<(Time, Option<Mark>)>,
@@ -154,10 +155,10 @@ impl VoiceQueue {
         }
         self.place += self.interval + pause;
         for (at, voice) in heard.into_iter().take(MAX_PACKETS - self.placed.len()) {
-            self.placed.push_back((self.place + (at - captured) + self.lag, voice));
+            self.placed.push_back((self.place + (at - captured) + self.lag, header.frame, voice));
             self.last_heard = at;
         }
-        let count = self.write(&mut bytes);
+        let count = self.write(header.frame, &mut bytes);
         let id = UnitId { track: Track::SOUND, frame: header.frame };
         let unit = Unit::seal(header.take, id, None, header.captured, Bytes::from(bytes));
         match sound {
@@ -198,11 +199,18 @@ impl VoiceQueue {
 
     /// Writes as many packets as one frame may carry. The stills that end a take carry a second's each.
     /// Returns how many those are.
-    fn write(&mut self, unit: &mut Vec<u8>) -> usize {
+    fn write(&mut self, frame: Frame, unit: &mut Vec<u8>) -> usize {
         let span_s = self.interval.as_secs().max(if self.closed_at.is_some() { 1.0 } else { 0.0 });
-        let count = self.placed.len().min((span_s * PACKETS_A_SECOND).ceil() as usize);
-        let mut later_ms = 0;
-        for (place, voice) in self.placed.drain(..count) {
+        let is_due = |&(place, ..): &(TimeDelta, Frame, Voice)| {
+            self.closed_at.is_some() || place <= self.place + self.interval + MAX_AHEAD
+        };
+        let due = self.placed.iter().rposition(is_due).map_or(0, |last| last + 1);
+        let count = due.min((span_s * PACKETS_A_SECOND).ceil() as usize);
+        let (mut later_ms, mut told) = (0, frame);
+        for (place, heard_by, voice) in self.placed.drain(..count) {
+            if std::mem::replace(&mut told, heard_by) != heard_by {
+                write_waited(frame.saturating_sub(heard_by), unit);
+            }
             let late_ms = (place - self.place).as_ms().round() as i64;
             // An export puts no voice before its take, unless a note says so.
             let is_before_take = self.inbox.has_past && place < self.interval && late_ms < later_ms;
@@ -210,7 +218,7 @@ impl VoiceQueue {
                 later_ms = late_ms;
                 Note::VoicesLater(later_ms as f64 / 1e3).write(unit);
             }
-            unit.put_u16(VOICE_FLAG | (HEADER_BYTES + voice.packet.len()) as u16);
+            unit.put_u16(VOICE_FLAG | (VOICE_HEADER_BYTES + voice.packet.len()) as u16);
             unit.put_u32(voice.from.0 as u32);
             unit.put_u32(voice.index);
             unit.put_i16((late_ms - later_ms) as i16);

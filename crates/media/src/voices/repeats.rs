@@ -2,7 +2,7 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use super::queue::HEADER_BYTES;
+use panorelay_proto::sound::VOICE_HEADER_BYTES;
 
 /// Ten seconds of four voices.
 const MAX_PACKETS: usize = 2000;
@@ -25,7 +25,7 @@ impl Repeats {
 
     /// Notes an entry of the present take. Says whether it is a voice that no earlier take had.
     pub fn is_new(&mut self, entry: &[u8]) -> bool {
-        let Some(opus) = entry.get(HEADER_BYTES..).filter(|it| !it.is_empty()) else {
+        let Some(opus) = entry.get(VOICE_HEADER_BYTES..).filter(|it| !it.is_empty()) else {
             return false;
         };
         let packet = [&entry[..NAME_BYTES], opus].concat();

@@ -5,6 +5,7 @@ use std::io::Read;
 use bytes::Bytes;
 use opus_rs::{Application, OpusEncoder};
 use panorelay_proto::room::{ParticipantId, Voice};
+use panorelay_proto::sound::{VOICE_HEADER_BYTES, for_viewer, parse_waited};
 use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -118,25 +119,38 @@ fn a_voice_lies_where_it_was_spoken_without_its_jitter_or_its_losses_whatever_ot
     assert_eq!(loud, (50..75).collect::<Vec<_>>(), "{peaks:?}");
 }
 
-/// Where in a recording, in ms, each packet is put that arrives at the given ms. Frames are captured at theirs.
-fn places(interval_ms: i64, frames_ms: &[i64], arrivals_ms: &[i64]) -> Vec<i64> {
+/// The unit of sound of each frame that is captured at the given ms, if packets arrive at theirs.
+fn units(interval_ms: i64, frames_ms: &[i64], arrivals_ms: &[i64]) -> Vec<Unit> {
     let time = |ms| Time(0) + TimeDelta::ms(ms);
     let inbox = VoiceInbox::default();
-    let (mut queue, mut places) =
-        (VoiceQueue::new(inbox.clone(), TimeDelta::ms(interval_ms)), Vec::new());
-    let (mut arrivals, mut paused_ms) = (arrivals_ms.iter().peekable(), 0);
-    for (frame, &ms) in (0..).zip(frames_ms) {
+    let mut queue = VoiceQueue::new(inbox.clone(), TimeDelta::ms(interval_ms));
+    let mut arrivals = arrivals_ms.iter().peekable();
+    let unit = |(frame, &ms)| {
         while let Some(&at) = arrivals.next_if(|&&at| at <= ms) {
             inbox.push(time(at), Voice { from: ParticipantId(1), index: 0, packet: "a".into() });
         }
         let id = UnitId { track: Track::BASE, frame };
         let mut units = vec![Unit::seal(TakeId(1), id, None, time(ms), "base".into())];
         queue.add_to(&mut units);
+        units.remove(1)
+    };
+    (0..).zip(frames_ms).map(unit).collect()
+}
+
+fn count_voices(unit: &Unit) -> usize {
+    sound::flagged(&unit.bytes, VOICE_FLAG).filter(|it| it.len() > VOICE_HEADER_BYTES).count()
+}
+
+/// Where in a recording, in ms, each packet of those [`units`] is put.
+fn places(interval_ms: i64, frames_ms: &[i64], arrivals_ms: &[i64]) -> Vec<i64> {
+    let (mut places, mut paused_ms) = (Vec::new(), 0);
+    for (frame, unit) in (0..).zip(units(interval_ms, frames_ms, arrivals_ms)) {
         let (mut later_ms, before) = (0, places.len());
-        for (_, entry) in sound::entries(&units[1].bytes).flatten() {
+        for (_, entry) in sound::entries(&unit.bytes).flatten() {
             match Note::parse(entry) {
                 Some(Note::Pause(seconds)) => paused_ms += (seconds * 1e3).round() as i64,
                 Some(Note::VoicesLater(seconds)) => later_ms = (seconds * 1e3).round() as i64,
+                _ if parse_waited(entry).is_some() => {}
                 _ => {
                     let late_ms = later_ms + i64::from(i16::from_be_bytes([entry[8], entry[9]]));
                     places.push(i64::from(frame) * interval_ms + paused_ms + late_ms);
@@ -185,4 +199,32 @@ fn what_is_said_in_a_long_gap_is_carried_by_later_frames_a_little_in_each() {
     let frames = Vec::from_iter((0..=500).map(|it| 40 * it + if it < 25 { 0 } else { 70_000 }));
     let arrivals = Vec::from_iter((0..80_000).step_by(20));
     assert_eq!(places(40, &frames, &arrivals), arrivals);
+}
+
+#[test]
+fn what_is_said_in_a_stall_is_carried_by_the_frames_of_its_own_moment() {
+    // The 26th frame is 2 s late, and those after it come a tenth faster until they are in time.
+    let late = |frame: i64| if frame < 25 { 0 } else { (2000 - 4 * (frame - 25)).max(0) };
+    let frames = Vec::from_iter((0..=600).map(|frame| 40 * frame + late(frame)));
+    let arrivals = Vec::from_iter((0..24_000).step_by(20));
+    let mut places = places(40, &frames, &arrivals).into_iter();
+    assert_eq!(places.len(), arrivals.len());
+    for (frame, unit) in (0..).zip(units(40, &frames, &arrivals)) {
+        for place in places.by_ref().take(count_voices(&unit)) {
+            assert!(place.abs_diff(40 * frame) < 300, "frame {frame} carries {place} ms");
+        }
+    }
+}
+
+#[test]
+fn a_relay_can_tell_what_was_said_before_a_frame_however_late_it_is_carried() {
+    let with_gap = Vec::from_iter((0..=1100).map(|it| 40 * it + if it < 25 { 0 } else { 20_000 }));
+    let with_hiccup = Vec::from_iter((0..=1100).map(|it| 40 * it + if it < 25 { 0 } else { 2000 }));
+    let arrivals = Vec::from_iter((0..30_000).step_by(20));
+    for frames in [with_gap, with_hiccup] {
+        let sent = |unit| for_viewer(&unit, |frame| frame > 30).unwrap_or(unit);
+        let units = units(40, &frames, &arrivals).into_iter().map(sent);
+        let said_since = arrivals.iter().filter(|&&at| at > frames[30]).count();
+        assert_eq!(units.map(|it| count_voices(&it)).sum::<usize>(), said_since);
+    }
 }

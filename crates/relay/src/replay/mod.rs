@@ -308,7 +308,8 @@ fn inform(
         session.account.iter_mut().for_each(|(_, recording, _)| *recording = id);
     }
     let before = session.recording.replace(recording.clone());
-    let mut outline = recording.outline(&allowed(conn, session, viewers, cx));
+    session.allowed = allowed(conn, session, viewers, cx);
+    let mut outline = recording.outline(&session.allowed);
     outline.deleted = session.deleted_from(&recording);
     if outline.takes.is_empty() && ((outline.ended && !is_in_call) || !outline.deleted.is_empty()) {
         // A newcomer believes one relay alone only if it is told when to ask again.

@@ -11,6 +11,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time};
 
+use super::recordings::Allowed;
 use super::segments::{Lack, Segment, TakeSegments};
 
 pub(super) struct Playhead {
@@ -34,6 +35,7 @@ impl Playhead {
         &mut self,
         due: Frame,
         playable: &FrameSet,
+        allowed: &Allowed,
         segments: &mut TakeSegments<'_>,
     ) -> Option<Missing> {
         let lead = lead_frames(self.cache.take()).min(self.cache.reach() - 1);
@@ -42,12 +44,12 @@ impl Playhead {
             return None;
         }
         self.read_around(due, segments);
-        let failure = self.fill(Track::BASE, due..end, playable, segments).err();
+        let failure = self.fill(Track::BASE, due..end, playable, allowed, segments).err();
         let end = self.next[Track::BASE.index()];
         for track in self.cache.take().tracks().filter(|&track| track != Track::BASE) {
             // Most tracks were not recorded, and a recording's level can change at any frame.
             while let Err((frame, Lack::Absent { .. })) =
-                self.fill(track, due..end, playable, segments)
+                self.fill(track, due..end, playable, allowed, segments)
             {
                 self.next[track.index()] = frame + 1;
             }
@@ -84,6 +86,7 @@ impl Playhead {
         track: Track,
         frames: std::ops::Range<Frame>,
         playable: &FrameSet,
+        allowed: &Allowed,
         segments: &mut TakeSegments<'_>,
     ) -> Result<(), (Frame, Lack)> {
         let next = &mut self.next[track.index()];
@@ -92,9 +95,10 @@ impl Playhead {
         {
             let chain = segments.chain(UnitId { track, frame }, |id| self.cache.get(id).is_some());
             for unit in chain.map_err(|lack| (frame, lack))?.iter().rev() {
+                let unit = allowed.part_of(unit);
                 let captured = Time(0) + interval * f64::from(unit.header.frame);
                 let header = Header { take: self.cue.number, captured, ..unit.header };
-                self.cache.insert(Arc::new(Unit { header, bytes: unit.bytes.clone() }));
+                self.cache.insert(Arc::new(Unit { header, ..unit }));
             }
             *next = frame + 1;
         }

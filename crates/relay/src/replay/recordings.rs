@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_proto::replay::{Outline, SavedTake};
+use panorelay_proto::sound;
 use panorelay_proto::stays::Stays;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::Time;
 
 use super::storage::{RecordingName, ReplayRequest, StoredTake};
@@ -55,6 +56,13 @@ pub(super) enum Allowed {
 }
 
 impl Allowed {
+    /// What may be sent of a recorded unit.
+    pub fn part_of(&self, unit: &Unit) -> Unit {
+        let Self::Stays(stays) = self else { return unit.clone() };
+        sound::for_viewer(unit, |frame| stays.covers_time_before(unit.header.take, frame))
+            .unwrap_or_else(|| unit.clone())
+    }
+
     /// Those of a take's saved frames. None if the take is no part of what the viewer plays.
     fn frames_of(&self, manifest: &Manifest) -> Option<FrameSet> {
         let Manifest { take, saved, rank, .. } = manifest;

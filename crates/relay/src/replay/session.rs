@@ -5,6 +5,7 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::replay::{Cue, Outline, ReplayMessage, Subject};
+use panorelay_proto::stays::Stays;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
@@ -12,7 +13,7 @@ use panorelay_proto::wire::{
 };
 
 use super::playhead::Playhead;
-use super::recordings::Recording;
+use super::recordings::{Allowed, Recording};
 use super::segments::Segments;
 use super::still;
 use super::usage::Account;
@@ -43,6 +44,8 @@ pub(super) struct ReplaySession {
     pub recording: Option<Arc<Recording>>,
     /// The part of that which it may play. No other frame can be due, or is sent ahead.
     pub outline: Option<Outline>,
+    /// What that outline was made by.
+    pub allowed: Allowed,
     /// Whether its token let it play the whole of its live call, when it went back in that.
     pub may_play_all: bool,
     /// What its bytes count for, unless it is in the live call.
@@ -75,6 +78,7 @@ impl ReplaySession {
             applicant,
             recording: None,
             outline: None,
+            allowed: Allowed::Stays(Stays::default()),
             may_play_all: false,
             account: None,
             checked_at: now,
@@ -185,7 +189,8 @@ impl ReplaySession {
         if before.is_some_and(|it| it.cue.take == cue.take) {
             self.feed.renumber(now, playhead.cache.take());
         }
-        let missing = playhead.advance(due.frame, playable, &mut segments.of(now, stored));
+        let missing =
+            playhead.advance(due.frame, playable, &self.allowed, &mut segments.of(now, stored));
         playhead.cache.tick(now);
         self.tell(conn, missing.map(ReplayMessage::Missing), cx);
         let cache = &self.playhead.as_ref()?.cache;
