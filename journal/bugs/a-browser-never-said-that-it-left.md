@@ -8,7 +8,7 @@ Found by an independent test that followed the guides as a new user (user-11).
 
 **Fix.** Both now send `leave`, and the worker is ended half a second later.
 
-A page cannot tell a reload from a departure, so a reload says `leave` too. That frees the seat's lease, but neither its ticket nor its place in a lock, and `max_viewers` never keeps out a ticket.
-What it costs: on a cluster that has no room left, a newcomer can get that lease during the reload. The viewer then has only free room until it gets another.
+A page cannot tell a reload from a departure. At first a reload said `leave` too, which freed the seat's lease, so on a full cluster a newcomer could take that meanwhile.
+A page that is hidden now says `step_out`, after which its edge keeps the room for 5 s. What it costs: whoever waits for the place of a closed tab waits that much longer.
 
-**Tests.** `a viewer that is closed has left, and has not timed out`. The reloads in `a removal is told truly and can be undone, and a lock leaves newcomers to the guide` keep their seat in a locked call.
+**Tests.** `a_page_that_reloads_keeps_its_room_in_a_full_cluster_and_one_that_is_closed_soon_frees_it`, and `a viewer that is closed has left, and has not timed out`. The reloads in `a removal is told truly and can be undone, and a lock leaves newcomers to the guide` keep their seat in a locked call.

@@ -145,7 +145,7 @@ export type NetCommand =
   | { type: "suspend"; take: number }
   | { type: "resume" }
   /** Tell the relay that the viewer has left. If the thread lives on, it then joins again. */
-  | { type: "leave" }
+  | { type: "leave" | "stepOut" }
   /** The thread is about to be ended. */
   | { type: "stop" }
   | { type: "room"; input: RoomInput }

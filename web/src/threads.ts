@@ -83,7 +83,7 @@ export class Threads {
   private async join(invitation: Invitation, port: MessagePort): Promise<void> {
     this.tickets = new TicketStore(invitation.call, this.life);
     const credentials = this.tickets.credentials(invitation.token ?? "");
-    const onHide = () => this.net?.postMessage({ type: "leave" });
+    const onHide = () => this.net?.postMessage({ type: "stepOut" });
     window.addEventListener("pagehide", onHide, { signal: this.life });
     // A viewer that is handed another's seat needs its own token only once that seat is refused.
     this.net?.postMessage({ type: "token", credentials });

@@ -122,6 +122,10 @@ impl ViewerSession {
                 self.meter.has_left = true;
                 subscribers.leases.give_up(self.credentials.seat());
             }
+            Message::StepOut => {
+                self.meter.has_left = true;
+                subscribers.leases.give_up_soon(cx.now, self.credentials.seat(), conn);
+            }
             Message::Freezes { count, ms } => {
                 self.meter.counts.freezes += u64::from(count);
                 self.meter.counts.frozen_ms += u64::from(ms);

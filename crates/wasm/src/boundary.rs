@@ -53,6 +53,8 @@ pub enum Input {
     Replay(Command),
     /// The user leaves the call.
     Leave,
+    /// The page is closed or reloaded.
+    StepOut,
     /// The deadline has come.
     Wake,
 }

@@ -81,6 +81,7 @@ impl Session {
             (Input::Look(look), _) => self.look(&look),
             (Input::Snapshot(request), _) => self.snapshot = Some(SnapshotReceiver::new(request)),
             (Input::Wake, _) => self.wake(),
+            (Input::StepOut, Some(viewer)) => viewer.step_out(&mut self.outbox),
             (Input::Leave, Some(viewer)) => viewer.leave(&mut self.outbox),
             (Input::Probed { probe, body }, Some(viewer)) => {
                 let entry: Entry = small_json::from_slice(body.as_bytes()).unwrap_or_default();

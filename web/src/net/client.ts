@@ -42,6 +42,7 @@ export type Input =
   | { snapshot: SnapshotRequest }
   | { replay: ReplayCommand }
   | "leave"
+  | "stepOut"
   | "wake";
 
 /** What the viewer has the browser do, or tells it. */

@@ -114,7 +114,8 @@ export class Driver {
         this.leave(SUSPEND_MS);
         break;
       case "leave":
-        this.sayFarewell();
+      case "stepOut":
+        this.sayFarewell(command.type);
         break;
       case "stop":
         if (this.client) this.leave(0);
@@ -158,8 +159,8 @@ export class Driver {
   }
 
   /** The connections stay open for now, since closing one discards what it has yet to send. */
-  private sayFarewell(): void {
-    this.call((client) => client.input(clock(), "leave").filter((it) => it.type === "send"));
+  private sayFarewell(word: "leave" | "stepOut"): void {
+    this.call((client) => client.input(clock(), word).filter((it) => it.type === "send"));
     this.client = undefined;
     clearTimeout(this.joinTimer);
     this.joinTimer = setTimeout(() => this.leave(0), RESTART_MS);

@@ -90,6 +90,9 @@ pub enum Message {
     /// To a viewer or a camera: asks it to find another relay, like HTTP's GOAWAY. A client that
     /// was welcomed is served until it has.
     Leave,
+    /// From a viewer whose page is closed or reloaded, which it cannot tell apart. It has left, but its room is
+    /// kept for a moment.
+    StepOut,
     /// To a viewer or a camera: a fresh ticket, to replace the last.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Ticket {

@@ -12,6 +12,8 @@ panorelay_proto::params! {
         /// A seat is held for this long after its viewer's last connection has closed, and room is kept
         /// for it for this long after its feed has stopped.
         seat_time: TimeDelta = TimeDelta::ms(30_000),
+        /// Room is kept for this long for a viewer whose page has been closed, in case that was a reload.
+        reload_time: TimeDelta = TimeDelta::ms(5000),
         /// A new seat is held for this long before its viewer has used it.
         arrival_time: TimeDelta = TimeDelta::ms(10_000),
         /// A viewer that has been sent nothing for this long has its next report answered by a

@@ -17,6 +17,8 @@ struct LocalSeat {
     lost_at: Option<Time>,
     /// Until when room is kept for it, if its feed stops now.
     reserved_until: Option<Time>,
+    /// The connection on which its viewer has stepped out, and when its room is given up.
+    leaving: Option<(ConnId, Time)>,
     /// The greatest use of its connections that have been counted in this tick.
     counted: SeatUse,
     /// What the router was last told, unless its name has changed since.
@@ -29,6 +31,12 @@ struct LocalSeat {
 impl LocalSeat {
     fn offer_lease(&mut self, now: Time) {
         self.has_lease |= self.lost_at.is_none_or(|at| now - at >= params().seat_time);
+    }
+
+    fn give_up(&mut self) {
+        (self.has_lease, self.feed, self.reserved_until) = (false, None, None);
+        // Another session of the seat is then news, however soon it comes.
+        self.told = None;
     }
 
     fn end_lease(&mut self, now: Time) {
@@ -65,11 +73,12 @@ impl Leases {
 
     /// Frees the room of a viewer that has left for good.
     pub fn give_up(&mut self, id: ParticipantId) {
-        if let Some(seat) = self.0.get_mut(&id) {
-            (seat.has_lease, seat.feed, seat.reserved_until) = (false, None, None);
-            // Another session of the seat is then news, however soon it comes.
-            seat.told = None;
-        }
+        self.0.entry(id).and_modify(LocalSeat::give_up);
+    }
+
+    /// The same for one that has left by `conn`, unless it is soon fed on another.
+    pub fn give_up_soon(&mut self, now: Time, id: ParticipantId, conn: ConnId) {
+        self.0.entry(id).and_modify(|it| it.leaving = Some((conn, now + params().reload_time)));
     }
 
     pub fn on_verdict(&mut self, now: Time, id: ParticipantId, verdict: Verdict) {
@@ -95,6 +104,7 @@ impl Leases {
         (seat.passes_lock, seat.is_guide) = (viewer.passes_lock, viewer.is_guide);
         seat.counted = seat.counted.max(usage);
         seat.feed.take_if(|feed| *feed == conn && usage != SeatUse::Fed);
+        seat.leaving.take_if(|(left, _)| *left != conn && usage == SeatUse::Fed);
     }
 
     /// Ends the tick of a `shard`. Returns what has changed, and for how many absent viewers room is kept.
@@ -103,6 +113,9 @@ impl Leases {
         let (mut changes, mut absent) = (Vec::new(), 0);
         self.0.retain(|&id, seat| {
             let mut usage = std::mem::take(&mut seat.counted);
+            if seat.leaving.take_if(|(_, at)| *at <= now).is_some() {
+                seat.give_up();
+            }
             if seat.feed.is_some() {
                 seat.reserved_until = Some(now + params().seat_time);
             } else if usage < SeatUse::Fed && seat.reserved_until.is_some_and(|until| now < until) {

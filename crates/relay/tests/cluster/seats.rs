@@ -9,6 +9,8 @@ use panorelay_proto::wire::Message;
 
 use crate::calls::running;
 use crate::decisions::leave;
+use crate::knocks::close_page;
+use crate::room::act;
 use crate::tickets::{LINK, Puppet, admitted, knock};
 use crate::world::{Node, SHARDS, World};
 
@@ -374,4 +376,28 @@ fn the_room_of_an_absent_viewer_is_kept_for_half_a_minute_and_that_of_one_who_ha
     assert!(is_watching(&world.nodes[next]) && !has_room(&mut world));
     leave(&mut world, next);
     assert!(has_room(&mut world));
+}
+
+#[test]
+fn a_page_that_reloads_keeps_its_room_in_a_full_cluster_and_one_that_is_closed_soon_frees_it() {
+    for returns in [true, false] {
+        let mut world = running(1, 5.0, 40);
+        let is_watching =
+            |it: &Node| matches!(it, Node::Viewer(_, seen) if seen.last_picture.is_some());
+        let refused =
+            world.nodes.iter_mut().filter(|it| matches!(it, Node::Viewer(..)) && !is_watching(it));
+        refused.for_each(|node| *node = Node::Dead);
+        let page = world.nodes.iter().position(is_watching).unwrap();
+        act(&mut world, page, |viewer, _, net| viewer.step_out(net));
+        let ticket = close_page(&mut world, page);
+        world.run(3500);
+        assert!(!knock(&mut world, 0, LINK).is_assigned(&world));
+        let again = returns.then(|| world.add_viewer(0));
+        if let Some(page) = again {
+            act(&mut world, page, |viewer, _, _| viewer.recall(ticket, &[]));
+        }
+        world.run(4500);
+        assert_eq!(knock(&mut world, 0, LINK).is_assigned(&world), !returns);
+        assert!(again.is_none_or(|page| is_watching(&world.nodes[page])));
+    }
 }
