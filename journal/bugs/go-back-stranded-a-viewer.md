@@ -8,6 +8,8 @@ Found by independent tests of the player (viewer-13), the pages (pages-3) and th
 
 **Fix.** *Live* is always shown, and the notice says that one cannot go back just now. A closed call returns the page to the live viewer. A page keeps the WebAssembly that it has loaded, and a viewer hands the relays that it knows to the next.
 
-A page's first *Go back* still needs the address that the player came from, since the replay's code is loaded only then. The live picture goes on if that fails.
+A page's first *Go back* still needed the address that the player came from, since the replay's code was loaded only then. It is now loaded as soon as a recorded call has tiles on the screen, which costs each such viewer
+about 450 kB before compression. Asking another relay for it was rejected: a browser may trust no other's certificate, and a site's policy names one origin.
+What is left is a relay that dies before that moment. The live picture then goes on.
 
-**Tests.** `without the catalog, Go back says so and Live leads back`, `a viewer who has gone back joins a call that is ended and opened again` and `Live returns to the call after the relay of the page's link has died`.
+**Tests.** `the first Go back works after the relay of the page's link has died`, `without the catalog, Go back says so and Live leads back`, `a viewer who has gone back joins a call that is ended and opened again` and `Live returns to the call after the relay of the page's link has died`.

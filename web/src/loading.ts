@@ -4,6 +4,8 @@ import { Blocked, onForbiddenOrigin, policyLacks, trusted, UNTRUSTED } from "./p
 
 /** The Rust viewer, which lies beside this script. */
 const WASM_URL = new URL("../generated/panorelay.wasm?no-inline", import.meta.url);
+/** The one that also plays recordings. */
+export const REPLAY_WASM_URL = new URL("../generated/replay.wasm?no-inline", import.meta.url);
 /** If it cannot be loaded, that is tried again after this long. */
 const RELOAD_MS = 2000;
 
@@ -64,7 +66,7 @@ export async function loadModule(
   }, signal);
   while (!signal.aborted) {
     try {
-      return await compile(await fetch(url));
+      return await loadOnce(url);
     } catch (error) {
       console.warn("panorelay: cannot load", url.href, error);
       // A violation is reported only after its request has failed.
@@ -73,6 +75,16 @@ export async function loadModule(
     }
   }
   return undefined;
+}
+
+/** What this page has loaded, by its address. The relay that it came from may not outlive the page. */
+const modules = new Map<string, WebAssembly.Module>();
+
+/** Makes one try at loading a Rust viewer, unless the page has it. */
+export async function loadOnce({ href }: URL): Promise<WebAssembly.Module> {
+  const module = modules.get(href) ?? (await compile(await fetch(href)));
+  modules.set(href, module);
+  return module;
 }
 
 async function compile(answer: Response): Promise<WebAssembly.Module> {

@@ -28,9 +28,6 @@ export interface Variant {
   readonly replay: Subject;
 }
 
-/** What this page has loaded, by its variant's address. The relay that it came from may not outlive the page. */
-const modules = new Map<string | undefined, WebAssembly.Module>();
-
 /** The network's thread and the decoders'. They end when `life` aborts. */
 export class Threads {
   net: Thread<NetCommand> | undefined;
@@ -87,18 +84,15 @@ export class Threads {
     window.addEventListener("pagehide", onHide, { signal: this.life });
     // A viewer that is handed another's seat needs its own token only once that seat is refused.
     this.net?.postMessage({ type: "token", credentials });
-    const wasm = this.variant?.wasmUrl.href;
-    const module = await (modules.get(wasm) ??
-      loadModule(
-        this.life,
-        (cause) => {
-          this.setCause("module", cause);
-          this.onNetEvent({ type: "status", status: "lost" });
-        },
-        this.variant?.wasmUrl,
-      ));
+    const module = await loadModule(
+      this.life,
+      (cause) => {
+        this.setCause("module", cause);
+        this.onNetEvent({ type: "status", status: "lost" });
+      },
+      this.variant?.wasmUrl,
+    );
     if (!module || this.life.aborted) return;
-    modules.set(wasm, module);
     this.setCause("module", undefined);
     this.net?.postMessage(
       {

@@ -1,6 +1,7 @@
 /** Shows a recording on a canvas. Looking around works as in a live call. */
 
 import { areFinite, complain } from "../clean";
+import { REPLAY_WASM_URL } from "../loading";
 import type { DecodeEvent, Invitation, NetEvent } from "../messages";
 import { packetsOf } from "../sound";
 import type { Status } from "../status";
@@ -10,9 +11,6 @@ import { voicesOf } from "./speech";
 import { type Gap, type TakeSpan, Timeline } from "./timeline";
 import type { Outline, Place, Position, ReplayCommand } from "./types";
 import decodeScript from "./worker?script";
-
-/** The Rust viewer that also plays recordings, which lies beside this script. */
-const wasmUrl = new URL("../../generated/replay.wasm?no-inline", import.meta.url);
 
 /** Which recording to play, and from where. */
 export interface ReplayInvitation extends Omit<Invitation, "delay" | "video"> {
@@ -59,7 +57,11 @@ export class Replay extends Viewer {
 
   constructor(canvas: HTMLCanvasElement, invitation: ReplayInvitation) {
     const replay = subjectOf(invitation.recording);
-    super(canvas, { ...invitation, video: true }, { decodeScript, wasmUrl, replay });
+    super(
+      canvas,
+      { ...invitation, video: true },
+      { decodeScript, wasmUrl: REPLAY_WASM_URL, replay },
+    );
     this.isInCall = replay === "live";
     const { take, at = 0, paused } = invitation;
     this.wishes = { take, atS: areFinite("at", at) ? at : 0, paused: Boolean(paused), speed: 1 };

@@ -3,6 +3,7 @@
 import { complain } from "../clean";
 import { find, setText } from "../dom";
 import { bindMotion, hasMotion } from "../input/motion";
+import { loadOnce, REPLAY_WASM_URL } from "../loading";
 import { trusted, UNTRUSTED } from "../policy";
 import { gaze } from "../sphere";
 import { Viewer } from "../viewer";
@@ -31,6 +32,20 @@ const SHORTCUTS: Record<string, string> = {
 
 /** Loads what plays recordings, which lies beside this script. */
 export const loadReplay = () => import("../replay/replay");
+
+/**
+ * Loads what *Go back* needs while the relay that the page came from still lives. It waits for tiles,
+ * which show that the link has room beside the base.
+ */
+function prepareGoingBack(viewer: Viewer): void {
+  let isAsked = false;
+  viewer.on("change", () => {
+    if (isAsked || !viewer.room.isRecorded || viewer.levels.size === 0) return;
+    isAsked = true;
+    // A browser never tries a failed import again, so that comes second. *Go back* tells of a failure.
+    loadOnce(REPLAY_WASM_URL).then(loadReplay).catch(console.warn);
+  });
+}
 
 function transportOf(text: string | null): "websocket" | "webtransport" | undefined {
   if (text === "websocket" || text === "webtransport") return text;
@@ -105,6 +120,7 @@ export class ViewerElement extends HTMLElement {
     const played = replay?.replayOn(this, canvas, invitation);
     const viewer = played ?? new Viewer(canvas, invitation);
     this.viewer = viewer;
+    prepareGoingBack(viewer);
     this.showTitle();
     bindDetails(this.find(".details"), viewer);
     const onName = (detail: string) => this.dispatchEvent(new CustomEvent("name", { detail }));

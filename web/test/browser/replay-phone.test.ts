@@ -96,6 +96,8 @@ test("at the last saved frame it says that it waits for the camera, and then tha
 test("it says so if what plays recordings cannot be loaded", async () => {
   const page = await join("name=Ann");
   await page.route("**/replay.js*", (it) => it.abort());
+  await page.reload();
+  await page.waitForFunction(() => viewer?.status === "live" && viewer.room.isRecorded);
   await stopTimers(page);
   await page.locator("canvas").press("b");
   await page.getByText("replay.js could not be loaded").waitFor();

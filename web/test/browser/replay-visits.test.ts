@@ -144,11 +144,23 @@ test("without the catalog, Go back says so and Live leads back", async () => {
   }
 });
 
-test("known_issue_the_first_go_back_needs_the_relay_of_the_link", async () => {
+test("the first Go back works after the relay of the page's link has died", async () => {
   film();
   const page = await join();
+  await page.waitForFunction(() =>
+    performance.getEntriesByType("resource").some((it) => it.name.endsWith("/replay.js")),
+  );
   process.kill(cluster.relays[0]?.pid ?? Number.NaN, "SIGKILL");
   await page.waitForFunction(() => viewer.status === "live" && viewer.link.relay?.id);
+  await goBack(page);
+});
+
+test("known_issue_go_back_needs_the_relay_of_the_link_until_the_call_is_recorded", async () => {
+  const page = await openPage(browser, cluster.link("hall", "", cluster.sharedToken));
+  await page.waitForFunction(() => viewer?.status === "waiting");
+  await page.route("**/*.{js,wasm}", (it) => it.abort());
+  film();
+  await page.waitForFunction(() => viewer.status === "live" && viewer.room.isRecorded);
   await page.locator("canvas").first().press("b");
   const goesBack = page.waitForFunction("viewer.duration > 0", undefined, { timeout: 10_000 });
   await expect(goesBack, "it passes now, so remove the known issue").rejects.toThrow("Timeout");
