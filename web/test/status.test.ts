@@ -17,7 +17,8 @@ test.each([
 });
 
 test("the overlay says what the camera's uplink carries and what is left out", () => {
-  expect(describeUplink({ bandwidth: 0, levels: ["whole", "whole", "whole"] })).toBe("all levels");
+  for (const bandwidth of [0, 112e6])
+    expect(describeUplink({ bandwidth, levels: ["whole", "whole", "whole"] })).toBe("all levels");
   expect(describeUplink({ bandwidth: 8.24e6, levels: ["whole", "partial", "none"] })).toBe(
     "8.2 Mbit/s up; middle in part; top left out",
   );

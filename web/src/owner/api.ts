@@ -12,6 +12,7 @@ export interface Camera {
 export interface CallSummary {
   readonly title: string;
   readonly record: boolean;
+  readonly camera_problem?: string;
 }
 
 export interface Call extends CallSummary {

@@ -51,9 +51,11 @@ export function followServer(player: ViewerElement): void {
   if (player.hasAttribute("guide")) informGuide(player, api, () => isKnown);
 }
 
+const summaryPath = (player: ViewerElement) =>
+  `viewer/${encodeURIComponent(player.getAttribute("call") ?? "")}`;
+
 async function showSummary(player: ViewerElement, api: Api): Promise<void> {
-  const path = `viewer/${encodeURIComponent(player.getAttribute("call") ?? "")}`;
-  const { title, record } = await api.request<CallSummary>("GET", path);
+  const { title, record } = await api.request<CallSummary>("GET", summaryPath(player));
   document.title = `${title} · panorelay`;
   player.setAttribute("call-title", title);
   if (record) player.notices = { waiting: { text: RECORDED } };
@@ -66,23 +68,23 @@ async function showSummary(player: ViewerElement, api: Api): Promise<void> {
 function informGuide(player: ViewerElement, api: Api, hasServer: () => boolean): void {
   const button = player.appendChild(instantiate("reopen"));
   const line = Object.assign(document.createElement("span"), { slot: "camera" });
-  const onFailure = (error: Error) => {
-    // Only the token of the guide's link may ask.
-    if (error instanceof Unauthorized) clearInterval(timer);
-    return undefined;
+  // Only the token of the guide's link may ask who has closed the call.
+  const refused = new Set<string>();
+  const ask = <Answer>(path: string, isDue: boolean) => {
+    if (!isDue || !hasServer() || refused.has(path)) return undefined;
+    return api.request<Answer>("GET", path, { timeoutMs: STATE_TIMEOUT_MS }).catch((error) => {
+      if (error instanceof Unauthorized) refused.add(path);
+      return undefined;
+    });
   };
   const refresh = async () => {
     const { reason, status } = player.viewer ?? {};
-    const isDue = hasServer() && (reason === "closed" || status === "live");
-    const options = { timeoutMs: STATE_TIMEOUT_MS };
-    const call = isDue
-      ? await api.request<Call>("GET", "guide", options).catch(onFailure)
-      : undefined;
-    button.hidden = call?.closed_by !== "guide";
-    if (!call?.camera || call.camera.state === "ended") return line.remove();
-    player.appendChild(line).textContent = `Camera: ${call.camera.problem ?? "sending"}`;
+    button.hidden = (await ask<Call>("guide", reason === "closed"))?.closed_by !== "guide";
+    const summary = await ask<CallSummary>(summaryPath(player), status === "live");
+    if (!summary?.camera_problem) return line.remove();
+    player.appendChild(line).textContent = `Camera: ${summary.camera_problem}`;
   };
   button.onclick = () =>
     api.request("POST", "guide/open").then(refresh, (error: Error) => alert(error.message));
-  const timer = setInterval(refresh, GUIDE_REFRESH_MS);
+  setInterval(refresh, GUIDE_REFRESH_MS);
 }

@@ -44,7 +44,10 @@ export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
 
 const describe = (relay: Relay | null) => (relay ? `${relay.id} at ${relay.address}` : undefined);
 
-/** What the camera's uplink carries, and which levels the camera leaves out for that reason. */
+/**
+ * Which levels the camera leaves out, and the bandwidth that is too little for them. One that is enough is not
+ * told, since it may be an ingest's, and far above that of the camera which pushes there.
+ */
 export function describeUplink({ bandwidth, levels }: Uplink): string {
   const named = (coverage: string) =>
     LEVEL_NAMES.slice(1)
@@ -53,7 +56,9 @@ export function describeUplink({ bandwidth, levels }: Uplink): string {
       .toLowerCase();
   const [partial, none] = [named("partial"), named("none")];
   return [
-    bandwidth > 0 && `${(bandwidth / 1e6).toFixed(bandwidth < 1e8 ? 1 : 0)} Mbit/s up`,
+    (partial || none) &&
+      bandwidth > 0 &&
+      `${(bandwidth / 1e6).toFixed(bandwidth < 1e8 ? 1 : 0)} Mbit/s up`,
     partial && `${partial} in part`,
     none && `${none} left out`,
     !partial && !none && "all levels",

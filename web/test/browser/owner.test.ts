@@ -288,7 +288,7 @@ test("the owner and the guide are told of a stream that arrives too slowly", asy
   for (const it of [owner, guide]) await it.getByText("the picture falls behind").waitFor();
 });
 
-test.fails("known_issue_a_guide_with_its_own_token_is_shown_the_ingests_uplink", async () => {
+test("a guide with its own token is told of a slow stream, and not of the ingest's uplink", async () => {
   const owner = await site.makeCall("Hall");
   const keys = join(site.folder, "data", "keys");
   const token = await new Program([
@@ -303,7 +303,8 @@ test.fails("known_issue_a_guide_with_its_own_token_is_shown_the_ingests_uplink",
     `guide&video=off&token=${token.trim()}`,
   );
   const guide = await site.open(link);
-  await push(owner);
+  await site.push(owner, "RTMP", SOURCE.replace("-re ", "-readrate 0.5 "), { stdio: "ignore" });
   await guide.waitForFunction(() => viewer.status === "live" && viewer.link.uplink?.bandwidth);
   expect(await guide.locator(".camera").innerText()).not.toContain("Mbit/s up");
+  await guide.getByText("the picture falls behind").waitFor();
 });

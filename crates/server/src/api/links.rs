@@ -9,7 +9,9 @@ use axum::http::HeaderMap;
 use panorelay_node::http::bearer;
 use panorelay_node::keys::{Scope, claimed_call};
 use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -20,6 +22,9 @@ use super::description::{Description, describe_one};
 use super::owner::{DELETED, Guided, IdempotencyKey, Named, Target};
 use super::participants::{ViewerRight, check_viewer};
 use crate::site::Site;
+
+/// How long a summary waits to hear how the camera stands.
+const CAMERA_WAIT: Duration = Duration::from_secs(1);
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()
@@ -56,6 +61,9 @@ struct Token {
 struct Summary {
     title: String,
     record: bool,
+    /// What an ingest finds wrong with its camera, if anything. Only a guide is told.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    camera_problem: Option<String>,
 }
 
 /// Makes a new link for viewers. The old one admits nobody new, and those who are watching stay.
@@ -106,7 +114,7 @@ async fn replace_link_for_guide(Guided(target): Guided) -> Answer<Json<Descripti
     replace_link(target).await
 }
 
-/// Gives a call's title to anyone who may watch it, or once could. It does not ask the catalog.
+/// Gives a call's title to anyone who may watch it, or once could. It does not need the catalog.
 #[utoipa::path(get, path = "/api/viewer/{name}", params(Named),
     responses((status = OK, body = Summary), Failure))]
 async fn show_to_viewer(
@@ -123,5 +131,12 @@ async fn show_to_viewer(
     if call.rules.deleted {
         return Err(unauthorized(DELETED));
     }
-    Ok(Json(Summary { title: call.title.clone(), record: call.record }))
+    let is_guide = site.keys.verify(token, Some(&name), Right::Guide).is_ok();
+    let camera_problem = if is_guide { camera_problem(&site, name).await } else { None };
+    Ok(Json(Summary { title: call.title.clone(), record: call.record, camera_problem }))
+}
+
+async fn camera_problem(site: &Site, name: CallName) -> Option<String> {
+    let camera = timeout(CAMERA_WAIT, site.cameras(&[name])).await.ok()?.ok()?.pop()??;
+    camera["problem"].as_str().map(String::from)
 }
