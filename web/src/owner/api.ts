@@ -89,12 +89,12 @@ export class Api {
   constructor(public token: string) {}
 
   /** Makes something. If no answer comes and the same is asked for next, only one is made. */
-  async create(path: string, body: object): Promise<void> {
+  async create<Answer>(path: string, body: object): Promise<Answer> {
     const request = JSON.stringify([path, body]);
     if (this.unanswered?.request !== request) {
       this.unanswered = { request, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
     }
-    await this.request("POST", path, { body, key: this.unanswered.key });
+    return this.request<Answer>("POST", path, { body, key: this.unanswered.key });
   }
 
   async request<Answer = void>(

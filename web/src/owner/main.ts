@@ -5,7 +5,15 @@
 
 import { find, List, setText } from "../dom";
 import { keep, kept } from "../storage";
-import { Api, type Call, type Export, type Recording, STATE_TIMEOUT_MS, Unauthorized } from "./api";
+import {
+  Api,
+  type Call,
+  type Export,
+  type Recording,
+  type Share,
+  STATE_TIMEOUT_MS,
+  Unauthorized,
+} from "./api";
 import { type Actions, CallCard } from "./call";
 import { Pager } from "./pager";
 import { RecordingRow } from "./recording";
@@ -178,6 +186,11 @@ function rowOf(api: Api, recording: Recording): RecordingRow {
   const askForFile = () => api.request<Export>("POST", `${pathOf(recording)}/export`);
   return new RecordingRow({
     share: (valid_s) => act(api.create(shares, { valid_s })),
+    shareWithOwner: (valid_s) => {
+      const made = api.create<Share>(shares, { valid_s });
+      act(made);
+      return made;
+    },
     revoke: ({ id }) => confirm(revoke) && act(api.request("DELETE", `${shares}/${id}`)),
     // The first answer may only tell of an earlier failure, after which the server tries again.
     makeFile: () =>

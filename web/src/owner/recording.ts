@@ -2,18 +2,49 @@
 
 import { find, instantiate, setText, type View } from "../dom";
 import { clock } from "../replay/words";
-import { type Recording, sentence } from "./api";
+import { type Recording, type Share, sentence } from "./api";
 import { bindShares, type ShareActions } from "./shares";
+
+/** For how long the link works that *Watch* makes. */
+const WATCH_S = 86_400;
+
+interface Actions extends ShareActions {
+  shareWithOwner(validS: number): Promise<Share>;
+  makeFile(): void;
+  remove(which: string): void;
+}
 
 export class RecordingRow implements View<Recording> {
   readonly element = instantiate("recording");
   private readonly shares: ReturnType<typeof bindShares>;
+  /** The link that *Watch* has made, while it is good for the whole recording and for long enough. */
+  private own: Share | undefined;
+  private ownId: string | undefined;
 
-  constructor(actions: ShareActions & { makeFile(): void; remove(which: string): void }) {
+  constructor(actions: Actions) {
+    const watch = find(this.element, ".watch");
+    watch.onclick = (event) => this.watch(event, actions);
+    watch.onauxclick = (event) => void (event.button === 1 && this.watch(event, actions));
     this.shares = bindShares(this.element, actions);
     find(this.element, ".export").onclick = actions.makeFile;
     find(this.element, ".delete").onclick = () =>
       actions.remove(find(this.element, ".hint").textContent);
+  }
+
+  /** Opens the recording by a listed link, so that any which is copied from there can be revoked. */
+  private watch(click: Event, actions: Actions): void {
+    if (this.own) return;
+    click.preventDefault();
+    // A browser opens a tab only during a click.
+    const tab = window.open() ?? undefined;
+    actions.shareWithOwner(WATCH_S).then(
+      ({ id, link }) => {
+        this.ownId = id;
+        if (tab) tab.opener = null;
+        (tab ?? window).location.assign(link);
+      },
+      () => tab?.close(),
+    );
   }
 
   show(
@@ -35,7 +66,9 @@ export class RecordingRow implements View<Recording> {
     setText(element, ".problem", file?.state === "failed" ? sentence(file.error) : missing);
     setText(element, ".notes", file?.state === "ready" ? file.notes.map(sentence).join(" ") : "");
 
-    find<HTMLAnchorElement>(element, ".watch").href = watch_link;
+    const isGood = (it: Share) => !it.partial && it.expires_s > Date.now() / 1000 + WATCH_S / 2;
+    this.own = shares.find((it) => it.id === this.ownId && isGood(it));
+    find<HTMLAnchorElement>(element, ".watch").href = this.own?.link ?? watch_link;
     setText(element, ".share", shares.length > 0 ? `Shared (${shares.length})` : "Share");
     this.shares.show(shares);
 

@@ -1,6 +1,6 @@
 /** Watching and sharing a recording from the owner's page. */
 
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterEach, beforeEach, expect, test } from "vitest";
 import { PHONE } from "./harness";
 import { linkOf, Site } from "./site";
 
@@ -8,10 +8,10 @@ const SOURCE =
   "-re -f lavfi -i testsrc2=s=768x384:r=10 -preset ultrafast -tune zerolatency -g 10 -c:v libx264";
 
 let site: Site;
-beforeAll(async () => {
+beforeEach(async () => {
   site = await Site.start("--keep-size");
 });
-afterAll(() => site.stop());
+afterEach(() => site.stop());
 
 async function plays(link: string) {
   const page = await site.open(link, PHONE);
@@ -40,4 +40,22 @@ test("a shared link plays across a restart of the server, until it is revoked", 
   await owner.getByRole("button", { name: "Revoke" }).click();
   await page.waitForFunction(() => viewer.status === "denied");
   await expect.poll(() => owner.locator(".shares code").count()).toBe(0);
+});
+
+test("the link that Watch opens is listed, and can be revoked", async () => {
+  const owner = await site.makeCall("Block B");
+  owner.on("dialog", (it) => it.accept());
+  await site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
+  const row = owner.locator("#recordings li").first();
+  const opened = owner.context().waitForEvent("page");
+  await row.getByRole("link", { name: "Watch the recording" }).click();
+  const tab = await opened;
+  await tab.waitForURL(/recording=/);
+  const link = String(await row.locator(".shares code").textContent());
+  await expect.poll(() => linkOf(owner, "Watch the recording")).toBe(link);
+  const player = "document.querySelector('panorelay-viewer')?.viewer";
+  await tab.waitForFunction(`${player}?.currentTime > 0.5`);
+  await row.getByRole("button", { name: "Shared (1)" }).click();
+  await row.getByRole("button", { name: "Revoke" }).click();
+  await tab.waitForFunction(`${player}.status === "denied"`);
 });
