@@ -56,7 +56,7 @@ pub async fn start(site: &Site, recording: &Recording) -> io::Result<Export> {
             return Ok(naming_maker(export, site.relay));
         }
         if maker(stored::get(store, &key).await?.as_ref()) != site.relay {
-            site.exports.remove(recording);
+            site.exports.cancel(recording);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! MP4s for download, made one at a time by `panorelay recording export` at a low priority.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -84,7 +84,8 @@ pub struct Exports {
     program: PathBuf,
     folder: Option<PathBuf>,
     cluster: Cluster,
-    jobs: Mutex<BTreeMap<(CallName, u64), Job>>,
+    /// A recording that has grown may have several.
+    jobs: Mutex<Vec<((CallName, u64), Job)>>,
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -111,7 +112,7 @@ impl Exports {
     }
 
     pub fn reports(&self) -> Vec<Report> {
-        let report = |(key, job): (&(CallName, u64), &Job)| Report {
+        let report = |(key, job): &((CallName, u64), Job)| Report {
             key: key.clone(),
             takes: job.takes.iter().map(TakeName::to_string).collect(),
             settled: job.settled,
@@ -148,15 +149,22 @@ impl Exports {
             };
         });
         let (takes, task) = (recording.names().collect(), task.abort_handle());
-        self.jobs.lock().insert(
+        self.cancel(recording);
+        self.jobs.lock().push((
             key(recording),
             Job { takes, settled: recording.settled, state, folder, task, began: Instant::now() },
-        );
+        ));
         Ok(Export::Working)
     }
 
+    /// Drops a recording's exports, but for the finished ones, whose URLs somebody may have.
+    pub fn cancel(&self, recording: &Recording) {
+        let is_ready = |job: &Job| matches!(*job.state.lock(), Export::Ready { .. });
+        self.jobs.lock().retain(|(of, job)| *of != key(recording) || is_ready(job));
+    }
+
     pub fn remove(&self, recording: &Recording) {
-        self.jobs.lock().remove(&key(recording));
+        self.jobs.lock().retain(|(of, _)| *of != key(recording));
     }
 
     /// Removes each export, or only the one with this `secret`, if any of its takes has been
@@ -169,7 +177,7 @@ impl Exports {
             .collect();
         for call in calls {
             let deleted = self.cluster.recordings().deleted(&call)?;
-            self.jobs.lock().retain(|(of, _), job| {
+            self.jobs.lock().retain(|((of, _), job)| {
                 *of != call || !job.takes.iter().any(|take| deleted.contains(take))
             });
         }
@@ -177,7 +185,7 @@ impl Exports {
     }
 
     pub fn remove_old(&self) {
-        self.jobs.lock().retain(|_, job| job.began.elapsed() < KEEP);
+        self.jobs.lock().retain(|(_, job)| job.began.elapsed() < KEEP);
     }
 
     fn command(&self, recording: &Recording, file: &Path) -> tokio::process::Command {

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_media::{Cut, Error, Export, Exported, Preset, WidthCheck};
@@ -16,6 +17,9 @@ use super::read::Reading;
 use super::target::Target;
 use crate::failure::{Outcome, bad_input};
 use crate::signals::Stop;
+
+/// RFC 3339 has no later date, though a camera may number its take so.
+const YEAR_10000_MS: u64 = 253_402_300_800_000;
 
 /// Make a 360-degree MP4 of a recording, with its takes one after another. Needs ffmpeg
 #[derive(clap::Args)]
@@ -149,6 +153,11 @@ fn export(
     let length_s = range_s.end.min(saved_s) - range_s.start;
     let preset = if args.small { Preset::Small } else { Preset::Fast };
     let mut export = Export::create_part(out, &takes, range_s, preset).map_err(bad_input)?;
+    let began_ms = accounts.first().map(|it| it.manifest.began_ms.unwrap_or(it.manifest.take.id.0));
+    if let Some(ms) = began_ms.filter(|&ms| ms < YEAR_10000_MS) {
+        let began = UNIX_EPOCH + Duration::from_millis(ms);
+        export.set_date(humantime::format_rfc3339_seconds(began).to_string());
+    }
     for record in read_fetched(BufReader::new(&fetched)) {
         anyhow::ensure!(!stop.is_asked(), "interrupted");
         if let Record::Frame(frame) = record? {

@@ -148,6 +148,11 @@ impl Export {
         })
     }
 
+    /// Gives the file a creation date, as in RFC 3339.
+    pub fn set_date(&mut self, date: String) {
+        self.movie.date = Some(date);
+    }
+
     /// How long the file is so far.
     pub fn length_s(&self) -> f64 {
         self.movie.length_s()

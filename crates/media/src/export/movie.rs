@@ -50,6 +50,8 @@ pub struct Movie {
     fps: f64,
     scratch: TempDir,
     path: PathBuf,
+    /// When it was filmed, as in RFC 3339.
+    pub date: Option<String>,
 }
 
 impl Movie {
@@ -71,7 +73,16 @@ impl Movie {
         let (pictures, queue) = mpsc::sync_channel::<Arc<Picture>>(0);
         let write = move || queue.iter().try_for_each(|picture| socket.write_all(picture.bytes()));
         let writer = thread::Builder::new().name("export".into()).spawn(write)?;
-        Ok(Self { ffmpeg, pictures, writer, frames: 0, fps, scratch, path: path.into() })
+        Ok(Self {
+            ffmpeg,
+            pictures,
+            writer,
+            frames: 0,
+            fps,
+            scratch,
+            path: path.into(),
+            date: None,
+        })
     }
 
     /// Where its raw samples are to be put.
@@ -107,6 +118,9 @@ impl Movie {
         // With room for its index at the front, a file plays while it is being downloaded.
         let entries = HEADER_ENTRIES + self.frames as f64 + length_s / sound::PACKET_S;
         command.args(["-moov_size", &format!("{:.0}", entries * INDEX_ENTRY_BYTES)]);
+        if let Some(date) = self.date {
+            command.args(["-metadata", &format!("creation_time={date}")]);
+        }
         let whole = scratch.join("whole.mp4");
         Ffmpeg::spawn(command.args(["-c:v", "copy", "-c:a", "aac"]).arg(&whole))?.wait()?;
         spherical::mark(&mut File::options().read(true).write(true).open(&whole)?)?;

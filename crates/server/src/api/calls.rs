@@ -96,6 +96,9 @@ impl CallChange {
             Some(title) if title.trim().chars().count() > MAX_TITLE_CHARS => {
                 return Err(invalid(format!("a title has at most {MAX_TITLE_CHARS} characters")));
             }
+            Some(title) if title.trim().contains(char::is_control) => {
+                return Err(invalid("a title is one line, without control characters"));
+            }
             _ => {}
         }
         check_range("max_viewers", self.max_viewers.flatten(), 1..=u32::MAX)?;

@@ -59,6 +59,8 @@ fn a_new_call_is_refused_with_the_one_thing_that_is_wrong() {
     for (body, why) in [
         (json!({ "title": "   " }), "a call needs a title that is more than spaces"),
         (json!({ "title": "a".repeat(101) }), "a title has at most 100 characters"),
+        (json!({ "title": "a\0b" }), "a title is one line, without control characters"),
+        (json!({ "title": "a\nb" }), "a title is one line, without control characters"),
         (json!({ "valid_days": 0 }), "valid_days is 1 to 3650"),
     ] {
         let answer = server.request(&server.token, "POST", "/api/calls", &body);

@@ -207,6 +207,41 @@ fn an_mp4_comes_with_a_note_on_the_gap_that_it_leaves_out() {
 }
 
 #[test]
+fn an_mp4_has_its_recordings_date_and_keeps_its_url_when_that_grows() {
+    let folder = TempDir::new().unwrap();
+    let server = start(folder.path());
+    server.make_call();
+    let keys = Keys::load(&folder.path().join("data/keys")).unwrap();
+    let token = keys.issue(None, &[Right::Publish], Duration::from_secs(600));
+    let [relay, _] = server.flags();
+    let film = "publish --call site --record --width 256 --fps 10 --grid 2x1";
+    let path = || format!("/api/recordings/site/{}", server.recordings()[0]["id"]);
+    let seconds = || server.recordings().first().map_or(0.0, |it| it["seconds"].as_f64().unwrap());
+    let files = [(); 2].map(|()| {
+        let before = seconds();
+        let mut camera = Process::start(&format!("{film} {relay} --token {token}"));
+        eventually("it grows", || seconds() > before + 1.0);
+        camera.signal(Signal::INT);
+        assert!(camera.succeeds());
+        eventually("it ends", || server.recordings()[0]["ended"] == true);
+        server.export(&path())
+    });
+    assert!(server.recordings().len() == 1 && files[0] != files[1]);
+    assert_eq!(files.each_ref().map(|it| server.download(it)), ["200", "200"]);
+
+    let name = files[1].split('?').next().unwrap().replace("/download", "data/exports");
+    let mut probe = Command::new("ffprobe");
+    probe.args("-v error -show_entries format_tags=creation_time -of csv=p=0".split(' '));
+    let date = probe.arg(folder.path().join(name)).output().unwrap().stdout;
+    let date = humantime::parse_rfc3339(str::from_utf8(&date).unwrap().trim()).unwrap();
+    let began_s = server.recordings()[0]["began_ms"].as_u64().unwrap() / 1000;
+    assert_eq!(date, std::time::UNIX_EPOCH + Duration::from_secs(began_s));
+
+    eventually("it is deleted", || server.status(&server.token, "DELETE", &path()) == 204);
+    assert_eq!(files.map(|it| server.download(&it)), ["404", "404"]);
+}
+
+#[test]
 fn recordings_are_private_in_a_folder_that_someone_else_made() {
     let folder = TempDir::new().unwrap();
     let data = folder.path().join("data");
