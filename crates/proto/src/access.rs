@@ -225,6 +225,9 @@ pub struct Terms {
     /// When the bearer was in the call while that was recorded. A guide needs none.
     #[serde(skip_serializing_if = "is_default")]
     pub stays: Stays,
+    /// Until when the last of those is known to have lasted, in milliseconds on the call's clock.
+    #[serde(skip_serializing_if = "is_default")]
+    pub stayed_ms: u64,
     /// The run in which it was issued, and [some of its decisions](Decisions::for_ticket).
     #[serde(skip_serializing_if = "is_default")]
     pub decisions: Decisions,

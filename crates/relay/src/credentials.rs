@@ -172,14 +172,32 @@ impl Credentials {
         &self.terms.stays
     }
 
-    /// Notes that its bearer is in the call while this frame of a recorded take is the newest.
-    pub fn witness(&mut self, now: Time, take: &Take, newest: Frame) {
+    /// Notes that its bearer is in the call while this frame of a recorded take is the newest, at a time on the
+    /// call's clock. A stay begins only at a frame that `is_fresh`, since much may have been said after any other.
+    pub fn witness(
+        &mut self,
+        (now, now_ms): (Time, u64),
+        take: &Take,
+        newest: Frame,
+        is_fresh: bool,
+    ) {
+        let Terms { stays, stayed_ms, .. } = &mut self.terms;
+        let has_stayed = self.witnessed_since.is_some()
+            || now_ms.abs_diff(*stayed_ms) as f64 <= MAX_ABSENCE.as_ms();
         // The frames of a camera's outage count, if the bearer was here meanwhile.
-        let present_for = now - *self.witnessed_since.get_or_insert(now);
-        let max_gap = ((MAX_ABSENCE + present_for) / take.frame_interval()) as Frame;
-        if self.terms.stays.note(take.id, newest, max_gap) {
-            self.renew_at = now;
+        let since = self.witnessed_since.unwrap_or(now);
+        let max_gap = ((MAX_ABSENCE + (now - since)) / take.frame_interval()) as Frame;
+        let is_new_take = stays.in_take(take.id).next().is_none();
+        match has_stayed && stays.go_on(take.id, newest, max_gap) {
+            true if is_new_take => self.renew_at = now,
+            true => {}
+            false if is_fresh => {
+                stays.begin(take.id, newest);
+                self.renew_at = now;
+            }
+            false => return,
         }
+        (self.witnessed_since, *stayed_ms) = (Some(since), now_ms);
     }
 
     /// Has the bearer's tickets follow its stay closely enough that a new connection continues it.

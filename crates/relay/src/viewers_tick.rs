@@ -173,12 +173,14 @@ impl ViewerSession {
             let take = homes.or(under_way).map(|homes| homes.take.id);
             if let Some((homes, cache)) = homes.zip(subscribers.cache.as_ref())
                 && let Some(newest) = cache.newest()
+                && let Some(clock) = subscribers.room.decided.clock
                 && homes.record.is_on()
                 && cache.take().id == homes.take.id
                 && self.credentials.role() != Role::Guide
                 && self.entrance.may_go_back(cx.now, &subscribers.room.decided.decisions, cache)
             {
-                self.credentials.witness(cx.now, &homes.take, newest);
+                let is_fresh = subscribers.is_live() && !subscribers.is_stale();
+                self.credentials.witness((cx.now, clock.ms(cx.now)), &homes.take, newest, is_fresh);
                 if self.active_feed(cx.now).is_some() {
                     self.credentials.keep_stay_current();
                 }

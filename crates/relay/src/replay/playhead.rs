@@ -95,7 +95,7 @@ impl Playhead {
         {
             let chain = segments.chain(UnitId { track, frame }, |id| self.cache.get(id).is_some());
             for unit in chain.map_err(|lack| (frame, lack))?.iter().rev() {
-                let unit = allowed.part_of(unit);
+                let unit = allowed.part_of(unit, &segments.stored.manifest.take);
                 let captured = Time(0) + interval * f64::from(unit.header.frame);
                 let header = Header { take: self.cue.number, captured, ..unit.header };
                 self.cache.insert(Arc::new(Unit { header, ..unit }));

@@ -8,6 +8,7 @@ use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_proto::replay::{Outline, SavedTake};
 use panorelay_proto::sound;
 use panorelay_proto::stays::Stays;
+use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::Time;
 
@@ -56,10 +57,10 @@ pub(super) enum Allowed {
 }
 
 impl Allowed {
-    /// What may be sent of a recorded unit.
-    pub fn part_of(&self, unit: &Unit) -> Unit {
+    /// What may be sent of a unit of this recorded take.
+    pub fn part_of(&self, unit: &Unit, take: &Take) -> Unit {
         let Self::Stays(stays) = self else { return unit.clone() };
-        sound::for_viewer(unit, |frame| stays.covers_time_before(unit.header.take, frame))
+        sound::for_viewer(unit, |frame| stays.has_heard(take, frame))
             .unwrap_or_else(|| unit.clone())
     }
 

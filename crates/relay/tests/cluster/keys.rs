@@ -105,6 +105,7 @@ impl Authority for Keys {
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
         let good = match right {
             _ if self.is_open.load(Ordering::Relaxed) => true,
+            Right::Replay if token.contains("watcher") => false,
             Right::Peer => token.starts_with("peer"),
             _ if self.expired_tokens.lock().unwrap().iter().any(|it| it == token) => false,
             _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),

@@ -47,7 +47,7 @@ pub fn take(id: u64) -> Take {
     }
 }
 
-fn unit(take: &Take, track: Track, frame: Frame, captured: Time) -> Arc<Unit> {
+pub fn unit(take: &Take, track: Track, frame: Frame, captured: Time) -> Arc<Unit> {
     let rate = track.tile().map_or(take.base_rate, |(_, level)| take.tile_rate(level));
     let parent = (!frame.is_multiple_of(16)).then(|| frame - (1 << frame.trailing_zeros().min(2)));
     let bytes = vec![frame as u8; rate.bytes_in(FRAME)].into();
@@ -73,6 +73,7 @@ pub struct Watched {
     pub edge: Option<RelayId>,
     pub longest_gap: TimeDelta,
     pub last_picture: Option<(Time, TakeId)>,
+    pub sounds: Vec<Unit>,
     pub soft_pictures: usize,
     pub is_sharp: bool,
     pub uplink: Option<UplinkSummary>,
@@ -105,6 +106,8 @@ pub struct Wires {
     now: Time,
     pub sender: usize,
     pub far: Far,
+    /// Whether cameras get their frames from the test alone.
+    pub test_films: bool,
     /// Whether a dial to a dead relay fails at once, as one by TCP does.
     pub resets: bool,
     /// The node that made each dial that failed so.
@@ -586,6 +589,7 @@ impl World {
             Node::Shard(id, _) => time_at(id, now, self.lost_time),
             _ => now,
         };
+        let test_films = net.test_films;
         let mut wake = |machine: &mut dyn Machine| {
             if machine.deadline() <= now {
                 machine.wake(now, net);
@@ -625,7 +629,7 @@ impl World {
                 }
             }
             Node::Camera(camera, take, frame, outputs) => {
-                if now.0 % FRAME.0 == 0 {
+                if now.0 % FRAME.0 == 0 && !test_films {
                     camera.push(now, take.tracks().map(|track| unit(take, track, *frame, now)));
                     *frame += 1;
                 }
@@ -666,6 +670,9 @@ impl Watched {
             Output::Room(RoomEvent::Changed(view)) => self.rooms.push(view),
             Output::Room(event) => self.signals.push((now, event)),
             Output::Take(take) => self.takes.push((take.id, self.notes.len())),
+            Output::Unit(unit) if unit.header.track == Track::SOUND => {
+                self.sounds.push(Unit::clone(&unit))
+            }
             Output::Unit(_) => {}
             Output::Admitted(relay) | Output::Moved(relay) => {
                 self.edge = Some(relay);
