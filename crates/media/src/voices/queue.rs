@@ -85,6 +85,8 @@ pub struct VoiceQueue {
     lag: TimeDelta,
     in_step_at: Time,
     closed_at: Option<Time>,
+    /// The time in the last frame's header, which the stills that end a take repeat.
+    last_stamp: Option<Time>,
     /// How many of the inbox's erasures it has followed.
     erasures: u32,
 }
@@ -103,6 +105,7 @@ impl VoiceQueue {
             lag: TimeDelta::ZERO,
             in_step_at: Time(0),
             closed_at: None,
+            last_stamp: None,
         }
     }
 
@@ -158,7 +161,8 @@ impl VoiceQueue {
             self.placed.push_back((self.place + (at - captured) + self.lag, header.frame, voice));
             self.last_heard = at;
         }
-        let count = self.write(header.frame, &mut bytes);
+        let is_still = self.last_stamp.replace(header.captured) == Some(header.captured);
+        let count = self.write(header.frame, is_still, &mut bytes);
         let id = UnitId { track: Track::SOUND, frame: header.frame };
         let unit = Unit::seal(header.take, id, None, header.captured, Bytes::from(bytes));
         match sound {
@@ -199,10 +203,10 @@ impl VoiceQueue {
 
     /// Writes as many packets as one frame may carry. The stills that end a take carry a second's each.
     /// Returns how many those are.
-    fn write(&mut self, frame: Frame, unit: &mut Vec<u8>) -> usize {
+    fn write(&mut self, frame: Frame, is_still: bool, unit: &mut Vec<u8>) -> usize {
         let span_s = self.interval.as_secs().max(if self.closed_at.is_some() { 1.0 } else { 0.0 });
         let is_due = |&(place, ..): &(TimeDelta, Frame, Voice)| {
-            self.closed_at.is_some() || place <= self.place + self.interval + MAX_AHEAD
+            is_still || place <= self.place + self.interval + MAX_AHEAD
         };
         let due = self.placed.iter().rposition(is_due).map_or(0, |last| last + 1);
         let count = due.min((span_s * PACKETS_A_SECOND).ceil() as usize);

@@ -228,3 +228,22 @@ fn a_relay_can_tell_what_was_said_before_a_frame_however_late_it_is_carried() {
         assert_eq!(units.map(|it| count_voices(&it)).sum::<usize>(), said_since);
     }
 }
+
+#[test]
+fn an_overtaken_take_keeps_voices_for_their_own_frames_and_its_last_stills_carry_the_rest() {
+    let (inbox, time) = (VoiceInbox::default(), |ms| Time(0) + TimeDelta::ms(ms));
+    let mut queue = VoiceQueue::new(inbox.clone(), TimeDelta::ms(40));
+    let carry = |queue: &mut VoiceQueue, frame, ms| {
+        let id = UnitId { track: Track::BASE, frame };
+        queue.add_to(&mut vec![Unit::seal(TakeId(1), id, None, time(ms), "base".into())])
+    };
+    carry(&mut queue, 0, 0);
+    for at in (0..2000).step_by(20) {
+        inbox.push(time(at), Voice { from: ParticipantId(1), index: 0, packet: "a".into() });
+    }
+    carry(&mut queue, 1, 2000);
+    queue.close(time(2000));
+    assert_eq!([carry(&mut queue, 2, 2001), carry(&mut queue, 3, 2002)], [2, 2]);
+    carry(&mut queue, 4, 2002);
+    assert!(!queue.holds_voices());
+}
