@@ -110,6 +110,7 @@ mod tests {
         // Only a guide has the rulings, which take more room than the stays that it lacks.
         let stays = Default::default();
         let terms = Terms {
+            stayed_ms: 1 << 43,
             role,
             named,
             waiting,
