@@ -5,6 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use panorelay_node::clock;
@@ -18,6 +19,8 @@ use crate::data;
 
 /// How many rows wait while the catalog is down: over an hour's of a full relay.
 const MAX_WAITING_ROWS: usize = 500_000;
+/// How often a relay that has nothing else to report tells its date.
+const DATE_EVERY: Duration = Duration::from_secs(3600);
 const SEEN: &str = "seen.json";
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +37,7 @@ struct Queue {
     seen: Seen,
     /// Whether rows have been dropped since the last report.
     has_dropped: bool,
+    pushed_at: Option<Instant>,
 }
 
 /// What the folder has.
@@ -86,9 +90,18 @@ impl Outbox {
         }
         report.loss = std::mem::take(&mut queue.has_dropped).then_some(Loss::Reports);
         report.setting = Some(ClockSetting::now());
+        queue.pushed_at = Some(Instant::now());
         queue.last.number += 1;
         let id = queue.last;
         queue.push(Waiting { id, report });
+    }
+
+    /// Adds an empty report if there has long been none. Events expire only by the dates that relays report.
+    pub fn tell_date(&self, now: Instant) {
+        let is_due = self.queue.lock().pushed_at.is_none_or(|at| now - at >= DATE_EVERY);
+        if is_due {
+            self.push(Report::of(self.relay, clock::calendar_ms(), []));
+        }
     }
 
     /// Gives the catalog all that waits. With nothing to give, it looks whether the catalog has gone back.

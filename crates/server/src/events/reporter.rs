@@ -47,6 +47,7 @@ impl Reporter {
         let reading = async {
             loop {
                 self.read(false).await;
+                self.outbox.tell_date(std::time::Instant::now());
                 // By then the catalog usually has the report, and the disk is spared it.
                 sleep(PERIOD / 4).await;
                 has_read.notify_one();

@@ -275,6 +275,18 @@ async fn an_earlier_release_loses_the_lease_only_once_it_cannot_read_the_ledger(
 }
 
 #[tokio::test]
+async fn old_events_expire_though_nothing_happens() {
+    let (catalog, outbox) = (Catalog::new(), Outbox::open(1, None));
+    outbox.push(Report::of(1, 1000, []));
+    catalog.log_call(0).await;
+    for (idle_s, are_gone) in [(60, false), (3600, true)] {
+        outbox.tell_date(std::time::Instant::now() + Duration::from_secs(idle_s));
+        outbox.send(&catalog.store).await.unwrap();
+        assert_eq!(catalog.fold(Closed(false)).await.is_empty(), are_gone);
+    }
+}
+
+#[tokio::test]
 async fn old_events_are_kept_until_the_webhook_has_them() {
     let catalog = Catalog::new();
     let (mut span, lease, events) = catalog.log_call(0).await;
