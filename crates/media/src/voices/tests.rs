@@ -241,9 +241,9 @@ fn an_overtaken_take_keeps_voices_for_their_own_frames_and_its_last_stills_carry
     for at in (0..2000).step_by(20) {
         inbox.push(time(at), Voice { from: ParticipantId(1), index: 0, packet: "a".into() });
     }
-    carry(&mut queue, 1, 2000);
+    assert_eq!(carry(&mut queue, 1, 2000), 10, "of the 17 that are due");
     queue.close(time(2000));
-    assert_eq!([carry(&mut queue, 2, 2001), carry(&mut queue, 3, 2002)], [2, 2]);
+    assert_eq!([carry(&mut queue, 2, 2001), carry(&mut queue, 3, 2002)], [9, 2]);
     carry(&mut queue, 4, 2002);
     assert!(!queue.holds_voices());
 }
