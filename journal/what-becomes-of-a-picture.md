@@ -22,3 +22,9 @@ which is how [an ended call lost its last second](bugs/an-ended-call-lost-its-la
 - Every test in `tests/inputs` that plays a pushed stream asserts that the sum holds, that nothing waits, and that `published` agrees with the pictures which it saw.
 
 An input that ffmpeg opens itself has no account, since only ffmpeg sees its packets. Nor has sound one.
+
+**What is still open.** No fix was tried for any of these.
+
+- A crash loses what was read of a device, or of a pipe in another container. Logging the bytes is not enough, since ffmpeg cannot begin in the middle of every container. The packets would have to be copied out of it.
+- An export can click at a move. A tone did so in one of three cases, at the frame where the sound changes from one tiler's take to the other's. A cross-fade there is the next thing to try.
+- A call whose colours change in mid-take keeps the cores that it had at its start.
