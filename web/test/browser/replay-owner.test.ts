@@ -59,3 +59,11 @@ test("the link that Watch opens is listed, and can be revoked", async () => {
   await row.getByRole("button", { name: "Revoke" }).click();
   await tab.waitForFunction(`${player}.status === "denied"`);
 });
+
+test("known_issue_the_address_of_an_unpressed_watch_is_not_listed", async () => {
+  const owner = await site.makeCall("Block C");
+  await site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
+  await plays(await linkOf(owner, "Watch the recording"));
+  const isListed = async () => expect(await owner.locator(".shares code").count()).toBe(1);
+  await expect(isListed(), "it passes now, so remove the known issue").rejects.toThrow();
+});

@@ -204,3 +204,23 @@ fn a_relay_that_has_just_found_a_call_does_not_call_its_confirmed_lock_pending()
         assert!(state["locked"] == true && state["pending"] == false, "{state}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a mistyped name is ended without a word")]
+fn known_issue_ending_a_call_that_never_existed_says_so() {
+    let service = Service::new();
+    let arguments =
+        format!("call stie end --http {} --token={}", service.cluster.http(0), service.token);
+    let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("stie"), "a mistyped name is ended without a word");
+}
+
+#[test]
+#[should_panic(expected = "its life is fixed")]
+fn known_issue_a_calls_life_can_be_extended() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site", "valid_days": 1 }));
+    let (status, _) = service.request(0, "PATCH calls/site", &json!({ "valid_days": 2 }));
+    assert_eq!(status, 200, "its life is fixed");
+}
