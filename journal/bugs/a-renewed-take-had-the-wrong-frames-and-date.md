@@ -8,4 +8,6 @@
 
 **Fix.** The tombstone says which frames have expired, and the camera owes exactly the others. It names those that it no longer has. Expired frames that later ones are predicted from must be stored again, but are neither listed nor played. A visit begins with its first saved frame, and a camera leaves a stall before that out of its age.
 
-**Test.** The three in `crates/recorder/tests/recording/visits/renewals.rs`.
+An independent test of that fix saw "4798 frames, 4797 saved": a frame had expired before its camera heard that it was saved. It now counts as saved, and listings no longer say that the expired frames never were.
+
+**Test.** Those in `crates/recorder/tests/recording/visits/renewals.rs`.

@@ -11,3 +11,5 @@
 **Test.** `nothing_expires_that_relays_may_be_recording_behind_a_cut`.
 
 **Cost.** Such a take is kept past its time until the relays return or are given up.
+
+**A regression.** Each call's listing then waited 3 s for a dead holder, so twelve calls took 36 s (fixes-19). It no longer asks those that the catalog has as down. The test is `an_expiry_does_not_wait_for_a_holder_that_the_catalog_knows_to_be_down`.

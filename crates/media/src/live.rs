@@ -304,13 +304,10 @@ impl LiveEncoder {
             // No other frame of that stream may come to carry it.
             self.submit_still((self.pace.clock)())?;
         }
+        let erased_before = self.encoder.ask_restart();
         match advance {
             Advance::Frame
-                if self.deleted.covers(
-                    &*self.source,
-                    self.encoder.restart_from(),
-                    self.is_overtaken,
-                ) =>
+                if self.deleted.covers(&*self.source, erased_before, self.is_overtaken) =>
             {
                 // Otherwise the log would keep it as a backlog.
                 self.claim().into_iter().for_each(Claim::release);
@@ -340,6 +337,7 @@ impl LiveEncoder {
     }
 
     fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
+        self.encoder.ask_restart();
         self.claims.push_back(None);
         self.captured = captured;
         let content =

@@ -84,7 +84,7 @@ impl Listing {
             if has_heard_all { missing.common(&manifest.archived.frames) } else { missing.clone() };
         Account {
             single: present.common(&manifest.saved).without(twice),
-            never_saved: FrameSet::from(0..manifest.settled)
+            never_saved: FrameSet::from(manifest.first_own_frame()..manifest.settled)
                 .without(&manifest.saved)
                 .without(&present),
             lost: missing.without(&unreachable),

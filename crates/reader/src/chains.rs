@@ -19,9 +19,7 @@ pub(crate) struct Chains {
 impl Chains {
     /// The finding for the next frame of this take.
     pub fn follow(&mut self, whole: RecordedFrame, manifest: &Manifest) -> Finding {
-        // What a take had before its renewal has expired, and serves only the chains of later frames.
-        let first = manifest.saved.first().filter(|_| manifest.renewals > 0).unwrap_or(0);
-        let mut decodable = whole.frame >= first;
+        let mut decodable = whole.frame >= manifest.first_own_frame();
         for Header { track, frame, parent, .. } in whole.units.iter().map(|unit| unit.header) {
             let has = |parent| self.decodable.get(&parent).is_some_and(|it| it.contains(track));
             if parent.is_none_or(has) {

@@ -119,10 +119,12 @@ impl Lookup {
     fn ask_holders(&mut self, links: &mut Links) -> Round {
         let holders = self.listing.kept().flat_map(|copies| copies.listed.keys());
         self.listing.silent = holders.copied().collect();
-        let unplaced = self.listing.silent.iter().filter(|it| !links.members.contains_key(it));
+        // An expiry lists call after call, and would wait for a dead relay each time.
+        let asked = &self.listing.silent - &self.listing.input.unheard;
+        let unplaced = asked.iter().filter(|it| !links.members.contains_key(it));
         self.unplaced = unplaced.copied().collect();
         let question = links.question(RecorderMessage::List(self.page_of(ListSource::Disk)));
-        Round::new(question, self.listing.silent.clone())
+        Round::new(question, asked)
     }
 
     /// None while it is worth waiting for more of them.

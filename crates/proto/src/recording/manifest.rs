@@ -229,6 +229,12 @@ impl Manifest {
         self.continues.into_iter().chain(self.first_of_stream)
     }
 
+    /// The frames before this one were deleted or had expired before its renewal. Any that it has serve only the
+    /// chains of later ones.
+    pub fn first_own_frame(&self) -> Frame {
+        self.saved.first().filter(|_| self.renewals > 0).unwrap_or(0)
+    }
+
     /// The id of its visit, if it has one.
     pub fn visit_id(&self) -> Option<u64> {
         self.visit.map(|tag| tag.id)

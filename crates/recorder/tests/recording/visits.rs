@@ -219,6 +219,18 @@ fn nothing_expires_that_relays_may_be_recording_behind_a_cut() {
 }
 
 #[test]
+fn an_expiry_does_not_wait_for_a_holder_that_the_catalog_knows_to_be_down() {
+    let mut calendar = Calendar::new(Site::new(3));
+    calendar.strand(|calendar| {
+        calendar.site.kill(2);
+        calendar.site.run(20.0);
+        let asked = calendar.site.now;
+        assert_eq!(calendar.visits()[0].state(), State::Stranded);
+        assert!(calendar.site.now - asked < TimeDelta::secs(1.0));
+    });
+}
+
+#[test]
 fn a_camera_that_returns_after_its_take_has_expired_saves_the_rest_as_a_new_visit() {
     let (mut calendar, mut expired) = (Calendar::new(Site::new(3)), None);
     calendar.strand(|calendar| {

@@ -16,6 +16,7 @@ impl Uploader {
         if let Some(Extent::Known { frames }) = tombstone.extent {
             // A holder may have counted later frames as saved, which the catalog never had.
             let expired = tombstone.saved.iter().take(frames).collect();
+            self.on_saved(&expired, None);
             let held = self.receipts.held.iter();
             self.buffer
                 .expire(&expired, &held.fold(FrameSet::default(), |all, it| all.union(&it.frames)));

@@ -79,3 +79,23 @@ fn frames_that_were_held_but_not_confirmed_when_their_take_expired_are_saved_aga
     let saved = site.listing().kept().next().unwrap().manifest.saved.clone();
     assert_eq!(saved, (expired.end()..site.frames).into());
 }
+
+#[test]
+fn a_camera_learns_from_an_expiry_that_its_last_frames_had_been_saved() {
+    let mut calendar = Calendar::new(Site::new(3));
+    calendar.begin(0);
+    let site = &mut calendar.site;
+    site.run(2.0);
+    while site.held_twice() == site.saved() {
+        site.run(0.001);
+    }
+    let camera = site.take_camera_away();
+    site.run(130.0);
+    assert_ne!(site.listing().kept().next().unwrap().manifest.saved, site.saved());
+    calendar.expire(60_000);
+    let site = &mut calendar.site;
+    site.bring_camera_back(camera);
+    assert_eq!(site.record(2.0), (0..site.frames).into());
+    let listing = site.listing();
+    assert!(listing.expected(listing.kept().next().unwrap()).never_saved.is_empty());
+}
