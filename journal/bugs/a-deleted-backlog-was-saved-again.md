@@ -11,3 +11,5 @@
 **Test.** `a_backlog_goes_with_its_deleted_recording`.
 
 **Cost.** Viewers do not see those pictures either. So a delay of under a second is left alone, and the new visit can begin that much before the deletion.
+
+**Still open.** One run of four kept two pictures. One was probably judged before the deletion was heard of and encoded after it, so both now go by one answer. The other was the stream's last, perhaps in a take that overtook this one afterwards.
