@@ -201,8 +201,7 @@ fn saving_pauses_for_under_two_seconds_when_a_home_is_throttled() {
 }
 
 #[test]
-#[should_panic(expected = "at an RTT of 130 ms")]
-fn known_issue_saving_pauses_for_over_two_seconds_when_far_ingests_pass_only_small_packets() {
+fn saving_goes_on_when_far_ingests_pass_only_small_packets() {
     for rtt_ms in [100, 110, 120, 130] {
         let uplink = format!("mbps = 20, rtt_ms = {rtt_ms}, loss = 0.001");
         let faults = [(Target::Ingest(0), Ailment::SmallOnly, 6.0); 5];

@@ -159,6 +159,8 @@ panorelay_proto::params! {
         /// A recorder that has been silent for this long is dialled anew, and its reports no longer
         /// count.
         recorder_timeout: TimeDelta = TimeDelta::ms(2000),
+        /// A recorder that has been silent for this long has missed a heartbeat.
+        recorder_lapse: TimeDelta = TimeDelta::ms(350),
         /// The wait before a recorder that has closed the connection is dialled again.
         recorder_redial_delay: TimeDelta = TimeDelta::ms(250),
         /// A recorder is stuck if it syncs nothing for this long, although the other has frames for

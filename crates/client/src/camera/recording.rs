@@ -27,6 +27,8 @@ pub(super) struct Recording {
     suspect: Option<(RelayId, Time)>,
     /// Spaces the replacements of such homes.
     moves: Backoff,
+    /// When the paths to all homes last lost many packets.
+    lossy_at: Time,
     ingest: Option<ConnId>,
     /// When a home was last late with its feedback or missing, or the ingest changed.
     unanswered_at: Time,
@@ -45,6 +47,7 @@ impl Recording {
             audition: Audition::new(),
             suspect: None,
             moves: Backoff::default(),
+            lossy_at: Time(0),
             ingest: None,
             unanswered_at: Time(0),
             is_cut_off: false,
@@ -92,6 +95,14 @@ impl Recording {
 
     /// A home to whose path alone it is due that saving has stopped.
     pub fn congested_home(&mut self, now: Time, homes: &[Home]) -> Option<RelayId> {
+        // On a lossy uplink any recorder misses a heartbeat now and then.
+        if !homes.iter().any(Home::is_sound) {
+            self.lossy_at = now;
+        } else if now - self.lossy_at > params().congestion_memory
+            && let Some(relay) = self.uploader.faltering_home(now)
+        {
+            return Some(relay);
+        }
         let is_suspect = |home: &Home, other: &Home| {
             home.is_congested_alone(now, other)
                 || (home.is_starved && other.is_sound())

@@ -110,6 +110,24 @@ impl Uploader {
         is_due.then_some(relay)
     }
 
+    /// The one holder whose recorder has missed a heartbeat, if saving has paused. A relay that can send
+    /// little passes no frames on and reports late, which makes the other seem to be behind.
+    pub fn faltering_home(&mut self, now: Time) -> Option<RelayId> {
+        let [one, other] = &self.replicas[..] else { return None };
+        let relay = match [one, other].map(|it| it.is_faltering(now)) {
+            [true, false] => one.relay,
+            [false, true] => other.relay,
+            _ => return None,
+        };
+        let patience = params().holdup_timeout * 0.85 + self.confirmations.interval * 2.0;
+        let has_witness = one.status.is_some() && other.status.is_some();
+        let is_due = self.pause(now) > patience
+            && has_witness
+            && self.holdup.holders?.contains(&relay)
+            && self.holdup.backoff.allows(now, params().min_move_backoff, params().holdup_memory);
+        is_due.then_some(relay)
+    }
+
     /// Whether the oldest unsaved frame has been at neither home for so long, with no rescue first.
     pub fn is_starved(&self, now: Time, span: TimeDelta) -> bool {
         let lacks = |replica: &Replica| self.next_to_save().is_some_and(|it| !replica.has_all(&it));

@@ -353,7 +353,7 @@ impl Machine for Uploader {
         else {
             return;
         };
-        replica.heard = now;
+        replica.on_heard(now);
         let relay = replica.relay;
         let message = match event {
             Event::Closed => {

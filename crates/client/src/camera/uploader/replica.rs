@@ -16,6 +16,8 @@ pub(super) struct Replica {
     pub conn: Option<ConnId>,
     /// When it last spoke, was dialled or closed.
     pub heard: Time,
+    /// When it last spoke after missing a heartbeat.
+    lapsed_at: Option<Time>,
     /// Its latest report on this connection.
     pub status: Option<ReplicaStatus>,
     pub refusing: bool,
@@ -34,12 +36,28 @@ impl Replica {
             address: endpoint.recorder(),
             conn: None,
             heard: now - params().recorder_redial_delay,
+            lapsed_at: None,
             status: None,
             refusing: false,
             lacks_catalog_since: None,
             uncommitted_since: None,
             moved: now,
         }
+    }
+
+    pub fn on_heard(&mut self, now: Time) {
+        self.lapsed_at = self.is_lapsing(now).then_some(now).or(self.lapsed_at);
+        self.heard = now;
+    }
+
+    fn is_lapsing(&self, now: Time) -> bool {
+        self.status.is_some() && now - self.heard > params().recorder_lapse
+    }
+
+    /// Whether it has lately missed a heartbeat.
+    pub fn is_faltering(&self, now: Time) -> bool {
+        self.is_lapsing(now)
+            || self.lapsed_at.is_some_and(|at| now - at < params().congestion_memory)
     }
 
     /// What it has synced.
