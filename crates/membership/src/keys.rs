@@ -56,6 +56,8 @@ pub struct Keys {
     lacks_calls: AtomicBool,
     /// Counts the changes of the file and of the rules.
     generation: AtomicU64,
+    /// How far this node's wall clock is behind the latest of the relays'.
+    clock_lag_s: AtomicU64,
 }
 
 struct KeyFile {
@@ -193,6 +195,7 @@ impl Keys {
                 rooms: RwLock::default(),
                 lacks_calls: false.into(),
                 generation: 0.into(),
+                clock_lag_s: 0.into(),
             }),
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
         }
@@ -273,8 +276,16 @@ impl Keys {
         !self.lacks_calls.load(Ordering::SeqCst)
     }
 
-    /// A token that gives rights in one call, or in every call.
+    /// Notes how far this node's wall clock is behind the latest of the relays'.
+    pub fn set_clock_lag(&self, lag: Duration) {
+        self.clock_lag_s.store(lag.as_secs(), Ordering::Relaxed);
+    }
+
+    /// A token for this node's own use, with rights in one call or in every call. It has this `life` by
+    /// the clock of any relay.
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
+        let life =
+            life.saturating_add(Duration::from_secs(self.clock_lag_s.load(Ordering::Relaxed)));
         self.issue_to(None, &call.cloned().map_or(Scope::Every, Scope::Call), rights, life)
     }
 

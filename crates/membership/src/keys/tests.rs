@@ -137,11 +137,11 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
 }
 
 #[test]
-#[should_panic(expected = "expired")]
-fn known_issue_a_relay_whose_wall_clock_is_over_ten_minutes_behind_cannot_pull_a_call() {
+fn a_relay_that_has_found_its_wall_clock_to_be_behind_is_believed_by_the_others() {
     let keys = Keys::parse(KEY).unwrap();
+    keys.set_clock_lag(Duration::from_secs(15 * 60));
     let token = keys.peer_token();
-    let exp = (keys.calendar_s() + PEER_TOKEN_LIFE.as_secs() - 15 * 60).into();
+    let exp = (unverified(&token).unwrap().exp.as_u64().unwrap() - 15 * 60).into();
     let dated_early = keys.sign(&Claims { exp, ..unverified(&token).unwrap() }, Right::Peer);
     keys.check(&dated_early, &hall(), Right::Peer).unwrap();
 }

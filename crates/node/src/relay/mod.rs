@@ -1,5 +1,6 @@
 //! A running relay: a thread and a UDP socket for each shard, and an HTTP server beside them.
 
+mod clock_lag;
 mod cluster;
 mod control;
 mod decisions;
@@ -187,6 +188,7 @@ impl Relay {
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("other catalogs", other_catalogs::watch(Arc::downgrade(&control)));
+        vital::task("clock lag", clock_lag::watch(Arc::downgrade(&control)));
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
         drop(entered);
         Ok(Self { control, threads, recorder, runtime, _event_log })
