@@ -123,7 +123,7 @@ Letting handshakes raise the speed too gave more of a shared core's room away at
 | Up to 0.8 | 24 fresh, from 15500200000 | Not run | 1, with 121 |
 
 None leaves a viewer unanswered. A camera that is refused no longer counts as unsaved in these trials. In the large failures that were traced, a crowd waits for its camera and is then admitted all at once.
-Tiles take the time that its remaining handshakes need, so some viewers have no standby, or still no picture, when a relay fails 2 s later. Putting those handshakes before tiles was not tried.
+Tiles take the time that its remaining handshakes need, so some viewers have no standby, or still no picture, when a relay fails 2 s later. Halving a busy shard's budget for tiles in each tick with five handshakes did not help: trials 15000000013, 15000000034 and 15000100016 had 14, 11 and 2 freezes, for 16, 10 and 3.
 
 On an idle EPYC VM, at a098b930 without a profile, nobody froze:
 

@@ -11,3 +11,5 @@
 **Test.** `a_camera_never_leaves_its_region_for_an_outage_of_its_own`, `a_camera_returns_to_its_region_when_that_is_back`. The reproduction then moved no camera and no byte in one run. In three more, on an overloaded machine, 7 to 17 cameras were away at the end. The two whose logs were kept show near relays that kept falling silent or draining as slow.
 
 **Cost.** If a far relay answers first after an outage, the return takes one more handshake. A camera that is away dials its region up to twice a second, and its return is a change of ingest.
+
+**What is left.** Three later runs on busy cores moved no camera and no byte, one of them with outages of 0.7 to 4 s. By the code, a camera does not return for five minutes to a relay that it has left for holding saving up, and the wait between returns doubles. That may be why cameras stayed away from overloaded relays.

@@ -17,7 +17,7 @@ like one whose path alone is congested. Nothing changes on the wire.
 
 **Cost.** Those changes of home. In 420 runs on lossy, jittery, policed and swinging uplinks with no ailing home, the freezes, pauses and changes of home were the same. No saved frame was lost.
 
-**What is left.** The second row, which is nearer to what the check did. [The next check](../outside-check.md#what-the-seventeenth-round-broke) again had a pause of 2,182 ms at its own fault. It has not been traced. A throttle passes small packets, so probably too little feedback is lost to show it.
+**What is left.** The second row, which is nearer to what the check did. [The next check](../outside-check.md#what-the-seventeenth-round-broke) again had a pause of 2,182 ms at its own fault. In traces the camera often blamed the sound home first. [Going by missed heartbeats](saving-paused-behind-a-stale-report.md) took the runs with such a pause from 21 of 60 to 9.
 
 **Tests.** `saving_goes_on_when_homes_of_a_camera_on_a_swinging_uplink_lose_what_they_send`, in `crates/lab/tests/recording.rs`, and the one in `crates/cc/src/receiver.rs`.
 `known_issue_saving_pauses_when_homes_of_a_camera_on_a_swinging_uplink_can_send_little` is expected to fail.

@@ -39,4 +39,6 @@ The last step, with urgency for 8 s, had 11 runs of 48 freeze at 15% of loss, fo
 
 None was kept. Together they shorten the longest pauses, but as many runs break the limit of 2 s, within chance.
 
+Queueing no backlog for the ingest while saving waits for the second home alone, so that its trunk goes idle, did not help either: 8 runs of 160 paused for over 2 s and 4 for over 3 s, against 6 and 1.
+
 **Test.** `known_issue_saving_pauses_behind_a_policer_that_the_live_tracks_just_fill`, in `crates/lab/tests/uplink.rs`.
