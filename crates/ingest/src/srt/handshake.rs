@@ -160,8 +160,9 @@ impl Handshakes {
         });
         let unlocked = unlocked
             .ok_or("the passphrase is wrong: it is the last three groups of the stream key")?;
-        if !self.is_new_here(&material.salt) || self.is_known_elsewhere(&unlocked.0, &material.salt)
-        {
+        // Only these bytes go into the key that unwraps the others, so a copy could change the rest.
+        let salt = &material.salt[material.salt.len().saturating_sub(8)..];
+        if !self.is_new_here(salt) || self.is_known_elsewhere(&unlocked.0, salt) {
             return Err("its handshake is a copy of an earlier one");
         }
         Ok(unlocked)

@@ -289,11 +289,29 @@ fn an_overheard_handshake_admits_nobody_and_plain_data_cannot_join_an_encrypted_
     assert_eq!(listener.stream(), b"real");
 }
 
+#[test]
+fn an_overheard_handshake_with_an_altered_salt_admits_nobody() {
+    let (listener, keys) = (Listener::start(), StreamEncryptionKeys::new_random(KeySize::AES128));
+    let _camera = connect_encrypted(&listener, &keys).expect("the camera is admitted");
+    for at in [0, 7, 8, 15] {
+        assert!(connect_salted(&listener, &keys, |salt| salt[at] ^= 1).is_none(), "byte {at}");
+    }
+}
+
 /// A caller that has shown these keys, and the listener's socket ID, unless it is refused.
 fn connect_encrypted(listener: &Listener, keys: &StreamEncryptionKeys) -> Option<(Caller, u32)> {
+    connect_salted(listener, keys, |_| ())
+}
+
+fn connect_salted(
+    listener: &Listener,
+    keys: &StreamEncryptionKeys,
+    alter: impl FnOnce(&mut [u8]),
+) -> Option<(Caller, u32)> {
     let (id, passphrase) = crate::StreamKey::split(&listener.key);
     let (key_size, passphrase) = (KeySize::AES128, passphrase.to_owned().try_into().unwrap());
-    let material = keys.wrap_with(&KeySettings { key_size, passphrase }).unwrap();
+    let mut material = keys.wrap_with(&KeySettings { key_size, passphrase }).unwrap();
+    alter(&mut material.salt);
     let caller = Caller { key: id.into(), ..listener.caller() };
     let mut conclusion = caller.conclusion(7, caller.induction(7));
     // The flag for key material, and then that: two keys for AES-CTR, and their salt.
