@@ -1,7 +1,8 @@
 //! Tells a folder's own tombstones from those that have been copied in.
 //!
-//! A tombstone names the cluster that wrote it. Any other is *doubted*, unless the folder had it before it first
-//! kept track. A doubted one waits in a subfolder until the catalog has said whether it holds.
+//! A tombstone names the cluster that wrote it. Any other is *doubted*, unless it names none and the folder had
+//! it before it first kept track.
+//! A doubted one waits in a subfolder until the catalog has said whether it holds.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::identity::replace_durably;
 use super::record::{Encoded, HEAD_BYTES, Head, Mark, Record};
 
-/// The file with the names of the logs whose tombstones hold, whoever wrote them.
+/// The file with the names of the logs whose tombstones hold although they name no cluster.
 const ACCEPTED: &str = "accepted-tombstones";
 const DOUBTED: &str = "doubted-tombstones";
 
@@ -78,7 +79,11 @@ impl Sifting {
     /// Whether the tombstone in this file holds. If not, the file has been moved among the doubted.
     pub fn holds(&mut self, path: &Path) -> io::Result<bool> {
         let author = read_tombstone(path)?.and_then(|it| it.cluster);
-        if author.is_some_and(|id| self.ids.contains(&id)) || self.accepts(path) {
+        let is_ours = match author {
+            Some(id) => self.ids.contains(&id),
+            None => self.accepts(path),
+        };
+        if is_ours {
             return Ok(true);
         }
         let doubted = self.folder.join(DOUBTED);
@@ -106,7 +111,7 @@ pub fn accept_none(folder: &Path) -> io::Result<()> {
     replace_durably(&folder.join(ACCEPTED), &[])
 }
 
-/// Has the next load of a folder accept all its tombstones.
+/// Has the next load of a folder accept all its tombstones that name no cluster.
 pub fn accept_all(folder: &Path) -> io::Result<()> {
     unless_absent(fs::remove_file(folder.join(ACCEPTED))).map(drop)
 }

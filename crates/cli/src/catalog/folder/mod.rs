@@ -61,7 +61,7 @@ pub fn admit(
     let evidence = folder.evidence(stamp.as_ref(), &location.address());
     let has_moved = evidence.is_renumbered || evidence.has_records && !evidence.has_same_address;
     if stamp.is_none() && evidence.disk.is_some() && !evidence.is_renumbered {
-        // Its own tombstones may name an id that it has lost with its stamp.
+        // An earlier release may have added tombstones, which name no cluster.
         tombstones::accept_all(folder.path()).ok();
     }
     let answer = read_cluster(store.clone())?;

@@ -56,3 +56,11 @@ fn the_tombstones_of_an_earlier_release_hold_for_good_even_if_they_were_unreadab
         (0..2).for_each(|_| assert_eq!(load(&folder, Some(1)).1, [true]));
     }
 }
+
+#[test]
+fn a_first_pass_doubts_a_tombstone_that_names_another_cluster() {
+    let (folder, other) = (TempDir::new().unwrap(), with_tombstone(Some(2)));
+    fs::copy(path_of(other.path(), &key(), 0), path_of(folder.path(), &key(), 0)).unwrap();
+    assert!(load(&folder, Some(1)).1.is_empty());
+    assert_eq!(doubted(folder.path()).unwrap().len(), 1);
+}
