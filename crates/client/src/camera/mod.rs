@@ -164,9 +164,12 @@ impl Camera {
     pub fn begin(&mut self, now: Time, config: Config, net: &mut dyn Net) {
         self.leave_call(now, false, net);
         self.hang_up(net);
-        let Self { earlier, outputs, stream, .. } = std::mem::replace(self, Self::new(now, config));
+        let Self { earlier, outputs, stream, voices, .. } =
+            std::mem::replace(self, Self::new(now, config));
         self.recording.iter_mut().for_each(|it| it.uploader.continue_stream(stream));
         (self.earlier, self.outputs, self.began) = (earlier, outputs, None);
+        // Homes send a new take the latest voices again.
+        self.voices = voices;
     }
 
     /// Takes all the units of one frame. They leave at the next wake. A tile track that has no unit
