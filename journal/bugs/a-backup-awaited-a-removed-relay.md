@@ -6,6 +6,6 @@
 
 **Cause.** Only the store knew of the removal.
 
-**Fix.** Each relay remembers removals on its disk, and repeats one when a rebuild waits for nobody else. It does not if any reporter has seen that relay return, since it may then have new frames.
+**Fix.** It is open: one was tried, and undone. Each relay repeated a removal that it remembered, once a rebuild waited for nobody else and no reporter had seen that relay return. A test of that fix (fixes-31) brought two relays back while all who remembered their removal were down, and had them record. After a restore the others gave them up again, listed nothing and called that safe. A read that fails and names its remedy is the lesser fault.
 
-**Test.** `a_backup_from_before_a_relay_was_given_up_does_not_wait_for_it` and `a_backup_waits_for_a_relay_that_was_given_up_if_any_other_has_seen_it_return`.
+**Test.** `known_issue_a_backup_from_before_a_relay_was_given_up_waits_for_it` and `a_backup_waits_for_a_relay_that_was_given_up_if_any_other_has_seen_it_return`.

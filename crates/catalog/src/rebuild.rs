@@ -65,22 +65,6 @@ impl Epoch {
         &known - &roster.those(|it| it.report.epoch == self.number && it.report.is_done)
     }
 
-    /// A relay that was `removed` after the store's backup was made. It is given up again only once all
-    /// others have reported, and none of them has seen it return.
-    pub fn forgotten_removal(
-        &self,
-        roster: &Roster,
-        removed: &BTreeSet<RelayId>,
-    ) -> Option<RelayId> {
-        let awaited = (!self.is_ready).then(|| self.awaited(roster))?;
-        let is_missed = |relay| self.reporters(roster).any(|it| it.report.awaits.contains(relay));
-        awaited
-            .iter()
-            .find(|&relay| !is_missed(relay))
-            .copied()
-            .filter(|_| awaited.is_subset(removed))
-    }
-
     /// A relay's record once it has been given up.
     pub fn given_up(&self, mut record: RelayRecord) -> RelayRecord {
         record.state = DiskState::Removed;

@@ -144,9 +144,6 @@ impl Registration {
         } else if !epoch.is_ready && self.may_end_rebuild(now, epoch, view) {
             unchanged.push((keys::ROSTER.into(), view.roster.version()));
             vec![epoch.finished(&view.roster, wall_clock_ms).put()]
-        } else if let Some(relay) = epoch.forgotten_removal(&view.roster, &view.memory.removed) {
-            unchanged.push((keys::ROSTER.into(), view.roster.version()));
-            view.roster.write([(relay, epoch.given_up(view.roster.get(relay)?.clone()))])
         } else {
             return None;
         };
