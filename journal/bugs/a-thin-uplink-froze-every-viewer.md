@@ -36,3 +36,5 @@ on 2.1 times the base, 140 ms away and with three ingests killed, 61 runs of 150
 `a_camera_does_not_flood_a_thin_uplink_before_it_has_measured_it`. In `crates/cc`: `an_old_unit_of_the_base_is_dropped_only_if_later_ones_do_without_it`, `what_is_lost_of_the_base_goes_again_oldest_first` and
 `a_keyframe_replaces_all_of_an_old_chain_or_none_of_it`. In `playout/tests.rs`: `the_delay_covers_the_largest_frame_on_the_cameras_uplink_too`.
 What is left: `known_issue_a_far_fixed_camera_on_twice_its_base_freezes_viewers_if_the_ingest_dies_under_a_keyframe`.
+
+**Later.** It is rarer (`a_far_fixed_camera_on_twice_its_base_seldom_freezes_viewers_when_the_ingest_dies`). [Thin links at one relay's failure](../thin-links-at-a-failure.md) has the causes, the changes and their figures.

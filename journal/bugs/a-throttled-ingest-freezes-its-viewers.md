@@ -32,3 +32,5 @@ shallow buffers or two relays, and 650 with a relay failing. But a recorded came
 and what the ingest lost must cross again. Of 200 such runs, 54 froze in 0.1.0, for up to 17 s, and 19 do now. Allowing for a packet or two in that queue gave 18 and 19 runs of 200 for 22, which is within chance, so it was undone.
 
 **Tests.** `nobody_freezes_when_few_large_packets_reach_the_ingest`, in `crates/lab/tests/uplink.rs`. What is left: `known_issue_viewers_of_a_camera_on_a_thin_uplink_freeze_when_few_large_packets_reach_the_ingest`.
+
+**Later.** It is rarer on thin uplinks (`viewers_of_a_camera_on_a_thin_uplink_mostly_come_through_a_starved_ingest`). [Thin links at one relay's failure](../thin-links-at-a-failure.md) has the causes, the changes and their figures.

@@ -64,3 +64,5 @@ The tests are `a_far_viewer_keeps_to_its_standby_until_that_can_have_answered`, 
 **Tests.** `viewers_who_join_a_thin_link_together_seldom_freeze` and `far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss` in `crates/lab/tests/freezes.rs`. One for each rule:
 `the_delay_covers_repairs_on_a_link_that_is_both_scarce_and_lossy`, `a_newcomer_takes_its_link_for_crowded_after_many_losses_and_not_after_one_outage`,
 `a_viewer_with_a_very_long_delay_waits_longer_for_a_repair_but_not_for_a_base_that_has_ended` and `a_new_feed_that_loses_many_packets_holds_its_tiles_for_a_second`.
+
+**Later.** Two more causes were mended, and far viewers on twice the base still freeze. [Thin links at one relay's failure](../thin-links-at-a-failure.md) has the causes, the changes and their figures.

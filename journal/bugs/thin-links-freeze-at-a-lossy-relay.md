@@ -33,3 +33,5 @@ While nobody talks, there are no such small packets to go by (`known_issue_an_ed
 
 **Tests.** In `crates/lab/tests/freezes/crowds.rs`: `viewers_on_wide_links_keep_a_short_delay_when_their_relay_loses_half_of_what_it_sends` and `viewers_on_thin_links_leave_a_relay_that_loses_half_of_what_it_sends`.
 `known_issue_far_viewers_on_thin_links_freeze_at_a_relay_that_loses_half_of_what_it_sends` is expected to fail. `far_viewers_leave_a_relay_that_loses_half_of_what_it_sends_before_they_freeze` is in `voices.rs` beside it.
+
+**Later.** Far viewers on 2.5 to 3 times the base now mostly leave in time (`far_viewers_on_thin_links_mostly_leave_a_lossy_relay_before_their_picture_stands`). [Thin links at one relay's failure](../thin-links-at-a-failure.md) has the causes, the changes and their figures.

@@ -20,3 +20,5 @@ With eight viewers and four voices on 3.5 bases each, gaps over 300 ms fell from
 
 **Tests.** `word_of_a_crowd_holds_on_a_link_that_was_never_measured_and_while_the_camera_is_away` in `crates/client/src/viewer/link.rs`, and
 `viewers_on_one_link_lose_few_packets_when_the_camera_returns` in `crates/lab/tests/freezes/crowds.rs`.
+
+**Later.** Only crowds on little over twice their bases still freeze (`viewers_on_four_times_their_bases_seldom_have_a_long_gap_when_the_camera_returns`). [Thin links at one relay's failure](../thin-links-at-a-failure.md) has the causes, the changes and their figures.

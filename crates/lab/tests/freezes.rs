@@ -296,7 +296,7 @@ fn far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss() {
     assert!(freezes.iter().sum::<u64>() < 13, "viewers froze often: {freezes:?}");
 }
 
-/// One seed in four has a freeze.
+/// One seed in ten has a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe() {
@@ -306,7 +306,7 @@ fn known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyfr
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_far_viewers_on_twice_the_base_freeze_in_pauses_and_very_heavy_loss() {
-    assert!(freezes_on(1..=4, &farthest_and_thinnest("0.15")) == 0, "viewers froze");
+    assert_no_freeze_on_any(1..40, &farthest_and_thinnest("0.15"));
 }
 
 /// The standby misses a check just before it is asked, and the edge wakes before the standby has answered.
@@ -367,16 +367,13 @@ fn a_recorded_camera_far_away_on_twice_its_base_freezes_nobody() {
     assert!(freezes_on(1..=14, &scenario) == 0, "viewers froze");
 }
 
-/// A frame that takes a third of a second on this uplink has to cross it twice. Most seeds have a freeze.
-#[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_a_far_fixed_camera_on_twice_its_base_freezes_viewers_if_the_ingest_dies_under_a_keyframe()
- {
+/// A frame that takes a third of a second on this uplink has to cross it twice, at ten kills of the ingest.
+fn thin_and_still() -> String {
     let kill = |turn: u8| {
         let at_s = 5.0 + 5.3 * f64::from(turn);
         format!("{{ at_s = {at_s}, fault = {{ kind = 'kill', relay = 'ingest:0', for_s = 1 }} }}")
     };
-    let scenario = format!(
+    format!(
         "name = 'thin-and-still'
         duration_s = 56
         cluster = {{ relays = 3, threads = 1 }}
@@ -392,8 +389,22 @@ fn known_issue_a_far_fixed_camera_on_twice_its_base_freezes_viewers_if_the_inges
         motion = 'still'
         uplink = {{ mbps = 0.28, rtt_ms = 140, loss = 0.005 }}",
         (0..10).map(kill).collect::<Vec<_>>().join(", ")
-    );
-    assert!(freezes_on(1..=8, &scenario) == 0, "viewers froze");
+    )
+}
+
+/// Each seed has about three freezes if the backlog goes beside the handshakes, and the delay covers one crossing.
+#[test]
+fn a_far_fixed_camera_on_twice_its_base_seldom_freezes_viewers_when_the_ingest_dies() {
+    let freezes = freezes_on(1..=24, &thin_and_still());
+    assert!(freezes < 40, "{freezes} freezes");
+}
+
+/// One seed in four has a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_far_fixed_camera_on_twice_its_base_freezes_viewers_if_the_ingest_dies_under_a_keyframe()
+ {
+    assert_no_freeze_on_any(1..100, &thin_and_still());
 }
 
 /// Their feeds must not take one another for downloads, and fill the buffer.

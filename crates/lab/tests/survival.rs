@@ -133,13 +133,25 @@ fn the_picture_is_back_within_a_second_of_the_death_of_both_homes() {
     assert_back_within(1000, &run(&format!("{HOMES_DIE}{}", call(20)), &[]));
 }
 
-#[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_far_viewers_of_a_far_fixed_camera_wait_over_a_second_when_both_homes_die() {
-    let calls = "[[calls]]\nviewers = 20\njoin_over_s = 1
+const FAR_AND_THIN: &str = "[[calls]]\nviewers = 20\njoin_over_s = 1
         camera = { grid = [2, 1], top_mbps = 6, fps = 15, motion = 'still', uplink = { mbps = 0.6, rtt_ms = 150 } }
         audience = [{ link = { mbps = 0.3, rtt_ms = 150 } }]";
-    assert_back_within(1000, &run(&format!("{HOMES_DIE}\n{calls}"), &[]));
+
+#[test]
+fn far_viewers_of_a_far_fixed_camera_wait_under_a_second_when_both_homes_die() {
+    assert_back_within(1000, &run(&format!("{HOMES_DIE}\n{FAR_AND_THIN}"), &[]));
+}
+
+/// The viewers were at the homes, and the last relay has none of the chain.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_far_viewers_of_a_far_fixed_camera_wait_over_a_second_when_both_homes_of_three_relays_die()
+ {
+    let cluster = HOMES_DIE.replace("relays = 6", "relays = 3");
+    let calls = FAR_AND_THIN.replace("viewers = 20", "viewers = 3");
+    (0..100).for_each(|seed| {
+        assert_back_within(1000, &run(&format!("seed = {seed}\n{cluster}\n{calls}"), &[]))
+    });
 }
 
 fn with_slow_relays(slow: &[usize]) -> Outcome {

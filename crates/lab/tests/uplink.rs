@@ -139,10 +139,15 @@ fn nobody_freezes_when_few_large_packets_reach_the_ingest() {
     }
 }
 
-/// The longest freeze in several runs of a fixed camera with this `top_mbps` and uplink, these `events`, and an ingest that may ail.
-fn longest_freeze_ms(top_mbps: u32, uplink: &str, events: &str, ailment: Option<Ailment>) -> u64 {
-    let freeze = |seed| {
-        let text = format!(
+/// The longest freeze in a run of a fixed camera with this `top_mbps` and uplink, these `events`, and an ingest that may ail.
+fn longest_freeze_ms(
+    seed: u64,
+    top_mbps: u32,
+    uplink: &str,
+    events: &str,
+    ailment: Option<Ailment>,
+) -> u64 {
+    let text = format!(
             "name = 'thin-and-still'
             seed = {seed}
             duration_s = 20
@@ -155,15 +160,12 @@ fn longest_freeze_ms(top_mbps: u32, uplink: &str, events: &str, ailment: Option<
             audience = [{{ gaze_hz = 20, head = {{ model = 'still' }}, link = {{ mbps = 3, rtt_ms = 40 }} }}]
             camera = {{ top_mbps = {top_mbps}, grid = [4, 2], fps = 15, motion = 'still', uplink = {{ {uplink} }} }}"
         );
-        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
-        let (relay, span) = (Target::Ingest(0), TimeDelta::secs(4.0));
-        let fault = |ailment| (moment(6.0), InjectedFault::Ail { relay, ailment, span });
-        let injected_faults = ailment.into_iter().map(fault).collect();
-        let history =
-            sim::run(&population, &Options { injected_faults, ..Options::default() }, |_| {});
-        judge(&population, history.run, &history.viewers, None).unwrap().longest_freeze_ms
-    };
-    (1..=20).map(freeze).max().unwrap()
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let (relay, span) = (Target::Ingest(0), TimeDelta::secs(4.0));
+    let fault = |ailment| (moment(6.0), InjectedFault::Ail { relay, ailment, span });
+    let injected_faults = ailment.into_iter().map(fault).collect();
+    let history = sim::run(&population, &Options { injected_faults, ..Options::default() }, |_| {});
+    judge(&population, history.run, &history.viewers, None).unwrap().longest_freeze_ms
 }
 
 /// Handshakes and messages that stop waiting for the base go at once, time out in the queue, and go again.
@@ -172,17 +174,27 @@ fn longest_freeze_ms(top_mbps: u32, uplink: &str, events: &str, ailment: Option<
 fn what_has_waited_for_the_base_does_not_keep_the_deep_buffer_of_a_very_thin_uplink_full() {
     let uplink = "mbps = 0.28, rtt_ms = 140, buffer_ms = 400, loss = 0.005";
     let kill = "{ at_s = 6, fault = { kind = 'kill', relay = 'ingest:0', for_s = 1 } }";
-    let freeze = longest_freeze_ms(8, uplink, kill, None);
+    let freeze = (1..=20).map(|seed| longest_freeze_ms(seed, 8, uplink, kill, None)).max().unwrap();
     assert!(freeze < 2500, "viewers froze for {freeze} ms");
 }
 
-/// Its own packets make a queue on such an uplink, so the camera is slow to see that the losses are not the uplink's.
+fn freezes_at_a_starved_ingest(seed: u64) -> bool {
+    longest_freeze_ms(seed, 4, "mbps = 0.2, rtt_ms = 50", "", Some(Ailment::Starved)) > 500
+}
+
+/// Four seeds in five have a freeze if the camera takes the queue of its own packets for the cause of the losses.
+#[test]
+fn viewers_of_a_camera_on_a_thin_uplink_mostly_come_through_a_starved_ingest() {
+    let count = (1..=60).filter(|&seed| freezes_at_a_starved_ingest(seed)).count();
+    assert!(count < 24, "viewers froze in {count} runs");
+}
+
+/// The losses take several packets to show, and a new home's handshakes then fill the uplink.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_viewers_of_a_camera_on_a_thin_uplink_freeze_when_few_large_packets_reach_the_ingest()
 {
-    let freeze = longest_freeze_ms(4, "mbps = 0.2, rtt_ms = 50", "", Some(Ailment::Starved));
-    assert!(freeze <= 500, "viewers froze for {freeze} ms");
+    assert!(!(1..=300).any(freezes_at_a_starved_ingest), "viewers froze");
 }
 
 /// Runs of a call in which no relay fails, one for each of `seeds`. `camera` has the rest of the camera's table.
@@ -271,10 +283,12 @@ fn assert_a_shaper_is_not_flooded(bucket_ms: u32) {
         motion = 'still'
         uplink = {{ mbps = 0.4, rtt_ms = 2, buffer_ms = 300, bucket_ms = {bucket_ms} }}"
     );
-    for (camera, report) in faultless(1..6, (40, 3, "'fit'", 5), &camera) {
+    let runs: Vec<_> = faultless(1..6, (40, 3, "'fit'", 5), &camera).collect();
+    for freeze in runs.iter().map(|(_, report)| report.longest_freeze_ms) {
+        assert!(freeze <= 500, "viewers froze for {freeze} ms");
+    }
+    for (camera, _) in runs {
         let offered = camera.sent.rate(Time(20_000_000), TimeDelta::secs(15.0));
-        let freeze = report.longest_freeze_ms;
-        assert!(freeze <= 500, "viewers froze for {freeze} ms, and {offered:?} was offered");
         assert!(offered.as_mbps() < 0.44, "{offered:?} was offered");
     }
 }

@@ -21,6 +21,9 @@ use super::lapses::Lapses;
 use super::params::params;
 use super::probe::Prober;
 
+/// So many losses that no queue explains are no longer taken for chance.
+const STARVED_LOSSES: u32 = 3;
+
 /// How fit a home is to be the ingest, the least fit first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
@@ -173,10 +176,14 @@ impl Home {
         self.filter.trunk.waiting(Priority::Essential) > take.base_rate.bytes_in(params().thin_lag)
     }
 
-    /// Whether it answers, and can pass the base on.
+    /// Whether all is well with it so far, and the first answer to its trunk is not yet due.
+    pub fn is_starting(&self, now: Time) -> bool {
+        self.filter.trunk.rtt().is_none() && self.health(now) == Health::Good
+    }
+
+    /// Whether it answers or is about to, and can pass the base on.
     pub fn is_serving(&self, now: Time) -> bool {
-        let is_back = self.started > self.adopted && self.filter.trunk.rtt().is_none();
-        (self.is_answering(now) || is_back)
+        (self.is_answering(now) || self.filter.trunk.rtt().is_none())
             && self.health(now) >= Health::Leaving
             && !self.is_starved
     }
@@ -191,11 +198,18 @@ impl Home {
         let loss = self.filter.trunk.recent_loss();
         // An uplink that overflows has a queue, and may spare the other home's few packets by luck.
         let is_clear = |it: &Self| self.is_starved || now - it.queued_at > params().overflow_memory;
-        self.is_starved = loss > params().starved_loss
-            && is_clear(self)
-            && other.is_some_and(|it| {
-                it.is_answering(now) && is_clear(it) && it.filter.trunk.recent_loss() < loss * 0.5
-            });
+        self.is_starved = other.filter(|it| it.is_answering(now)).is_some_and(|other| {
+            let (others, starved) = (&other.filter.trunk, params().starved_loss);
+            let loses_more = loss > starved && others.recent_loss() < loss * 0.5;
+            let is_witness = others.unqueued_losses() == 0 && others.recent_loss() < starved * 0.5;
+            (loses_more && is_clear(self) && is_clear(other)) || (self.keeps_losing() && is_witness)
+        });
+    }
+
+    /// Whether one large packet after another is lost, though none found the buffer full. On a thin
+    /// uplink only this shows it, since a single packet makes a queue there.
+    fn keeps_losing(&self) -> bool {
+        self.filter.trunk.unqueued_losses() >= STARVED_LOSSES
     }
 
     /// Whether its packets have lately met a long queue or heavy loss, and the `other` home's have not.
@@ -236,7 +250,8 @@ impl Home {
         let lacks = |home: &Self| home.filter.trunk.oldest_undelivered(|it| it == Track::BASE);
         // A policer on the uplink spares the second home for a while too, and a change would gain nothing.
         let is_plain = self.is_starved
-            && self.filter.trunk.recent_loss() > params().starved_loss * 1.5
+            && (self.filter.trunk.recent_loss() > params().starved_loss * 1.5
+                || self.keeps_losing())
             && other.is_sound();
         let Some(own) = is_plain.then(|| lacks(self)).flatten() else { return false };
         let others = lacks(other).unwrap_or(cache.newest().unwrap_or_default() + 1);

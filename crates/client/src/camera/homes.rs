@@ -3,7 +3,7 @@
 use panorelay_cc::filter::Selection;
 use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Event, Net};
-use panorelay_proto::unit::Frame;
+use panorelay_proto::unit::{Frame, Track};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Datagram, Message, SwitchCause};
 
@@ -62,6 +62,12 @@ impl Camera {
                 self.failed = vacancy.map(|_| old.failure(now));
                 let old = std::mem::replace(old, home);
                 self.replace(now, old, conn, net);
+                // Of two new homes, the first has been sent part of the base's chain already.
+                if let (0, [new, other]) = (index, &mut self.homes[..])
+                    && other.is_starting(now)
+                {
+                    std::mem::swap(new, other);
+                }
             }
             None => self.homes.push(home),
         }
@@ -107,6 +113,7 @@ impl Camera {
                 self.outputs.push(Output::Homes { ingest, second: relays.next() });
             }
             self.direct_tracks(now, undelivered);
+            self.send_missed_first(now);
             if let Some(Recording { uploader, .. }) = &mut self.recording {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.endpoint), net);
             }
@@ -129,6 +136,18 @@ impl Camera {
         for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
             let selection = if is_live { selection } else { Selection::default() };
             home.filter.take_over(now, selection, first_missed, &self.cache);
+        }
+    }
+
+    /// Has a new home beside a silent one begin with the frames that the silent one has missed. Viewers
+    /// hold the older part of the base's chain, which a thin uplink takes long to carry.
+    fn send_missed_first(&mut self, now: Time) {
+        let silent = self.homes.iter().find(|home| home.is_silent(now));
+        let missed =
+            silent.and_then(|it| it.filter.trunk.oldest_undelivered(|it| it == Track::BASE));
+        let new = self.homes.iter_mut().find(|home| home.is_starting(now));
+        if let Some((new, missed)) = new.zip(missed) {
+            new.filter.trunk.postpone_base(missed);
         }
     }
 

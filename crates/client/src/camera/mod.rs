@@ -451,7 +451,7 @@ impl Machine for Camera {
         if let Some(Predecessor { home, .. }) = &mut self.predecessor {
             home.filter.trunk.wake(now, home.conn, net);
         }
-        sharing::send(now, &mut self.homes, self.precedence.is_draining(), self.cache.take(), net);
+        sharing::send(now, &mut self.homes, &mut self.precedence, self.cache.take(), net);
         sharing::probe(now, &mut self.homes, self.cache.take(), net);
         if let Stage::Ending { by, ends_call } = self.stage {
             let is_saved = self.recording.as_ref().is_none_or(|it| it.uploader.is_done());

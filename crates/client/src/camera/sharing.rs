@@ -53,7 +53,7 @@ pub(super) fn divide(now: Time, ingest: &mut Home, second: Option<&mut Home>, ta
 pub(super) fn send(
     now: Time,
     homes: &mut [Home],
-    is_draining: bool,
+    precedence: &mut Precedence,
     take: &Take,
     net: &mut dyn Net,
 ) {
@@ -67,11 +67,19 @@ pub(super) fn send(
     // The base waits behind whatever burst has just left.
     let burst = ingest.filter.trunk.capacity().bytes_in(params().thin_burst).max(PACKET_BYTES);
     let burst = if is_thin { burst } else { usize::MAX };
+    let is_second_waiting =
+        homes.get(1).is_some_and(|it| it.filter.trunk.waiting(Priority::Essential) > 0);
+    // The handshakes and messages with which a home is replaced take all that the base leaves.
+    let is_unsettled = |it: &Home| {
+        !it.is_healthy(now) || it.is_silent(now) || now - it.adopted < params().link_timeout
+    };
+    let is_replacing = is_thin && (homes.len() < 2 || homes.iter().any(is_unsettled));
+    let makes_way = precedence.makes_way(now, is_replacing);
     // The second home goes first, so that its base does not queue behind the tiles.
     for index in (0..homes.len()).rev() {
         // Neither trunk knows of the queue that the other has just built.
         let other = homes.get(index ^ 1).filter(|it| is_thin && !it.is_silent(now));
-        let is_taken = is_draining
+        let is_taken = precedence.is_draining()
             || other.is_some_and(|it| it.filter.trunk.backlog(now) > params().thin_queue);
         let home = &mut homes[index];
         // A new second home is getting the base's chain from the ingest, and will soon say so.
@@ -82,6 +90,7 @@ pub(super) fn send(
         let is_underrated = trunk.last_queue() < trunk.capacity().time_for(PACKET_BYTES) * -0.5;
         let burst = if index == 0 && is_underrated { usize::MAX } else { burst };
         let bytes = match index {
+            0 if is_thin && is_starved && is_second_waiting => home.trickle(now),
             // Only a link that is idle gets a pair of packets, which measures it.
             0 if home.filter.trunk.is_testing()
                 || home.filter.trunk.backlog(now) == TimeDelta::ZERO =>
@@ -95,7 +104,8 @@ pub(super) fn send(
         };
         let trunk = &mut home.filter.trunk;
         let must_wait = index > 0 && is_ingest_busy && trunk.waiting(Priority::Backlog) > 0;
-        let bytes_with_tiles = if must_wait || is_taken || gives_way { 0 } else { burst };
+        let bytes_with_tiles =
+            if must_wait || is_taken || gives_way || makes_way { 0 } else { burst };
         if trunk.deadline() <= now
             && trunk.wake_within(now, Limits { bytes, bytes_with_tiles }, home.conn, net) > 0
         {
@@ -133,6 +143,8 @@ pub(super) struct Precedence {
     queued_since: Option<Time>,
     /// A queue that holding back did not shorten is another flow's, and is put up with until then.
     tolerated_until: Option<Time>,
+    /// Since when a home of a camera on a thin uplink has been failing, missing or new.
+    replacing_since: Option<Time>,
     /// The RTT of the last trunk that had had time to measure it.
     rtt: Option<TimeDelta>,
     /// What the uplink was last found to carry, if that is little.
@@ -204,13 +216,19 @@ impl Precedence {
         }
     }
 
+    /// Whether tiles and the backlog wait, since it `is_replacing` a home. There may be no other relay.
+    fn makes_way(&mut self, now: Time, is_replacing: bool) -> bool {
+        self.replacing_since = is_replacing.then(|| self.replacing_since.unwrap_or(now));
+        self.replacing_since.is_some_and(|since| now - since < params().thin_drain_notice)
+    }
+
     /// Whether handshakes and messages wait.
     pub fn holds(&self) -> bool {
         self.since.is_some()
     }
 
     /// Whether the trunks send nothing but the ingest's base, so that the queue drains.
-    pub fn is_draining(&self) -> bool {
+    fn is_draining(&self) -> bool {
         self.queued_since.is_some()
     }
 }

@@ -193,6 +193,13 @@ impl Link {
         let repair = StreamState::repair_time(self.rtt()).min(params.max_silence);
         let repair = if self.has_tcp { repair } else { TimeDelta::ZERO };
         let silence = (gap + params.silence_margin).clamp(params.min_silence, params.max_silence);
+        // Where the delay is that long, one lost packet is a silence, and a second relay's burst overflows the link.
+        // A crowd needs its delay for the failover itself.
+        let excess =
+            (playout.delay().unwrap_or_default() - params.patient_delay).max(TimeDelta::ZERO);
+        let is_crowded = self.last_media_at < self.crowded_until;
+        let silence = silence
+            + if is_crowded { TimeDelta::ZERO } else { excess.min(params.max_patient_silence) };
         let is_thin = take.is_some_and(|it| {
             (Rate(1)..it.base_rate * params.thin_rate).contains(&self.rate(take))
         });
@@ -211,9 +218,7 @@ impl Link {
                 handshake
             },
             stall: params.stall_timeout + take.map_or(TimeDelta::ZERO, Take::frame_interval),
-            patience: (playout.delay().unwrap_or_default() - params.patient_delay)
-                .max(TimeDelta::ZERO)
-                * 0.5,
+            patience: excess * 0.5,
             decoded_at: playout.last_base_at(),
             decoded: playout.decoded(),
             blameless_until: self.upstream_late_at,

@@ -6,6 +6,8 @@
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
+use super::params::params;
+
 /// The edge is doubted if so many of its last 16 packets of media followed a loss, and of voice.
 /// A policer or a full buffer drops mostly the large ones.
 const MEDIA_GAPS: u32 = 5;
@@ -18,6 +20,13 @@ const WHOLE_VOICES: u32 = 8;
 const CHECKS: u32 = 10;
 /// The edge must lose so many more after the first answer. By then it has backed off for a policer.
 const LATER_GAPS: u64 = 4;
+/// A thin link has so few packets that the picture would freeze before all that. Its edge is doubted once
+/// so many of the last so many are lost, and blamed by the second pair after so many answers.
+const THIN_DOUBT: (u32, u32) = (3, 12);
+const THIN_BLAME: (u32, u32) = (7, 20);
+const THIN_ANSWERS: u32 = 4;
+/// No more of one run of losses counts, since that may be an outage.
+const LONGEST_RUN: u64 = 4;
 /// How long after one such test the next may begin.
 const REST: TimeDelta = TimeDelta::ms(2000);
 
@@ -27,6 +36,8 @@ const REST: TimeDelta = TimeDelta::ms(2000);
 pub(super) struct Gaps {
     media: u16,
     voice: u16,
+    /// Of the last packets of media that were sent, those that were lost.
+    lost: u32,
     next_number: u64,
     /// Counts the losses of media.
     losses: u64,
@@ -42,8 +53,11 @@ impl Gaps {
         if number < self.next_number {
             // It was only overtaken.
             self.media &= self.media.wrapping_sub(1);
+            self.lost &= self.lost.wrapping_sub(1);
         } else {
             self.media = self.media << 1 | u16::from(number > self.next_number);
+            let missing = (number - self.next_number).min(LONGEST_RUN);
+            self.lost = (self.lost << missing | ((1 << missing) - 1)) << 1;
             self.losses += u64::from(number > self.next_number);
             self.whole_media =
                 if number > self.next_number { 0 } else { self.whole_media.saturating_add(1) };
@@ -59,7 +73,11 @@ impl Gaps {
     }
 
     pub fn forget(&mut self) {
-        (self.media, self.voice) = (0, 0);
+        (self.media, self.voice, self.lost) = (0, 0, 0);
+    }
+
+    fn has_lost(&self, (least, of_last): (u32, u32)) -> bool {
+        (self.lost & ((1 << of_last) - 1)).count_ones() >= least
     }
 
     /// Whether small packets have been coming without loss beside the last ones of media.
@@ -91,26 +109,31 @@ struct Test {
 #[derive(Default)]
 pub(super) struct LossWatch {
     test: Option<Test>,
+    /// Whether it was thin before the losses, and its viewer's own.
+    is_thin: bool,
     /// The link's rate as it was measured before the losses, which make it seem far lower.
     pub clean_rate: Rate,
 }
 
 impl LossWatch {
-    /// Begins a test if the edge is in doubt. `rate` is the link's, as it seems now. On one not known
-    /// to carry more than the share of a `crowded` one, the losses are likelier its own.
+    /// Begins a test if the edge is in doubt. `rate` is the link's, as it seems now. On one that is
+    /// unmeasured, or has only the share of a `crowded` one, the losses are likelier its own.
     pub fn update(&mut self, now: Time, edge: &Gaps, rate: Rate, crowded: Rate) {
         self.test.take_if(|test| now - test.began > REST);
         if edge.media.count_ones() <= 1 && self.test.is_none() {
             self.clean_rate = rate;
+            // A crowded link's rate is given as that share.
+            let thin = crowded * (params().thin_rate / params().crowded_rate);
+            self.is_thin = (Rate(1)..thin).contains(&rate) && rate != crowded;
         }
         // Once the losses have ended, the answers say nothing of later ones: the link may have fallen again.
         if let Some(test) = self.test.as_mut().filter(|_| edge.are_over()) {
             test.answered = 0;
         }
         if self.test.is_none()
-            && edge.are_many()
+            && (edge.are_many() || (self.is_thin && edge.has_lost(THIN_DOUBT)))
             && !edge.spare_voices()
-            && self.clean_rate > crowded
+            && (self.clean_rate > crowded || self.is_thin)
         {
             self.test = Some(Test { began: now, sent: 0, sent_at: now, answered: 0, losses: 0 });
         }
@@ -140,7 +163,13 @@ impl LossWatch {
     /// Whether the losses are the edge's own.
     pub fn blames(&self, edge: &Gaps) -> bool {
         let goes_on = |test: &Test| edge.losses >= test.losses + LATER_GAPS && edge.are_many();
-        self.test.as_ref().is_some_and(|test| test.answered + 1 >= CHECKS && goes_on(test))
+        let is_enough_if_thin = |test: &Test| {
+            test.answered >= THIN_ANSWERS && edge.has_lost(THIN_BLAME) && edge.losses > test.losses
+        };
+        self.test.as_ref().is_some_and(|test| {
+            (test.answered + 1 >= CHECKS && goes_on(test))
+                || (self.is_thin && is_enough_if_thin(test))
+        })
     }
 
     /// Ends the test, which says nothing of a new edge.

@@ -37,6 +37,8 @@ panorelay_proto::params! {
         /// A viewer with a longer playout delay than this gives its edge half the excess more to repair
         /// a stall, while parts of the base still come. Its link has no room for a second relay's.
         patient_delay: TimeDelta = TimeDelta::ms(500),
+        /// Its edge may also be silent for longer by the excess, up to this.
+        max_patient_silence: TimeDelta = TimeDelta::ms(250),
         /// The share of packets lost is a mean over about this many.
         loss_packets: f64 = 200.0,
         /// A newcomer that has lost this share of its packets takes its link for crowded. A relay needs

@@ -1,6 +1,7 @@
 //! The reports that a viewer sends to one relay: when they are due, and whether they ask for media.
 
 use panorelay_cc::Receiver;
+use panorelay_proto::unit::Track;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{Media, RelayHeartbeat, Report, Start, TransportFeedback};
@@ -168,6 +169,13 @@ impl Reporter {
         });
         let arrivals = self.receiver.arrivals(now);
         Report { arrivals, active, view: playout.view(), due: playout.due(), start }
+    }
+
+    /// Repeats the start that was answered, with only what the viewer now has of the base.
+    pub fn amend_start(&self, playout: &Playout) -> Start {
+        let mut holds = playout.holds();
+        holds.retain(|id| id.track == Track::BASE);
+        Start { count: self.starts, holds, partial: playout.partial(), ..Start::default() }
     }
 
     pub fn prefetch(&self) {

@@ -91,11 +91,23 @@ fn assert_nobody_freezes(population: &Population, options: &Options) {
     assert!(report.violations.freeze == 0, "viewers froze");
 }
 
-/// Every seed tried has a freeze.
+/// If their feeds all hurry, each seed has about six gaps of over 300 ms.
+#[test]
+fn viewers_on_four_times_their_bases_seldom_have_a_long_gap_when_the_camera_returns() {
+    let gaps = |seed: u64| {
+        let population = camera_returns(seed, RETURNS);
+        let history = sim::run(&population, &Options::default(), |_| {});
+        judge(&population, history.run, &history.viewers, None).unwrap().long_gaps
+    };
+    let gaps: Vec<_> = (1..=16).map(gaps).collect();
+    assert!(gaps.iter().sum::<u64>() < 40, "{gaps:?}");
+}
+
+/// Half of the seeds have a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_viewers_who_all_need_a_chain_at_once_on_one_thin_link_now_and_then_freeze() {
-    for seed in 1..=6 {
+    for seed in 1..=30 {
         let population = camera_returns(seed, &RETURNS.replace("mbps = 4,", "mbps = 2.4,"));
         assert_nobody_freezes(&population, &Options::default());
     }
@@ -138,11 +150,19 @@ fn viewers_on_thin_links_leave_a_relay_that_loses_half_of_what_it_sends() {
     assert!(stall < 1000.0, "{stall} ms a minute");
 }
 
-/// One seed in about twenty has a freeze.
+/// They have about 30 gaps of over 300 ms if the test of their edge needs as many packets as on a wide link.
+#[test]
+fn far_viewers_on_thin_links_mostly_leave_a_lossy_relay_before_their_picture_stands() {
+    let run = |seed| at_a_lossy_relay(seed, "still", "mbps = 0.4, rtt_ms = 150");
+    let gaps: u64 = (1..=50).map(|seed| run(seed).long_gaps).sum();
+    assert!(gaps < 12, "{gaps} long gaps");
+}
+
+/// One seed in a hundred or more has a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_far_viewers_on_thin_links_freeze_at_a_relay_that_loses_half_of_what_it_sends() {
-    for seed in 1..=400 {
+    for seed in 1..=2000 {
         let report = at_a_lossy_relay(seed, "still", "mbps = 0.4, rtt_ms = 150");
         assert!(report.violations.freeze == 0, "viewers froze");
     }

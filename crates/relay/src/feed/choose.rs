@@ -78,12 +78,12 @@ impl Feed {
         let window = PlayoutWindow::new(cache, newest, due, self.arrival(now));
         self.sender.set_slack(window.slack_of(newest));
         flow.is_late = flow.is_base_late(&window, self.sender.payload_rate());
-        self.sender.set_urgent(flow.is_late);
+        self.sender.set_urgent(flow.is_late && !self.is_in_comeback(now));
         let mut burst = Burst::default();
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
         if let Some(recovery) = &mut flow.recovery {
-            recovery.has_waited |= self.yielding;
+            recovery.do_others_wait |= self.yielding;
             recovery.queue_copies(now, self.sender.essential_room(now), &mut flow.history);
         }
         if self.sender.capacity() > base_rate * params().flooded_rate {
@@ -98,6 +98,7 @@ impl Feed {
         let room = if is_base_only { 0 } else { room };
         let base_floor = flow.base_floor(now, base_rate, self.sender.assured_rate());
         let essential_room = self.sender.essential_room(now).max(base_floor);
+        let essential_room = essential_room.min(self.comeback_room(now, flow));
         if let Some(shown) =
             due.filter(|due| due.has_shown).and_then(|due| due.frame.checked_sub(1))
         {

@@ -4,6 +4,7 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::Partial;
 
 use super::history::SendHistory;
 use super::plan::Plan;
@@ -24,6 +25,10 @@ pub(super) struct Flow {
     /// Whether it replaces a flow that started too fast and overflowed the link's buffer.
     pub is_second_try: bool,
     pub history: SendHistory,
+    /// The unit of the base of which another relay has sent parts since this flow began.
+    pub shared_unit: Option<Partial>,
+    /// The rate that another relay's packets on the link do not talk it out of.
+    pub trusted_rate: Rate,
     pub recovery: Option<Recovery>,
     pub plan: Plan,
     /// Holds the tiles to the viewer's share of its relay's egress.
@@ -59,6 +64,8 @@ impl Flow {
             take: take.id,
             is_second_try: false,
             history: SendHistory::new(take.track_count()),
+            shared_unit: None,
+            trusted_rate: Rate::ZERO,
             recovery: None,
             plan: Plan::new(now, take),
             capped: TokenBucket::full(now),

@@ -114,6 +114,21 @@ impl SendHistory {
         }
     }
 
+    /// Like [`Self::credit_part`], for a unit that may have been begun here too.
+    pub fn keep_to_gaps(&mut self, partial: &Partial, cache: &Cache) {
+        let unit = UnitId { track: Track::BASE, frame: partial.frame };
+        if !self.has(unit) {
+            return self.credit_part(partial, cache);
+        }
+        let mut offset = 0;
+        for gap in partial.gaps.iter().chain([&(u32::MAX..u32::MAX)]) {
+            if self.pending.len() < MAX_PENDING_RUNS {
+                self.cancel(Run { unit, offset, len: gap.start.saturating_sub(offset) });
+            }
+            offset = gap.end;
+        }
+    }
+
     pub fn enqueue(&mut self, run: Run<UnitId>) {
         let adjoins =
             |it: &&mut Run<UnitId>| it.unit == run.unit && it.offset + it.len == run.offset;

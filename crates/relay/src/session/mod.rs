@@ -375,6 +375,9 @@ impl ViewerSession {
         let has_waited = self.turn.take().is_some();
         let first = self.first_frame(cx.now, subscribers);
         let Some(feed) = &mut self.feed else { return 0 };
+        if subscribers.has_no_camera() {
+            feed.await_camera(cx.now);
+        }
         let may_send = self.is_in && !subscribers.is_stale();
         let Some((cache, first)) = subscribers.cache.as_ref().filter(|_| may_send).zip(first)
         else {

@@ -55,8 +55,8 @@ pub(super) struct Search {
     tried: BTreeMap<RelayId, Time>,
     /// Whether the take has had a home, after which even a full relay must take it.
     is_running: bool,
-    /// Whether all homes had failed at the last [`Self::seek`].
-    had_failed: bool,
+    /// Whether all homes were silent at the last [`Self::seek`].
+    were_silent: bool,
     /// Until then, the relays that are full, and when each has said to try again.
     full: BTreeMap<RelayId, Time>,
     /// The earliest that another candidate may be dialled.
@@ -113,7 +113,7 @@ impl Search {
             began: None,
             was_put_off: false,
             is_running: false,
-            had_failed: false,
+            were_silent: false,
             full: BTreeMap::new(),
             dial_at: now,
         }
@@ -203,7 +203,9 @@ impl Search {
     ) {
         self.is_running = running || !homes.is_empty();
         self.full.retain(|_, &mut until| now < until && !self.is_running);
-        if !std::mem::replace(&mut self.had_failed, have_failed) && have_failed {
+        // If only the uplink is out, the homes' own connections will do when it is back.
+        let are_silent = homes.iter().all(|home| home.is_silent(now));
+        if !std::mem::replace(&mut self.were_silent, are_silent) && are_silent {
             homes.iter().for_each(|home| self.pass_over(now, home.endpoint.relay));
         }
         let healthy = homes.iter().filter(|home| home.is_healthy(now) && !have_failed).count();
