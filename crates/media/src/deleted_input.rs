@@ -1,39 +1,77 @@
-//! Which of a source's pictures had already arrived when their recording was deleted.
+//! Which of a source's pictures had surely arrived when their recording was deleted.
+//!
+//! A camera may hear of a deletion much later. But the catalog confirms no frame after one, so all that had
+//! arrived when a saved frame was encoded is older.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use panorelay_proto::unit::Frame;
 
 use crate::lineage::Name;
-use crate::source::Source;
 
 /// Up to this much is always on its way through a decoder. Viewers would freeze if that were left out.
 const USUAL_DELAY_S: f64 = 1.0;
+/// The most unsaved frames whose backlogs are remembered.
+const MAX_UNSAVED: usize = 4096;
+
+/// Where a picture is in its stream, and up to where that had arrived for its take.
+#[derive(Clone, Copy)]
+pub(crate) struct Position {
+    pub stream: Name,
+    pub time_s: f64,
+    /// Infinite once the take has been overtaken, since nothing that arrives later is for it.
+    pub arrived_s: f64,
+}
 
 /// Follows one take's source.
 #[derive(Default)]
 pub(crate) struct DeletedInput {
+    /// One more than the take's newest saved frame.
+    pub saved_end: Arc<AtomicU32>,
     erased_before: Frame,
-    /// Up to which time of its stream a backlog had arrived by the last picture, and by the last deletion.
-    arrived: Option<(Name, f64)>,
-    deleted: Option<(Name, f64)>,
-    is_all_deleted: bool,
+    /// The frames that had a backlog behind them: the unsaved ones, the newest saved, and that at the last deletion.
+    unsaved: VecDeque<(Frame, Position)>,
+    saved: Option<Position>,
+    deleted: Option<Position>,
 }
 
 impl DeletedInput {
-    /// Whether a deletion covers the source's present picture. To be asked of each.
-    pub fn covers(
-        &mut self,
-        source: &dyn Source,
-        erased_before: Frame,
-        is_overtaken: bool,
-    ) -> bool {
-        if std::mem::replace(&mut self.erased_before, erased_before) < erased_before {
-            // What has arrived since the last picture may have been filmed after the deletion.
-            (self.deleted, self.is_all_deleted) = (self.arrived, is_overtaken);
+    /// Whether a deletion covers the picture that would be this frame. To be asked of each.
+    pub fn covers(&mut self, frame: Frame, picture: Position, erased_before: Frame) -> bool {
+        let saved_end = self.saved_end.load(Ordering::Relaxed);
+        while let Some((_, position)) = self.unsaved.pop_front_if(|(frame, _)| *frame < saved_end) {
+            self.saved = Some(position);
         }
-        let Some(origin) = source.origin() else { return false };
-        let (stream, behind_s) = (origin.stream.name(), source.backlog_s());
-        let end_s = origin.time_s + behind_s + 0.5 / source.fps();
-        self.arrived = (behind_s > USUAL_DELAY_S).then_some((stream, end_s));
-        self.is_all_deleted || self.deleted.is_some_and(|it| it.0 == stream && origin.time_s < it.1)
+        if std::mem::replace(&mut self.erased_before, erased_before) < erased_before {
+            self.deleted = self.saved;
+        }
+        let is_covered = self.deleted.is_some_and(|it| {
+            it.arrived_s.is_infinite()
+                || it.stream == picture.stream && picture.time_s < it.arrived_s
+        });
+        let has_backlog = picture.arrived_s - picture.time_s > USUAL_DELAY_S;
+        if !is_covered && has_backlog && self.unsaved.len() < MAX_UNSAVED {
+            self.unsaved.push_back((frame, picture));
+        }
+        is_covered
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_that_may_have_arrived_after_a_deletion_is_kept() {
+        for (saved_end, is_covered) in [(1, false), (2, true)] {
+            let mut input = DeletedInput::default();
+            let at = |time_s, arrived_s| Position { stream: Name::default(), time_s, arrived_s };
+            assert!(!input.covers(0, at(0.0, 0.1), 0) && !input.covers(1, at(0.1, 30.0), 0));
+            input.saved_end.store(saved_end, Ordering::Relaxed);
+            assert_eq!(input.covers(2, at(0.2, 40.0), 2), is_covered);
+            assert!(!input.covers(3, at(30.1, 40.0), 2));
+        }
     }
 }

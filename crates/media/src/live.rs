@@ -2,13 +2,15 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use panorelay_proto::unit::{TakeId, Unit};
+use panorelay_proto::unit::{Frame, TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
-use crate::deleted_input::DeletedInput;
+use crate::deleted_input::{DeletedInput, Position};
 use crate::encode::Content;
 use crate::input::HURRY;
 use crate::{
@@ -231,6 +233,11 @@ impl LiveEncoder {
         self.voices = Some(VoiceQueue::new(inbox, self.pace.interval));
     }
 
+    /// Where to note the end of the take's saved frames, which shows what a later deletion covers.
+    pub fn saved_end(&self) -> Weak<AtomicU32> {
+        Arc::downgrade(&self.deleted.saved_end)
+    }
+
     /// Those of the frame that the last step has given.
     pub fn take_ingredients(&mut self) -> Ingredients {
         std::mem::take(&mut self.ingredients)
@@ -306,9 +313,7 @@ impl LiveEncoder {
         }
         let erased_before = self.encoder.ask_restart();
         match advance {
-            Advance::Frame
-                if self.deleted.covers(&*self.source, erased_before, self.is_overtaken) =>
-            {
+            Advance::Frame if self.is_deleted(erased_before) => {
                 // Otherwise the log would keep it as a backlog.
                 self.claim().into_iter().for_each(Claim::release);
             }
@@ -381,6 +386,15 @@ impl LiveEncoder {
             self.review(clock() - began);
         }
         Ok(())
+    }
+
+    /// Whether a deletion covers the source's present frame.
+    fn is_deleted(&mut self, erased_before: Frame) -> bool {
+        let Some(origin) = self.source.origin() else { return false };
+        let backlog_s = if self.is_overtaken { f64::INFINITY } else { self.source.backlog_s() };
+        let arrived_s = origin.time_s + backlog_s + 0.5 / self.source.fps();
+        let picture = Position { stream: origin.stream.name(), time_s: origin.time_s, arrived_s };
+        self.deleted.covers(self.encoder.next_frame(), picture, erased_before)
     }
 
     /// The take's claim on the source's present frame, if that is logged.

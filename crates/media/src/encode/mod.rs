@@ -218,6 +218,11 @@ impl SphereEncoder {
         self.restarts = Box::new(from);
     }
 
+    /// The number of the next frame to be submitted.
+    pub(crate) fn next_frame(&self) -> Frame {
+        self.next
+    }
+
     /// Asks what [`Self::restart_chains`] was given. The next frame goes by this very answer.
     pub(crate) fn ask_restart(&mut self) -> Frame {
         self.restart_from = (self.restarts)();
