@@ -11,3 +11,5 @@
 An independent test of that fix saw "4798 frames, 4797 saved": a frame had expired before its camera heard that it was saved. It now counts as saved, and listings no longer say that the expired frames never were.
 
 **Test.** Those in `crates/recorder/tests/recording/visits/renewals.rs`.
+
+**A regression.** The new date could rank a renewed take after the one that had overtaken it, and the export swapped them (fixes-44). It now directly follows its deleted self. The test is `a_renewed_take_stays_before_the_one_that_has_overtaken_it`.

@@ -11,6 +11,11 @@ use super::Call;
 impl Call<'_> {
     /// Its number, or more if it is known to come after a take of a higher rank.
     pub(super) fn rank(&self, take: usize) -> u64 {
+        // A renewed take goes on where its deleted self was, however late its first frame is encoded.
+        let is_former = |it: &&Manifest| it.deleted && it.take.id == self.takes[take].take.id;
+        if let Some(rank) = self.takes.iter().filter(is_former).filter_map(|it| it.rank).max() {
+            return rank.saturating_add(1);
+        }
         if let Some((before, step)) = self.rest_step(take) {
             return self.takes[before].order().saturating_add(step);
         }

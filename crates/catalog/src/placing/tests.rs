@@ -178,3 +178,14 @@ fn a_take_that_is_placed_late_does_not_belong_to_a_call_that_was_made_meanwhile(
         assert_eq!(takes[0].visit.unwrap().call_made_s, 0);
     }
 }
+
+#[test]
+fn a_renewed_take_stays_before_the_one_that_has_overtaken_it() {
+    let mut deleted = in_turn([live(T)]).remove(0);
+    deleted.delete(Extent::Visit);
+    let renewed =
+        Manifest { camera: Some(CameraId::default()), began_ms: Some(T + 3 * MINUTE), ..live(T) };
+    let mut takes = in_turn([deleted, live(T + MINUTE), renewed]);
+    takes.swap(1, 2);
+    assert!(is_in_order(&takes));
+}
