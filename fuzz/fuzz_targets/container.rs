@@ -85,7 +85,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Splice>, Vec<Run>)| {
         };
         // Memory is counted only on this thread.
         pieces().count();
-        let mut window = Window::new(container, Queue::start(pieces(), Default::default()));
+        let mut window = Window::new(container, Queue::start(pieces()));
         while window.next().is_some() {}
         window.span_s();
         let last = window.times(Kind::Picture).next_back();

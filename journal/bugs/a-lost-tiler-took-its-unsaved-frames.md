@@ -4,10 +4,21 @@
 
 **How it showed.** A tiler was without relays for 8 s, died and stayed away. The export lacked 107 pictures, although the front had the camera throughout.
 
-**Cause.** The front forgot what a tiler had taken, and not what it had saved.
+**Cause.** The front forgets what a tiler has taken, and not what it has saved.
 
-**Fix.** A tiler tells its front the time of the stream's oldest picture that is not on two relays. The front keeps the stream from the keyframe before that, and gives it to the next tiler if this one stops answering. It still forgets a stream whose camera has left, since the link ends with the stream. Keeping the link open would have a draining front wait for another machine's relays, and was not tried.
+**Fix.** None. The bug is open, and an ingest that is started on the lost tiler's spool still saves those frames.
 
-**Test.** `a_tiler_that_is_lost_with_its_spool_costs_no_picture`.
+**The attempt.** A tiler told its front the time of the stream's oldest picture that was not on two relays. The front kept the stream from the keyframe before that, up to 128 MiB for each camera and 1 GiB in all, and gave it to the next tiler if this one stopped answering.
+The export then had every picture, unless the camera had left before the tiler was lost.
 
-**Cost.** While nothing is saved, a front keeps up to 128 MiB for each camera and 1 GiB in all. After such a failure viewers see those older pictures for a second or two, until they jump to the present.
+**Why it was undone.** The next tiler took the old part for the camera's present. We had put that down as a small cost, which was wrong. An independent test of the fixes showed two new bugs.
+
+- Old pictures were shown live (fixes-45). With one of two relays down, a viewer joined at picture 271. When the tiler died, it was sent pictures 40 to 58, which were filmed 23 s before it was let in.
+- `seconds` counted a whole outage twice (fixes-42). A tiler that had only paused saved its own copy too, and the API said 44.1 s for 28.1 s.
+
+The old bug needs a spool that never returns, loses nothing that was confirmed as saved, and is named by the export. The leak is silent and cannot be taken back.
+
+**What is left to try.** The offer could tell the next tiler where the present begins. That tiler would only record the old part, in a take that is never live, and `seconds` would have to count overlapping takes once.
+Today's overtaking is not enough, since a take is live until the one that overtakes it has begun.
+
+**Test.** The expected failures `known_issue_a_tiler_that_is_lost_with_its_spool_takes_what_it_had_not_saved` and `known_issue_a_tiler_that_is_lost_after_its_camera_has_left_takes_what_it_had_not_saved`.

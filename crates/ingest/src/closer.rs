@@ -3,7 +3,6 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use panorelay_media::StreamLog;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -27,9 +26,6 @@ struct Progress {
     /// What a peer says that it has taken, if it goes there, and when it last had it open.
     taken_bytes: Option<u64>,
     open_ms: Option<u64>,
-    unsaved_from_s: Option<f64>,
-    /// Its log, if it is recorded here.
-    log: Weak<StreamLog>,
     /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
     can_move: bool,
     /// Whether that peer has broken it off.
@@ -108,23 +104,7 @@ impl Closer {
         (progress.taken_bytes, progress.open_ms) = (taken_bytes, Some(open_ms));
     }
 
-    /// Notes its log.
-    pub fn set_log(&self, log: &Arc<StreamLog>) {
-        self.progress.lock().log = Arc::downgrade(log);
-    }
-
-    /// The time in the stream from which on it would be lost with its tiler's machine. None unless it is recorded.
-    pub fn unsaved_from_s(&self) -> Option<f64> {
-        let progress = self.progress.lock();
-        progress.log.upgrade().map(|log| log.unsaved_from_s()).or(progress.unsaved_from_s)
-    }
-
-    /// Notes what a peer says of that.
-    pub fn set_unsaved_from_s(&self, time_s: Option<f64>) {
-        self.progress.lock().unsaved_from_s = time_s;
-    }
-
-    /// When a peer last had it open, in milliseconds since 1970.
+    /// That time, in milliseconds since 1970.
     pub fn open_ms(&self) -> Option<u64> {
         self.progress.lock().open_ms
     }

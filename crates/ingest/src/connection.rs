@@ -135,7 +135,6 @@ pub fn pair(container: Container, admission: Admission, offer: Offer) -> (Writer
 impl Connection {
     /// Has all that it brings logged from now on, however long it waits for its call.
     pub fn with_log(self, log: Arc<StreamLog>) -> Self {
-        self.closer.set_log(&log);
         let arrivals = self.arrivals();
         Self { content: Content::Read(self.content.read(arrivals, Some(log)).into()), ..self }
     }

@@ -50,7 +50,6 @@ impl Outlets {
             self.claims.lock().erase_voices();
         }
         self.claims.lock().release(|take| camera.first_in_memory(take));
-        self.claims.lock().note_saved(|take| camera.first_unsaved(take));
         if let Some(jobs) = &self.jobs {
             for (key, request) in camera.spool_requests(now) {
                 _ = jobs.send(Job::Request(key, request));

@@ -49,11 +49,6 @@ impl Camera {
         self.uploaders().find(|it| it.take() == take).map(Uploader::first_in_memory)
     }
 
-    /// The same for its oldest frame that is not yet on two relays.
-    pub fn first_unsaved(&self, take: TakeId) -> Option<Frame> {
-        self.uploaders().find(|it| it.take() == take).map(Uploader::first_unsaved)
-    }
-
     /// Says that a take which is no longer live will have no more frames.
     pub fn finish_earlier(&mut self, now: Time, take: TakeId) {
         self.uploaders_mut().filter(|it| it.take() == take).for_each(|it| it.finish(now));

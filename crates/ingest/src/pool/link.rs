@@ -46,7 +46,6 @@ const WORDS: u32 = 5;
 #[derive(Serialize, Deserialize)]
 struct Word {
     taken_bytes: Option<u64>,
-    unsaved_from_s: Option<f64>,
     closed: Option<String>,
     /// When it was last seen to be open, or to bring anything if it has been replaced, in milliseconds since 1970.
     open_ms: u64,
@@ -144,8 +143,7 @@ async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Resul
         };
         let Some(line) = line? else { break };
         missed = 0;
-        let Word { taken_bytes, unsaved_from_s, closed, open_ms } = serde_json::from_str(&line)?;
-        closer.set_unsaved_from_s(unsaved_from_s);
+        let Word { taken_bytes, closed, open_ms } = serde_json::from_str(&line)?;
         closer.set_peers_word(taken_bytes, open_ms);
         closed.inspect(|reason| closer.close(reason));
     }
@@ -201,8 +199,7 @@ pub async fn accept(
                     (now_ms, if fed.0 == taken_bytes { fed } else { (taken_bytes, now_ms) });
             }
             let open_ms = if closed.as_deref() == Some(REPLACED) { fed.1 } else { open_ms };
-            let word =
-                Word { taken_bytes, unsaved_from_s: closer.unsaved_from_s(), closed, open_ms };
+            let word = Word { taken_bytes, closed, open_ms };
             words.write_all((serde_json::to_string(&word)? + "\n").as_bytes()).await?;
             words.flush().await?;
             if is_whole && word.closed.is_some() {

@@ -16,8 +16,6 @@ use crate::registry::{Protocol, Refusal, Registry};
 const PEERS_TRIED: usize = 3;
 /// How long a stream whose last keyframe is no longer kept may take to bring the next.
 const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
-/// How much all streams together may keep of what their tilers have taken and not saved.
-const MAX_UNSAVED_BYTES: u64 = 1 << 30;
 
 /// Admits a camera that shows a stream key.
 pub fn admit(
@@ -173,7 +171,7 @@ impl Route {
                 sent += bytes.len() as u64;
                 writer.write(bytes).await;
             }
-            self.tail.trim(self.safe(taken(), &tiler), sent);
+            self.tail.trim(taken().unwrap_or(0), sent);
             self.hold.take_if(|_| taken().is_some());
             if let Some((cut, peer)) = next_cut.zip(peer) {
                 self.hold =
@@ -204,16 +202,8 @@ impl Route {
             self.tail.skip_to(sent);
         }
         let taken = taken().map(|it| it.min(sent));
-        // A tiler that still answers saves what it has taken.
-        let safe = if reason == link::LOST { self.safe(taken, &tiler) } else { taken.unwrap_or(0) };
-        self.tail.trim(safe, sent);
+        self.tail.trim(taken.unwrap_or(0), sent);
         Parting { reason, taken }
-    }
-
-    /// How much of what a tiler has `taken` need not be kept for another.
-    fn safe(&self, taken: Option<u64>, tiler: &Closer) -> u64 {
-        let max_bytes = MAX_UNSAVED_BYTES / self.registry.route_count().max(1) as u64;
-        self.tail.safe(taken.unwrap_or(0), tiler.unsaved_from_s(), max_bytes)
     }
 
     async fn read(&mut self) {

@@ -1,4 +1,4 @@
-//! The end of a camera's stream, from the last keyframe that its tiler has surely taken, and saved all before.
+//! The end of a camera's stream, from the last keyframe that its tiler has surely taken.
 
 use std::collections::VecDeque;
 
@@ -83,16 +83,6 @@ impl Tail {
         let index = self.pieces.partition_point(|(offset, _)| *offset <= from).checked_sub(1)?;
         let (offset, bytes) = self.pieces.get(index).filter(|_| from < until)?;
         Some(bytes.slice((from - offset) as usize..bytes.len().min((until - offset) as usize)))
-    }
-
-    /// How much of what a tiler has `taken` would outlast its machine, if it has saved all before `unsaved_from_s`.
-    /// All but the last `max_bytes` count as such.
-    pub fn safe(&self, taken: u64, unsaved_from_s: Option<f64>, max_bytes: u64) -> u64 {
-        let Some(from_s) = unsaved_from_s else { return taken };
-        let is_ahead =
-            |cut: &&CutPoint| self.timekeeper.time_s(cut.offset).is_none_or(|it| it > from_s);
-        let saved = self.cuts.iter().skip(1).find(is_ahead).map_or(taken, |cut| cut.whole_at - 1);
-        saved.clamp(taken.saturating_sub(max_bytes), taken)
     }
 
     /// Forgets what no tiler will need, now that one has been `sent` so much and has `taken` so much.

@@ -95,10 +95,6 @@ impl Registry {
         held
     }
 
-    pub fn route_count(&self) -> usize {
-        self.state.lock().routes.len()
-    }
-
     pub fn remove_route(&self, route: &Closer) {
         self.state.lock().routes.retain(|it| it != route);
     }

@@ -174,13 +174,10 @@ impl Sequel {
         log: Option<Arc<StreamLog>>,
         provenance: Option<Provenance>,
     ) -> Self {
-        let books = Arc::<Books>::default();
-        pieces.log = log
-            .as_ref()
-            .map(|log| Box::new(log.appender(container, provenance, books.clone())) as _);
-        let window = Window::new(container, Queue::start(pieces, books.clone()));
+        pieces.log = log.as_ref().map(|log| Box::new(log.appender(container, provenance)) as _);
+        let window = Window::new(container, Queue::start(pieces));
         let ledger = Ledger::of_stream(Lineage::of(provenance).into());
-        let account = Account::new(books, log);
+        let account = Account::new(window.queue.tap().books().clone(), log);
         Self { remainder: Remainder::new(window, 0, ledger), account, supply: Supply::Live }
     }
 

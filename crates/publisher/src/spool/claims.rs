@@ -36,16 +36,11 @@ struct Held {
     voices: Vec<Heard>,
 }
 
-/// For each of some frames, what is to be called once two relays have it.
-type OnSaved = VecDeque<(Frame, Box<dyn FnOnce() + Send>)>;
-
 /// One camera's claims.
 #[derive(Default)]
 pub(crate) struct Claims {
     /// Each take's frames that are only in memory, oldest first.
     frames: BTreeMap<TakeId, VecDeque<Held>>,
-    /// Each take's frames that are not yet on two relays, oldest first.
-    unsaved: BTreeMap<TakeId, OnSaved>,
     /// The voices that no frame carries yet, oldest first.
     voices: VecDeque<Heard>,
     /// The newest take, and the capture time and claim of its last frame. New voices are logged beside that.
@@ -65,10 +60,6 @@ impl Claims {
     pub fn add_frame(&mut self, units: &[Unit], Ingredients { claim, voices }: Ingredients) {
         let Some(header) = units.first().map(|unit| unit.header) else { return };
         if let Some(claim) = &claim {
-            self.unsaved
-                .entry(header.take)
-                .or_default()
-                .push_back((header.frame, claim.on_saved()));
             self.problem = claim.log().problem().or(self.problem.take());
             if self.newest.as_ref().is_none_or(|(take, ..)| *take <= header.take) {
                 self.newest = Some((header.take, header.captured, claim.clone()));
@@ -107,17 +98,6 @@ impl Claims {
     /// Releases the voices that no frame carries yet, since their recording has been deleted.
     pub fn erase_voices(&mut self) {
         self.voices.drain(..).for_each(|heard| heard.release());
-    }
-
-    /// Notes that two relays have the frames of each take that come before its `first_unsaved`, or else all.
-    pub fn note_saved(&mut self, first_unsaved: impl Fn(TakeId) -> Option<Frame>) {
-        self.unsaved.retain(|&take, frames| {
-            let end = first_unsaved(take).unwrap_or(Frame::MAX);
-            while let Some((_, on_saved)) = frames.pop_front_if(|(frame, _)| *frame < end) {
-                on_saved();
-            }
-            !frames.is_empty()
-        });
     }
 
     /// Releases the frames of each take that come before its `first_in_memory`. That is none for a take that is done.

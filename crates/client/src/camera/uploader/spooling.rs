@@ -68,11 +68,6 @@ impl Uploader {
         first.map_or(self.buffer.end(), |(unspooled, unsaved)| unspooled.max(unsaved))
     }
 
-    /// The oldest frame that is not yet on two relays, or else the next to come.
-    pub fn first_unsaved(&self) -> Frame {
-        self.buffer.oldest_unsaved().unwrap_or(self.buffer.end())
-    }
-
     /// Whether it keeps in memory any of the frames that it was given.
     pub fn uses_memory(&self) -> bool {
         self.buffer.storage.has_recent()

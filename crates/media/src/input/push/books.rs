@@ -139,11 +139,6 @@ impl Books {
         entries.balance.lost - std::mem::replace(&mut entries.told, entries.balance.lost)
     }
 
-    /// The time of the oldest picture that waits.
-    pub fn oldest_waiting(&self) -> Option<i64> {
-        self.lock().waiting.first().copied()
-    }
-
     pub fn balance(&self) -> Balance {
         let entries = self.lock();
         Balance { waiting: entries.waiting.len() as u64, ..entries.balance }

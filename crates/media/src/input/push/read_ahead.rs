@@ -210,8 +210,8 @@ pub struct Queue(Tap);
 
 impl Queue {
     /// Starts to read a stream.
-    pub fn start(mut pieces: TimedPieces, books: Arc<Books>) -> Self {
-        let shared = Arc::new(Shared { books, ..Shared::default() });
+    pub fn start(mut pieces: TimedPieces) -> Self {
+        let shared = Arc::<Shared>::default();
         let told = shared.clone();
         let next = move || {
             let next = pieces.next();

@@ -63,11 +63,6 @@ impl Timekeeper {
         self.keys.push_back(Key { offset: self.len, picture, time_s: None });
     }
 
-    /// The time of the keyframe at this offset, once the clock has given it one.
-    pub fn time_s(&self, offset: u64) -> Option<f64> {
-        self.keys.iter().find(|key| key.offset == offset)?.time_s
-    }
-
     /// Forgets the cuts before an offset.
     pub fn forget_before(&mut self, offset: u64) {
         while self.keys.pop_front_if(|key| key.offset < offset).is_some() {}

@@ -223,10 +223,7 @@ mod tests {
     use super::*;
 
     fn window(container: Container, stream: Box<dyn Read + Send>) -> Window {
-        Window::new(
-            container,
-            Queue::start(TimedPieces::new(container, stream, Box::new(|| None)), Arc::default()),
-        )
+        Window::new(container, Queue::start(TimedPieces::new(container, stream, Box::new(|| None))))
     }
 
     #[test]

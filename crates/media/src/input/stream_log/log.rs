@@ -12,10 +12,9 @@ use panorelay_proto::units::TimeDelta;
 
 use super::backlog::Backlog;
 use super::files::{self, Label, LogSetup, Stretch};
-use super::unsaved::Unsaved;
 use super::writer::{Entry, LogFolder, Writer};
 use crate::input::demux::{Container, Kind, Piece};
-use crate::input::push::{Books, MAX_BYTES, PieceLog, Timed, decoded_s};
+use crate::input::push::{MAX_BYTES, PieceLog, Timed, decoded_s};
 use crate::{Jump, Origin, Provenance};
 
 /// How far the disk may be behind before that is a problem, and how long a process that ends waits for it.
@@ -57,7 +56,6 @@ impl Queue {
 pub struct StreamLog {
     queue: Queue,
     setup: LogSetup,
-    unsaved: Arc<Mutex<Unsaved>>,
 }
 
 impl StreamLog {
@@ -86,7 +84,7 @@ impl StreamLog {
             *lock(&CLOSING.0) -= 1;
             CLOSING.1.notify_all();
         })?;
-        Ok(Arc::new(Self { queue, setup, unsaved: Arc::default() }))
+        Ok(Arc::new(Self { queue, setup }))
     }
 
     /// Waits a few seconds at most until the logs that have ended are closed. A process does so before it
@@ -100,11 +98,6 @@ impl StreamLog {
         let health = lock(&self.queue.health);
         let is_slow = health.writing_since.is_some_and(|since| since.elapsed() > DISK_TIMEOUT);
         health.hole.as_ref().map(|(why, _)| why.clone()).or(is_slow.then(|| SLOW_DISK.into()))
-    }
-
-    /// The time in the whole stream from which on it is not all on two relays.
-    pub fn unsaved_from_s(&self) -> f64 {
-        lock(&self.unsaved).start_s()
     }
 
     /// Has all that no take has kept be recorded as after a crash, however little that is.
@@ -122,9 +115,7 @@ impl StreamLog {
         &self,
         container: Container,
         provenance: Option<Provenance>,
-        books: Arc<Books>,
     ) -> Appender {
-        lock(&self.unsaved).books = books;
         self.queue.send(Entry::Begin(container, LogSetup { provenance, ..self.setup }));
         Appender(self.queue.clone())
     }
@@ -142,7 +133,6 @@ impl StreamLog {
             kept_s: from_s,
             encoded_s: until_s,
         })));
-        lock(&self.unsaved).add_frame(take.id, from_s..until_s, origin.stream.shift_s());
         Claim { log: self.clone(), take: take.id, from_s, until_s }
     }
 }
@@ -220,13 +210,6 @@ impl Claim {
     /// Its log.
     pub fn log(&self) -> &Arc<StreamLog> {
         &self.log
-    }
-
-    /// What is to be called once its frame, and each earlier one of the take, is on two relays. That does not
-    /// keep the log.
-    pub fn on_saved(&self) -> Box<dyn FnOnce() + Send> {
-        let (unsaved, take, until_s) = (self.log.unsaved.clone(), self.take, self.until_s);
-        Box::new(move || lock(&unsaved).note_saved(take, until_s))
     }
 
     /// Says that its frame, and each earlier one of the take, is in the spool or on two relays.

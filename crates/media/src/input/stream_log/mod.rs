@@ -9,7 +9,6 @@ mod backlog;
 mod files;
 mod log;
 mod syncer;
-mod unsaved;
 mod writer;
 
 pub use self::backlog::Backlog;
