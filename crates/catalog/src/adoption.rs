@@ -19,7 +19,7 @@ use crate::lookup::Item;
 use crate::params::{params, spacing};
 use crate::record::Record;
 use crate::results::Results;
-use crate::roster::Roster;
+use crate::terms::Terms;
 use crate::update;
 
 /// The value of [`keys::ADOPTED`].
@@ -104,17 +104,19 @@ impl Adoption {
     }
 }
 
-/// Those takes without a visit that another cluster has recorded: a catalog had ranked them, and this cluster found
-/// them in the archive when it began on blank disks. `results` must have [`keys::ADOPTED`].
-pub fn foreign(items: &[Item], results: &Results, roster: &Roster) -> impl Iterator<Item = TakeId> {
+/// Those takes without a visit that another cluster may have recorded: a catalog had ranked them, this one found
+/// them in the archive, and no call was made here for them. `results` must have [`keys::ADOPTED`].
+pub fn foreign(items: &[Item], results: &Results) -> impl Iterator<Item = TakeId> {
     let done_at = results.entry(keys::ADOPTED).map(|it| it.revision);
-    // A relay's report stands for a whole epoch.
-    let is_first_epoch = roster.iter().all(|(_, it)| it.report.is_blank);
+    let is_of_own_call = |Item { key, record, .. }: &Item| {
+        let began_s = record.manifest(key).captured_ms().start / 1000;
+        (1..=began_s).contains(&Terms::read(&key.call, results).created_s)
+    };
     let is_adopted = move |Item { record, revision, is_retired, .. }: &Item| {
         let is_old = record.rank.is_some() && record.belonging.visit.is_none();
         is_old && *is_retired && done_at.is_none_or(|it| *revision <= it)
     };
-    items.iter().filter(move |it| is_first_epoch && is_adopted(it)).map(|it| it.key.take)
+    items.iter().filter(move |it| is_adopted(it) && !is_of_own_call(it)).map(|it| it.key.take)
 }
 
 /// Whether the archive says that a take has ended, or has erased it. One that may have gone on is left

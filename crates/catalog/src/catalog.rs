@@ -357,9 +357,7 @@ impl Catalog {
     }
 
     fn absorb_survey(&mut self, now: Time, id: QueryId, results: Option<&Results>) {
-        let Some(Placed { newcomer, changed }) =
-            self.placer.absorb(now, id, results, &self.view.roster)
-        else {
+        let Some(Placed { newcomer, changed }) = self.placer.absorb(now, id, results) else {
             return;
         };
         if let Some(key) = newcomer {

@@ -19,7 +19,6 @@ use crate::params::params;
 use crate::placing::{Circumstances, place};
 use crate::rebuild::Epoch;
 use crate::results::Results;
-use crate::roster::Roster;
 use crate::terms::Terms;
 use crate::{adoption, cluster_id};
 
@@ -154,13 +153,7 @@ impl Placer {
     }
 
     /// Takes in the store's answer, or that it gave none.
-    pub fn absorb(
-        &mut self,
-        now: Time,
-        id: QueryId,
-        results: Option<&Results>,
-        roster: &Roster,
-    ) -> Option<Placed> {
+    pub fn absorb(&mut self, now: Time, id: QueryId, results: Option<&Results>) -> Option<Placed> {
         let survey = self.open.get_mut(&id)?;
         survey.due = if results.is_some() { now } else { now + params().min_interval * 2.0 };
         let results = results?;
@@ -168,7 +161,7 @@ impl Placer {
         let page = survey.lookup.absorb(results).transpose()?;
         if let Ok(Page { items, next, .. }) = &page {
             survey.takes.extend(items.iter().map(|it| it.record.manifest(&it.key)));
-            survey.foreign.extend(adoption::foreign(items, results, roster));
+            survey.foreign.extend(adoption::foreign(items, results));
             if next.is_some() {
                 survey.lookup =
                     Lookup::new(&Scope::Call(survey.call.clone()), next.as_ref(), MAX_PAGE);

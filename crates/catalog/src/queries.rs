@@ -128,10 +128,9 @@ fn listing(
     let began_ms = takes.iter().map(|take| take.manifest.began_ms).min().flatten();
     let is_later_call = *scope != Scope::All && began_ms > Some(epoch.ready_ms);
     let (foreign, input) = match scope {
-        Scope::Expiring(call) => (
-            adoption::foreign(&items, results, roster).collect(),
-            input::read(call, results, roster)?,
-        ),
+        Scope::Expiring(call) => {
+            (adoption::foreign(&items, results).collect(), input::read(call, results, roster)?)
+        }
         _ => Default::default(),
     };
     Ok(Listing {

@@ -23,7 +23,7 @@ pub struct VisitTag {
 }
 
 impl VisitTag {
-    /// Stands for the cluster of an old take that cannot be this one's.
+    /// Stands for the cluster of an old take that nothing shows to be this one's.
     pub const OTHER_CLUSTER: u64 = 0;
 }
 
