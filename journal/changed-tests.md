@@ -29,5 +29,44 @@ A reader who wrote none of these changes compared the existing tests with those 
 
 The first two have their cases back, and the file whose PIDs change has its expected failure again. The takeover excuses a new take, which the guide allows.
 
-Three later changes have had no second reader. `bytes_on_disk` leaves out three files that a relay has without any take, since they had outgrown its 1,000 bytes. The bill's MP4 is
+Three later changes are judged at the end of the next table. `bytes_on_disk` leaves out three files that a relay has without any take, since they had outgrown its 1,000 bytes. The bill's MP4 is
 recognised by the path of its URL, which now has a query. The test of the pointer first waits for the room, without which a page cannot show its own pointer.
+
+## From d3cc3948 to 6aa01e03
+
+A second reader, who wrote none of these changes, judged them by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `crates/lab/src/judge` | Nothing in it has changed. The simulator gained the fault `CutFromCatalog`. | It is as strict. |
+| `an_old_take_in_the_archive_expires_only_if_something_shows_it_to_be_the_clusters_own` | It became `an_old_take_in_the_archive_is_kept_if_it_cannot_be_the_clusters_own`. A take that only the archive has, of a call that the cluster never made, had to be kept after a rebuild. It must now be erased. | **It has been eased.** The same history now asks for the opposite answer, and that take may be another cluster's. The known issues say so, but their expected failure covers only takes without a rank, so this loss needs its own, or the earlier rule back. |
+| `known_issue_the_first_go_back_needs_the_relay_of_the_link` | It became a passing test, which waits for `replay.js` before it kills the relay. A new expected failure blocks scripts before the call begins. | **Its timing has been eased**, and the fix is partial. The known issues say so, and the expected failure keeps the remaining fault. |
+| `known_issue_a_file_whose_pids_change_ends_there_if_ffmpeg_is_given_options` | It became a passing test of the exact order, played once and twice, which leaves out the clip's last picture. It used to ask for 360 pictures or an error. | It is eased for that picture, and stricter otherwise. A new expected failure asks for every picture, so the pair is as strict. |
+| `a_publish_of_a_pipe_that_is_killed_has_what_it_had_read_recorded_by_the_next` | The kill now waits for a line with more than 0 frames saved. It used to come at the first line that said "saved". | **Its timing is slightly eased.** A kill before any frame is saved is no longer tried, and the commit gives no reason. If only the new Matroska case needs the wait, only that should have it. |
+| `known_issue_a_camera_whose_clock_was_set_back_is_refused_while_a_viewer_waits` | It became `a_camera_whose_clock_was_set_back_is_told_which_take_to_go_on_above`. The test itself now starts a take above the one that the refusal names. | It rightly follows a changed behaviour. It asks less by itself, and the journal names a new test on real processes for the publisher's part. |
+| `known_issue_an_imported_folder_founds_a_cluster_that_has_no_relay_yet` and `a_folder_is_known_by_its_id_whatever_else_has_changed` | The first passes, and expects `Conflict` in place of `Foreign`. The second keeps the catalog's address in its last case. | Both rightly follow a changed behaviour, whose cost is recorded. The second's lost case is the first, and earlier releases' folders have an expected failure. |
+| `what_comes_after_a_stop_is_not_read` | `end_after_backlog` must now return true in place of false. | It rightly follows a changed behaviour: a stop plays all that has arrived. Reading must still stop. |
+| `what_was_said_before_and_after_a_move_is_heard_in_that_order` | The second speech has packet numbers of its own. | It rightly follows a changed behaviour, since an export now leaves out repeated packets. Its assertions are the same. |
+| `a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice` | Its log has one departure and the reports behind it, in place of four events without reports. | It rightly follows a changed behaviour, since the upgrade now folds the old reports. The expected events and bill are the same. |
+| `known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole_call` and `frames_that_a_camera_saved_without_their_chains_are_lost_aloud_and_spoil_no_other_take` | The first passes on the same workload. The second now restarts the homes, as does a new expected failure. | They are as strict. Only restarted homes still confirm such frames. |
+| `known_issue_a_camera_with_a_fast_clock_does_not_outlast_a_close` | It moved to `confirmations.rs`, and passes with the same steps. A cluster without keys has an expected failure. | It is as strict. **But the fix was left out of clusters without keys after it made the simulator's trials 20000088, 5000001728 and 9000000019 fail**, as its journal says. That avoids those failures, and leaves the new path unsimulated. The first and last have had fixes since, so it should be tried again. |
+| `known_issue_frames_are_confirmed_in_one_zone_for_seconds_after_a_link_is_cut` and `a_home_that_is_cut_off_from_the_second_zone_does_not_do_without_it` | The first was merged into the second, which now checks all 35 s for each home. | It is stricter. A cut from both homes has a new expected failure. |
+| `known_issue_takes_that_begin_in_an_outage_of_the_store_are_separate_visits` | It passes with three takes, two sets of homes and a check of their order. Its control without an outage has gone. | It is stricter on the fault. |
+| The expected failures for far ingests that pass only small packets, the death of both homes of a far camera, a copied tombstone, a lost tiler, a later take's number, a small full relay, newcomers in a cut-off region, and seeds 7 and 13 of `weeks.rs` | They were renamed, and must pass. | They are stricter, with the same seeds and limits. |
+| `outlasts_the_import`, which two tests share | It reads tombstones from the logs, and waits until they are judged before its last assertion. | It is stricter, since a late deletion would now show. |
+| `is_mended` and `timestamps_may_begin_to_be_late_at_random` | The allowance of one frame at 15 frames a second has gone. The second allows no seed to be out of step, in place of six. | They are stricter. |
+| `every_track_has_a_keyframe_in_the_one_frame_at_which_chains_restart` | The restart is made known just before its frame, and not at the start. | It is stricter. |
+| `a_short_gap_is_bridged_and_a_long_one_is_left_out` and `the_oldest_stays_are_forgotten` | They use `begin` and `go_on` in place of `note`. | They are as strict, with the same frames and results. |
+| `known_issue_a_guide_with_its_own_token_is_shown_the_ingests_uplink` | It passes, with a stream at half speed in place of a normal one, and also asks for the warning. | Its assertions are stricter, but its workload has changed. Only a new case in `status.test.ts` stands in for the normal stream. |
+| `it says so if what plays recordings cannot be loaded` | It reloads the page after blocking `replay.js`. | It rightly follows a changed behaviour, since that script is now loaded early. |
+| `a_cluster_expires_nothing_that_another_has_put_in_their_archive` | It moved to `shared_archive.rs`, and counts the visits 60 s after each expiry, and not at once. | It is stricter on the other cluster's take, which is its subject. The cluster's own take now has a minute to go. |
+| `known_issue_a_relay_whose_wall_clock_is_over_ten_minutes_behind_cannot_pull_a_call` | It became `a_relay_that_has_found_its_wall_clock_to_be_behind_is_believed_by_the_others`, which sets the lag itself. | **It has been eased.** It tests only the dating. Finding the lag, in `clock_lag.rs`, was tried only by hand, so the bug could return without failing this test. |
+| Five expected failures of freezes in `freezes.rs`, `crowds.rs` and `uplink.rs` | They try 39, 99, 30, 2,000 and 300 seeds in place of 4, 8, 6, 400 and 20. | They are stricter, since every old seed and limit remains. |
+| `assert_a_shaper_is_not_flooded` | It checks the freezes of all seeds before their rates. | It is as strict. The order only decides which message its expected failure gives. |
+| `known_issue_a_backup_from_before_a_relay_was_given_up_waits_for_it` | It passed for a time, and is an expected failure again since its fix was undone. | It is unchanged. |
+| Other tests and their fixtures | They gained assertions, cases, arguments or fields, or were moved. `replay-owner.test.ts` starts a site for each test. | They are at least as strict. |
+| `bytes_on_disk` (bd713617) | It leaves out `catalog-memory`, `cluster.json` and `decisions.json`. | It rightly corrects the test. Those files hold no frames, every other file counts, and the limits are the same. These tests no longer bound the size of the three. |
+| The bill's MP4 (13878848) | The suffix is sought in the URL's path. | It rightly follows a changed behaviour, and is as strict. |
+| The test of the pointer (47c84196) | It first waits for the room, and then asserts at once in place of polling. | It is as strict. The wait is a precondition, and the assertion is again the original one. Pointing before the room is known is not tested. |
+
+The tests of an old take in the archive and of the killed pipe are as they were again. That of the slow wall clock is still eased, and the camera's further ticket has not been tried again without keys.

@@ -16,3 +16,6 @@ messages, and in which the promises ask for opposite answers. Where there is suc
 Two limits are of size. A lock on 100,000 seats takes up to 400 kB, and a ticket must fit a first message. So its outline either names some seats that had left, or
 shuts out some whose viewers are away. It counts only when no folder and no catalog is left. And a run's 4,096 rulings are a stated limit, beyond which the API answers 409 and the guide's page says so.
 Locking the call by itself at that point would not put anyone out.
+
+**What a second reader found.** Four fixes remain untried. A take could carry the digest of its SRT salt, so that its homes refuse a copy without any catalog. The player could prefer a removed ticket to its tab's own, which stops an
+ordinary second tab at its reload. A catalog could keep a run's end for longer than a day, against an old lock. And a lease on admitting by shared links would let a lock be confirmed without a dead home.

@@ -20,3 +20,6 @@ still go when disks are replaced.
 
 **A third failure before repair has ended** is no question of knowledge. What a relay held must cross the network before its last copy fails, and
 [the bound](limits-of-the-promises.md#3-saved-is-saved) follows from the spare egress. The catalog still names the lost frames, so reads of them fail aloud.
+
+**What a second reader found.** These pairs show only that nothing which is stored today tells the histories apart. Three fixes remain untried. A lone empty relay could fail its listing, since a new cluster
+with one disk has saved nothing. A count or digest of retired takes on the disks would make their loss loud in bounded memory. And the partial fix above costs only availability, which is no reason to leave a wrong answer.

@@ -171,24 +171,25 @@ fn a_drain_saves_what_the_spool_has_of_calls_that_are_not_running() {
 
 #[test]
 fn a_publish_of_a_pipe_that_is_killed_has_what_it_had_read_recorded_by_the_next() {
-    has_the_ramp(&after_a_kill_with_a_pipe_of(send("-")));
+    has_the_ramp(&after_a_kill_with_a_pipe_of(send("-"), |_| true));
 }
 
 #[test]
 #[should_panic(expected = "pictures are missing")]
 fn known_issue_a_publish_of_a_pipe_of_matroska_that_is_killed_loses_what_it_had_read() {
-    let cluster = after_a_kill_with_a_pipe_of(send("-f matroska -"));
+    let cluster =
+        after_a_kill_with_a_pipe_of(send("-f matroska -"), |line| !line.contains(" 0 saved"));
     assert!(recorded_shades(&cluster, "hall").len() >= FRAMES, "pictures are missing");
 }
 
 /// A cluster whose publisher has read a whole clip from a pipe, was killed, and has had its spool saved.
-fn after_a_kill_with_a_pipe_of(clip: Vec<u8>) -> Cluster {
+fn after_a_kill_with_a_pipe_of(clip: Vec<u8>, is_due: fn(&str) -> bool) -> Cluster {
     let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
     let pipe = folder.path().join("pipe");
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     let mut killed = publish(&cluster, &spool, &format!("{} --record --keep-size", pipe.display()));
     fs::write(pipe, clip).unwrap();
-    let has_saved = |line: String| line.contains(" saved") && !line.contains(" 0 saved");
+    let has_saved = |line: String| line.contains(" saved") && is_due(&line);
     while !has_saved(killed.line()) {}
     drop(killed);
     assert!(publish(&cluster, &spool, "--spool-only").succeeds() && is_empty(&spool));
