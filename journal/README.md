@@ -88,6 +88,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Which of another cluster's deletions hold](foreign-tombstones.md) | Tombstones in imported folders and logs |
 | [What no survivor can know](what-no-survivor-can-know.md) | Short reads and losses that look like a sound history |
 | [Faults of access that no relay can tell](what-access-cannot-know.md) | Wrong admissions that look like right ones |
+| [Thin links at one relay's failure](thin-links-at-a-failure.md) | What was tried against their freezes |
 
 ## The relay as a process
 

@@ -375,32 +375,47 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - ["Safe" with a zone down, after a region was renamed](safe-after-naming-a-region.md)
 - [*Go back* left a viewer with no way back to the call](go-back-stranded-a-viewer.md)
 - [*Go back* made another participant](go-back-made-another-participant.md)
+- [*Go back* played talk from before the viewer came](go-back-played-earlier-talk.md)
 - [A backlog filled the disks, and saving stopped for good](a-backlog-filled-the-disks.md)
 - [A backlog in which the rate rose was thinned](a-backlog-was-thinned.md)
 - [A backlog kept all newer frames out of the archive](backlog-held-up-the-archive.md)
+- [A backlog lost sound that began within it](a-backlog-lost-its-sound.md)
 - [A backlog that filled the spool was set aside](a-large-backlog-was-set-aside.md)
 - [A backlog that was recorded after `end` became another recording](a-backlog-became-a-second-recording.md)
 - [A backlog went to another cluster](backlog-went-to-another-cluster.md)
+- [A backlog whose sound was far from its pictures could not be recorded](a-backlog-with-far-sound-had-no-pictures.md)
 - [A bad block cost a whole segment](a-bad-block-cost-a-whole-segment.md)
 - [A browser never said that it had left](a-browser-never-said-that-it-left.md)
 - [A bucket with versions kept deleted recordings](a-versioned-bucket-kept-deleted-recordings.md)
 - [A call had more viewers than its limit](a-call-had-more-viewers-than-its-limit.md)
+- [A call that was ended lost up to its last 1.5 s](an-ended-call-lost-its-last-second.md)
 - [A camera could not end a sealed take](a-camera-could-not-end-a-sealed-take.md)
+- [A camera returned to a region that could not save](a-camera-returned-to-a-region-that-could-not-save.md)
 - [A camera sent again only the frames of its last sixteen levels](camera-resent-only-sixteen-runs.md)
 - [A camera was offered only dead homes](camera-was-offered-only-dead-homes.md)
+- [A camera whose clock was set back was refused](a-set-back-camera-was-refused.md)
+- [A camera with a fast clock outlasted a close](a-fast-clock-outlasted-a-close.md)
 - [A camera without relays was called live](a-camera-without-relays-was-live.md)
 - [A camera's own outage moved its call to another region](a-cameras-outage-moved-its-call.md)
 - [A camera's thin link went unnoticed](a-thin-camera-link-went-unnoticed.md)
 - [A change to an old copy of the catalog undid revocations](old-catalog-undid-revocations.md)
+- [A close and an opening crossed](a-close-and-an-opening-crossed.md)
 - [A closed call waited for its lost camera](a-closed-call-waited-for-its-lost-camera.md)
 - [A cluster's own folders were set aside after a move](own-folders-were-set-aside.md)
 - [A confirmed lock was never written](a-confirmed-lock-was-never-written.md)
+- [A confirmed order was called pending](a-confirmed-order-was-called-pending.md)
 - [A copy of etcd passed for the same one](copy-of-etcd-passed-for-the-same.md)
+- [A crash misplaced the talk of a dropout](a-crash-misplaced-the-talk-of-a-dropout.md)
 - [A cut between the two homes ended all tiles below the second](a-cut-between-homes-ended-tiles.md)
 - [A dead connection put out the live camera](a-dead-connection-put-out-the-camera.md)
+- [A dead decoder's backlog came after the rest of the call](a-dead-decoders-backlog-came-last.md)
 - [A dead disk's takes were not copied anew](dead-disk-not-repaired.md)
+- [A dead standby kept a relay waiting that had the picture](a-dead-standby-kept-a-ready-relay-waiting.md)
 - [A declined viewer was told of a removal](a-declined-viewer-was-told-of-a-removal.md)
 - [A deleted call went on](a-deleted-call-went-on.md)
+- [A deleted recording's backlog was saved again](a-deleted-backlog-was-saved-again.md)
+- [A deleted recording's speech and last picture came back](deleted-speech-came-back.md)
+- [A deleted take returned once its tombstone was forgotten](forgotten-tombstones.md)
 - [A deletion did not hold](a-deletion-did-not-hold.md)
 - [A deletion erased a call whose name differed only in case](a-deletion-erased-a-call-of-another-case.md)
 - [A deletion left an empty recording](a-deletion-left-an-empty-recording.md)
@@ -415,48 +430,65 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A failed input hid waiting frames](a-failed-input-hid-waiting-frames.md)
 - [A far region admitted nobody](far-region-admitted-nobody.md)
 - [A file's first tracks were taken for its default ones](first-tracks-were-taken-for-the-default.md)
+- [A folder's first start obeyed another cluster's tombstones](a-first-pass-obeyed-foreign-tombstones.md)
 - [A forward step of every clock split calls and stays](a-clock-step-split-calls.md)
 - [A front with a slow clock swapped the halves of an export](a-slow-front-swapped-takes.md)
 - [A full etcd hid cameras and spools](full-etcd-hid-cameras.md)
 - [A full relay reported more room than egress](full-relay-reported-room.md)
+- [A goodbye brought a stopped camera back](a-goodbye-brought-a-camera-back.md)
 - [A guide opened what the owner had ended](a-guide-opened-what-the-owner-had-ended.md)
 - [A half-written key file lifted its revocations](a-half-written-key-file-lifted-revocations.md)
 - [A hung archive stopped replays that did not need it](a-hung-archive-stopped-other-replays.md)
 - [A killed publish lost what it had read of a pipe](a-killed-publish-lost-its-pipe.md)
 - [A larger take took the base from admitted viewers](larger-take-took-the-base.md)
+- [A later take's number named no recording](a-later-takes-number-named-no-recording.md)
+- [A link that was copied from *Watch* could not be revoked](a-link-from-watch-could-not-be-revoked.md)
 - [A link to a moment opened at another](a-link-to-a-moment-moved.md)
 - [A long group lost its keyframe](a-long-group-lost-its-keyframe.md)
+- [A lost tiler took with it all that it had not saved](a-lost-tiler-took-its-unsaved-frames.md)
 - [A misspelt cluster was rebuilt](rebuild-of-a-misspelt-cluster.md)
 - [A muted guide was heard](a-muted-guide-was-heard.md)
+- [A new ACME directory on the same host was ignored](a-new-acme-directory-was-ignored.md)
 - [A new call was born closed](a-new-call-was-born-closed.md)
+- [A new ingest took a replaced key while the catalog was down](a-new-ingest-took-a-replaced-key.md)
 - [A new token was one that had been revoked](a-new-token-was-one-that-had-been-revoked.md)
 - [A newcomer saw what came before its admission](a-newcomer-saw-what-came-before-its-admission.md)
 - [A node that was behind the catalog admitted what was withdrawn](a-node-that-was-behind-the-catalog-admitted-what-was-withdrawn.md)
 - [A page of large calls was never read](large-page-of-calls-was-never-read.md)
 - [A pause of all relays unlocked a call](a-pause-of-all-relays-unlocked-a-call.md)
 - [A paused replay was called broken or full, or stayed black or soft](a-paused-replay-went-wrong.md)
+- [A pool needed the catalog to drain a tiler or to restart a front](a-pool-needed-the-catalog.md)
 - [A read from an old copy of the catalog was short, and succeeded](old-catalog-gave-a-short-read.md)
 - [A rebuild forgot remembered relays](rebuild-forgot-relays.md)
 - [A rebuilt catalog lacked the owner's locks and ends](a-rebuilt-catalog-lacked-the-owners-locks-and-ends.md)
 - [A region without etcd hid its calls](region-without-etcd-hid-its-calls.md)
+- [A region's cut split the stays of those who moved into it](a-cut-off-region-split-stays.md)
+- [A region's last relay kept the only copy](a-regions-last-relay-kept-the-only-copy.md)
 - [A relay panicked as it stopped](a-relay-panicked-as-it-stopped.md)
+- [A relay that had just started listed too few participants](a-new-relay-listed-too-few-participants.md)
 - [A relay that knew nothing opened a locked call](a-relay-that-knew-nothing-opened-a-locked-call.md)
+- [A relay that was rolled back was said to count for an hour](a-rolled-back-relay-counted-for-an-hour.md)
 - [A relay without a catalog was `starting` for ever](relay-without-a-catalog-was-starting.md)
 - [A renewed certificate's old pin was handed out](old-pin-was-handed-out.md)
+- [A renewed take had the wrong frames and date](a-renewed-take-had-the-wrong-frames-and-date.md)
 - [A renumbered folder stopped all reads](renumbered-folder-stopped-reads.md)
 - [A renumbered relay told of a loss that never was](renumbered-relay-told-of-a-loss.md)
+- [A repeated file ended where its PIDs changed](a-repeated-file-ended-where-its-pids-changed.md)
 - [A replaced link got into later visits](a-replaced-link-got-into-later-visits.md)
 - [A replay did not say why it stood at its last frame](a-replay-did-not-say-why-it-stood.md)
 - [A replay never played on a link thinner than its base](a-replay-never-played-on-a-thin-link.md)
 - [A replay played sound late, and cut voices off](a-replay-played-voices-late.md)
 - [A replay skipped saved frames](a-replay-skipped-saved-frames.md)
+- [A replay that sought into a stall had no voices there](a-seek-into-a-stall-had-no-voices.md)
 - [A replay waited for ever at a deleted take](a-replay-hung-at-a-deleted-take.md)
 - [A restart brought a dead camera back](a-restart-brought-a-dead-camera-back.md)
 - [A restarted ingest stayed a problem](a-restarted-ingest-stayed-a-problem.md)
 - [A restore billed a call twice](a-restore-billed-a-call-twice.md)
 - [A restore of etcd left a whole recording unended](a-restore-left-a-recording-spooled.md)
+- [A restored catalog waited for a relay that had been given up](a-backup-awaited-a-removed-relay.md)
 - [A restored folder billed a call twice](a-restored-folder-billed-twice.md)
 - [A reused ingest joined two clusters](reused-ingest-joined-two-clusters.md)
+- [A revoked share link was still listed](a-revoked-share-link-was-listed.md)
 - [A revoked viewer watched on](a-revoked-viewer-watched-on.md)
 - [A scan gave records to takes without frames](scan-entered-empty-takes.md)
 - [A second catalog hid takes](second-catalog-hid-takes.md)
@@ -466,9 +498,12 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A server for one machine served the network](a-server-for-one-machine-served-the-network.md)
 - [A share link read its call's title](a-share-link-read-its-calls-title.md)
 - [A shared link was not listed](a-shared-link-was-not-listed.md)
+- [A short pause made an ingest give a starting stream up](a-pause-gave-a-starting-stream-up.md)
 - [A silent viewer was billed too long](a-silent-viewer-was-billed-too-long.md)
-- [A small relay freezes a viewer just after its camera returns](a-small-relay-freezes-after-its-camera-returns.md)
+- [A slow wall clock shut a relay out of its cluster](a-slow-wall-clock-shut-a-relay-out.md)
+- [A small relay froze its viewers just after their camera returned](a-small-relay-freezes-after-its-camera-returns.md)
 - [A snapshot of a replay always failed](a-replay-had-no-snapshot.md)
+- [A spooled take was read after its camera's next one](a-spooled-take-was-read-after-the-next.md)
 - [A stale fallback left viewers dark](stale-fallback-left-viewers-dark.md)
 - [A stopped publish went on recording](a-stopped-publish-went-on-recording.md)
 - [A stopped relay, or a mirror, kept a lost archive counted](a-stopped-relay-kept-a-lost-archive-counted.md)
@@ -479,6 +514,8 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A take that had outrun a backup never ended](a-take-that-outran-a-backup-never-ended.md)
 - [A take that was deleted during a read was called lost](a-deleted-take-was-called-lost.md)
 - [A ticket forgot removals](a-ticket-forgot-removals.md)
+- [A tiler's pause cut off a camera with long groups of pictures](a-long-group-cut-a-camera-off.md)
+- [A title could hold control characters](a-title-could-hold-control-characters.md)
 - [A viewer was billed while serve was down](a-viewer-was-billed-while-serve-was-down.md)
 - [A viewer who entered by a draining relay was placed in the camera's region](a-draining-entry-placed-viewers-far.md)
 - [A visit after a deletion began in mid-chain](a-visit-after-a-deletion-began-in-mid-chain.md)
@@ -489,37 +526,49 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A woken relay made viewers join again](a-woken-relay-made-viewers-join-again.md)
 - [A wrong clock was billed to viewers](a-wrong-clock-was-billed-to-viewers.md)
 - [AAC without its sequence header was refused](aac-with-adts-was-refused.md)
+- [Admission ignored memory](admission-ignored-memory.md)
 - [After a camera's power cut, saved frames were named as lost](a-power-cut-named-saved-frames-as-lost.md)
 - [After a long outage of the catalog, a read was short and succeeded](long-catalog-outage-shortened-a-take.md)
 - [An MP4 could not be downloaded](an-mp4-could-not-be-had.md)
+- [An MP4 lost its URL when its recording grew, and had no date](an-mp4-lost-its-url-and-had-no-date.md)
+- [An SRT stream that sent its parameter sets once could not move](an-srt-stream-without-repeated-headers-could-not-move.md)
+- [An altered copy of an SRT handshake passed as new](an-altered-srt-handshake-was-new.md)
 - [An early guide was kept apart from the running take](an-early-guide-was-kept-apart-from-the-running-take.md)
 - [An end did not part two visits](an-end-did-not-part-two-visits.md)
+- [An end was confirmed before it was kept](an-end-was-confirmed-before-it-was-kept.md)
 - [An end was ignored after an idle day](an-end-was-ignored-after-an-idle-day.md)
 - [An export dropped a picture at each move](a-move-dropped-a-picture.md)
 - [An export left out pictures after a slow start](an-export-left-out-pictures-after-a-slow-start.md)
 - [An export left out sound after a gap](an-export-left-out-sound-after-a-gap.md)
 - [An export never said that it had failed](an-export-never-said-that-it-failed.md)
 - [An export repeated pictures after a power cut](a-power-cut-repeated-pictures.md)
+- [An export said that a gap was left out although it kept it](an-export-called-a-kept-gap-left-out.md)
+- [An idle cluster kept old events](an-idle-cluster-kept-old-events.md)
 - [An idle ingest kept stale pins](idle-ingest-kept-stale-pins.md)
-- [An import brought another cluster's deletions](import-brought-deletions.md)
+- [An import brought another cluster's deletions, and then undid them](import-brought-deletions.md)
 - [An import replaced the cluster's calls and members](import-replaced-calls.md)
+- [An imported folder founded a cluster](an-import-founded-a-cluster.md)
 - [An imported log that could not be read was not missed](unreadable-import-was-not-missed.md)
 - [An imported log was read short](imported-log-read-short.md)
 - [An ingest's scan of its spool died unnoticed](spool-scanner-died-unnoticed.md)
 - [An offline camera outlasted a close](an-offline-camera-outlasted-a-close.md)
+- [An old node's copy dropped the owner's lock](an-old-nodes-copy-dropped-the-lock.md)
 - [An older RTMP sender was cut off after 4 h 39 min](an-older-sender-was-cut-off.md)
 - [An opened call refused its camera](an-opened-call-refused-its-camera.md)
 - [An opened call was still called ended](an-opened-call-was-still-called-ended.md)
 - [An order was confirmed before anyone had it](an-order-was-confirmed-before-anyone-had-it.md)
-- [An outage of the catalog splits a visit](an-outage-splits-a-visit.md)
+- [An outage of the catalog split a visit](an-outage-splits-a-visit.md)
+- [An overheard SRT handshake worked at another ingest](an-overheard-handshake-worked-at-another-ingest.md)
 - [An unfinished recording was called whole](an-unfinished-recording-was-called-whole.md)
 - [An upgrade made a guide's close the owner's](upgrade-made-a-guides-close-the-owners.md)
+- [An upgrade started and billed a call again](an-upgrade-billed-a-call-again.md)
 - [Archived frames were logged as damaged](archived-frames-were-logged-as-damaged.md)
 - [Asking a peer for changes dropped all other pins](asking-a-peer-dropped-all-pins.md)
 - [Background work could die unnoticed](background-work-died-unnoticed.md)
 - [Calls of one second were listed oldest first](calls-of-one-second-were-listed-oldest-first.md)
 - [Copies that could not be read counted as copies](unreadable-copies-counted.md)
 - [Deleting a call shut its owner out](deleting-a-call-shut-its-owner-out.md)
+- [Draining a tiler lost speech](a-drain-lost-speech.md)
 - [Drains dropped frames that had once been uploaded](drains-dropped-frames-of-a-former-archive.md)
 - [Dual-stack relays could not link](dual-stack-relays-could-not-link.md)
 - [Ending a call erased a young take](ending-a-call-erased-a-young-take.md)
@@ -527,15 +576,20 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Foreign calls spread while etcd was down](foreign-calls-spread-in-an-outage.md)
 - [Frames that had been archived and dropped filled the disk](archived-frames-filled-the-disk.md)
 - [Frames were confirmed in one zone while two were up](confirmed-in-one-zone.md)
+- [Frames without their chains were confirmed](frames-without-chains-were-confirmed.md)
 - [Full disks admitted recorded calls](full-disks-admitted-recorded-calls.md)
 - [Going back was billed short](going-back-was-billed-short.md)
+- [In a rolling upgrade, an old relay held up all events](an-old-relay-held-the-new-ledger.md)
 - [Keyframes of over 2 MB were cut in MPEG-TS](keyframes-of-over-2-mb-were-cut.md)
 - [Lasting states had only passing signs](lasting-states-had-only-passing-signs.md)
 - [Late reports billed a call twice](late-reports-billed-a-call-twice.md)
 - [Live MPEG-2 came out of order](live-mpeg-2-came-out-of-order.md)
+- [New homes got the old chain before the missed frames](new-homes-got-the-old-chain-first.md)
 - [New tokens were not valid yet](new-tokens-were-not-valid-yet.md)
+- [Newcomers waited for a live camera in a region that was cut off](newcomers-waited-in-a-region-that-was-cut-off.md)
 - [Nothing could be deleted from a full disk or bucket](nothing-could-be-deleted-when-full.md)
 - [Notices that an ordinary script set were ignored](early-notices-were-ignored.md)
+- [One call's loss ended a drain for all calls](one-loss-ended-a-drain-for-all-calls.md)
 - [One close acted twice](one-close-acted-twice.md)
 - [One customer's prefix covered another's](one-customers-prefix-covered-anothers.md)
 - [One hung export held up all others](hung-export-held-up-all.md)
@@ -549,6 +603,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Part of an input was left out in silence](part-of-an-input-was-left-out-in-silence.md)
 - [RTMP's aggregate messages were dropped](aggregate-messages-were-dropped.md)
 - [RTSP with B-frames gave no picture](rtsp-with-b-frames-gave-no-picture.md)
+- [Recordings were called safe while the archive was missing](a-missing-archive-was-called-safe.md)
 - [Recordings were copied out of their region](copies-left-their-region.md)
 - [Relays started on a bucket from which they could not delete](relays-started-without-the-right-to-delete.md)
 - [Renewals stopped when the authority forgot the account](renewals-stopped-without-the-account.md)
@@ -556,6 +611,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Repeated packets garbled a recording](repeated-packets-garbled-a-recording.md)
 - [Replaced disks got no tombstones](replaced-disks-got-no-tombstones.md)
 - [Retention erased a running recording](retention-erased-a-running-recording.md)
+- [Retention erased what a cut-off region was recording](retention-erased-behind-a-cut.md)
 - [Retention erased what was not its own](retention-erased-what-was-not-its-own.md)
 - [Revocations filled the recordings' disk](calls-file-filled-the-disk.md)
 - [Separate visits were erased as one](separate-visits-were-erased-as-one.md)
@@ -572,6 +628,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [The last good copy was dropped on another relay's receipt](last-copy-dropped-on-a-receipt.md)
 - [The lock went while a viewer waited](the-lock-went-while-a-viewer-waited.md)
 - [The next visit's guide played the closed visit](the-next-visits-guide-played-the-closed-visit.md)
+- [The oldest of 17 waiting connections was dropped](a-seventeenth-connection-was-dropped.md)
 - [The owner could not revoke](the-owner-could-not-revoke.md)
 - [The owner's page made things twice, and asked vague questions](the-owners-page-made-things-twice.md)
 - [The rest of the player did not know of the replay's bar](the-replays-bar-was-unknown-to-the-page.md)
@@ -579,13 +636,18 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Those who knocked were not listed](those-who-knocked-were-not-listed.md)
 - [Two backlogs had one number](two-backlogs-had-one-number.md)
 - [Two drains cut a camera off](two-drains-cut-a-camera-off.md)
+- [Two homes exceeded the limit on viewers, or left newcomers waiting](two-homes-exceeded-the-limit.md)
 - [Two locks at once dropped the seats of those who were away](two-locks-at-once-dropped-seats.md)
 - [Two uses of a call had one end](two-uses-of-a-call-had-one-end.md)
 - [Undelivered events went in silence](undelivered-events-went-in-silence.md)
+- [Unreadable tombstones of 979a6056 failed reads](old-tombstones-had-no-records.md)
 - [Usage and events were lost in silence](usage-and-events-were-lost-in-silence.md)
 - [With an archive, saving never resumed after two minutes away](saving-never-resumed-with-an-archive.md)
 - [With two copies, a drained relay held up a rebuild](drained-relay-held-up-a-rebuild.md)
 - [`camera.returned` came for a camera that had stopped](a-stopped-camera-returned.md)
+- [`expire` did not wait for spools](expire-did-not-wait-for-spools.md)
+- [`keep_s` erased earlier takes that were placed late](keep-s-erased-takes-that-were-placed-late.md)
+- [`keep_s` spared what had joined an earlier take](keep-s-spared-what-joined-an-earlier-take.md)
 - [`list` called intact frames lost](list-called-intact-frames-lost.md)
 - [`nohup` did not keep a server running](nohup-did-not-protect.md)
 - [`publish` panicked when its terminal closed](publish-panicked-without-a-terminal.md)
