@@ -1,6 +1,8 @@
 import { build, type Plugin, type Rollup } from "vite";
 import { defineConfig } from "vitest/config";
 
+const terserOptions = { ecma: 2020, compress: { passes: 3 } } as const;
+
 /**
  * `import source from "./worker?script"` gives a bundle's text. Vite's own `?worker&inline` starts
  * the worker itself, in a way that a site which requires Trusted Types refuses.
@@ -15,7 +17,7 @@ const scripts: Plugin = {
     const { output } = (await build({
       configFile: false,
       logLevel: "warn",
-      build: { write: false, target: "es2022", minify: "terser", rollupOptions },
+      build: { write: false, target: "es2022", minify: "terser", terserOptions, rollupOptions },
     })) as Rollup.RollupOutput;
     return `export default ${JSON.stringify(output[0].code)};`;
   },
@@ -41,6 +43,7 @@ export default defineConfig(({ mode }) => ({
   build: {
     target: "es2022",
     minify: "terser",
+    terserOptions,
     emptyOutDir: mode !== "owner",
     modulePreload: false,
     rollupOptions: {

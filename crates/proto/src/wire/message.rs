@@ -92,6 +92,7 @@ pub enum Message {
     Leave,
     /// From a viewer whose page is closed or reloaded, which it cannot tell apart. It has left, but its room is
     /// kept for a moment.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     StepOut,
     /// To a viewer or a camera: a fresh ticket, to replace the last.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]

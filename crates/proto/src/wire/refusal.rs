@@ -18,6 +18,7 @@ pub struct Refusal {
     /// The take that supersedes a camera's, if that is not live. A camera that has only just started can go on
     /// above it, since one of their clocks was wrong.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     pub idle_take: Option<TakeId>,
 }
 
