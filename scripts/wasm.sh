@@ -64,10 +64,9 @@ fi
 # In a directory of its own, so that it never waits for a native build's lock.
 # Only the cdylib, since cargo leaves out LTO for a crate that is also built as an rlib.
 # Without --compress-relocations the linker pads every call's index and every address to five bytes.
-# With the data before the stack its addresses are shorter, but an overflow of the stack does not trap.
 compile() {
   cargo rustc --quiet --locked -p panorelay-wasm --features "$1" --crate-type cdylib --profile wasm --target $target \
-    --target-dir target/wasm ${flags[@]+"${flags[@]}"} -- -Clink-arg=--compress-relocations -Clink-arg=--no-stack-first
+    --target-dir target/wasm ${flags[@]+"${flags[@]}"} -- -Clink-arg=--compress-relocations
   cp target/wasm/$target/wasm/panorelay_wasm.wasm "$2"
 }
 mkdir -p "$(dirname "$output")"

@@ -39,3 +39,6 @@ Giving each kind of number a method of its own saved 0.2 more, and was dropped. 
 It then measured 199.3 kB, built with Debian's compiler, so the limit of 200 is an ordinary test again.
 
 **Later: 4 kB less.** The module imports nothing, so a panic only traps. `-Zlocation-detail=none` and `-Zfmt-debug=none` leave out its file names, line numbers and `Debug` code.
+
+**Later: over again, by 0.7 kB.** Putting the data before the stack brought it back, but an overflow of the stack then no longer trapped, and that was a bad trade.
+One stable sort by a boolean turned out to cost 2 kB. A partition gives the same order, so the stack is first again, and the player is 198.5 kB.

@@ -78,8 +78,10 @@ impl DependencyTracker {
 
     /// The newest decodable unit of the base, and of the tracks that are most up to date.
     pub fn newest(&self) -> Vec<UnitId> {
-        let mut ids = self.decodable.newest();
-        ids.sort_by_key(|id| !id.track.is_essential());
+        // A stable sort would add 2 kB to the player.
+        let (mut ids, others): (Vec<UnitId>, Vec<UnitId>) =
+            self.decodable.newest().into_iter().partition(|id| id.track.is_essential());
+        ids.extend(others);
         ids.truncate(Start::MAX_HOLDS);
         ids
     }
