@@ -8,7 +8,7 @@ const inUse = new Set<string>();
 
 /**
  * Each tab has a ticket of its own. While the guide has muted or removed a viewer, its ticket is
- * also the one that any other tab with that link starts from.
+ * also the one that a new tab with that link starts from. After a removal, so does one that reloads.
  */
 export class TicketStore {
   private prefix: string;
@@ -26,7 +26,8 @@ export class TicketStore {
   credentials(token: string): Credentials {
     const key = this.keyOf(token);
     const shared = kept("localStorage", key);
-    const ticket = kept("sessionStorage", key) ?? shared;
+    const own = kept("sessionStorage", key);
+    const ticket = kept("localStorage", `${key}:removed`) ? (shared ?? own) : (own ?? shared);
     if (ticket && !this.latest)
       [this.latest, this.isRestricted] = [{ key, ticket }, ticket === shared];
     return { token, ticket };
@@ -45,7 +46,7 @@ export class TicketStore {
     const { key, ticket } = this.latest;
     keep("sessionStorage", key, ticket);
     if (this.isRestricted) keep("localStorage", key, ticket);
-    else if (wasRestricted) forget("localStorage", key);
+    else if (wasRestricted) for (const it of [key, `${key}:removed`]) forget("localStorage", it);
   }
 
   /** Relays call a declined knock a removal. This tells the two apart after a reload, and in another tab. */
@@ -54,8 +55,10 @@ export class TicketStore {
     const key = `${this.latest.key}:declined`;
     if (event.status === "declined") keep("localStorage", key, "yes");
     if (event.status === "live" || event.status === "waiting") forget("localStorage", key);
-    const wasDeclined = event.status === "removed" && kept("localStorage", key);
-    return wasDeclined ? { ...event, status: "declined" } : event;
+    if (event.status !== "removed") return event;
+    if (kept("localStorage", key)) return { ...event, status: "declined" };
+    keep("localStorage", `${this.latest.key}:removed`, "yes");
+    return event;
   }
 
   /** A ticket is good only with its token, which the end of its signature tells from any other. */

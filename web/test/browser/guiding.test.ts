@@ -176,6 +176,22 @@ test("a guide's small screen marks a knock until it is answered, and B leaves it
   await guide.getByText("knocking").waitFor({ state: "hidden" });
 });
 
+test("a removed viewer's other tab, with a seat of its own, does not come back", async () => {
+  const { guide, join } = await startCall();
+  const ann = await join("name=Ann");
+  const tab = await ann.context().newPage();
+  const link = ann.url().replace("name=Ann", "name=Eve");
+  await tab.goto(link);
+  await Promise.all([settled(tab), rowOf(guide, "Eve").waitFor()]);
+  await pressOn(guide, "Ann", "Remove");
+  await guide.getByText("Remove and lock the call").click();
+  await ann.getByText("The guide has removed you").waitFor();
+  await tab.reload();
+  await tab.getByText("The guide has removed you").waitFor();
+  await pressOn(guide, "Ann", "Let back in");
+  await Promise.all([settled(ann), settled(tab)]);
+});
+
 test("a removal is told truly and can be undone, and a lock leaves newcomers to the guide", async () => {
   const { guide, join } = await startCall();
   const [ann, bob] = [await join("name=Ann"), await join("name=Bob")];
