@@ -17,7 +17,6 @@ use panorelay_publisher::{Config, Publisher, Refused, Report, Unfinished, combin
 
 use crate::feed::{Feed, Stream};
 use crate::registry::{Registry, Stop};
-use crate::stall::LOOK_EVERY;
 
 /// Longer than any call. The token never leaves the ingest, except to relays.
 const TOKEN_LIFE: Duration = Duration::from_secs(365 * 86_400);
@@ -42,7 +41,7 @@ pub fn spawn(registry: Arc<Registry>, call: CallName) -> io::Result<()> {
 }
 
 fn publish(registry: &Arc<Registry>, call: &CallName) -> anyhow::Result<()> {
-    await_records(registry, call);
+    registry.await_check(call);
     let connection = registry.next_connection(call, Duration::ZERO);
     let mut next = connection.and_then(|it| Stream::open(registry, call, it, None));
     let mut outcome = Ok(());
@@ -58,17 +57,6 @@ fn publish(registry: &Arc<Registry>, call: &CallName) -> anyhow::Result<()> {
         }
     }
     outcome
-}
-
-/// Leaves a camera's stream in the spool until the ingest has a copy of the cluster's calls. Its key may
-/// have been replaced, and its take would then put out the rightful camera.
-fn await_records(registry: &Registry, call: &CallName) {
-    while !registry.config.keys.has_calls()
-        && registry.stop_of(call).is_none()
-        && !registry.is_draining()
-    {
-        thread::sleep(LOOK_EVERY);
-    }
 }
 
 /// Publishes until the call ends for its viewers. If the camera is still connected then, it is left in `silent`.

@@ -19,6 +19,9 @@ pub const DRAINING: &str = "the server is shutting down";
 pub const NO_ROOM: &str = "too few cores are free for its full width, so another ingest is tried";
 /// Why one is closed whose admission no longer holds.
 pub const WITHDRAWN: &str = "the stream key has been withdrawn";
+/// Why an ingest without the calls refuses a key. One of the API cannot be told from a wrong one.
+pub const CANNOT_CHECK: &str =
+    "the stream key cannot be checked until the ingest has reached the catalog or a relay";
 /// Why one is closed, or refused after a move, whose call has gone on with another.
 pub const REPLACED: &str = "a newer connection has taken over the call";
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
@@ -82,6 +85,8 @@ pub struct Connection {
     pub closer: Closer,
     /// Whether the one before it was never played. A take of that may then come between.
     pub follows_gap: bool,
+    /// Whether it came while the ingest had no copy of the cluster's calls.
+    pub is_unchecked: bool,
     arrived: Arc<Mutex<Option<Duration>>>,
     sent_bytes: Arc<AtomicUsize>,
 }
@@ -128,7 +133,16 @@ pub fn pair(container: Container, admission: Admission, offer: Offer) -> (Writer
         (reader.arrived.clone(), Content::Unread(container, reader, provenance));
     (
         writer,
-        Connection { admission, fit, content, closer, follows_gap: false, arrived, sent_bytes },
+        Connection {
+            admission,
+            fit,
+            content,
+            closer,
+            follows_gap: false,
+            is_unchecked: false,
+            arrived,
+            sent_bytes,
+        },
     )
 }
 

@@ -89,6 +89,17 @@ impl Admission {
         }
     }
 
+    /// What the camera sent.
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// Whether a key that was admitted without the call's terms passes them. It may have expired since.
+    pub fn stands(text: &str, keys: &dyn Authority, terms: &TermsOf) -> bool {
+        !is_revoked(text, keys)
+            && StreamKey::genuine(text, keys, terms).is_ok_and(|key| terms(&key.call).is_open)
+    }
+
     /// Whether it asks for a recording.
     pub fn records(&self) -> bool {
         self.key.record
@@ -176,6 +187,13 @@ impl StreamKey {
     /// Checks what a camera sent. The key may stand among other words, as in `live/KEY?a=b` or in
     /// SRT's access control syntax, `#!::r=KEY,m=publish`. The error is for its bearer to read.
     pub fn verify(text: &str, keys: &dyn Authority, terms: &TermsOf) -> Result<Self, &'static str> {
+        let key = Self::genuine(text, keys, terms)?;
+        let is_in_time = keys.calendar_s() < u64::from(key.expiry_day) * DAY_S;
+        is_in_time.then_some(key).ok_or("the stream key has expired")
+    }
+
+    /// Like [`Self::verify`], but the key may have expired.
+    fn genuine(text: &str, keys: &dyn Authority, terms: &TermsOf) -> Result<Self, &'static str> {
         let readings = Vec::from_iter(words(text).flat_map(Self::readings));
         if readings.is_empty() {
             return Err("that is not a stream key: one looks like site-7k3m-9xq2-4hd8-tw5c");
@@ -184,13 +202,7 @@ impl StreamKey {
         let genuine = |(key, mac): (Self, u64)| {
             key.candidates(terms).find(|key| secrets.iter().any(|it| key.mac(it) == mac))
         };
-        match readings.into_iter().find_map(genuine) {
-            None => Err("the stream key is wrong"),
-            Some(key) if keys.calendar_s() >= u64::from(key.expiry_day) * DAY_S => {
-                Err("the stream key has expired")
-            }
-            Some(key) => Ok(key),
-        }
+        readings.into_iter().find_map(genuine).ok_or("the stream key is wrong")
     }
 
     /// What a word may claim. A phone's keyboard capitalises the first letter.

@@ -45,8 +45,10 @@ impl Work {
 
 /// Names what the spool has of a call and this process cannot save, if there is any.
 fn left_alone(registry: &Registry, call: &CallName) -> Option<String> {
-    let folders = registry.config.saving.spool.as_ref()?.left_alone(call);
-    (!folders.is_empty()).then(|| Unfinished::LeftAlone(folders).to_string())
+    let spool = registry.config.saving.spool.as_ref()?;
+    let folders = spool.left_alone(call);
+    let unsaved = (!folders.is_empty()).then(|| Unfinished::LeftAlone(folders).to_string());
+    unsaved.into_iter().chain(spool.describe_unchecked(call)).reduce(|a, b| format!("{a}; {b}"))
 }
 
 /// Starts the threads. They end when the ingest drains or is dropped.
@@ -99,6 +101,12 @@ fn scan(
 
 /// Makes takes of what had arrived, and was not yet encoded, when an earlier process crashed.
 fn encode(registry: &Arc<Registry>, call: &CallName) {
+    if let Some(spool) = &registry.config.saving.spool {
+        spool.check_keys(call, |key| registry.upholds(key));
+        if let problem @ Some(_) = spool.describe_unchecked(call) {
+            registry.note_outcome(call, problem);
+        }
+    }
     if let Err(error) = encode_backlogs(&config(registry, call, RecordMode::Off)) {
         let why = format!("{error:#}");
         let lost =

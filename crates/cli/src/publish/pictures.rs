@@ -47,7 +47,8 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     let destination = Destination::new(&config.entries, &config.token);
     let spool = config.saving.spool.filter(|_| config.record.is_on());
     let max_width = args.width.map_or(usize::MAX, usize::from);
-    let log = spool.map(|it| it.log_stream(&args.call, destination, args.fisheye_fov, max_width));
+    let log =
+        spool.map(|it| it.log_stream(&args.call, destination, args.fisheye_fov, max_width, None));
     let log = log.transpose()?;
     let input = Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, log)
         .map_err(|error| match error {

@@ -4,6 +4,7 @@ mod drain;
 mod losses;
 #[cfg(test)]
 mod tests;
+mod unchecked;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -168,7 +169,9 @@ impl Registry {
     }
 
     pub fn check_key(&self, key: &str) -> Result<Admission, Refusal> {
-        Admission::new(key, &*self.config.keys, &self.config.terms).map_err(Refusal::Key)
+        let has_calls = self.config.keys.has_calls();
+        Admission::new(key, &*self.config.keys, &self.config.terms)
+            .map_err(|why| Refusal::Key(if has_calls { why } else { connection::CANNOT_CHECK }))
     }
 
     /// Gives a key that is not good the time to become known.
@@ -189,8 +192,10 @@ impl Registry {
     ) -> Result<Writer, Refusal> {
         // Held while the call is checked, so that no camera slips in between a withdrawal and `end`.
         let mut state = self.state.lock();
-        let (writer, connection) =
+        let is_unchecked = !self.config.keys.has_calls();
+        let (writer, mut connection) =
             connection::pair(protocol.container(), self.check_key(key)?, offer);
+        connection.is_unchecked = is_unchecked;
         let (call, label) = (self.join(&mut state, connection)?, protocol.label());
         tracing::info!(%call, %peer, protocol = label, "camera connected");
         *state.status.connections.entry(label).or_default() += 1;
@@ -276,7 +281,9 @@ impl Registry {
             return Ok(connection);
         };
         let destination = Destination::new(entries, "");
-        let log = spool.log_stream(call, destination, tiling.fisheye_fov_deg, tiling.max_width)?;
+        let key = connection.is_unchecked.then(|| connection.admission.text().into());
+        let log =
+            spool.log_stream(call, destination, tiling.fisheye_fov_deg, tiling.max_width, key)?;
         Ok(connection.with_log(log))
     }
 
@@ -297,7 +304,7 @@ impl Registry {
                 && !it.closer.is_closed()
                 && !it.closer.is_abandoned()
         };
-        running.pending.front().filter(|it| !is_for_next_run(it))?;
+        running.pending.front().filter(|it| !it.is_unchecked && !is_for_next_run(it))?;
         running.pending.pop_front()
     }
 

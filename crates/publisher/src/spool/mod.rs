@@ -14,6 +14,7 @@ mod streams;
 mod take;
 #[cfg(test)]
 mod tests;
+mod unchecked;
 
 pub(crate) use self::call::CallSpool;
 pub(crate) use self::claims::Claims;

@@ -32,6 +32,7 @@ use super::folder::{
 };
 use super::order::{claim_number, continued_by};
 use super::take::Destination;
+use super::unchecked;
 use crate::config::Config;
 use crate::ending::{Unfinished, combine};
 use crate::new_take_id;
@@ -54,17 +55,20 @@ enum StateFile {
 
 impl Spool {
     /// Begins the log of a stream that is to be recorded at up to `max_width`. It does not wait for the disk.
+    /// With an `unchecked_key`, a backlog is encoded only once that has been [found good](Self::check_keys).
     pub fn log_stream(
         &self,
         call: &CallName,
         destination: Destination,
         fisheye_fov_deg: Option<f32>,
         max_width: usize,
+        unchecked_key: Option<String>,
     ) -> io::Result<Arc<StreamLog>> {
         let name =
             format!("{:.16}.{EXTENSION}", blake3::hash(Keys::generate().as_bytes()).to_hex());
         let path = self.folder().join(call.as_str()).join(name);
-        let folder = NewLog { spool: self.clone(), path, destination, lock: OnceLock::new() };
+        let folder =
+            NewLog { spool: self.clone(), path, destination, unchecked_key, lock: OnceLock::new() };
         let setup =
             LogSetup { fisheye_fov_deg, first_take: new_take_id(), max_width, provenance: None };
         StreamLog::start(folder, setup)
@@ -76,6 +80,7 @@ struct NewLog {
     spool: Spool,
     path: PathBuf,
     destination: Destination,
+    unchecked_key: Option<String>,
     /// Its `stream.json`, once that has been made.
     lock: OnceLock<File>,
 }
@@ -84,6 +89,7 @@ impl NewLog {
     fn create(&self) -> io::Result<()> {
         if self.lock.get().is_none() {
             create_private(&self.path)?;
+            self.unchecked_key.iter().try_for_each(|key| unchecked::mark(&self.path, key))?;
             let mut lock = File::create(self.path.join("new"))?;
             lock.lock()?;
             let destination = self.destination.clone();
@@ -134,6 +140,7 @@ pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
     let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == EXTENSION);
     let mut all =
         Vec::from_iter(list(&spool.folder().join(config.call.as_str())).unwrap_or_default());
+    all.retain(|folder| !unchecked::is_marked(folder));
     // Several connections may have fed one take, and their backlogs are numbered on from it in turn.
     all.sort_by_cached_key(|folder| stream_began_ms(folder));
     let mut numbers = BTreeSet::from_iter(spool.beginnings_ms(&config.call));
@@ -367,7 +374,13 @@ mod tests {
         let spool = Spool::open(folder.path().into(), u64::MAX).unwrap();
         let log = |name| {
             let (path, destination) = (folder.path().join(name), Destination::new(&[], ""));
-            let log = NewLog { spool: spool.clone(), path, destination, lock: OnceLock::new() };
+            let log = NewLog {
+                spool: spool.clone(),
+                path,
+                destination,
+                unchecked_key: None,
+                lock: OnceLock::new(),
+            };
             log.prepare(0).map(|()| log.path).unwrap()
         };
         let (before, other) = (log("hall/before"), log("yard/other"));
@@ -389,7 +402,13 @@ mod tests {
             ["live", "later"].map(|it| Spool::open(folder.path().join(it), u64::MAX).unwrap());
         later.is_shared = true;
         let (path, destination) = (live.folder().join("log"), Destination::new(&[], ""));
-        let log = NewLog { spool: live.clone(), path, destination, lock: OnceLock::new() };
+        let log = NewLog {
+            spool: live.clone(),
+            path,
+            destination,
+            unchecked_key: None,
+            lock: OnceLock::new(),
+        };
         log.prepare(0).unwrap();
         begin_take(&mut publisher(&live, 1, ""), vec![7]);
 
