@@ -7,13 +7,14 @@ mod tombstone;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_store::{Applied, List, Op, Outcome, Revision};
+use panorelay_store::{Applied, List, Op, Revision};
 
-pub use self::tombstone::FoundTombstone;
+pub use self::tombstone::{Fate, FoundTombstone, settle_withheld, undeleted};
 use crate::interface::{CatalogError, Scope};
 use crate::keys;
 use crate::rebuild::Epoch;
 use crate::results::Results;
+pub use crate::results::took_effect;
 use crate::roster::Roster;
 use crate::status::{AuditRecord, Status};
 
@@ -73,11 +74,6 @@ impl Overview {
         let then = self.roster.write([(relay, epoch.given_up(record))]);
         Ok(vec![Op::If { unchanged, then, otherwise: Vec::new() }])
     }
-}
-
-/// Whether the operations that a method of [`Overview`] returned have changed the store.
-pub fn took_effect(applied: &Applied) -> bool {
-    matches!(applied.outcomes[..], [Outcome::Then(_)])
 }
 
 /// The listings of which one has an entry if the catalog knows of any take of this call.

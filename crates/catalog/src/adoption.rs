@@ -26,9 +26,20 @@ use crate::update;
 #[derive(Serialize, Deserialize)]
 struct Adopted {
     epoch: u64,
+    /// The last revision at which 979a6056 may have adopted a record, which it did not mark as such.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    unmarked_until: Option<Revision>,
     /// False from 979a6056, which removed a tombstone's record once the archive had it.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     has_tombstones: bool,
+}
+
+/// The last revision at which a record may have been adopted without being marked.
+fn unmarked_until(results: &Results) -> Revision {
+    match results.value::<Adopted>(keys::ADOPTED) {
+        Ok(Some(adopted)) => adopted.unmarked_until.unwrap_or(results.revision_of(keys::ADOPTED)),
+        _ => results.revision,
+    }
 }
 
 /// How far one auditor has come through the archive. Its successor starts again.
@@ -38,7 +49,9 @@ pub struct Adoption {
     after: Option<Key>,
     /// The epoch for which a page has been asked for, while that is awaited.
     asked_in: Option<u64>,
-    lacks_only_tombstones: bool,
+    /// Whether 979a6056 has gone through the archive in this epoch, which left out only tombstones.
+    pub is_upgrade: bool,
+    unmarked_until: Option<Revision>,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
     /// The finished takes of the page that they are for.
@@ -55,7 +68,10 @@ impl Adoption {
         if is_done || self.asked_in.is_some() || !self.writes.is_empty() || now < self.due {
             return None;
         }
-        (self.asked_in, self.lacks_only_tombstones) = (Some(epoch), adopted.is_some());
+        (self.asked_in, self.is_upgrade) = (Some(epoch), adopted.is_some());
+        if self.after.is_none() {
+            self.unmarked_until = Some(unmarked_until(results));
+        }
         Some(Event::ListArchive { after: self.after.clone() })
     }
 
@@ -72,12 +88,11 @@ impl Adoption {
             self.due = now + params().patience;
             return;
         };
-        let is_wanted =
-            |it: &&Manifest| it.deleted || is_finished(it) && !self.lacks_only_tombstones;
+        let is_wanted = |it: &&Manifest| it.deleted || is_finished(it) && !self.is_upgrade;
         self.finished = manifests.iter().filter(is_wanted).cloned().collect();
         let ops = self.finished.iter().filter_map(|it| adopt(it, region)).collect();
         self.writes = update::batches(ops).into();
-        let adopted = Adopted { epoch, has_tombstones: true };
+        let adopted = Adopted { epoch, has_tombstones: true, unmarked_until: self.unmarked_until };
         let last = || (vec![Op::Put(keys::ADOPTED.into(), encode(&adopted))], 1);
         self.writes.extend(next.is_none().then(last));
         self.after = next;
@@ -104,17 +119,17 @@ impl Adoption {
     }
 }
 
-/// Those takes without a visit that another cluster may have recorded: a catalog had ranked them, this one found
-/// them in the archive, and no call was made here for them. `results` must have [`keys::ADOPTED`].
+/// Those takes without a visit that another cluster may have recorded: this catalog found them in the archive,
+/// and no call was made here for them. `results` must have [`keys::ADOPTED`].
 pub fn foreign(items: &[Item], results: &Results) -> impl Iterator<Item = TakeId> {
-    let done_at = results.entry(keys::ADOPTED).map(|it| it.revision);
+    let unmarked_until = unmarked_until(results);
     let is_of_own_call = |Item { key, record, .. }: &Item| {
         let began_s = record.manifest(key).captured_ms().start / 1000;
         (1..=began_s).contains(&Terms::read(&key.call, results).created_s)
     };
     let is_adopted = move |Item { record, revision, is_retired, .. }: &Item| {
-        let is_old = record.rank.is_some() && record.belonging.visit.is_none();
-        is_old && *is_retired && done_at.is_none_or(|it| *revision <= it)
+        let may_be_unmarked = *is_retired && *revision <= unmarked_until;
+        record.belonging.visit.is_none() && (record.is_adopted || may_be_unmarked)
     };
     items.iter().filter(move |it| is_adopted(it) && !is_of_own_call(it)).map(|it| it.key.take)
 }
@@ -139,7 +154,9 @@ fn adopt(manifest: &Manifest, region: &str) -> Option<Op> {
     let otherwise = vec![Op::Get(audited.clone())];
     let unchanged =
         if manifest.deleted { vec![(audited, Revision::ABSENT)] } else { update::no_record(&key) };
-    let value = encode(&merged(Record::new(&manifest.take, region), manifest));
+    let mut record = merged(Record::new(&manifest.take, region), manifest);
+    record.is_adopted = true;
+    let value = encode(&record);
     (value.len() <= update::MAX_RECORD_BYTES).then(|| Op::If {
         unchanged,
         then: vec![Op::Put(retired, value)],

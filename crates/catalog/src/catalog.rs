@@ -188,6 +188,11 @@ impl Catalog {
         page: Option<(&[Manifest], Option<Key>)>,
     ) {
         if let Some(auditor) = &mut self.auditor {
+            // Their places put the cluster's id into the archive, where it outlasts the catalog.
+            let upgraded = page.iter().filter(|_| auditor.adoption.is_upgrade).flat_map(|it| it.0);
+            upgraded
+                .filter(|it| !it.deleted && it.span_ms.is_none())
+                .for_each(|it| self.placer.review(&it.call));
             auditor.adoption.absorb_page(now, after, page, &self.config.region);
         }
     }

@@ -106,6 +106,21 @@ pub fn remembered_epoch(memory: &[u8]) -> Option<u64> {
     decode::<Memory>(memory)?.position.epoch
 }
 
+/// Whether the store is ready, and has all that it had when a relay remembered those bytes.
+pub fn is_continuous<E: From<CatalogError>>(
+    relay: RelayId,
+    memory: &[u8],
+    transact: impl FnOnce(Vec<Op>) -> Result<Applied, E>,
+) -> Result<bool, E> {
+    let Some(Memory { position, .. }) = decode(memory) else { return Ok(false) };
+    let ops = vec![Op::Get(keys::EPOCH.into()), Op::Get(keys::progress(relay))];
+    let results = Results::new(ops.clone(), transact(ops)?);
+    let epoch = results.value::<Epoch>(keys::EPOCH)?;
+    Ok(epoch.is_some_and(|it| it.is_ready && Some(it.number) == position.epoch)
+        && results.revision >= position.revision
+        && results.revision_of(&keys::progress(relay)) >= position.own_revision)
+}
+
 /// Those bytes for another relay of the same cluster. It has written nothing to the store yet, and
 /// must not take that for a sign that the store has gone back.
 pub fn memory_for_another_relay(memory: &[u8]) -> Option<Vec<u8>> {

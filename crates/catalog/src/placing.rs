@@ -31,7 +31,7 @@ pub struct Circumstances {
     pub terms: Terms,
     /// An id of the cluster.
     pub cluster: Option<u64>,
-    /// The takes that another cluster has recorded.
+    /// The takes that another cluster may have recorded.
     pub foreign: BTreeSet<TakeId>,
     /// The date, in milliseconds since 1970.
     pub now_ms: u64,
@@ -192,14 +192,12 @@ impl<'a> Call<'a> {
         // A take can be placed long after it began, and its call may have been made meanwhile.
         let is_of_call = manifest.captured_ms().start / 1000 >= terms.created_s
             || ages.get(&manifest.key()).is_some_and(|&age| age < JUST_BEGUN);
+        let is_foreign = foreign.contains(&manifest.take.id);
         VisitTag {
             id: id.unwrap_or_default(),
-            term: is_in_term.then(|| terms.present()),
-            cluster: match foreign.contains(&manifest.take.id) {
-                true => Some(VisitTag::OTHER_CLUSTER),
-                // An old take that no disk has may still have come from another, by a shared archive.
-                false => cluster.filter(|_| !self.is_old(take) || !manifest.holders.is_empty()),
-            },
+            // Without a term no later take joins it, and its owner's tag wins when manifests merge.
+            term: (is_in_term && !is_foreign).then(|| terms.present()),
+            cluster: if is_foreign { Some(VisitTag::OTHER_CLUSTER) } else { *cluster },
             call_made_s: if is_of_call { terms.created_s } else { 0 },
         }
     }

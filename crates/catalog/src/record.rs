@@ -46,9 +46,24 @@ pub struct Record {
     /// When the take was imported, in milliseconds since 1970, if that is known.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub imported_ms: Option<u64>,
+    /// Whether the catalog learned of the take from the archive, and not from a camera or a disk.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub is_adopted: bool,
+    /// How it stands if the cluster that it came from has deleted it.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub dispute: Option<Dispute>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
+}
+
+/// The state of an imported take whose source has deleted it, perhaps before the import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dispute {
+    /// Its frames are kept, and readers leave it out.
+    Withheld,
+    /// The operator has said that it stays.
+    Kept,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +125,8 @@ impl Record {
             keepers: BTreeSet::new(),
             first_of_stream: None,
             imported_ms: None,
+            is_adopted: false,
+            dispute: None,
             is_retired: false,
         }
     }
@@ -149,6 +166,11 @@ impl Record {
         let lost = self.lost_by_archive().without(sought).union(&sought.without(found));
         self.unreadable.remove(Holder::ARCHIVE.relay);
         self.unreadable.add(Holder::ARCHIVE, &lost.common(&self.archive.frames));
+    }
+
+    /// Whether readers are to leave it out, until the operator keeps or deletes it.
+    pub fn is_withheld(&self) -> bool {
+        self.dispute == Some(Dispute::Withheld) && !self.deleted
     }
 
     /// The relays that it lists for frames.
@@ -216,6 +238,7 @@ impl Record {
             copies: copies.collect(),
             uncertainty: Default::default(),
             has_camera: false,
+            is_withheld: self.is_withheld(),
         }
     }
 

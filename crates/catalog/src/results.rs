@@ -99,3 +99,8 @@ impl Results {
         self.listed.get(prefix).copied()
     }
 }
+
+/// Whether a transaction of one conditional write has changed the store.
+pub fn took_effect(applied: &Applied) -> bool {
+    matches!(applied.outcomes[..], [Outcome::Then(_)])
+}

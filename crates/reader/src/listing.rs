@@ -26,10 +26,12 @@ pub struct Listing {
     pub refused: BTreeMap<RelayId, Refusal>,
     /// Why the catalog could not be read, in a task that does without it.
     pub catalog_error: Option<String>,
-    /// Why the catalog may lack takes from before it was last rebuilt.
+    /// Why the catalog may lack takes from before it was last rebuilt, or withholds some.
     pub catalog_warning: Option<String>,
     /// Why the catalog may lack saved frames of any call, so that reads must fail.
     pub catalog_doubt: Option<String>,
+    /// Whether imported takes are left out until the operator keeps or deletes them.
+    pub withholds_takes: bool,
     /// Whether the archive was listed.
     pub archive: ArchiveAnswer,
     /// Takes that only the archive has, and whose manifests there are all damaged.
@@ -81,6 +83,7 @@ pub struct Copies {
     /// Whether its camera is saving to a relay that answered.
     pub(crate) has_camera: bool,
     pub(crate) is_in_catalog: bool,
+    pub(crate) is_withheld: bool,
     /// Whether it has ended there. A restored catalog may end it before frames that the archive has.
     pub(crate) is_closed_in_catalog: bool,
     /// Whether the archive has a manifest of it, be that damaged.
@@ -104,6 +107,7 @@ impl Copies {
             is_doubtful: false,
             has_camera: false,
             is_in_catalog: false,
+            is_withheld: false,
             is_closed_in_catalog: false,
             is_in_archive: false,
             archived: FrameSet::default(),
@@ -176,6 +180,7 @@ impl Listing {
     pub(crate) fn add_from_catalog(&mut self, found: Found) {
         let copies = self.merge(&found.manifest);
         (copies.is_in_catalog, copies.has_camera) = (true, found.has_camera);
+        copies.is_withheld = found.is_withheld;
         copies.is_closed_in_catalog = found.manifest.is_closed();
         for holding in found.copies {
             copies.listed.entry(holding.relay).or_default().add(&holding.frames);
@@ -185,7 +190,7 @@ impl Listing {
     /// A disk is believed about what is saved only in a read that `is_partial`. Otherwise the catalog
     /// says what is owed, and the disk only where to find it.
     pub(crate) fn add_from_disk(&mut self, relay: RelayId, found: Found, is_partial: bool) {
-        let Found { manifest, copies: holdings, uncertainty, has_camera } = found;
+        let Found { manifest, copies: holdings, uncertainty, has_camera, .. } = found;
         if is_partial {
             self.merge(&manifest);
         }
@@ -238,8 +243,7 @@ impl Listing {
             match self.takes.get(&manifest.key()) {
                 // Each cluster that shares an archive places an old take, and writes that there.
                 Some(known) => manifest.visit = known.manifest.visit.or(manifest.visit),
-                // A catalog has ranked it, and that was not this cluster's.
-                None if self.has_read_catalog && manifest.rank.is_some() => {
+                None if self.has_read_catalog => {
                     self.foreign.insert(manifest.take.id);
                 }
                 None => {}
@@ -293,6 +297,22 @@ impl Listing {
         }
         // Where a damaged take's path names no camera, it may be any.
         self.damaged.retain(|key| is_wanted(&Key { camera: key.camera.or(camera), ..key.clone() }));
+    }
+
+    /// Leaves out the takes that the catalog withholds, with a warning.
+    pub(crate) fn withhold(&mut self) {
+        let withheld = self.takes.extract_if(.., |_, it| it.is_withheld && !it.manifest.deleted);
+        let calls = BTreeSet::from_iter(withheld.map(|(key, _)| key.call.to_string()));
+        if calls.is_empty() {
+            return;
+        }
+        let warning = format!(
+            "imported takes of {} are withheld, since the cluster that they came from has deleted them: \
+             bring them back with `panorelay catalog keep CALL`, or erase them with `panorelay catalog discard CALL`",
+            Vec::from_iter(calls).join(", ")
+        );
+        let warnings = Vec::from_iter(self.catalog_warning.take().into_iter().chain([warning]));
+        (self.catalog_warning, self.withholds_takes) = (Some(warnings.join("; ")), true);
     }
 
     /// Lists the damaged takes among the others, so that they can be deleted.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use panorelay_catalog::{Circumstances, MAX_PAUSE_MS, Terms, place};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput};
+use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput, VisitTag};
 use panorelay_proto::unit::TakeId;
 
 use crate::age::Age;
@@ -58,8 +58,10 @@ pub struct Visit {
     pub unerased: Vec<TakeName>,
     /// Why it may have takes that are not listed.
     pub doubt: Option<String>,
-    /// Whether another cluster has recorded it, into an archive that this one shares.
+    /// Whether another cluster may have recorded it, into an archive that this one shares.
     pub is_foreign: bool,
+    /// Whether that is only because nothing says whose it is.
+    pub is_unclaimed: bool,
     call_made_s: u64,
     is_spooled: bool,
     has_camera: bool,
@@ -138,6 +140,7 @@ impl Visit {
             unerased: Vec::new(),
             doubt: listing.doubt(Some(&first.call)),
             is_foreign: tag.cluster.is_some_and(|id| !listing.cluster.contains(&id)),
+            is_unclaimed: tag.cluster == Some(VisitTag::OTHER_CLUSTER),
             call_made_s: tag.call_made_s,
             is_spooled: false,
             has_camera: false,

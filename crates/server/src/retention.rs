@@ -76,5 +76,5 @@ async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
         tracing::info!(call = %visit.call, id = visit.id, take, "recording expired");
         Recording::of(visit.clone()).inspect(|recording| site.exports.remove(recording));
     };
-    block_in_place(|| site.recordings().expire(keep, on_deleted))
+    block_in_place(|| site.recordings().expire(false, keep, on_deleted))
 }

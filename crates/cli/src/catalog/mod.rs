@@ -9,8 +9,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::bail;
-use panorelay_catalog::admin::{Overview, took_effect};
+use panorelay_catalog::admin::{Overview, settle_withheld, took_effect};
 use panorelay_node::store::StoreClient;
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 
@@ -46,6 +47,16 @@ enum Task {
         /// That cluster's id, which its relays name when they refuse to start
         id: u64,
     },
+    /// Bring back a call's imported takes that are withheld because their source has deleted them
+    Keep {
+        /// The call's name
+        call: CallName,
+    },
+    /// Erase a call's withheld takes for good
+    Discard {
+        /// The call's name
+        call: CallName,
+    },
     /// Serve a catalog's folder for as long as relays use it. They start this themselves
     #[command(hide = true)]
     Serve { folder: PathBuf },
@@ -69,9 +80,23 @@ pub fn run(args: Args) -> Outcome {
             folder::share_ids(&store, &mut [id].into(), false)?;
             println!("Relays with folders of cluster {id} can now start, and bring their calls.");
         }
+        Task::Keep { call } => settle(&args.location, &call, true)?,
+        Task::Discard { call } => settle(&args.location, &call, false)?,
         Task::Serve { folder } => process::serve(&folder)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Keeps or deletes a call's withheld takes.
+fn settle(location: &Location, call: &CallName, keeps: bool) -> anyhow::Result<()> {
+    let store = location.open_existing()?;
+    read_used(&store)?;
+    let takes = settle_withheld(call, keeps, folder::on(&store))?;
+    if takes.is_empty() {
+        bail!("no take of {call} is withheld");
+    }
+    takes.iter().for_each(|take| println!("{} {take}", if keeps { "Kept" } else { "Deleting" }));
+    Ok(())
 }
 
 fn read_used(store: &StoreClient) -> anyhow::Result<Overview> {

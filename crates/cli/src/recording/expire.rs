@@ -14,14 +14,18 @@ pub struct Args {
     /// How long to keep each, as in 12h or 30days
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep: Duration,
+    /// Also erase old recordings in the archive that name no cluster. Use this only if no other cluster shares the archive
+    #[arg(long)]
+    unclaimed: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
 
-pub fn run(Args { keep, cluster }: Args) -> Outcome {
+pub fn run(Args { keep, unclaimed, cluster }: Args) -> Outcome {
     let recordings = Recordings::new(cluster.entries.clone(), cluster.trust()?, cluster.token);
     let mut has_deleted = false;
     recordings.expire(
+        unclaimed,
         |_| Some(keep),
         |visit, take| {
             has_deleted = true;

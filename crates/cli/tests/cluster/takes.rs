@@ -70,7 +70,7 @@ fn fetches(cluster: &LocalCluster, call: &str, stored: &[PathBuf], count: usize)
 }
 
 /// Starts two relays, which must read the one take that they find, and keep it for as long as told.
-fn check_upgrade(plan: Plan) {
+fn check_upgrade(plan: Plan, is_unclaimed: bool) {
     let cluster = LocalCluster::start(Plan { threads: 1, ..plan }).unwrap();
     let run = |arguments| recording(&cluster, arguments);
     let takes = || {
@@ -85,7 +85,14 @@ fn check_upgrade(plan: Plan) {
     assert!(String::from_utf8_lossy(&fetched.stdout).contains("13 frames"), "{fetched:?}");
     let exported = run("export hall");
     assert!(String::from_utf8_lossy(&exported.stdout).contains("1.3 s"), "{exported:?}");
-    eventually("it expires", || run("expire --keep 1s").status.success() && takes() == Some(0));
+    if is_unclaimed {
+        let said = || String::from_utf8(run("expire --keep 1s").stderr).unwrap();
+        eventually("it is old, and may be another cluster's", || said().contains("--unclaimed"));
+        assert!(run("expire --keep 30days --unclaimed").status.success());
+        assert_eq!(takes(), Some(1));
+    }
+    let expire = if is_unclaimed { "expire --keep 1s --unclaimed" } else { "expire --keep 1s" };
+    eventually("it expires", || run(expire).status.success() && takes() == Some(0));
 }
 
 #[test]
@@ -96,7 +103,7 @@ fn an_old_take_on_the_relays_is_read_and_does_not_expire_by_its_cameras_date() {
         fs::create_dir_all(&disk).unwrap();
         fs::copy(fixture("caaae12").join(LOG), disk.join(LOG)).unwrap();
     }
-    check_upgrade(plan);
+    check_upgrade(plan, false);
 }
 
 #[test]
@@ -106,7 +113,7 @@ fn an_old_take_in_the_archive_alone_is_read_and_does_not_expire_by_its_cameras_d
     copy_folder(&fixture("caaae12/archive"), &archive);
     let arguments = vec!["--archive".into(), archive.into(), "--trust-archive-disk".into()];
     let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
-    check_upgrade(Plan { arguments, ..plan });
+    check_upgrade(Plan { arguments, ..plan }, true);
 }
 
 #[test]

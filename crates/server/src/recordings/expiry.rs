@@ -12,13 +12,15 @@ use super::Recordings;
 
 impl Recordings {
     /// Erases the visits that ended longer ago than they are to be kept, and tells `on_deleted` of each take.
-    /// It fails afterwards if any that is so old may be left.
+    /// It fails afterwards if any that is so old may be left. Visits of which nothing says whose they are count
+    /// as this cluster's only `with_unclaimed`.
     pub fn expire(
         &self,
+        with_unclaimed: bool,
         keep: impl Fn(&Visit) -> Option<Duration>,
         mut on_deleted: impl FnMut(&Visit, TakeId),
     ) -> io::Result<()> {
-        let (mut problems, mut doubt, mut foreign) = (Vec::new(), None, 0);
+        let (mut problems, mut doubt, mut foreign, mut unclaimed) = (Vec::new(), None, 0, 0);
         let is_old = |visit: &Visit| keep(visit).is_some_and(|keep| visit.quiet() > keep);
         for listing in self.pages(Request { needs_date: true, ..self.request(None, Task::List) })? {
             let mut listing = listing?;
@@ -27,10 +29,16 @@ impl Recordings {
                 let Some(old) = of_call.iter().find(|it| is_old(it)) else {
                     continue;
                 };
-                let (visits, why) = self.with_input(&old.call)?;
+                let (mut visits, why) = self.with_input(&old.call)?;
                 let of_old = visits.iter().filter(|it| is_old(it)).find_map(|it| it.doubt.clone());
                 doubt = doubt.or(why).or(of_old);
-                foreign += visits.iter().filter(|it| it.is_foreign && is_old(it)).count();
+                for visit in visits.iter_mut().filter(|it| it.is_foreign && is_old(it)) {
+                    match visit.is_unclaimed {
+                        true if with_unclaimed => visit.is_foreign = false,
+                        true => unclaimed += 1,
+                        false => foreign += 1,
+                    }
+                }
                 let delete = |call: &CallName, deletion| self.delete_take(call, deletion);
                 for visit in &visits {
                     let left = keep(visit).map(|keep| expire(visit, keep, delete, &mut on_deleted));
@@ -42,6 +50,12 @@ impl Recordings {
             format!(
                 "{foreign} old recordings in the archive are kept, since another cluster has made them: \
                  if that is gone, erase them with `recording delete`"
+            )
+        }));
+        problems.extend((unclaimed > 0).then(|| {
+            format!(
+                "{unclaimed} old recordings in the archive are kept, since an earlier release did not note \
+                 whose they are: if no other cluster uses the archive, run `recording expire --unclaimed`"
             )
         }));
         problems.extend(doubt.map(|why| format!("old recordings may be left: {why}")));

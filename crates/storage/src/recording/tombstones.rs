@@ -12,16 +12,18 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::UNIX_EPOCH;
 
 use panorelay_catalog::admin::FoundTombstone;
-use panorelay_proto::recording::Manifest;
+use panorelay_proto::recording::{Key, Manifest};
 use panorelay_transport::clock::calendar_ms;
 use serde::{Deserialize, Serialize};
 
-use super::identity::replace_durably;
+use super::identity::{DISK, replace_durably};
+use super::log::segment_of;
 use super::record::{Encoded, HEAD_BYTES, Head, Mark, Record};
 
 /// The file with the names of the logs whose tombstones hold although they name no cluster.
 const ACCEPTED: &str = "accepted-tombstones";
 const DOUBTED: &str = "doubted-tombstones";
+const IMPORTED_DISK: &str = "imported-disk-date";
 
 /// The ids of the cluster that a folder serves, as far as they are known.
 #[derive(Clone, Default)]
@@ -31,6 +33,11 @@ impl ClusterIds {
     /// Replaces them.
     pub fn set(&self, ids: &BTreeSet<u64>) {
         self.lock().clone_from(ids);
+    }
+
+    /// All of them.
+    pub fn get(&self) -> Vec<u64> {
+        self.lock().iter().copied().collect()
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeSet<u64>> {
@@ -86,9 +93,7 @@ impl Sifting {
         if is_ours {
             return Ok(true);
         }
-        let doubted = self.folder.join(DOUBTED);
-        fs::create_dir_all(&doubted)?;
-        fs::rename(path, doubted.join(name(path))).map(|()| false)
+        doubt(path).map(|_| false)
     }
 
     /// Whether a file is on the list, which it gets onto in the first pass.
@@ -104,6 +109,25 @@ impl Sifting {
         let lines = String::from_iter(self.accepted.into_iter().map(|name| name + "\n"));
         replace_durably(&self.folder.join(ACCEPTED), lines.as_bytes())
     }
+}
+
+/// Moves a log that is a tombstone among the doubted, and returns its new path.
+pub fn doubt(path: &Path) -> io::Result<PathBuf> {
+    let doubted = path.with_file_name(DOUBTED);
+    fs::create_dir_all(&doubted)?;
+    let moved = doubted.join(name(path));
+    fs::rename(path, &moved).map(|()| moved)
+}
+
+/// The readable tombstones that name no cluster, if the next load of a folder would accept them all.
+pub fn unvetted(folder: &Path) -> Vec<(PathBuf, Key)> {
+    let entries = fs::read_dir(folder).ok().filter(|_| !folder.join(ACCEPTED).exists());
+    let paths = entries.into_iter().flatten().flatten().map(|entry| entry.path());
+    let unsigned = |path: PathBuf| {
+        let found = read_tombstone(&path).ok()?.filter(|it| it.cluster.is_none())?;
+        Some((path, found.manifest.key()))
+    };
+    paths.filter(|path| segment_of(path).is_some() && path.is_file()).filter_map(unsigned).collect()
 }
 
 /// Has the next load of a folder doubt every tombstone that does not name its cluster.
@@ -134,10 +158,27 @@ pub fn read_tombstone(path: &Path) -> io::Result<Option<FoundTombstone>> {
     };
     let Author { deleted_by: cluster, deleted_ms } = serde_json::from_slice(&body)?;
     // A copy has the date of the deletion or a later one, unless a tool has reset it.
-    let modified = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).ok();
-    let modified_ms = modified.map(|it| it.as_millis() as u64);
-    let deleted_ms = deleted_ms.or(modified_ms.filter(|&it| it > manifest.captured_ms().start));
-    Ok(Some(FoundTombstone { manifest, cluster, deleted_ms }))
+    let folder_ms = deleted_ms.is_none().then(|| imported_disk_ms(path)).flatten();
+    let deleted_ms =
+        deleted_ms.or(modified_ms(path).filter(|&it| it > manifest.captured_ms().start));
+    Ok(Some(FoundTombstone { manifest, cluster, deleted_ms, folder_ms }))
+}
+
+/// The date of the file that named the disk of a doubted tombstone, in the cluster that it came from.
+fn imported_disk_ms(tombstone: &Path) -> Option<u64> {
+    let folder = tombstone.parent().filter(|it| it.ends_with(DOUBTED))?;
+    fs::read_to_string(folder.with_file_name(IMPORTED_DISK)).ok()?.parse().ok()
+}
+
+/// Notes the date of the file that names the disk of another cluster's folder, before that is set aside.
+pub fn note_imported_disk(folder: &Path) -> io::Result<()> {
+    let note = |ms: u64| replace_durably(&folder.join(IMPORTED_DISK), ms.to_string().as_bytes());
+    modified_ms(&folder.join(DISK)).map_or(Ok(()), note)
+}
+
+fn modified_ms(path: &Path) -> Option<u64> {
+    let modified = fs::metadata(path).and_then(|it| it.modified()).ok()?;
+    Some(modified.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 fn name(path: &Path) -> String {

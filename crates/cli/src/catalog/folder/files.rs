@@ -60,7 +60,7 @@ impl Folder {
         self.recorder.map(|_| self.path().join(name))
     }
 
-    fn memory(&self) -> Option<Vec<u8>> {
+    pub(super) fn memory(&self) -> Option<Vec<u8>> {
         fs::read(self.among_recordings(CATALOG_MEMORY)?).ok()
     }
 
@@ -95,7 +95,10 @@ impl Folder {
     /// Moves another cluster's records into a new folder, and returns that. What shows whose they
     /// are goes last, so a node that crashes meanwhile comes to the same verdict again.
     pub(super) fn set_aside(&self) -> io::Result<PathBuf> {
-        self.recorder.map(|_| tombstones::accept_none(self.path())).transpose()?;
+        if self.recorder.is_some() {
+            tombstones::accept_none(self.path())?;
+            tombstones::note_imported_disk(self.path())?;
+        }
         let aside = tempfile::Builder::new().prefix("foreign.").tempdir_in(self.path())?.keep();
         let signs = [self.stamp.clone()].into_iter().chain(self.among_recordings(DISK));
         for path in self.records().chain(signs.filter(|path| path.exists())) {

@@ -20,6 +20,8 @@ use panorelay_node::clock::calendar_ms;
 use panorelay_node::recording::tombstones::{self, ClusterIds};
 use panorelay_node::store::StoreClient;
 
+use self::deletions::Unsigned;
+pub use self::deletions::on;
 use self::files::Stamp;
 pub use self::files::{Folder, MEMBERS};
 use self::verdict::{Evidence, Verdict};
@@ -43,6 +45,8 @@ struct Check {
     location: Location,
     store: StoreClient,
     shared_ids: ClusterIds,
+    /// The tombstones that are doubted only because the catalog did not answer.
+    deferred: Unsigned,
 }
 
 /// Sets aside what another cluster has left in a folder, and keeps that stamped from then on. Returns
@@ -64,8 +68,11 @@ pub fn admit(
         // An earlier release may have added tombstones, which name no cluster.
         tombstones::accept_all(folder.path()).ok();
     }
+    let mut unsigned = Unsigned::find(&folder);
     let answer = read_cluster(store.clone())?;
-    let early = answer.recv_timeout(if has_moved { WAIT_AFTER_MOVE } else { USUAL_WAIT }).ok();
+    let early = answer
+        .recv_timeout(if has_moved || !unsigned.is_empty() { WAIT_AFTER_MOVE } else { USUAL_WAIT })
+        .ok();
     let (held, release) = store.held_back();
     let mut check = Check {
         folder,
@@ -75,8 +82,13 @@ pub fn admit(
         location: location.clone(),
         store,
         shared_ids,
+        deferred: Unsigned::default(),
     };
     let ids = early.map(|cluster| check.settle(&cluster)).transpose()?;
+    match ids.as_ref().map(|_| unsigned.take_foreign(&check.folder, &check.store)) {
+        Some(Ok(foreign)) => _ = foreign.doubt(),
+        _ => check.deferred = unsigned.doubt(),
+    }
     let may_be_foreign = has_moved && ids.is_none();
     match &ids {
         Some(ids) => check.shared_ids.set(ids),
@@ -130,6 +142,7 @@ impl Check {
                 if self.evidence.is_newcomer_to(cluster) {
                     // A folder that takes no files fails aloud as soon as it is loaded.
                     tombstones::accept_none(self.folder.path()).ok();
+                    self.deferred = Unsigned::default();
                 }
                 Ok(&cluster.ids | &self.evidence.known_ids())
             }
@@ -197,6 +210,7 @@ impl Check {
     /// node may `release` anything else to it, unless it takes no writes.
     fn keep_stamped(mut self, mut ids: BTreeSet<u64>, release: impl FnOnce()) {
         self.exchange(&mut ids);
+        self.deferred.restore(&self.folder, &self.store, &ids).ok();
         release();
         let (catalog, mut has_warned) = (self.location.address(), false);
         loop {
@@ -212,11 +226,16 @@ impl Check {
             thread::sleep(CHECK_EVERY);
             self.exchange(&mut ids);
             if self.folder.recorder.is_some()
-                && let Err(error) = deletions::judge(self.folder.path(), &self.store, &ids)
+                && let Err(error) = self.judge_tombstones(&ids)
             {
                 tracing::debug!(%error, "imported tombstones have yet to be judged");
             }
         }
+    }
+
+    fn judge_tombstones(&mut self, ids: &BTreeSet<u64>) -> anyhow::Result<()> {
+        self.deferred.restore(&self.folder, &self.store, ids)?;
+        deletions::judge(self.folder.path(), &self.store, ids)
     }
 
     fn exchange(&self, ids: &mut BTreeSet<u64>) {

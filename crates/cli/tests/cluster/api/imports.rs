@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use panorelay_catalog::cluster_id;
 use panorelay_node::recording::tombstones::{doubted, read_tombstone};
+use panorelay_node::recording::{FetchedWriter, Record};
 use panorelay_node::relay::ClusterStatus;
 use panorelay_node::store::StoreClient;
 use panorelay_store::Revision;
@@ -131,11 +132,15 @@ fn logs(cluster: &LocalCluster, relay: usize) -> impl Iterator<Item = PathBuf> +
 
 /// Imports the logs of one cluster's first relay into the other's.
 fn copy_logs(from: &LocalCluster, to: &mut LocalCluster) {
+    put_logs(from, to);
+    to.restart(0).unwrap();
+}
+
+fn put_logs(from: &LocalCluster, to: &mut LocalCluster) {
     to.kill(0).unwrap();
     for log in logs(from, 0) {
         fs::copy(&log, to.plan().recordings(0).join(log.file_name().unwrap())).unwrap();
     }
-    to.restart(0).unwrap();
 }
 
 /// Has another cluster delete its copy of our recording, and then imports one of its own.
@@ -176,6 +181,29 @@ fn another_clusters_tombstone_that_is_copied_in_as_a_log_deletes_no_recording_of
     outlasts_the_import(|ours, other| copy_logs(other, ours));
 }
 
+/// Makes a stopped relay's folder one that 979a6056 has left, whose tombstones name no cluster.
+fn leave_unsigned_tombstones(cluster: &LocalCluster, relay: usize) {
+    let folder = cluster.plan().recordings(relay);
+    for name in ["cluster.json", "accepted-tombstones"] {
+        fs::remove_file(folder.join(name)).unwrap();
+    }
+    for log in logs(cluster, relay) {
+        if let Some(found) = read_tombstone(&log).unwrap() {
+            let mut writer = FetchedWriter::new(fs::File::create(log).unwrap());
+            writer.write(&Record::Manifest(found.manifest.into())).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_old_tombstone_that_is_copied_in_during_an_upgrade_deletes_no_recording_of_ours() {
+    outlasts_the_import(|ours, other| {
+        put_logs(other, ours);
+        leave_unsigned_tombstones(ours, 0);
+        ours.restart(0).unwrap();
+    });
+}
+
 #[test]
 fn a_recording_stays_deleted_although_a_folder_that_missed_that_is_imported_first() {
     let (mut ours, mut other) = (Service::new(), Service::new());
@@ -195,6 +223,11 @@ fn a_recording_stays_deleted_although_a_folder_that_missed_that_is_imported_firs
             status == 200 && each(&page["recordings"], "call") == calls
         });
     }
+    let keep = format!("catalog keep private --etcd {} {}", ours.etcd.url(), ours.etcd.arguments());
+    assert!(Process::start(&keep).succeeds());
+    eventually("the operator has it back", || {
+        ours.start("recording verify private", &ours.token).succeeds()
+    });
 }
 
 #[test]

@@ -29,14 +29,8 @@ fn a_cluster_expires_nothing_that_another_has_put_in_their_archive() {
     assert_eq!([&mut second, &mut first].map(left_by_expiry), [1, 0]);
 }
 
-/// Whether a take that names no cluster outlasts the expiries of one that finds it in its archive.
-fn keeps_old_take(has_made_call: bool, is_rebuilt: bool, is_ranked: bool) -> bool {
-    let mut calendar = cluster(1);
-    let call = format!(r#"{{"created_s":{}}}"#, calendar.now_ms() / 1000);
-    if has_made_call {
-        calendar.site.store.transact(&[Op::Put("calls/site".into(), call.into())]).unwrap();
-    }
-    calendar.site.run(60.0);
+/// Puts a take that names no cluster into the archive.
+fn archive_old_take(calendar: &mut Calendar, is_ranked: bool) {
     let (mut take, now_ms) =
         (Manifest::new(calendar.site.key.call.clone(), crate::site::take()), calendar.now_ms());
     (take.rank, take.began_ms, take.heard_ms) =
@@ -46,6 +40,17 @@ fn keeps_old_take(has_made_call: bool, is_rebuilt: bool, is_ranked: bool) -> boo
         Upload { key: take.key(), manifest: Some(take.into()), frames: 0..0, continues: false };
     let site = &mut calendar.site;
     site.archive.serve(ArchiveRequest::Upload(upload), &site.relays[0].disk);
+}
+
+/// Whether a take that names no cluster outlasts the expiries of one that finds it in its archive.
+fn keeps_old_take(has_made_call: bool, is_rebuilt: bool, is_ranked: bool) -> bool {
+    let mut calendar = cluster(1);
+    let call = format!(r#"{{"created_s":{}}}"#, calendar.now_ms() / 1000);
+    if has_made_call {
+        calendar.site.store.transact(&[Op::Put("calls/site".into(), call.into())]).unwrap();
+    }
+    calendar.site.run(60.0);
+    archive_old_take(&mut calendar, is_ranked);
     if is_rebuilt {
         calendar.site.rebuild_catalog();
         calendar.site.run(60.0);
@@ -61,7 +66,58 @@ fn an_old_take_in_the_archive_expires_only_if_something_shows_it_to_be_the_clust
 }
 
 #[test]
-#[should_panic(expected = "another cluster's take is erased")]
-fn known_issue_any_cluster_expires_what_a_release_without_a_catalog_has_archived() {
-    assert!(keeps_old_take(false, false, false), "another cluster's take is erased");
+fn no_cluster_expires_what_another_has_archived_without_a_catalog() {
+    for is_rebuilt in [false, true] {
+        assert!(keeps_old_take(false, is_rebuilt, false), "another cluster's take is erased");
+    }
+}
+
+/// A cluster whose catalog is as 979a6056 leaves it after retiring a take of its own.
+fn just_upgraded() -> Calendar {
+    let mut calendar = cluster(1);
+    archive_old_take(&mut calendar, true);
+    calendar.site.rebuild_catalog();
+    calendar.site.run(60.0);
+    // That release stored only the epoch as `adopted`, and no mark at the end of a record.
+    let epoch_end: fn(&[u8]) -> Option<usize> =
+        |it| Some(2 + it[1..].iter().position(|&byte| byte < 128)?);
+    for (prefix, end) in
+        [("adopted", epoch_end), ("retired/", |it| it.iter().rposition(|&byte| byte == 1))]
+    {
+        let store = &mut calendar.site.store;
+        let entry = store.entries().find(|it| it.key.starts_with(prefix)).unwrap();
+        let put = Op::Put(entry.key.clone(), entry.value[..end(&entry.value).unwrap()].to_vec());
+        store.transact(&[put]).unwrap();
+    }
+    calendar
+}
+
+#[test]
+fn a_clusters_own_old_take_expires_after_an_upgrade_and_any_later_rebuild() {
+    for rebuild_after_s in [0.0, 60.0] {
+        let mut calendar = just_upgraded();
+        calendar.site.run(rebuild_after_s);
+        calendar.site.rebuild_catalog();
+        calendar.site.run(60.0);
+        assert_eq!(left_by_expiry(&mut calendar), 0);
+    }
+}
+
+#[test]
+fn an_upgrade_tells_the_archive_whose_an_old_take_is() {
+    let mut upgraded = just_upgraded();
+    upgraded.site.run(4000.0);
+    let [mut other, mut with_new_catalog] = [2, 1].map(cluster);
+    other.site.archive = upgraded.site.archive;
+    assert_eq!(left_by_expiry(&mut other), 1);
+    with_new_catalog.site.archive = other.site.archive;
+    assert_eq!(left_by_expiry(&mut with_new_catalog), 0);
+}
+
+#[test]
+#[should_panic(expected = "the cluster's own take stays")]
+fn known_issue_an_old_take_does_not_expire_if_the_catalog_was_rebuilt_before_the_upgrade() {
+    let mut with_new_catalog = cluster(1);
+    with_new_catalog.site.archive = just_upgraded().site.archive;
+    assert_eq!(left_by_expiry(&mut with_new_catalog), 0, "the cluster's own take stays");
 }
