@@ -14,6 +14,7 @@ use crate::lookup::{Lookup, MAX_PAGE};
 use crate::rebuild::Epoch;
 use crate::record::{Dispute, Record};
 use crate::results::{Results, took_effect};
+use crate::roster::Roster;
 use crate::{keys, update};
 
 /// A tombstone that a relay has found in its folder, and cannot vouch for.
@@ -37,6 +38,8 @@ pub enum Fate {
     Kept,
     /// It is neither read nor erased. The tombstone is needed again if the catalog is lost.
     Withheld,
+    /// The catalog lacks it, and has yet to learn what the archive has.
+    Unknown,
     /// The tombstone holds.
     Deleted,
 }
@@ -49,14 +52,23 @@ impl FoundTombstone {
         transact: impl FnMut(Vec<Op>) -> Result<Applied, E>,
     ) -> Result<Fate, E> {
         let is_ours = self.cluster.is_some_and(|id| ids.contains(&id));
-        change(&self.manifest.key(), transact, |record, is_ready| {
-            if !is_ours && !is_ready {
+        change(&self.manifest.key(), transact, |record, results| {
+            let epoch =
+                results.value::<Epoch>(keys::EPOCH)?.filter(|it| it.is_ready).map(|it| it.number);
+            if !is_ours && epoch.is_none() {
                 return Err(CatalogError::Rebuilding(Vec::new()));
+            }
+            if !is_ours && record.is_none() && results.value(keys::ADOPTED)? != epoch {
+                let mut roster = Roster::default();
+                roster.absorb(results)?;
+                if roster.iter().any(|(_, relay)| relay.has_archive) {
+                    return Ok(Fate::Unknown);
+                }
             }
             let fate =
                 if is_ours { Fate::Deleted } else { self.foreign_fate(record.as_ref(), ids) };
             match fate {
-                Fate::Kept => {}
+                Fate::Kept | Fate::Unknown => {}
                 Fate::Withheld => {
                     record.iter_mut().for_each(|it| it.dispute = Some(Dispute::Withheld))
                 }
@@ -148,20 +160,24 @@ fn delete(record: &mut Record, extent: Option<Extent>) {
     }
 }
 
-/// Stores what `edit` makes of a take's record, and of whether the catalog is ready. It begins again if either
-/// changes meanwhile.
+/// Stores what `edit` makes of a take's record, given the state of the catalog. It begins again if the record
+/// or the epoch changes meanwhile.
 fn change<T, E: From<CatalogError>>(
     key: &Key,
     mut transact: impl FnMut(Vec<Op>) -> Result<Applied, E>,
-    edit: impl Fn(&mut Option<Record>, bool) -> Result<T, CatalogError>,
+    edit: impl Fn(&mut Option<Record>, &Results) -> Result<T, CatalogError>,
 ) -> Result<T, E> {
     loop {
-        let ops = vec![Op::Get(keys::EPOCH.into()), update::read_record(key)];
+        let ops = vec![
+            Op::Get(keys::EPOCH.into()),
+            Op::Get(keys::ADOPTED.into()),
+            Roster::default().refresh(),
+            update::read_record(key),
+        ];
         let results = Results::new(ops.clone(), transact(ops)?);
         let (old, revision) = update::found_record(key, &results)?;
-        let is_ready = results.value::<Epoch>(keys::EPOCH)?.is_some_and(|epoch| epoch.is_ready);
         let mut new = old.clone();
-        let outcome = edit(&mut new, is_ready)?;
+        let outcome = edit(&mut new, &results)?;
         let mut unchanged = update::same_record(key, old.as_ref(), revision);
         unchanged.push((keys::EPOCH.into(), results.revision_of(keys::EPOCH)));
         let then = update::write(key, old.as_ref(), new.as_ref(), None);

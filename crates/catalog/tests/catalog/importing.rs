@@ -104,3 +104,35 @@ fn the_date_of_a_copy_does_not_pass_for_that_of_a_deletion() {
     });
     assert_eq!(fates, [Ok(Kept), Ok(Withheld)]);
 }
+
+#[test]
+fn a_tombstone_waits_until_a_new_catalog_knows_what_the_archive_has() {
+    let mut cluster = Cluster::unstarted("aaa", true);
+    let mut take = manifest("tour", 1);
+    (take.saved, take.archived.frames) = ((0..3).into(), (0..3).into());
+    take.close(3);
+    cluster.archive.as_mut().unwrap().insert(take.key(), take.clone());
+    let mut fates = Vec::new();
+    for _ in 0..1000 {
+        cluster.run(0.01);
+        fates.extend(fate(&mut cluster, &take, 0));
+    }
+    fates.dedup();
+    assert_eq!(fates, [Fate::Unknown, Kept]);
+    assert_eq!(fate(&mut cluster, &manifest("yard", 1), 0), Ok(Deleted));
+}
+
+#[test]
+#[should_panic(expected = "the deleted take is back")]
+fn known_issue_an_old_take_stays_if_its_tombstone_is_copied_alone_without_its_date() {
+    let ((mut cluster, take), copied_ms) = (with_import(None), 15_000);
+    let found = FoundTombstone { cluster: None, ..tombstone(&take, copied_ms) };
+    assert_ne!(found.judge(&[1].into(), on(&mut cluster)), Ok(Kept), "the deleted take is back");
+}
+
+#[test]
+#[should_panic(expected = "the take cannot be read")]
+fn known_issue_a_clock_that_is_behind_has_an_imported_take_withheld() {
+    let ((mut cluster, take), behind_ms) = (with_import(None), 10_000);
+    assert_eq!(fate(&mut cluster, &take, 15_000 - behind_ms), Ok(Kept), "the take cannot be read");
+}

@@ -73,7 +73,7 @@ pub fn judge(folder: &Path, store: &StoreClient, ids: &BTreeSet<u64>) -> anyhow:
         let Some(tombstone) = read_tombstone(&path)? else { continue };
         let key = tombstone.manifest.key();
         match tombstone.judge(ids, on(store))? {
-            Fate::Withheld => continue,
+            Fate::Withheld | Fate::Unknown => continue,
             Fate::Kept => {
                 tracing::warn!("{key} is kept, although another cluster has deleted its copy")
             }

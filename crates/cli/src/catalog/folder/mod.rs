@@ -11,7 +11,7 @@ mod verdict;
 use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use panorelay_catalog::admin::took_effect;
@@ -34,6 +34,8 @@ const WAIT_AFTER_MOVE: Duration = Duration::from_secs(4);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// How often a node makes sure that the catalog still has the cluster's ids.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// Keeps tombstones that are judged again and again from loading the catalog.
+const PAUSE_PER_TOMBSTONE: Duration = Duration::from_millis(20);
 
 /// One node's comparison of its folder with its catalog.
 struct Check {
@@ -47,6 +49,7 @@ struct Check {
     shared_ids: ClusterIds,
     /// The tombstones that are doubted only because the catalog did not answer.
     deferred: Unsigned,
+    judges_at: Instant,
 }
 
 /// Sets aside what another cluster has left in a folder, and keeps that stamped from then on. Returns
@@ -83,6 +86,7 @@ pub fn admit(
         store,
         shared_ids,
         deferred: Unsigned::default(),
+        judges_at: Instant::now(),
     };
     let ids = early.map(|cluster| check.settle(&cluster)).transpose()?;
     match ids.as_ref().map(|_| unsigned.take_foreign(&check.folder, &check.store)) {
@@ -235,7 +239,12 @@ impl Check {
 
     fn judge_tombstones(&mut self, ids: &BTreeSet<u64>) -> anyhow::Result<()> {
         self.deferred.restore(&self.folder, &self.store, ids)?;
-        deletions::judge(self.folder.path(), &self.store, ids)
+        if Instant::now() >= self.judges_at {
+            deletions::judge(self.folder.path(), &self.store, ids)?;
+            let waiting = tombstones::doubted(self.folder.path())?.len();
+            self.judges_at = Instant::now() + PAUSE_PER_TOMBSTONE * waiting as u32;
+        }
+        Ok(())
     }
 
     fn exchange(&self, ids: &mut BTreeSet<u64>) {
