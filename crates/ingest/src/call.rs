@@ -13,7 +13,9 @@ use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
-use panorelay_publisher::{Config, Publisher, Refused, Report, Unfinished, combine, new_take_id};
+use panorelay_publisher::{
+    Config, Publisher, RENUMBER_STEP, Refused, Report, Unfinished, combine, new_take_id,
+};
 
 use crate::feed::{Feed, Stream};
 use crate::registry::{Registry, Stop};
@@ -150,7 +152,14 @@ fn take_id(registry: &Registry, call: &CallName, stream: &Stream, last: Option<T
     // The camera may be live elsewhere by now, and a later take would put it out.
     next.filter(|_| is_rest).unwrap_or_else(|| {
         let heard_ms = || new_take_id().0.saturating_sub(stream.closer.silent_ms());
-        TakeId(stream.closer.sent_until_ms().unwrap_or_else(heard_ms)).max(next.unwrap_or_default())
+        let dated = TakeId(stream.closer.sent_until_ms().unwrap_or_else(heard_ms));
+        // Above a number that is in the future, a new connection still outranks a stream that has moved.
+        let is_new = !stream.is_sequel && stream.closer.sent_until_ms().is_none();
+        let ahead = last.filter(|it| is_new && it.0 > new_take_id().0 + RENUMBER_STEP);
+        let moved = stream.closer.misdated_take().map(|it| (it, RENUMBER_STEP / 2));
+        let above = moved.or(ahead.map(|it| (it, RENUMBER_STEP)));
+        let above = above.map(|(TakeId(id), step)| TakeId(id.saturating_add(step)));
+        dated.max(next.max(above).unwrap_or_default())
     })
 }
 
@@ -187,7 +196,7 @@ fn report(registry: &Registry, call: &CallName, report: Report) {
         Report::Notice(text) => tracing::info!(%call, "{text}"),
         Report::Warning(text) => tracing::warn!(%call, "{text}"),
         Report::Carried(false) => tracing::warn!(%call, "no relay answers"),
-        Report::Carried(true) | Report::Progress(_) => {}
+        Report::Carried(true) | Report::Renumbered(_) | Report::Progress(_) => {}
     }
     registry.report(call, report);
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use panorelay_proto::unit::TakeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -21,6 +22,7 @@ struct Progress {
     written_after: Duration,
     written_at: Option<Instant>,
     moved_ms: Option<u64>,
+    misdated_take: Option<TakeId>,
     /// Whether a call of this process has cores for it.
     is_accepted: bool,
     /// What a peer says that it has taken, if it goes there, and when it last had it open.
@@ -52,6 +54,17 @@ impl Closer {
     /// Notes [when it lost its last tiler](crate::connection::Offer::moved_ms).
     pub fn set_moved_ms(&self, moved_ms: Option<u64>) {
         self.progress.lock().moved_ms = moved_ms;
+    }
+
+    /// Notes a take of its stream whose number is in the future, and so says nothing of its time.
+    pub fn note_misdated_take(&self, take: Option<TakeId>) {
+        let mut progress = self.progress.lock();
+        progress.misdated_take = progress.misdated_take.max(take);
+    }
+
+    /// The highest of those. The stream's next take must be above it.
+    pub fn misdated_take(&self) -> Option<TakeId> {
+        self.progress.lock().misdated_take
     }
 
     /// For a stream that has moved: until when its camera is known to have sent it, in milliseconds since 1970.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use panorelay_media::{Container, Provenance, Sequel, StreamLog};
+use panorelay_proto::unit::TakeId;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -52,13 +53,15 @@ pub struct Offer {
     /// When it lost its last tiler, if it has had one, in milliseconds since 1970. Its takes are numbered from
     /// then on, so that a connection which its camera has made since then outranks it.
     pub moved_ms: Option<u64>,
+    /// Its last take, if a wrong clock has numbered that later still.
+    pub misdated_take: Option<TakeId>,
     /// Where in its camera's stream it begins. None if it cannot move.
     pub provenance: Option<Provenance>,
 }
 
 impl From<Fit> for Offer {
     fn from(fit: Fit) -> Self {
-        Self { fit, moved_ms: None, provenance: None }
+        Self { fit, moved_ms: None, misdated_take: None, provenance: None }
     }
 }
 
@@ -126,8 +129,9 @@ pub fn pipe() -> (Writer, Reader) {
 
 /// The two ends of a new connection.
 pub fn pair(container: Container, admission: Admission, offer: Offer) -> (Writer, Connection) {
-    let ((writer, reader), Offer { fit, moved_ms, provenance }) = (pipe(), offer);
+    let ((writer, reader), Offer { fit, moved_ms, misdated_take, provenance }) = (pipe(), offer);
     writer.closer.set_moved_ms(moved_ms);
+    writer.closer.note_misdated_take(misdated_take);
     let (closer, sent_bytes) = (writer.closer.clone(), writer.sent_bytes.clone());
     let (arrived, content) =
         (reader.arrived.clone(), Content::Unread(container, reader, provenance));

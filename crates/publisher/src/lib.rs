@@ -15,7 +15,7 @@ use panorelay_proto::unit::TakeId;
 
 pub use self::config::{Config, Saving};
 pub use self::ending::{Unfinished, combine, is_lossy};
-pub use self::publisher::Publisher;
+pub use self::publisher::{Publisher, RENUMBER_STEP};
 pub use self::report::{Progress, Report};
 pub use self::spool::{Destination, Spool, encode_backlogs};
 pub use self::tally::Refused;

@@ -33,7 +33,7 @@ const POLL_INTERVAL: TimeDelta = TimeDelta::ms(10);
 const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(50);
 
 /// How far a take is numbered above a misdated one. Only a little would make it that one's rest.
-const RENUMBER_STEP: u64 = 1000;
+pub const RENUMBER_STEP: u64 = 1000;
 
 /// Publishes one take after another, whatever makes their units.
 pub struct Publisher {
@@ -330,11 +330,11 @@ impl Publisher {
 
     fn take_news(&mut self) {
         self.news.try_iter().for_each(|news| self.tally.on_news(clock::now(), news));
-        let is_new = clock::now() - self.tally.started < RELAY_TIMEOUT;
-        let refused = self.tally.refused.as_ref().filter(|_| is_new && !self.tally.has_ended);
+        let refused = self.tally.refused.as_ref().filter(|_| !self.tally.has_ended);
         if let Some(TakeId(number)) = refused.and_then(|it| it.misdated_take(new_take_id())) {
             self.due_number = Some(TakeId(number.saturating_add(RENUMBER_STEP)));
             (self.renumbered, self.tally.refused) = (self.due_number, None);
+            self.tally.reports.extend(self.due_number.map(Report::Renumbered));
             self.tally
                 .warn("the call's last take is dated in the future, so a clock is or was wrong");
         }

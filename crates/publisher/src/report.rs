@@ -12,6 +12,8 @@ pub enum Report {
     Warning(String),
     /// Whether any relay has the call: said when the first has, and whenever that changes.
     Carried(bool),
+    /// The take goes on under this number, which is in the future, since a wrong clock has numbered the call's last.
+    Renumbered(TakeId),
     /// The totals, every second.
     Progress(Progress),
 }

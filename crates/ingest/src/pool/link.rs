@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::extract::{Path, Request, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use blake3::Hash;
 use bytes::BytesMut;
@@ -20,6 +20,7 @@ use panorelay_node::keys::Keys;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
@@ -49,6 +50,14 @@ struct Word {
     closed: Option<String>,
     /// When it was last seen to be open, or to bring anything if it has been replaced, in milliseconds since 1970.
     open_ms: u64,
+    /// The take that it goes into, if that is numbered later than the present.
+    misdated_take: Option<TakeId>,
+}
+
+/// The query of an offer: what earlier tilers have said of the stream.
+#[derive(Deserialize)]
+pub struct History {
+    misdated_take: Option<u64>,
 }
 
 /// Offers a stream to a peer. It fails if that refuses at once, or does not answer.
@@ -57,13 +66,15 @@ pub async fn open(
     keys: &Keys,
     stream_key: &str,
     protocol: Protocol,
-    Offer { fit, moved_ms, provenance }: Offer,
+    Offer { fit, moved_ms, misdated_take, provenance }: Offer,
 ) -> io::Result<Writer> {
     let client = client_of(peer, keys);
     let Provenance { seed, first_key_s } = provenance.ok_or(io::ErrorKind::InvalidInput)?;
     let (moved_ms, seed, key_s) =
         (moved_ms.unwrap_or(0), Hash::from(seed), first_key_s.unwrap_or(0.0));
     let path = format!("/streams/{stream_key}/{protocol:?}/{fit:?}/{moved_ms}/{seed}/{key_s}");
+    let query = Vec::from_iter(misdated_take.map(|it| format!("misdated_take={}", it.0)));
+    let path = format!("{path}?{}", query.join("&"));
     let (words, stream) = tokio::io::split(client.upgrade(peer.address, &path).await?);
     let (writer, mut reader) = connection::pipe();
     let closer = writer.closer.clone();
@@ -143,7 +154,8 @@ async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Resul
         };
         let Some(line) = line? else { break };
         missed = 0;
-        let Word { taken_bytes, closed, open_ms } = serde_json::from_str(&line)?;
+        let Word { taken_bytes, closed, open_ms, misdated_take } = serde_json::from_str(&line)?;
+        closer.note_misdated_take(misdated_take);
         closer.set_peers_word(taken_bytes, open_ms);
         closed.inspect(|reason| closer.close(reason));
     }
@@ -162,6 +174,7 @@ pub async fn accept(
         String,
         f64,
     )>,
+    Query(history): Query<History>,
     request: Request,
 ) -> (StatusCode, String) {
     if let Err(why) = registry.config.keys.verify(bearer(request.headers()), None, Right::Publish) {
@@ -172,7 +185,9 @@ pub async fn accept(
     };
     let provenance = Some(Provenance { seed, first_key_s: (key_s > 0.0).then_some(key_s) });
     registry.await_key(&key).await;
-    let offer = Offer { fit, moved_ms: (moved_ms > 0).then_some(moved_ms), provenance };
+    let misdated_take = history.misdated_take.map(TakeId);
+    let offer =
+        Offer { fit, moved_ms: (moved_ms > 0).then_some(moved_ms), misdated_take, provenance };
     let mut open_ms = clock::calendar_ms();
     let writer = match registry.admit(&key, protocol, peer, offer) {
         Ok(writer) => writer,
@@ -180,6 +195,8 @@ pub async fn accept(
     };
     writer.closer.allow_moving();
     let call = registry.check_key(&key).map(|it| it.key.call);
+    let (own, name) = (registry.clone(), call.clone().ok());
+    let take = move || own.take_of(name.as_ref()?);
     let has_next = move || call.as_ref().is_ok_and(|call| registry.has_connection(call));
     let serve = async move {
         let upgraded = hyper::upgrade::on(request).await.map_err(io::Error::other)?;
@@ -199,7 +216,9 @@ pub async fn accept(
                     (now_ms, if fed.0 == taken_bytes { fed } else { (taken_bytes, now_ms) });
             }
             let open_ms = if closed.as_deref() == Some(REPLACED) { fed.1 } else { open_ms };
-            let word = Word { taken_bytes, closed, open_ms };
+            let is_own = closed.as_deref() != Some(REPLACED);
+            let misdated_take = take().filter(|it| is_own && it.0 > now_ms);
+            let word = Word { taken_bytes, closed, open_ms, misdated_take };
             words.write_all((serde_json::to_string(&word)? + "\n").as_bytes()).await?;
             words.flush().await?;
             if is_whole && word.closed.is_some() {

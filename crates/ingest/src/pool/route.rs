@@ -75,7 +75,7 @@ impl Route {
     /// Returns what the camera is told in the end.
     async fn visit_tilers(&mut self) -> String {
         let (mut offers, mut taken) = (self.offers(Fit::Narrowed, None), None);
-        let mut moved_ms = None;
+        let (mut moved_ms, mut misdated_take) = (None, None);
         loop {
             let mut lacks_cut_since = None;
             // The old stream of a camera that has since connected anew must not take the call over.
@@ -103,7 +103,8 @@ impl Route {
             let Some((peer, fit)) = offers.pop_front() else {
                 return self.give_up(taken.is_some());
             };
-            let offer = Offer { fit, moved_ms, provenance: Some(self.tail.provenance()) };
+            let offer =
+                Offer { fit, moved_ms, misdated_take, provenance: Some(self.tail.provenance()) };
             let writer = match &peer {
                 Some(peer) => link::open(peer, &config.keys, &key, self.protocol, offer).await.ok(),
                 None if !self.registry.has_room_for(&self.admission.key.call) => None,
@@ -125,6 +126,8 @@ impl Route {
                 tracing::info!(call = %self.admission.key.call, why = parting.reason, "moving a camera to another tiler");
                 (offers, taken) = (self.offers(Fit::Any, peer), parting.taken);
                 moved_ms = Some(link::lost_ms(&tiler));
+                let is_live = parting.reason != REPLACED;
+                misdated_take = misdated_take.max(tiler.misdated_take()).filter(|_| is_live);
             }
         }
     }

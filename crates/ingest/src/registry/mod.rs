@@ -355,6 +355,11 @@ impl Registry {
         }
     }
 
+    /// That take.
+    pub fn take_of(&self, call: &CallName) -> Option<TakeId> {
+        self.state.lock().running.get(call)?.take
+    }
+
     /// Notes the size of a call's present picture, and what has been guessed of its lenses.
     pub fn set_picture(&self, call: &CallName, size: Size, fisheye: Option<Fisheye>) {
         self.update(call, |status| status.input.iter_mut().for_each(|input| input.size = size));
@@ -391,6 +396,7 @@ impl Registry {
             Report::Notice(_) => {}
             Report::Warning(text) => running.troubles.warning = Some(text),
             Report::Carried(is_carried) => running.troubles.is_carried = Some(is_carried),
+            Report::Renumbered(take) => running.take = running.take.and(Some(take)),
             Report::Progress(progress) => {
                 let saved_before = status.saved.unwrap_or(0);
                 let is_saving = progress.saved.is_none_or(|saved| saved > saved_before);

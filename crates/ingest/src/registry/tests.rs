@@ -72,7 +72,7 @@ async fn a_connection_that_there_is_no_room_for_is_a_problem_and_fails_a_drain()
 async fn a_stream_that_lost_its_tiler_before_its_camera_connected_here_is_refused() {
     let (registry, key) = testing::registry();
     let admit = |moved_ms| {
-        let offer = Offer { fit: Fit::Any, moved_ms, provenance: None };
+        let offer = Offer { moved_ms, ..Fit::Any.into() };
         registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer)
     };
     let (before_ms, camera) = (clock::calendar_ms() - 1, admit(None).unwrap());
@@ -85,7 +85,7 @@ async fn a_draining_tiler_takes_back_a_stream_that_no_other_has_taken() {
     let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
     flap(&registry, &key, 1).await;
     registry.state.lock().running.get_mut(&call).unwrap().stop = Some(Stop::HandOver);
-    let offer = Offer { fit: Fit::Any, moved_ms: Some(clock::calendar_ms()), provenance: None };
+    let offer = Offer { moved_ms: Some(clock::calendar_ms()), ..Fit::Any.into() };
     assert!(registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer).is_ok());
     assert_eq!(registry.stop_of(&call), None);
 }
@@ -93,7 +93,7 @@ async fn a_draining_tiler_takes_back_a_stream_that_no_other_has_taken() {
 #[tokio::test]
 async fn a_draining_tiler_that_is_held_stays_and_takes_back_a_call_that_it_has_ended() {
     let (registry, key) = testing::registry();
-    let offer = Offer { fit: Fit::Any, moved_ms: Some(clock::calendar_ms()), provenance: None };
+    let offer = Offer { moved_ms: Some(clock::calendar_ms()), ..Fit::Any.into() };
     let admit = || registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer);
     registry.drain();
     drop(registry.hold("site".parse().unwrap()));

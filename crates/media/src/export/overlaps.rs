@@ -3,7 +3,7 @@
 //! A stream that moves is given to its next tiler from a keyframe on, so its runs overlap. Each moment is shown
 //! by the run that goes on for longest, since one that was cut off may lack some of its last pictures.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use panorelay_proto::unit::{Frame, Header, TakeId};
@@ -15,6 +15,9 @@ use crate::origin::{self, Mark};
 
 /// Consecutive frames of a take, from one stream. Its times are that stream's.
 struct Run {
+    take: TakeId,
+    /// The take that its own tiler had made of the stream before.
+    after: Option<TakeId>,
     stream: Name,
     interval_s: f64,
     /// The times of which it has pictures.
@@ -52,8 +55,9 @@ struct Placed {
 pub struct Overlaps {
     /// By their first frames.
     runs: BTreeMap<(TakeId, Frame), Run>,
-    /// The streams that takes have proven to be theirs. Only those can displace each other's frames.
-    proven: BTreeSet<(TakeId, Name)>,
+    /// The streams that takes have proven to be theirs, each with the earlier take that the proof names. Only
+    /// those can displace each other's frames.
+    proven: BTreeMap<(TakeId, Name), Option<TakeId>>,
     is_settled: bool,
     last: Option<Placed>,
     /// How much later than its frames the present run's voices belong. It has begun in its stream's past,
@@ -66,10 +70,11 @@ impl Overlaps {
     pub fn survey(&mut self, header: Header, unit: &[u8], interval_s: f64) {
         let Some(Mark { stream, time_s, picture_s, is_repeat }) = Mark::of(unit) else { return };
         let Header { take, frame, .. } = header;
-        if !self.proven.contains(&(take, stream))
-            && origin::proof(unit).and_then(|it| lineage::earlier_takes(it, stream, take)).is_some()
+        if !self.proven.contains_key(&(take, stream))
+            && let Some(earlier) =
+                origin::proof(unit).and_then(|it| lineage::earlier_takes(it, stream, take))
         {
-            self.proven.insert((take, stream));
+            self.proven.insert((take, stream), earlier.last().copied());
         }
         let may_go_back = is_repeat || Note::all(unit).any(|it| matches!(it, Note::Jump(_)));
         let goes_on = |run: &Run| {
@@ -80,6 +85,8 @@ impl Overlaps {
         let first = open.filter(|(_, run)| goes_on(run)).map_or((take, frame), |(first, _)| *first);
         let (last, times_s, share) = ((frame, time_s), f64::INFINITY..time_s, Share::default());
         let run = self.runs.entry(first).or_insert(Run {
+            take,
+            after: None,
             stream,
             interval_s,
             times_s,
@@ -104,16 +111,19 @@ impl Overlaps {
     }
 
     fn settle(&mut self) {
-        let runs = self.runs.iter_mut();
-        let proven = runs.filter(|((take, _), run)| self.proven.contains(&(*take, run.stream)));
-        let mut runs = Vec::from_iter(proven.map(|(_, run)| run));
+        let mut runs = Vec::from_iter(self.runs.values_mut().filter_map(|run| {
+            run.after = *self.proven.get(&(run.take, run.stream))?;
+            Some(run)
+        }));
         runs.sort_by(|a, b| a.stream.cmp(&b.stream).then(a.times_s.end.total_cmp(&b.times_s.end)));
         for of_stream in runs.chunk_by_mut(|a, b| a.stream == b.stream) {
-            let Some((mut longer, rest)) = of_stream.split_last_mut() else { continue };
-            for run in rest.iter_mut().rev() {
+            let Some((mut longer, mut rest)) = of_stream.split_last_mut() else { continue };
+            longer.put_own_last(rest);
+            while let Some(run) = rest.split_off_last_mut() {
                 run.yield_to(longer);
                 if run.times_s.start < longer.times_s.start {
                     longer = run;
+                    longer.put_own_last(rest);
                 }
             }
         }
@@ -149,6 +159,20 @@ impl Overlaps {
 }
 
 impl Run {
+    /// Moves the run that this one goes straight on from to the end of some that are ordered by their ends. The
+    /// two are as one, and another tiler's run may end there with mere stills.
+    fn put_own_last(&self, earlier: &mut [&mut Self]) {
+        let beyond_s = |it: &Self| it.times_s.end - self.times_s.start;
+        let mut reaching =
+            earlier.iter().rev().take_while(|it| beyond_s(it) > -self.interval_s / 2.0);
+        let is_own =
+            |it: &&mut Self| Some(it.take) == self.after && beyond_s(it) < self.interval_s / 2.0;
+        if let Some(back) = reaching.position(is_own) {
+            let own = earlier.len() - 1 - back;
+            earlier[own..].rotate_left(1);
+        }
+    }
+
     /// Leaves to a run that ends later whatever that has too. Sound changes over in the middle, since a run
     /// may lack some at either end.
     fn yield_to(&mut self, longer: &mut Self) {
@@ -160,6 +184,7 @@ impl Run {
             (longer.first_picture_s - half_frame_s, from_s);
         if self.times_s.start < from_s {
             let middle_s = from_s.midpoint(self.times_s.end).min(longer.share.heard_s.end);
+            let middle_s = middle_s.min(longer.times_s.end);
             (self.share.heard_s.end, longer.share.heard_s.start) = (middle_s, middle_s);
         }
     }

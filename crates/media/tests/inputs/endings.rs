@@ -39,13 +39,13 @@ pub fn encoder(source: impl Source + 'static, id: u64, clock: fn() -> Time) -> L
 
 /// Its take, with the units that are saved of each frame. `watch` is shown each step, and the count of frames.
 pub fn recorded(
-    mut live: LiveEncoder,
+    mut live: impl std::borrow::BorrowMut<LiveEncoder>,
     mut watch: impl FnMut(&mut LiveEncoder, &Step, usize),
 ) -> (Take, Vec<Vec<Unit>>) {
-    let mut frames = Vec::new();
+    let (live, mut frames) = (live.borrow_mut(), Vec::new());
     loop {
         let step = live.step().unwrap();
-        watch(&mut live, &step, frames.len());
+        watch(live, &step, frames.len());
         match step {
             Step::Frame(mut units) => {
                 units.retain(|it| {

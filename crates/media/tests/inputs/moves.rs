@@ -203,3 +203,25 @@ fn known_issue_a_tone_can_click_where_another_tiler_takes_over() {
         );
     }
 }
+
+#[test]
+fn a_tilers_short_first_take_is_not_displaced_by_the_stills_that_end_the_last_tilers() {
+    let tags = tags(30, &format!("{AAC} -bf 0"));
+    let mut shares = shares(&tags, &[0..75, 60..180]);
+    let (own, provenance) = shares.remove(1);
+    shares[0].0.retain(|tag| tag.kind == SOUND || tag.ms < tags[place(&tags, 60)].ms);
+    let mut takes = tiled(shares);
+    let bytes = Cursor::new(flv(own));
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, Some(provenance));
+    let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
+    input.hurry(240.0);
+    let mut live = encoder(input, 200, || Time(0));
+    takes.push(recorded(&mut live, |live, _, frames| _ = frames >= 1 && live.cut()));
+    let mut live = live.successor(panorelay_proto::unit::TakeId(5000)).unwrap();
+    live.encoder().record_origins();
+    takes.push(recorded(live, |_, _, _| ()));
+    assert!(takes[0].1.len() > 60 + takes[1].1.len());
+    let (played, _) = Played::exported(&takes, 30);
+    assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+    played.hears(1..12);
+}

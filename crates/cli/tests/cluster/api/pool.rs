@@ -281,3 +281,27 @@ fn known_issue_a_tiler_that_is_lost_after_its_camera_has_left_takes_what_it_had_
     eventually("it is exported", || service.start(&export, &service.token).succeeds());
     assert!(shades_of(&movie).len() as u64 >= frames, "pictures are missing");
 }
+
+#[test]
+fn a_drain_moves_a_call_whose_takes_a_wrong_clock_has_numbered() {
+    let service = Service::new();
+    let ([front, mut first, second], key) = (service.pool([0, 8, 2]), service.recorded_key("site"));
+    let _viewer = service.watch(&service.token);
+    let ahead = panorelay_publisher::new_take_id().0 + 3_600_000;
+    crate::clocks::publish(&service.cluster, "site", panorelay_proto::unit::TakeId(ahead));
+    let mut pushing = camera(PATTERN, &front.url("rtmp", &key));
+    let takes_ahead = || {
+        let all = each(&service.ask(0, "GET recordings", NONE)["recordings"], "takes");
+        all.iter()
+            .flat_map(|it| it.as_array().unwrap())
+            .filter(|it| it.as_u64() > Some(ahead))
+            .count()
+    };
+    eventually("it goes on above that take", || takes_ahead() > 0);
+    first.saves_more("site");
+    let before = takes_ahead();
+    first.process.signal(Signal::TERM);
+    assert!(first.process.succeeds());
+    (0..2).for_each(|_| _ = second.saves_more("site"));
+    assert!(pushing.is_running() && takes_ahead() > before);
+}
