@@ -23,6 +23,7 @@ struct Progress {
     written_at: Option<Instant>,
     moved_ms: Option<u64>,
     misdated_take: Option<TakeId>,
+    deleted_s: Option<(f64, f64)>,
     /// Whether a call of this process has cores for it.
     is_accepted: bool,
     /// What a peer says that it has taken, if it goes there, and when it last had it open.
@@ -65,6 +66,17 @@ impl Closer {
     /// The highest of those. The stream's next take must be above it.
     pub fn misdated_take(&self) -> Option<TakeId> {
         self.progress.lock().misdated_take
+    }
+
+    /// Notes the times of its stream that a deletion covers, if any does.
+    pub fn note_deleted(&self, times_s: Option<(f64, f64)>) {
+        let mut progress = self.progress.lock();
+        progress.deleted_s = times_s.or(progress.deleted_s);
+    }
+
+    /// The latest of those.
+    pub fn deleted_s(&self) -> Option<(f64, f64)> {
+        self.progress.lock().deleted_s
     }
 
     /// For a stream that has moved: until when its camera is known to have sent it, in milliseconds since 1970.

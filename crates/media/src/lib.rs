@@ -32,6 +32,7 @@ mod test_clip;
 mod voices;
 
 pub use codec::{Codec, Decoder};
+pub use deleted_input::Deletion;
 pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};

@@ -2,15 +2,13 @@
 
 use std::collections::VecDeque;
 use std::fmt;
-use std::sync::atomic::AtomicU32;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use panorelay_proto::unit::{Frame, TakeId, Unit};
+use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
-use crate::deleted_input::{DeletedInput, Position};
+use crate::deleted_input::{DeletedInput, Deletion};
 use crate::encode::Content;
 use crate::input::HURRY;
 use crate::{
@@ -168,6 +166,7 @@ pub struct LiveEncoder {
     is_stopped: bool,
     is_overtaken: bool,
     deleted: DeletedInput,
+    last_deletion: Box<dyn Fn() -> Option<Deletion> + Send + Sync>,
     losses: Losses,
     jumps: JumpLog,
     fisheye: Option<Fisheye>,
@@ -211,6 +210,7 @@ impl LiveEncoder {
             is_stopped: false,
             is_overtaken: false,
             deleted: DeletedInput::default(),
+            last_deletion: Box::new(|| None),
             losses: Losses::default(),
             jumps: JumpLog::default(),
             fisheye: None,
@@ -233,9 +233,12 @@ impl LiveEncoder {
         self.voices = Some(VoiceQueue::new(inbox, self.pace.interval));
     }
 
-    /// Where to note the end of the take's saved frames, which shows what a later deletion covers.
-    pub fn saved_end(&self) -> Weak<AtomicU32> {
-        Arc::downgrade(&self.deleted.saved_end)
+    /// Leaves out the input that the `last` deletion of its recording covers. That is asked at each frame.
+    pub fn follow_deletions(
+        &mut self,
+        last: impl Fn() -> Option<Deletion> + Send + Sync + 'static,
+    ) {
+        self.last_deletion = Box::new(last);
     }
 
     /// Those of the frame that the last step has given.
@@ -305,19 +308,21 @@ impl LiveEncoder {
             Ok(Advance::Ended)
         };
         let advance = *outcome.as_ref().unwrap_or(&Advance::Ended);
+        // In this order, no picture begins the new recording's chains before it has been judged.
+        self.encoder.ask_restart();
+        (self.last_deletion)().and_then(|it| self.deleted.note(&*self.source, it));
         if matches!(advance, Advance::Stalled | Advance::Ended)
             && self.encoder.holds_sound(&*self.source)
         {
             // No other frame of that stream may come to carry it.
             self.submit_still((self.pace.clock)())?;
         }
-        let erased_before = self.encoder.ask_restart();
         match advance {
-            Advance::Frame if self.is_deleted(erased_before) => {
+            Advance::Frame => match self.deleted.content(&*self.source) {
+                Some(content) => self.submit(content)?,
                 // Otherwise the log would keep it as a backlog.
-                self.claim().into_iter().for_each(Claim::release);
-            }
-            Advance::Frame => self.submit()?,
+                None => self.claim().into_iter().for_each(Claim::release),
+            },
             Advance::Stalled => {
                 self.stalled = true;
                 self.notices.push_back(Notice::Stalled);
@@ -345,8 +350,9 @@ impl LiveEncoder {
         self.encoder.ask_restart();
         self.claims.push_back(None);
         self.captured = captured;
-        let content =
-            if self.erasures == self.count_erasures() { Content::Still } else { Content::Blank };
+        let is_deleted =
+            self.erasures != self.count_erasures() || self.deleted.covers_picture(&*self.source);
+        let content = if is_deleted { Content::Blank } else { Content::Still };
         self.encoder.submit(&*self.source, captured, content)
     }
 
@@ -355,7 +361,7 @@ impl LiveEncoder {
     }
 
     /// Starts to encode the source's present frame, once it is due.
-    fn submit(&mut self) -> Result<(), Error> {
+    fn submit(&mut self, content: Content) -> Result<(), Error> {
         let clock = self.pace.clock;
         let captured = match self.source.due() {
             // The first frame may have been due before the clock started, which no unit can say.
@@ -378,7 +384,7 @@ impl LiveEncoder {
             self.notices.extend(self.fisheye.map(Notice::Fisheye));
         }
         let began = clock();
-        self.encoder.submit(&*self.source, captured, Content::Picture)?;
+        self.encoder.submit(&*self.source, captured, content)?;
         (self.captured, self.erasures) = (captured, self.count_erasures());
         self.claims.push_back(self.claim());
         // A backlog keeps its size, however long it takes.
@@ -386,15 +392,6 @@ impl LiveEncoder {
             self.review(clock() - began);
         }
         Ok(())
-    }
-
-    /// Whether a deletion covers the source's present frame.
-    fn is_deleted(&mut self, erased_before: Frame) -> bool {
-        let Some(origin) = self.source.origin() else { return false };
-        let backlog_s = if self.is_overtaken { f64::INFINITY } else { self.source.backlog_s() };
-        let arrived_s = origin.time_s + backlog_s + 0.5 / self.source.fps();
-        let picture = Position { stream: origin.stream.name(), time_s: origin.time_s, arrived_s };
-        self.deleted.covers(self.encoder.next_frame(), picture, erased_before)
     }
 
     /// The take's claim on the source's present frame, if that is logged.

@@ -41,6 +41,8 @@ pub struct Origin {
     pub picture_offset_s: f64,
     /// Whether an earlier frame had this time. Viewers then hear its sound beside a still of the last picture.
     pub is_repeat: bool,
+    /// Whether it has no picture of its own, and shows the last one again.
+    pub is_still: bool,
     /// Sound that earlier frames lack, each piece after its time.
     pub late_sound: Vec<(f64, Vec<Sample>)>,
     /// The jumps of the stream's timestamps since the last frame.

@@ -87,9 +87,9 @@ pub trait Source: Send + Sync {
         Duration::ZERO
     }
 
-    /// How many seconds of its stream have arrived after the present frame.
-    fn backlog_s(&self) -> f64 {
-        0.0
+    /// The time of the newest picture that had arrived of its present stream at that moment, if that is known.
+    fn arrived_by(&self, _at: Instant) -> Option<f64> {
+        None
     }
 
     /// What has been lost since this was last asked.

@@ -2,6 +2,7 @@
 //! `panorelay ingest` share.
 
 mod config;
+mod deletions;
 mod ending;
 mod link;
 mod publisher;

@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use panorelay_client::camera::{Camera, Output, Unsaved};
-use panorelay_media::{Ingredients, VoiceInbox};
+use panorelay_media::{Deletion, Ingredients, VoiceInbox};
 use panorelay_node::runner::{Handle, Runner, Running, Stopped};
 use panorelay_proto::unit::{Frame, TakeId, Unit};
 use panorelay_proto::units::Time;
 use parking_lot::Mutex;
 
 use crate::config::Config;
+use crate::deletions::Deletions;
 use crate::report::News;
 use crate::spool::{self, CallSpool, Claims, Job};
 
@@ -27,6 +28,7 @@ struct Outlets {
     claims: Arc<Mutex<Claims>>,
     /// The latest [`Camera::erasures`].
     erasures: Arc<Mutex<BTreeMap<TakeId, Frame>>>,
+    deletions: Arc<Mutex<Deletions>>,
     news: Sender<News>,
     /// None without a spool. The camera limits how much waits here.
     jobs: Option<Sender<Job>>,
@@ -35,6 +37,7 @@ struct Outlets {
 impl Outlets {
     fn drain(&self, now: Time, camera: &mut Camera) {
         for output in camera.outputs() {
+            self.deletions.lock().on_output(Instant::now(), &output);
             match output {
                 Output::Voice(at, voice) => {
                     self.claims.lock().add_voice(at, &voice);
@@ -95,6 +98,7 @@ impl Link {
             voices: VoiceInbox::default(),
             claims: Arc::default(),
             erasures: Arc::default(),
+            deletions: Arc::default(),
             news: news.clone(),
             jobs: spool.is_some().then_some(sender),
         };
@@ -118,6 +122,13 @@ impl Link {
     pub fn erased_before(&self, take: TakeId) -> impl Fn() -> Frame + Send + use<> {
         let erasures = self.outlets.erasures.clone();
         move || erasures.lock().get(&take).copied().unwrap_or(0)
+    }
+
+    /// What tells of the last deletion that covers the input of a new take.
+    pub fn last_deletion(&self, take: TakeId) -> impl Fn() -> Option<Deletion> + Send + use<> {
+        let deletions = self.outlets.deletions.clone();
+        deletions.lock().begin(take);
+        move || deletions.lock().last(take)
     }
 
     /// The way in for frames.

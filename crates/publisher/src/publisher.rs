@@ -109,7 +109,8 @@ impl Publisher {
             live.record_voices(self.link.voices());
             let erased_before = self.link.erased_before(live.encoder().take().id);
             live.encoder().restart_chains(erased_before);
-            self.tally.inform(live.encoder().take().id, live.saved_end());
+            let last_deletion = self.link.last_deletion(live.encoder().take().id);
+            live.follow_deletions(last_deletion);
         }
         let (mut last_notice, mut is_stopped, mut is_cut) = (None, false, false);
         loop {

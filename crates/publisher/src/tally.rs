@@ -1,8 +1,6 @@
 //! Counts what a publisher's threads tell it, and decides what the user should hear of that.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Weak;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::collections::BTreeSet;
 
 use panorelay_client::camera::{Output, Unsaved};
 use panorelay_proto::unit::{Frame, Level, TakeId};
@@ -57,8 +55,6 @@ pub(crate) struct Tally {
     /// The takes of earlier publishers, and how many of their frames have been saved.
     resumed: BTreeSet<TakeId>,
     pub resumed_saved: u64,
-    /// Where each take's encoder is told the end of its saved frames.
-    saved_ends: BTreeMap<TakeId, Weak<AtomicU32>>,
     /// When a frame was last held or saved.
     pub moved_at: Time,
     /// The newest saved frame, and its level.
@@ -80,12 +76,6 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn new(now: Time) -> Self {
         Self { started: now, moved_at: now, ..Self::default() }
-    }
-
-    /// Keeps an encoder informed of how far its take is saved, for as long as it lives.
-    pub fn inform(&mut self, take: TakeId, saved_end: Weak<AtomicU32>) {
-        self.saved_ends.retain(|_, it| it.strong_count() > 0);
-        self.saved_ends.insert(take, saved_end);
     }
 
     pub fn notice(&mut self, text: impl ToString) {
@@ -140,14 +130,11 @@ impl Tally {
                 let was_live = self.live_since.is_some_and(|since| now - since > SECOND);
                 self.refused.get_or_insert(Refused { refusal, was_live });
             }
-            Output::Voice(..) => {}
+            Output::Voice(..) | Output::Deleted { .. } => {}
         }
     }
 
     fn on_saved(&mut self, now: Time, frame: (TakeId, Frame), level: Option<Level>) {
-        if let Some(saved_end) = self.saved_ends.get(&frame.0).and_then(Weak::upgrade) {
-            saved_end.fetch_max(frame.1 + 1, Ordering::Relaxed);
-        }
         self.moved_at = now;
         if self.unconfirmed_since.take().is_some_and(|(_, has_warned)| has_warned) {
             self.notice("The catalog confirms frames again");

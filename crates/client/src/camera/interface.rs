@@ -70,6 +70,13 @@ pub enum Output {
         /// The frames.
         frames: Range<Frame>,
     },
+    /// It has heard that a take has been deleted.
+    Deleted {
+        /// The take.
+        take: TakeId,
+        /// Whether the deletion is known to cover the take's whole visit.
+        is_of_visit: bool,
+    },
     /// A home will not save frames at present. The call goes on, and they are kept for later.
     NotSaving {
         /// The relay.

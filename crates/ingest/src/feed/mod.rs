@@ -199,8 +199,8 @@ impl Source for Feed {
         self.stream.input.has_sound()
     }
 
-    fn backlog_s(&self) -> f64 {
-        self.stream.input.behind_s()
+    fn arrived_by(&self, at: Instant) -> Option<f64> {
+        self.stream.input.arrived_by(at)
     }
 
     fn due(&self) -> Option<Instant> {
@@ -213,6 +213,7 @@ impl Source for Feed {
     }
 
     fn advance(&mut self) -> Result<Advance, Error> {
+        self.stream.closer.note_deleted(self.origin().and_then(|it| it.stream.deleted_s()));
         if self.is_overtaken {
             return self.advance_backlog().or_else(|error| {
                 tracing::warn!(call = %self.call, %error, "the rest of a backlog is left to the spool");

@@ -52,12 +52,16 @@ struct Word {
     open_ms: u64,
     /// The take that it goes into, if that is numbered later than the present.
     misdated_take: Option<TakeId>,
+    /// From when until when a deletion covers it.
+    deleted_s: Option<(f64, f64)>,
 }
 
 /// The query of an offer: what earlier tilers have said of the stream.
 #[derive(Deserialize)]
 pub struct History {
     misdated_take: Option<u64>,
+    deleted_from_s: Option<f64>,
+    deleted_until_s: Option<f64>,
 }
 
 /// Offers a stream to a peer. It fails if that refuses at once, or does not answer.
@@ -69,11 +73,15 @@ pub async fn open(
     Offer { fit, moved_ms, misdated_take, provenance }: Offer,
 ) -> io::Result<Writer> {
     let client = client_of(peer, keys);
-    let Provenance { seed, first_key_s } = provenance.ok_or(io::ErrorKind::InvalidInput)?;
+    let Provenance { seed, first_key_s, deleted_s } =
+        provenance.ok_or(io::ErrorKind::InvalidInput)?;
     let (moved_ms, seed, key_s) =
         (moved_ms.unwrap_or(0), Hash::from(seed), first_key_s.unwrap_or(0.0));
     let path = format!("/streams/{stream_key}/{protocol:?}/{fit:?}/{moved_ms}/{seed}/{key_s}");
-    let query = Vec::from_iter(misdated_take.map(|it| format!("misdated_take={}", it.0)));
+    let mut query = Vec::from_iter(misdated_take.map(|it| format!("misdated_take={}", it.0)));
+    query.extend(
+        deleted_s.map(|it| format!("deleted_from_s={:e}&deleted_until_s={:e}", it.0, it.1)),
+    );
     let path = format!("{path}?{}", query.join("&"));
     let (words, stream) = tokio::io::split(client.upgrade(peer.address, &path).await?);
     let (writer, mut reader) = connection::pipe();
@@ -154,7 +162,9 @@ async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Resul
         };
         let Some(line) = line? else { break };
         missed = 0;
-        let Word { taken_bytes, closed, open_ms, misdated_take } = serde_json::from_str(&line)?;
+        let Word { taken_bytes, closed, open_ms, misdated_take, deleted_s } =
+            serde_json::from_str(&line)?;
+        closer.note_deleted(deleted_s);
         closer.note_misdated_take(misdated_take);
         closer.set_peers_word(taken_bytes, open_ms);
         closed.inspect(|reason| closer.close(reason));
@@ -183,7 +193,9 @@ pub async fn accept(
     let Ok(seed) = Hash::from_hex(seed).map(Into::into) else {
         return (StatusCode::BAD_REQUEST, "the seed is not 64 hexadecimal digits".into());
     };
-    let provenance = Some(Provenance { seed, first_key_s: (key_s > 0.0).then_some(key_s) });
+    let deleted_s = history.deleted_from_s.zip(history.deleted_until_s);
+    let provenance =
+        Some(Provenance { seed, first_key_s: (key_s > 0.0).then_some(key_s), deleted_s });
     registry.await_key(&key).await;
     let misdated_take = history.misdated_take.map(TakeId);
     let offer =
@@ -218,7 +230,8 @@ pub async fn accept(
             let open_ms = if closed.as_deref() == Some(REPLACED) { fed.1 } else { open_ms };
             let is_own = closed.as_deref() != Some(REPLACED);
             let misdated_take = take().filter(|it| is_own && it.0 > now_ms);
-            let word = Word { taken_bytes, closed, open_ms, misdated_take };
+            let deleted_s = closer.deleted_s();
+            let word = Word { taken_bytes, closed, open_ms, misdated_take, deleted_s };
             words.write_all((serde_json::to_string(&word)? + "\n").as_bytes()).await?;
             words.flush().await?;
             if is_whole && word.closed.is_some() {

@@ -113,6 +113,7 @@ impl Route {
             let Some(writer) = writer else { continue };
             let tiler = writer.closer.clone();
             let parting = self.feed(writer, peer.as_ref()).await;
+            self.tail.deleted_s = tiler.deleted_s().or(self.tail.deleted_s);
             // After a pause of this process. Another tiler records the rest, which is too old to go live.
             let has_rest =
                 parting.taken.is_some_and(|it| it < self.tail.end) && self.admission.records();

@@ -21,6 +21,8 @@ pub struct Tail {
     pub end: u64,
     /// Whether no more will.
     pub is_over: bool,
+    /// The times that a tiler has said to be deleted. Later pictures may need them to be decoded.
+    pub deleted_s: Option<(f64, f64)>,
 }
 
 impl Tail {
@@ -36,6 +38,7 @@ impl Tail {
             pieces: VecDeque::new(),
             end: 0,
             is_over: false,
+            deleted_s: None,
         }
     }
 
@@ -60,7 +63,8 @@ impl Tail {
 
     /// What a tiler is told that begins at the oldest cut.
     pub fn provenance(&self) -> Provenance {
-        self.timekeeper.provenance(self.cuts.front().map_or(0, |cut| cut.offset))
+        let offset = self.cuts.front().map_or(0, |cut| cut.offset);
+        Provenance { deleted_s: self.deleted_s, ..self.timekeeper.provenance(offset) }
     }
 
     /// Up to where the stream can be passed on without passing a cut that is yet to be found.

@@ -204,6 +204,7 @@ impl CameraActor {
                 }
                 Output::Uplink(_)
                 | Output::GaveUp { .. }
+                | Output::Deleted { .. }
                 | Output::NotSaving { .. }
                 | Output::Voice(..)
                 | Output::Refused(_) => {}

@@ -90,6 +90,8 @@ pub(crate) enum Content {
     Picture,
     /// That picture once more, in silence.
     Still,
+    /// Grey, with the present sound.
+    Sound,
     /// Grey, in silence.
     Blank,
 }
@@ -218,15 +220,9 @@ impl SphereEncoder {
         self.restarts = Box::new(from);
     }
 
-    /// The number of the next frame to be submitted.
-    pub(crate) fn next_frame(&self) -> Frame {
-        self.next
-    }
-
     /// Asks what [`Self::restart_chains`] was given. The next frame goes by this very answer.
-    pub(crate) fn ask_restart(&mut self) -> Frame {
+    pub(crate) fn ask_restart(&mut self) {
         self.restart_from = (self.restarts)();
-        self.restart_from
     }
 
     /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
@@ -301,7 +297,8 @@ impl SphereEncoder {
             }
         }
         let id = UnitId { track: Track::SOUND, frame };
-        let sound = self.encode_sound(source, content != Content::Picture)?;
+        let sound =
+            self.encode_sound(source, matches!(content, Content::Still | Content::Blank))?;
         let sound = sound.map(|bytes| Unit::seal(self.take.id, id, None, captured, bytes));
         self.pending.push_back(Pending { raw, results, done: Vec::new(), sound });
         self.next += 1;
@@ -391,7 +388,7 @@ impl SphereEncoder {
             let tile = Tile(index as u8);
             match content {
                 Content::Picture | Content::Still => source.paint(tile, picture),
-                Content::Blank => *picture = Picture::new(picture.size()),
+                Content::Sound | Content::Blank => *picture = Picture::new(picture.size()),
             }
             let (corner, size) = whole.cell(layout.rect(tile));
             let mut cell = Picture::new(size);

@@ -124,6 +124,7 @@ impl Ledger {
         let is_due = |(time_s, _): &mut (f64, Jump)| *time_s < self.frame_s + interval_s;
         let jumps = std::iter::from_fn(|| self.jumps.pop_front_if(is_due)).map(|it| it.1).collect();
         Origin {
+            is_still: true,
             jumps,
             stream: self.stream.clone(),
             time_s: self.frame_s,

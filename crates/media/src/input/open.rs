@@ -103,6 +103,7 @@ impl Input {
             Some(it) => Lineage::resumed(it.lineage_seed, it.shift_s, backlog.setup.provenance),
             None => Lineage::of(backlog.setup.provenance),
         };
+        let stream = stream.with_deleted(backlog.deleted_s);
         after.inspect(|it| stream.note(it.take.id));
         let start = after.map_or(i64::MIN, |_| undecoded(pictures_s.start + ROUNDING_S));
         let books = Books::of(start..undecoded(pictures_s.end - ROUNDING_S));

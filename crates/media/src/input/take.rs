@@ -268,8 +268,8 @@ impl Source for Input {
         self.has_sound
     }
 
-    fn backlog_s(&self) -> f64 {
-        self.behind_s()
+    fn arrived_by(&self, at: Instant) -> Option<f64> {
+        self.account.books.arrived_by(at).filter(|_| self.supply != Supply::File).map(decoded_s)
     }
 
     fn due(&self) -> Option<Instant> {
@@ -324,6 +324,7 @@ impl Source for Input {
         let is_repeat = frame.origin.is_repeat;
         self.frame = frame;
         self.frame.origin.is_repeat |= Some(self.frame.origin.time_s) < self.repeats_until_s;
+        self.frame.origin.is_still = self.frame.picture.is_none();
         if let Some((time_s, picture)) = self.frame.picture.take() {
             if !is_repeat {
                 self.account.books.settle_decoded(undecoded(time_s), Fate::Published);

@@ -79,8 +79,8 @@ impl Source for InputTakes {
         self.input.has_sound()
     }
 
-    fn backlog_s(&self) -> f64 {
-        self.input.behind_s()
+    fn arrived_by(&self, at: Instant) -> Option<f64> {
+        self.input.arrived_by(at)
     }
 
     fn due(&self) -> Option<Instant> {

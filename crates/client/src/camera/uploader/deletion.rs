@@ -7,6 +7,7 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use super::Uploader;
+use crate::camera::interface::Output;
 
 impl Uploader {
     /// Drops what a deletion covers, and saves all else as a new visit. What a camera that is still filming
@@ -20,6 +21,9 @@ impl Uploader {
             let held = self.receipts.held.iter();
             self.buffer
                 .expire(&expired, &held.fold(FrameSet::default(), |all, it| all.union(&it.frames)));
+        } else if !self.abandoned {
+            let is_of_visit = tombstone.extent == Some(Extent::Visit);
+            self.outputs.push(Output::Deleted { take: self.take(), is_of_visit });
         }
         let why = match tombstone.extent {
             Some(Extent::Known { .. }) => {

@@ -3,9 +3,10 @@
 //! A picture is entered when it arrives, and waits until something says where it has gone. So one that any stage
 //! drops without a word is found all the same. Each is known by the time at which it is to be shown.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Instant;
 
 use crate::input::demux::SECOND;
 
@@ -15,6 +16,8 @@ pub const ROUNDING: i64 = SECOND / 500;
 pub const DISORDER: i64 = SECOND / 4;
 /// A picture that frames have passed by so much will not come, even from the stream's next decoder.
 const OVERDUE: i64 = 5 * SECOND;
+/// The most pictures whose arrivals are remembered: 18 minutes at 30 frames a second.
+const MAX_ARRIVALS: usize = 1 << 15;
 
 /// How many pictures of a stream have arrived, and where they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +49,8 @@ struct Entries {
     /// The times of the pictures that count.
     times: Range<i64>,
     waiting: BTreeSet<i64>,
+    /// When each of the latest pictures arrived, if it was the newest then.
+    arrivals: VecDeque<(Instant, i64)>,
     /// Where each part begins that is played beside the others, and its newest picture that a frame has.
     parts: BTreeMap<i64, i64>,
     balance: Balance,
@@ -78,8 +83,9 @@ impl Default for Books {
 impl Books {
     /// Those of a stream of which other takes have all but these times.
     pub fn of(times: Range<i64>) -> Self {
-        let ((waiting, balance, told), parts) = (Default::default(), [(i64::MIN, i64::MIN)].into());
-        Self(Mutex::new(Entries { times, waiting, parts, balance, told }))
+        let ((waiting, arrivals, balance, told), parts) =
+            (Default::default(), [(i64::MIN, i64::MIN)].into());
+        Self(Mutex::new(Entries { times, waiting, arrivals, parts, balance, told }))
     }
 
     /// Enters a picture that has arrived.
@@ -87,6 +93,18 @@ impl Books {
         let entries = &mut *self.lock();
         let is_new = entries.times.contains(&time) && entries.waiting.insert(time);
         entries.balance.received += u64::from(is_new);
+        if entries.arrivals.back().is_none_or(|&(_, newest)| newest < time) {
+            if entries.arrivals.len() == MAX_ARRIVALS {
+                entries.arrivals.pop_front();
+            }
+            entries.arrivals.push_back((Instant::now(), time));
+        }
+    }
+
+    /// The time of the newest picture that is known to have arrived by a moment.
+    pub fn arrived_by(&self, at: Instant) -> Option<i64> {
+        let arrivals = &self.lock().arrivals;
+        Some(arrivals[arrivals.partition_point(|it| it.0 <= at).checked_sub(1)?].1)
     }
 
     /// Notes the fate of a picture that has not come out of its decoder.

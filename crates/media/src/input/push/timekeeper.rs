@@ -80,6 +80,6 @@ impl Timekeeper {
         let key = self.keys.iter().find(|key| key.offset == offset);
         let first_key_s =
             key.and_then(|key| key.time_s.or_else(|| foreseen_s(key)).or_else(|| counted_s(key)));
-        Provenance { seed: self.seed, first_key_s }
+        Provenance { seed: self.seed, first_key_s, deleted_s: None }
     }
 }

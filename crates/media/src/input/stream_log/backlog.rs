@@ -27,6 +27,8 @@ pub struct Backlog {
     pub(in crate::input) after: Option<Stretch>,
     /// Where the next take begins, if there is one.
     pub(in crate::input) until_s: Option<f64>,
+    /// What a deletion covers of its stream.
+    pub(in crate::input) deleted_s: Option<(f64, f64)>,
     /// All those of the log, by their times.
     segments: BTreeMap<i64, PathBuf>,
 }
@@ -37,6 +39,8 @@ impl Backlog {
         let Some((container, setup)) = files::read_setup(folder)? else { return Ok(Vec::new()) };
         let (stretches, segments) = (Stretch::read_all(folder)?, files::list(folder, SEGMENT)?);
         let mut used = Vec::from_iter(stretches.iter().map(|it| it.take.id));
+        let deleted_s =
+            files::read_deleted(folder)?.or(setup.provenance.and_then(|it| it.deleted_s));
         let (mut found, mut kept_s) = (Vec::new(), f64::MIN);
         for nth in 0..stretches.len().max(1) {
             // A take may begin with times that an earlier one has kept.
@@ -48,8 +52,16 @@ impl Backlog {
             }
             let (until_s, segments) =
                 (stretches.get(nth + 1).map(|it| it.from_s), segments.clone());
-            let mut backlog =
-                Self { setup, take, voices: Vec::new(), container, after, until_s, segments };
+            let mut backlog = Self {
+                setup,
+                take,
+                voices: Vec::new(),
+                container,
+                after,
+                until_s,
+                deleted_s,
+                segments,
+            };
             if until_s.is_none() {
                 backlog.add_voices(files::read_voices(folder)?)?;
             }

@@ -21,6 +21,7 @@ use crate::{Jump, Provenance, Reading};
 pub const MARGIN_S: f64 = 1.5;
 pub const SEGMENT: &str = "pieces";
 pub const VOICES: &str = "voices";
+pub const DELETED: &str = "deleted";
 pub const SETUP: &str = "setup.json";
 const STRETCH: &str = "take";
 
@@ -157,6 +158,18 @@ pub fn read_voices(folder: &Path) -> io::Result<Vec<(f64, Voice)>> {
         }
     }
     Ok(voices.into())
+}
+
+/// The record of the times of a stream that a deletion covers.
+pub fn encode_deleted(times_s: (f64, f64)) -> Vec<u8> {
+    encode(&times_s, &[])
+}
+
+/// The last of those in a log.
+pub fn read_deleted(folder: &Path) -> io::Result<Option<(f64, f64)>> {
+    let bytes = read_or_empty(&folder.join(DELETED))?;
+    let mut rest = &bytes[..];
+    Ok(std::iter::from_fn(|| decode(&mut rest)).last().map(|(times_s, _)| times_s))
 }
 
 /// The part of a stream that one take has, and what another take needs to go on from there.

@@ -110,6 +110,11 @@ impl StreamLog {
         self.queue.send(Entry::VoiceKept);
     }
 
+    /// Notes what a deletion covers of its stream, so that a crash does not bring that back.
+    pub(crate) fn note_deleted(&self, times_s: (f64, f64)) {
+        self.queue.send(Entry::Deleted(times_s));
+    }
+
     /// Begins its stream.
     pub(in crate::input) fn appender(
         &self,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use panorelay_proto::unit::TakeId;
 
-use super::files::{self, Label, LogSetup, MARGIN_S, SEGMENT, SETUP, Stretch, VOICES};
+use super::files::{self, DELETED, Label, LogSetup, MARGIN_S, SEGMENT, SETUP, Stretch, VOICES};
 use super::syncer::Syncer;
 use crate::input::demux::{Container, SECOND};
 use crate::input::push::{MAX_BYTES, decoded_s};
@@ -46,6 +46,8 @@ pub enum Entry {
     Kept(TakeId, f64),
     Voice(Vec<u8>),
     VoiceKept,
+    /// A deletion covers the stream between these times.
+    Deleted((f64, f64)),
 }
 
 impl Entry {
@@ -113,15 +115,18 @@ impl Writer {
             Entry::Kept(take, until_s) => self.extend(take, |it| &mut it.kept_s, until_s),
             Entry::Voice(record) => {
                 self.voices += 1;
-                self.voice_file()?.write_all(&record)
+                self.appendable(VOICES)?.write_all(&record)
+            }
+            Entry::Deleted(times_s) => {
+                self.appendable(DELETED)?.write_all(&files::encode_deleted(times_s))
             }
             Entry::VoiceKept if self.voices == 1 => {
                 self.voices = 0;
-                self.voice_file()?.set_len(0)
+                self.appendable(VOICES)?.set_len(0)
             }
             Entry::VoiceKept => {
                 self.voices = self.voices.saturating_sub(1);
-                self.voice_file()?.write_all(&files::encode_voice_kept())
+                self.appendable(VOICES)?.write_all(&files::encode_voice_kept())
             }
         }
     }
@@ -241,8 +246,8 @@ impl Writer {
         stretch.update(file).map(|()| self.syncer.add(&stretch.path(self.folder.path())))
     }
 
-    fn voice_file(&self) -> io::Result<File> {
-        let path = self.folder.path().join(VOICES);
+    fn appendable(&self, name: &str) -> io::Result<File> {
+        let path = self.folder.path().join(name);
         path.ancestors().take(2).for_each(|it| self.syncer.add(it));
         File::options().create(true).append(true).open(path)
     }
