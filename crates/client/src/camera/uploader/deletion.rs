@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Extent, FrameSet, Manifest};
+use panorelay_proto::recording::{Extent, FrameSet, Key, Manifest};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
@@ -29,7 +29,7 @@ impl Uploader {
             Some(Extent::Known { .. }) => {
                 "the recording has expired, so the rest is saved as a new one"
             }
-            Some(Extent::Take | Extent::Visit) if is_filming => {
+            Some(Extent::Take | Extent::Visit) | None if is_filming => {
                 self.buffer.decide_all();
                 self.buffer.give_up_all();
                 self.erased_before = self.buffer.pushed_end();
@@ -42,6 +42,11 @@ impl Uploader {
         };
         self.report_refusal(relay, why.into());
         self.renew(net);
+    }
+
+    /// Whether a home speaks of the key that the take had before its renewal. An earlier release knows no other.
+    pub(super) fn is_former(&self, key: &Key) -> bool {
+        self.manifest.renewals > 0 && *key == self.key()
     }
 
     /// Goes on under a key that no tombstone has. Its number stays, so viewers and the spool notice nothing.
@@ -72,5 +77,47 @@ impl Uploader {
     /// A deletion has erased the frames before this one, so none that is predicted from those can be saved.
     pub fn erased_before(&self) -> Frame {
         self.erased_before
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use panorelay_proto::machine::{ConnId, Event, Machine};
+    use panorelay_proto::member::Endpoint;
+    use panorelay_proto::recording::{RecordMode, RecorderMessage};
+    use panorelay_proto::sample;
+    use panorelay_proto::unit::{Header, Unit};
+    use panorelay_proto::wire::Message;
+
+    use super::*;
+    use crate::camera::Config;
+
+    #[test]
+    fn what_is_filmed_after_a_deletion_waits_while_a_home_is_of_an_earlier_release() {
+        let (take, call) = (sample::take(), "hall".parse().unwrap());
+        let (entries, token, secret) = Default::default();
+        let config = Config { entries, call, token, take, secret, record: RecordMode::Fit };
+        let (now, net) = (Time(0), &mut sample::Wire(0));
+        let mut uploader = Uploader::new(now, &config);
+        let home = Endpoint::new(RelayId(1), ([127, 0, 0, 1], 1).into());
+        uploader.set_homes(now, [&home], net);
+        for frame in 0..4 {
+            for track in config.take.tracks() {
+                let header = Header { parent: None, ..sample::unit(track, frame).header };
+                uploader.push(now, &Arc::new(Unit::hollow(header)));
+            }
+            uploader.decide_all();
+            uploader.wake(now, net);
+            // Such a home answers each manifest with the first key's tombstone, which has no extent.
+            let answer =
+                RecorderMessage::Manifest { manifest: Manifest::tombstone(uploader.key()) };
+            assert!(uploader.owns(ConnId(0)));
+            uploader.handle(now, ConnId(0), Event::Message(Message::Recording(answer.into())), net);
+        }
+        assert_eq!((uploader.unsaved().in_memory, uploader.manifest.renewals), (3, 1));
+        let named = Output::GaveUp { take: config.take.id, frames: 0..1 };
+        assert!(uploader.outputs().any(|it| it == named));
     }
 }

@@ -349,6 +349,14 @@ impl Uploader {
 
 impl Machine for Uploader {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        let is_outdated = match &event {
+            Event::Message(Message::Recording(message)) => match &**message {
+                RecorderMessage::Status(status) => self.is_former(&status.key),
+                RecorderMessage::Manifest { manifest } => self.is_former(&manifest.key()),
+                _ => false,
+            },
+            _ => false,
+        };
         let Some(replica) = self.replicas.iter_mut().find(|replica| replica.conn == Some(conn))
         else {
             return;
@@ -367,6 +375,13 @@ impl Machine for Uploader {
             _ => return,
         };
         match message {
+            _ if is_outdated || replica.outdated_conn == Some(conn) => {
+                (replica.outdated_conn, replica.refusing) = (Some(conn), true);
+                self.report_refusal(
+                    relay,
+                    "it must be upgraded to save a recording that has begun anew".into(),
+                );
+            }
             // A take from the spool may lack its last frames, which a relay then has.
             RecorderMessage::Status(status)
                 if self.began.is_some()
