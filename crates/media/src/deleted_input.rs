@@ -1,4 +1,4 @@
-//! Keeps out of a take what had surely arrived when its recording was deleted.
+//! Keeps out of a take what had surely been filmed when its recording was deleted.
 //!
 //! A deletion becomes a range of each stream's times. That goes wherever the stream does: into its other takes,
 //! its log and its next tiler.
@@ -10,15 +10,31 @@ use crate::lineage::Name;
 use crate::{Origin, Source};
 
 /// Up to this much is always on its way through a decoder. Viewers would freeze if that were left out.
-const USUAL_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const USUAL_DELAY: Duration = Duration::from_secs(1);
+/// Over longer than this, a stream's timestamps are not trusted to tell when a picture was filmed.
+const MAX_DOUBT: Duration = Duration::from_secs(3);
 
 /// What a camera knows of a deletion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Deletion {
-    /// It was made after this moment. The camera may have heard of it much later.
+    /// It was made after this moment.
     pub after: Instant,
+    /// When the camera heard of it, which may be much later.
+    pub heard_at: Instant,
     /// Whether it was of a whole visit, and not of one take.
     pub is_of_visit: bool,
+}
+
+impl Deletion {
+    /// Up to which time a stream had surely been filmed, given how far it had `arrived_by` any moment.
+    fn filmed_s(self, arrived_by: impl Fn(Instant) -> Option<f64>) -> Option<f64> {
+        let doubt = self.heard_at - self.after;
+        // A camera cannot have filmed more in that time than the time itself.
+        let in_a_burst = arrived_by(self.heard_at)
+            .filter(|_| doubt <= MAX_DOUBT)
+            .map(|it| it - doubt.as_secs_f64());
+        arrived_by(self.after).into_iter().chain(in_a_burst).reduce(f64::max)
+    }
 }
 
 /// Follows one take's source.
@@ -50,7 +66,8 @@ impl DeletedInput {
         let half_frame_s = 0.5 / source.fps();
         let first_s = own.map_or(*time_s, |it| it.first_s) - half_frame_s;
         let from_s = if deletion.is_of_visit { f64::MIN } else { first_s };
-        let times_s = stream.delete(from_s..source.arrived_by(deletion.after)? + half_frame_s);
+        let until_s = deletion.filmed_s(|at| source.arrived_by(at))? + half_frame_s;
+        let times_s = stream.delete(from_s..until_s);
         source.log().map(|log| log.note_deleted(times_s))
     }
 
@@ -86,5 +103,28 @@ impl Position {
             let is_fresh = old_s < Some(self.picture_s - 0.5 / source.fps());
             !(self.is_shown && is_fresh && rest_s < USUAL_DELAY.as_secs_f64())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_that_may_have_been_filmed_after_a_deletion_is_kept() {
+        let after = Instant::now();
+        for (first_s, doubt_s, filmed_s) in
+            [(0.1, 40, 0.1), (30.0, 40, 30.0), (0.1, 2, 38.0), (39.0, 2, 39.0)]
+        {
+            let deletion = Deletion {
+                after,
+                heard_at: after + Duration::from_secs(doubt_s),
+                is_of_visit: true,
+            };
+            assert_eq!(
+                deletion.filmed_s(|at| Some(if at == after { first_s } else { 40.0 })),
+                Some(filmed_s)
+            );
+        }
     }
 }

@@ -108,6 +108,8 @@ pub enum Notice {
     Stalled,
     /// It gives them again, in the same take.
     Resumed,
+    /// The source's picture is from before its recording was deleted, and is left out.
+    Deleted,
     /// Frames leave more slowly than they should play, and no smaller size would help.
     Slow,
     /// The source has lost pictures or sound, of a kind that it had not lost before.
@@ -136,6 +138,7 @@ impl fmt::Display for Notice {
             }
             Self::Stalled => write!(out, "The input has stalled: waiting for it"),
             Self::Resumed => write!(out, "The input is back"),
+            Self::Deleted => write!(out, "Leaving out what was filmed before the deletion"),
             Self::Lost(losses) => write!(out, "Of the input, {losses}"),
             Self::Jump(jump) => write!(out, "In the input, {jump}"),
             Self::Fisheye(guess) => write!(out, "In the input, {guess}"),
@@ -320,8 +323,11 @@ impl LiveEncoder {
         match advance {
             Advance::Frame => match self.deleted.content(&*self.source) {
                 Some(content) => self.submit(content)?,
-                // Otherwise the log would keep it as a backlog.
-                None => self.claim().into_iter().for_each(Claim::release),
+                None => {
+                    // Otherwise the log would keep it as a backlog.
+                    self.claim().into_iter().for_each(Claim::release);
+                    self.notices.extend((!self.is_overtaken).then_some(Notice::Deleted));
+                }
             },
             Advance::Stalled => {
                 self.stalled = true;

@@ -87,7 +87,7 @@ pub trait Source: Send + Sync {
         Duration::ZERO
     }
 
-    /// The time of the newest picture that had arrived of its present stream at that moment, if that is known.
+    /// Up to which of its times its present stream had arrived at that moment, if that is known.
     fn arrived_by(&self, _at: Instant) -> Option<f64> {
         None
     }

@@ -26,9 +26,8 @@ struct TakeHistory {
 #[derive(Default)]
 pub(crate) struct Deletions {
     takes: BTreeMap<TakeId, TakeHistory>,
-    /// The last deletion of their visit, and when any deletion was last heard of.
+    /// The last deletion of their visit.
     of_visit: Option<Deletion>,
-    heard_at: Option<Instant>,
     /// Whether one take has been deleted alone, and has gone on in another visit than the rest.
     is_split: bool,
 }
@@ -69,11 +68,11 @@ impl Deletions {
         let take = self.takes.get_mut(&take)?;
         self.is_split |= !is_of_visit;
         if self.is_split {
-            take.deletion = Some(Deletion { after: take.intact_at?, is_of_visit: false });
-        } else if self.heard_at.is_none() || take.intact_at > self.heard_at {
+            take.deletion =
+                Some(Deletion { after: take.intact_at?, heard_at: now, is_of_visit: false });
+        } else if self.of_visit.is_none_or(|last| take.intact_at > Some(last.heard_at)) {
             // Otherwise it may only now have heard of the last one, since which others have saved frames.
-            self.heard_at = Some(now);
-            self.of_visit = Some(Deletion { after: latest?, is_of_visit });
+            self.of_visit = Some(Deletion { after: latest?, heard_at: now, is_of_visit });
         }
         Some(())
     }

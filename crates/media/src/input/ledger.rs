@@ -34,6 +34,8 @@ pub struct Ledger {
     pub stream: Arc<Lineage>,
     /// Earlier pictures are those of an input that has been overtaken, and no later decoder shows them.
     pub from_s: Option<f64>,
+    /// Where the frames of a process that has crashed end, until a frame has followed them.
+    pub resumes_s: Option<f64>,
     /// The last picture of the previous decoder, until a frame of this one has taken it.
     pub last_picture: Option<Picture>,
     /// The times of the last pictures that were shown, oldest first, and where their frames ended.
@@ -81,7 +83,7 @@ impl Ledger {
                 || self.pictures_s.iter().any(|it| (it - at_s).abs() <= ROUNDING_S)
         };
         self.is_repeating &= picture_s.map_or(time_s.midpoint(end_s) < self.end_s, was_shown);
-        self.frame_s = time_s;
+        (self.frame_s, self.resumes_s) = (time_s, None);
         self.heard_s.get_or_insert(time_s);
         self.collect(if self.is_repeating { end_s } else { time_s }, sound);
         if self.is_repeating {

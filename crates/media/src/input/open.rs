@@ -111,6 +111,8 @@ impl Input {
         let account = Account::new(window.queue.tap().books().clone(), Some(log));
         let mut remainder = Remainder::new(window, 0, Ledger::of_stream(stream.into()));
         remainder.ledger.from_s = Some(pictures_s.start);
+        remainder.ledger.resumes_s =
+            after.filter(|_| backlog.follows_kept_frames()).map(|it| it.kept_s);
         remainder.handover =
             backlog.until_s.map(|sound_s| Handover { picture_s: pictures_s.end, sound_s });
         let push = Push::resume(Sequel { remainder, account, supply: Supply::Live })?;

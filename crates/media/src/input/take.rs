@@ -16,6 +16,7 @@ use super::playback::Playback;
 use super::push::{Fate, Pump, Remainder, decoded_s, undecoded};
 use super::stream_log::StreamLog;
 use super::timeline::Frame;
+use crate::deleted_input::USUAL_DELAY;
 use crate::remap::Remap;
 use crate::sound::Sample;
 use crate::{Advance, Error, Format, Losses, Origin, Picture, Size, Source};
@@ -331,7 +332,11 @@ impl Source for Input {
             }
             playback.recycle(std::mem::replace(&mut self.picture, picture));
         }
-        self.due = playback.wait_until_due();
+        let deleted_s = self.frame.origin.stream.deleted_after(self.frame.origin.time_s);
+        // Nobody will see such a frame, so it need not wait for its time.
+        if deleted_s.is_none_or(|rest_s| rest_s < 2.0 * USUAL_DELAY.as_secs_f64()) {
+            self.due = playback.wait_until_due();
+        }
         if let Cut::Remaps(_, format, size) = self.cut
             && size != self.picture.size()
         {

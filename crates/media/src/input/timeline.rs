@@ -68,6 +68,8 @@ pub struct Timeline {
     rates: VecDeque<(f64, f64)>,
     pictures: VecDeque<(f64, Picture)>,
     max_pictures: usize,
+    /// The last picture before a crash's backlog, which stands still if that begins with sound alone.
+    before: Option<(f64, Picture)>,
     sound: Soundtrack,
     /// How much sound has come after its frame.
     late_s: f64,
@@ -95,6 +97,7 @@ impl Timeline {
             frames: 0,
             rates: VecDeque::new(),
             pictures: VecDeque::new(),
+            before: None,
             max_pictures: affordable.clamp(MIN_WAIT_S * plan.fps, 2.0 * MAX_WAIT_S * plan.fps)
                 as usize,
             sound: Soundtrack::default(),
@@ -120,6 +123,9 @@ impl Timeline {
             self.padding_s = ROUNDING_S;
         }
         match packet {
+            Some(Packet::Picture(time_s, picture)) if time_s < share_s.start => {
+                self.before = self.ledger.resumes_s.and(Some((time_s, picture)));
+            }
             Some(Packet::Picture(time_s, _)) if !share_s.contains(&time_s) => {}
             Some(Packet::Picture(time_s, picture)) => {
                 let lead_s = self.sound.end_s().map_or(0.0, |end_s| end_s - time_s);
@@ -182,7 +188,7 @@ impl Timeline {
             return None;
         }
         let picture = offset_s.and_then(|_| self.pictures.pop_front());
-        let picture = self.ledger.note(time_s, end_s, picture, &self.sound);
+        let picture = self.ledger.note(time_s, end_s, picture, &self.sound).or(self.before.take());
         let (sound, sound_ahead) = self.sound.take(time_s, span, len);
         (self.next_s, self.frames) = (Some(end_s), self.frames + 1);
         let origin = Origin {
@@ -199,6 +205,7 @@ impl Timeline {
 
     /// When the next frame begins: where the last ended, unless the next picture is far from there.
     fn start_s(&mut self) -> Option<f64> {
+        self.resume_with_sound();
         let Some(mut time_s) = self.next_s else { return self.first_s() };
         let (interval_s, reach_s) = (1.0 / self.plan.fps, self.reach_s());
         let late_s = self.pictures.front().map_or(0.0, |(at_s, _)| time_s - at_s);
@@ -226,6 +233,21 @@ impl Timeline {
         }
         self.next_s = Some(time_s);
         self.next_s
+    }
+
+    /// Has frames go on where those before a crash end, if there is sound from then on and no picture yet.
+    fn resume_with_sound(&mut self) -> Option<()> {
+        let from_s = self.ledger.resumes_s.filter(|_| self.next_s.is_none())?;
+        let is_overdue =
+            self.has_ended || self.sound.end_s()? - from_s > Soundtrack::MAX_HELD_S / 2.0;
+        let until_s = self.pictures.front().map(|it| it.0).or(is_overdue.then_some(f64::MAX))?;
+        self.sound.between(from_s, until_s - 1.5 / self.plan.fps).next()?;
+        let (time_s, picture) = self.before.as_mut()?;
+        if self.ledger.stream.deleted_after(*time_s).is_some() {
+            *picture = Picture::new(picture.size());
+        }
+        self.next_s = Some(from_s);
+        Some(())
     }
 
     /// That of the first picture, but a file's sound may begin some frames before it.

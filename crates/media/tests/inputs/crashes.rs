@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{
-    Backlog, Claim, Container, Input, InputTakes, LogFolder, LogSetup, Provenance, Push, Sequel,
-    Step, StreamLog, VoiceInbox,
+    Backlog, Claim, Container, Deletion, Input, InputTakes, LogFolder, LogSetup, Provenance, Push,
+    Sequel, Step, StreamLog, VoiceInbox,
 };
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -419,9 +419,44 @@ fn sound_that_begins_within_a_backlog_is_recorded() {
 }
 
 #[test]
-#[should_panic(expected = "beep 5")]
-fn known_issue_a_backlog_loses_the_sound_before_its_first_picture() {
-    let mut tags = tags(30, &format!("{AAC} -bf 0"));
-    tags.retain(|tag| tag.kind == SOUND || !(1990..3990).contains(&tag.ms));
-    after_a_crash(tags, 68).hears(5..12);
+fn a_backlog_has_the_sound_before_its_first_picture_even_if_none_comes() {
+    for back_ms in [3990, u32::MAX] {
+        let mut tags = tags(30, &format!("{AAC} -bf 0"));
+        tags.retain(|tag| tag.kind == SOUND || !(1990..back_ms).contains(&tag.ms));
+        let played = after_a_crash(tags, 68);
+        played.hears(5..12);
+        assert_eq!(played.pictures[59..119], [59; 60]);
+    }
+}
+
+#[test]
+fn a_crash_brings_no_deleted_picture_back_for_voices_or_as_a_backlog() {
+    for has_backlog in [true, false] {
+        let process = Process::new();
+        let bytes = Cursor::new(flv(tags(30, "-an")));
+        let stream =
+            Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()), None);
+        eventually(|| stream.account().balance().received == 180);
+        let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
+        input.hurry(240.0);
+        let (mut live, mut claims) = (encoder(input, 10, || Time(0)), Vec::new());
+        let after = Instant::now();
+        recorded(&mut live, |live, _, frames| {
+            claims.extend(live.take_ingredients().claim);
+            if frames >= 20 {
+                live.follow_deletions(move || {
+                    Some(Deletion { after, heard_at: after, is_of_visit: true })
+                });
+                if has_backlog {
+                    live.stop();
+                }
+            }
+        });
+        drop(live);
+        speech().for_each(|voice| claims[0].log_voice(TimeDelta::secs(7.0), &voice));
+        claims.into_iter().for_each(Claim::release);
+        let (played, _) = Played::exported(&process.crash(), 30);
+        assert!(played.powers.iter().any(|&it| it > 0.02));
+        assert!(played.pictures.iter().all(|it| !(1..180).contains(it)), "{:?}", played.pictures);
+    }
 }

@@ -305,3 +305,66 @@ fn a_drain_moves_a_call_whose_takes_a_wrong_clock_has_numbered() {
     (0..2).for_each(|_| _ = second.saves_more("site"));
     assert!(pushing.is_running() && takes_ahead() > before);
 }
+
+/// The shades that are recorded after a `deletion`, which is given the first tiler to kill. The camera's only
+/// keyframe is its first picture, and only the first three seconds are dark.
+fn after_a_deletion(deletion: impl FnOnce(&Service, Ingest, &Ingest)) -> Vec<u8> {
+    let service = Service::new();
+    let [front, first, second] = service.pool([0, 8, 2]);
+    let url = front.url("rtmp", &service.recorded_key("site"));
+    let pushing = camera(&shaded("30+190*gte(N\\,30)"), &format!("-g 9999 {url}"));
+    while first.saves_more("site") < 40 {}
+    deletion(&service, first, &front);
+    second.saves_more("site");
+    drop(pushing);
+    eventually("the call ends", || second.status()["calls"]["site"]["state"] == "ended");
+    let movie = service.etcd.folder.path().join("site.mp4").display().to_string();
+    assert!(service.start(&format!("recording export site -o {movie}"), &service.token).succeeds());
+    shades_of(&movie)
+}
+
+#[test]
+fn a_new_tiler_does_not_record_the_deleted_pictures_that_it_needs_to_decode() {
+    let shades = after_a_deletion(|service, tiler, _| {
+        assert!(service.start("recording delete site", &service.token).succeeds());
+        (0..3).for_each(|_| _ = tiler.saves_more("site"));
+    });
+    assert!(shades.iter().all(|&it| it > 100), "deleted pictures are back: {shades:?}");
+}
+
+#[test]
+#[should_panic(expected = "deleted pictures are back")]
+fn known_issue_a_new_tiler_records_what_was_deleted_while_the_stream_had_none() {
+    let shades = after_a_deletion(|service, tiler, front| {
+        front.process.signal(Signal::STOP);
+        drop(tiler);
+        assert!(service.start("recording delete site", &service.token).succeeds());
+        front.process.signal(Signal::CONT);
+    });
+    assert!(shades.iter().all(|&it| it > 100), "deleted pictures are back: {shades:?}");
+}
+
+#[test]
+fn a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next() {
+    let service = Service::new();
+    let [front, first, second] = service.pool_with([0, 8, 2], 600);
+    let url = front.url("rtmp", &service.recorded_key("site"));
+    // Each group of pictures has 150 MB.
+    let padded = "-b:v 200M -minrate 200M -maxrate 200M -bufsize 20M -x264-params nal-hrd=cbr";
+    let clip = ffmpeg(&format!(
+        "-f lavfi -i {PATTERN} -t 9 -c:v libx264 -preset ultrafast {padded} -g 60 -f flv -"
+    ));
+    let arguments = format!("-v error -f data -i - -map 0 -c copy -flush_packets 1 -f data {url}");
+    let mut command = Command::new("ffmpeg");
+    command.args(arguments.split(' ')).stdin(std::process::Stdio::piped());
+    let mut pushing = panorelay_node::local::Process(command.spawn().unwrap());
+    let mut send =
+        |bytes| std::io::Write::write_all(pushing.0.stdin.as_mut().unwrap(), bytes).unwrap();
+    let (start, rest) = clip.split_at(clip.len() * 58 / 90);
+    send(start);
+    eventually("it has all that", || first.status()["calls"]["site"]["frames"].as_u64() > Some(54));
+    drop(first);
+    front.finds_problem("site", "no keyframe");
+    send(rest);
+    second.saves_more("site");
+}

@@ -261,28 +261,32 @@ fn a_recorded_publish_whose_decoder_loses_pictures_fails() {
     assert!(!publisher.succeeds());
 }
 
-#[test]
-fn connections_for_which_there_is_no_room_to_wait_are_recorded_in_their_place() {
-    let (cluster, [spool, parts]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
-    // Its decoders wait for this file, so that all connections have come before the first is played.
+/// One whose decoders wait for the file `open` in `parts`, so that all connections can come before one is played.
+fn gated_ingest(cluster: &Cluster, spool: &TempDir, parts: &TempDir) -> Ingest {
     let (gate, stub) = (parts.path().join("open"), parts.path().join("ffprobe"));
     let path = std::env::var("PATH").unwrap();
     let wait =
         format!("[ \"$1\" = -version ] || until [ -e {} ]; do sleep 0.1; done", gate.display());
     fs::write(&stub, format!("#!/bin/sh\n{wait}\nPATH='{path}' exec ffprobe \"$@\"\n")).unwrap();
     fs::set_permissions(&stub, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
-    let ingest = cluster.ingest_by(
+    cluster.ingest_by(
         cluster.command().env("PATH", format!("{}:{path}", parts.path().display())),
         &format!(
             "--cores 2 --set ingest.reconnect_timeout=5000ms --spool {}",
             spool.path().display()
         ),
-    );
+    )
+}
+
+#[test]
+fn connections_for_which_there_is_no_room_to_wait_are_recorded_in_their_place() {
+    let (cluster, [spool, parts]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let ingest = gated_ingest(&cluster, &spool, &parts);
     let url = ingest.url("rtmp", &cluster.key("hall"));
     let urls = url.replace("/live/", "/live%d/");
     send(&format!("-map 0 -g 8 -f segment -segment_format flv -segment_time 0.1 {urls}"));
     eventually("all have come", || ingest.status()["calls"]["hall"]["reconnects"] == 24);
-    fs::write(gate, "").unwrap();
+    fs::write(parts.path().join("open"), "").unwrap();
     eventually("the spool is saved", || is_empty(&spool));
     assert_eq!(ingest.status()["calls"]["hall"]["dropped"], 0);
     has_the_ramp(&cluster);
@@ -334,4 +338,23 @@ fn a_backlog_goes_with_its_deleted_recording() {
     assert!(run("delete"));
     eventually("the publisher ends", || publisher.child.try_wait().unwrap().is_some());
     assert!(!run("verify") && is_empty(&spool));
+}
+
+#[test]
+fn so_does_what_later_connections_had_brought() {
+    let (cluster, [spool, parts]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let ingest = gated_ingest(&cluster, &spool, &parts);
+    let url = ingest.url("rtmp", &cluster.key("hall")).replace("/live/", "/live%d/");
+    let encoding = "-map 0 -c:v libx264 -preset ultrafast -g 10 -f segment -segment_format flv";
+    ffmpeg(&format!("-f lavfi -i {} -t 48 {encoding} -segment_time 6 {url}", shaded("200")));
+    eventually("all have come", || ingest.status()["calls"]["hall"]["reconnects"] == 7);
+    fs::write(parts.path().join("open"), "").unwrap();
+    ingest.saves_more("hall");
+    let token = cluster.relays.token(&[Right::Administer]).unwrap();
+    let run =
+        |command| cluster.run(&format!("recording {command} hall --token {token}")).succeeds();
+    assert!(run("delete"));
+    eventually("the call ends", || ingest.status()["calls"]["hall"]["state"] == "ended");
+    eventually("the spool is empty", || is_empty(&spool));
+    assert!(!run("verify"));
 }

@@ -85,7 +85,7 @@ mod tests {
     use std::sync::Arc;
 
     use panorelay_proto::machine::{ConnId, Event, Machine};
-    use panorelay_proto::member::Endpoint;
+    use panorelay_proto::member::Member;
     use panorelay_proto::recording::{RecordMode, RecorderMessage};
     use panorelay_proto::sample;
     use panorelay_proto::unit::{Header, Unit};
@@ -101,7 +101,8 @@ mod tests {
         let config = Config { entries, call, token, take, secret, record: RecordMode::Fit };
         let (now, net) = (Time(0), &mut sample::Wire(0));
         let mut uploader = Uploader::new(now, &config);
-        let home = Endpoint::new(RelayId(1), ([127, 0, 0, 1], 1).into());
+        let home =
+            Member::new(RelayId(1), [127, 0, 0, 1].into(), vec![1], Default::default()).endpoint(0);
         uploader.set_homes(now, [&home], net);
         for frame in 0..4 {
             for track in config.take.tracks() {

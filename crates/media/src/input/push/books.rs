@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
 
-use crate::input::demux::SECOND;
+use crate::input::demux::{Kind, Piece, SECOND};
 
 /// How much a timestamp may have been rounded on its way.
 pub const ROUNDING: i64 = SECOND / 500;
@@ -16,7 +16,7 @@ pub const ROUNDING: i64 = SECOND / 500;
 pub const DISORDER: i64 = SECOND / 4;
 /// A picture that frames have passed by so much will not come, even from the stream's next decoder.
 const OVERDUE: i64 = 5 * SECOND;
-/// The most pictures whose arrivals are remembered: 18 minutes at 30 frames a second.
+/// The most pieces whose arrivals are remembered: some minutes' worth.
 const MAX_ARRIVALS: usize = 1 << 15;
 
 /// How many pictures of a stream have arrived, and where they are.
@@ -49,8 +49,9 @@ struct Entries {
     /// The times of the pictures that count.
     times: Range<i64>,
     waiting: BTreeSet<i64>,
-    /// When each of the latest pictures arrived, if it was the newest then.
+    /// When each of the latest pieces arrived, if it was the newest then.
     arrivals: VecDeque<(Instant, i64)>,
+    newest_picture: i64,
     /// Where each part begins that is played beside the others, and its newest picture that a frame has.
     parts: BTreeMap<i64, i64>,
     balance: Balance,
@@ -85,7 +86,15 @@ impl Books {
     pub fn of(times: Range<i64>) -> Self {
         let ((waiting, arrivals, balance, told), parts) =
             (Default::default(), [(i64::MIN, i64::MIN)].into());
-        Self(Mutex::new(Entries { times, waiting, arrivals, parts, balance, told }))
+        Self(Mutex::new(Entries {
+            times,
+            waiting,
+            arrivals,
+            newest_picture: 0,
+            parts,
+            balance,
+            told,
+        }))
     }
 
     /// Enters a picture that has arrived.
@@ -93,6 +102,17 @@ impl Books {
         let entries = &mut *self.lock();
         let is_new = entries.times.contains(&time) && entries.waiting.insert(time);
         entries.balance.received += u64::from(is_new);
+    }
+
+    /// Notes the moment at which a piece has arrived.
+    pub fn note_arrival(&self, piece: &Piece) {
+        let (Some(mut time), entries) = (piece.time, &mut *self.lock()) else { return };
+        // No stray timestamp may pass pictures off as old that are yet to come.
+        if piece.kind == Kind::Picture {
+            time += piece.shown_after.min(SECOND);
+            entries.newest_picture = time.max(entries.newest_picture);
+        }
+        let time = time.min(entries.newest_picture + DISORDER);
         if entries.arrivals.back().is_none_or(|&(_, newest)| newest < time) {
             if entries.arrivals.len() == MAX_ARRIVALS {
                 entries.arrivals.pop_front();
@@ -101,7 +121,7 @@ impl Books {
         }
     }
 
-    /// The time of the newest picture that is known to have arrived by a moment.
+    /// Up to which of its times the stream is known to have arrived by a moment.
     pub fn arrived_by(&self, at: Instant) -> Option<i64> {
         let arrivals = &self.lock().arrivals;
         Some(arrivals[arrivals.partition_point(|it| it.0 <= at).checked_sub(1)?].1)

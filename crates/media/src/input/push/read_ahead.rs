@@ -188,6 +188,7 @@ impl Producer {
         if let Some(time) = timed.piece.shown_at().filter(|_| !state.has_ended) {
             self.shared.books.receive(time);
         }
+        self.shared.books.note_arrival(&timed.piece);
         state.add(Entry { timed, spilled });
         drop(state);
         self.shared.changed.notify_all();

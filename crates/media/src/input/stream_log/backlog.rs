@@ -65,7 +65,7 @@ impl Backlog {
             if until_s.is_none() {
                 backlog.add_voices(files::read_voices(folder)?)?;
             }
-            if backlog.has_picture(backlog.pictures_s())? {
+            if backlog.has_picture(backlog.pictures_s())? || backlog.has_lasting_sound()? {
                 used.push(take);
                 found.push(backlog);
             }
@@ -137,6 +137,18 @@ impl Backlog {
     fn has_picture(&self, times_s: Range<f64>) -> io::Result<bool> {
         let found = self.shown_s().find(|it| it.as_ref().map_or(true, |it| times_s.contains(it)));
         Ok(found.transpose()?.is_some())
+    }
+
+    /// Whether sound goes on after the kept frames for longer than it may merely outlast its pictures.
+    fn has_lasting_sound(&self) -> io::Result<bool> {
+        let Range { start, end } = self.pictures_s();
+        let is_own = |it: &Timed| {
+            it.piece
+                .time_of(Kind::Sound)
+                .is_some_and(|it| (start + MARGIN_S..end).contains(&decoded_s(it)))
+        };
+        let found = self.pieces().find(|it| it.as_ref().map_or(true, is_own));
+        Ok(self.follows_kept_frames() && found.transpose()?.is_some())
     }
 
     /// When each picture among its pieces is shown.
