@@ -1,7 +1,7 @@
 //! Dates the deletions that a camera hears of, by this process's own clock.
 //!
-//! The catalog confirms no frame after a deletion, and is asked only once two relays hold the frame. So a deletion
-//! is later than the moment at which the last confirmed frame was found to be held.
+//! The catalog confirms no frame of a deleted take, and is asked only once two relays hold the frame. So a deletion
+//! is later than the moment at which its last confirmed frame was found to be held.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -18,6 +18,7 @@ struct TakeHistory {
     held: VecDeque<(Frame, Instant)>,
     /// The last moment at which it is known not to have been deleted.
     intact_at: Option<Instant>,
+    was_deleted: bool,
     /// The last deletion of it alone.
     deletion: Option<Deletion>,
 }
@@ -64,15 +65,20 @@ impl Deletions {
     }
 
     fn on_deleted(&mut self, now: Instant, take: TakeId, is_of_visit: bool) -> Option<()> {
-        let latest = self.takes.values().filter_map(|it| it.intact_at).max();
-        let take = self.takes.get_mut(&take)?;
+        self.takes.get(&take)?;
         self.is_split |= !is_of_visit;
-        if self.is_split {
-            take.deletion =
-                Some(Deletion { after: take.intact_at?, heard_at: now, is_of_visit: false });
-        } else if self.of_visit.is_none_or(|last| take.intact_at > Some(last.heard_at)) {
-            // Otherwise it may only now have heard of the last one, since which others have saved frames.
-            self.of_visit = Some(Deletion { after: latest?, heard_at: now, is_of_visit });
+        // Other takes may be in another visit by now. But one without saved frames has the visit of the last.
+        let mut earlier = self.takes.range(..take).rev().map(|it| it.1);
+        let last = earlier
+            .find(|it| it.intact_at.is_some())
+            .filter(|it| !it.was_deleted && !self.is_split);
+        let inherited = last.and_then(|it| it.intact_at);
+        let take = self.takes.get_mut(&take)?;
+        take.was_deleted = true;
+        let after = take.intact_at.or(inherited)?;
+        let known = if self.is_split { &mut take.deletion } else { &mut self.of_visit };
+        if known.is_none_or(|it| it.after < after) {
+            *known = Some(Deletion { after, heard_at: now, is_of_visit: !self.is_split });
         }
         Some(())
     }

@@ -130,7 +130,8 @@ impl Tally {
                 let was_live = self.live_since.is_some_and(|since| now - since > SECOND);
                 self.refused.get_or_insert(Refused { refusal, was_live });
             }
-            Output::Voice(..) | Output::Deleted { .. } => {}
+            Output::Deleted { .. } => self.unconfirmed_since = None,
+            Output::Voice(..) => {}
         }
     }
 

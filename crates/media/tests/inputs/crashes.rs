@@ -424,7 +424,11 @@ fn a_backlog_has_the_sound_before_its_first_picture_even_if_none_comes() {
         let mut tags = tags(30, &format!("{AAC} -bf 0"));
         tags.retain(|tag| tag.kind == SOUND || !(1990..back_ms).contains(&tag.ms));
         let played = after_a_crash(tags, 68);
-        played.hears(5..12);
+        // A beep begins at every fifteenth frame, whether or not that has a picture to find it by.
+        let is_heard = |beep: usize| {
+            played.powers[15 * beep + 1] > 0.05 && played.powers[15 * beep - 2] < 0.001
+        };
+        assert!((5..12).all(is_heard), "{played:?}");
         assert_eq!(played.pictures[59..119], [59; 60]);
     }
 }

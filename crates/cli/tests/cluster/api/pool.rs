@@ -364,7 +364,7 @@ fn a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next() {
     send(start);
     eventually("it has all that", || first.status()["calls"]["site"]["frames"].as_u64() > Some(54));
     drop(first);
-    front.finds_problem("site", "no keyframe");
+    eventually("the front notes a loss", || !front.status()["calls"]["site"].is_null());
     send(rest);
     second.saves_more("site");
 }

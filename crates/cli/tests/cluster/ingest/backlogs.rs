@@ -345,9 +345,9 @@ fn so_does_what_later_connections_had_brought() {
     let (cluster, [spool, parts]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
     let ingest = gated_ingest(&cluster, &spool, &parts);
     let url = ingest.url("rtmp", &cluster.key("hall")).replace("/live/", "/live%d/");
-    let encoding = "-map 0 -c:v libx264 -preset ultrafast -g 10 -f segment -segment_format flv";
-    ffmpeg(&format!("-f lavfi -i {} -t 48 {encoding} -segment_time 6 {url}", shaded("200")));
-    eventually("all have come", || ingest.status()["calls"]["hall"]["reconnects"] == 7);
+    let encoding = "-map 0 -c:v libx264 -preset ultrafast -g 8 -f segment -segment_format flv";
+    ffmpeg(&format!("-f lavfi -i {} -t 12 {encoding} -segment_time 0.1 {url}", shaded("200")));
+    eventually("all have come", || ingest.status()["calls"]["hall"]["reconnects"] == 14);
     fs::write(parts.path().join("open"), "").unwrap();
     ingest.saves_more("hall");
     let token = cluster.relays.token(&[Right::Administer]).unwrap();
