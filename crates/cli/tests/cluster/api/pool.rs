@@ -366,5 +366,5 @@ fn a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next() {
     drop(first);
     eventually("the front notes a loss", || !front.status()["calls"]["site"].is_null());
     send(rest);
-    second.saves_more("site");
+    eventually("it is saved", || second.status()["calls"]["site"]["saved"].as_u64() > Some(20));
 }
