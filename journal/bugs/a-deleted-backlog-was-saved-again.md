@@ -14,4 +14,4 @@ The first fix went by what had arrived when the camera *heard* of the deletion. 
 
 **Cost.** Viewers do not see those pictures either. So a delay of under a second is left alone, and the new visit can begin that much before the deletion.
 
-**Still open.** One run of four kept two pictures. One was probably judged before the deletion was heard of and encoded after it, so both now go by one answer. The other was the stream's last, perhaps in a take that overtook this one afterwards.
+**Left over.** One run of four kept two pictures. One was probably judged before the deletion was heard of and encoded after it, so both now go by one answer. The other was the stream's last, perhaps in a take that overtook this one afterwards. [A later fix](deleted-pictures-came-back-from-other-copies.md) covers such takes.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts the loss, and waits up to a minute for the next keyframe. It still gives up at once on MPEG-TS that has shown no second place to begin, since only a new connection brings one.
 
-**Test.** None in the project. The report's case now ends with the camera connected, and the 88 pictures up to the next keyframe named as lost.
+**Test.** `a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next`. The report's case now ends with the camera connected, and the 88 pictures up to the next keyframe named as lost.
