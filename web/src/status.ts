@@ -25,8 +25,11 @@ export type NetStatus =
   /** The relay speaks another version of the protocol. */
   | "outdated";
 
-/** Why a token is `denied`; or, with `ended`, that the owner or the guide has closed the call. */
-export type Reason = "expired" | "revoked" | "replaced" | "closed";
+/**
+ * Why a token is `denied`; with `ended`, that the owner or the guide has closed the call; or with
+ * `full`, that the token's viewer has too many other windows open.
+ */
+export type Reason = "expired" | "revoked" | "replaced" | "closed" | "busy";
 
 /** Why a call cannot be shown here, however well it arrives. Nothing is downloaded meanwhile. */
 export type Obstacle =

@@ -58,7 +58,7 @@ export class Viewer {
   readonly eye = new Eye();
   /** The people in the call: their list, voices and pointers. */
   readonly room: Room;
-  /** More about a status of `denied` or `ended`, if relays have said. */
+  /** More about a status of `denied`, `full` or `ended`, if relays have said. */
   reason: Reason | undefined;
   link: Link = NO_LINK;
   /** What the camera sends. */

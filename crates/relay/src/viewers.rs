@@ -9,7 +9,7 @@ use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::room::{ParticipantId, Role};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
-    Datagram, Message, Migration, MigrationCause, Reason, Refusal, SeatUse, Verdict,
+    Datagram, IN_USE, Message, Migration, MigrationCause, Reason, Refusal, SeatUse, Verdict,
 };
 use rustc_hash::FxHashMap;
 
@@ -28,6 +28,10 @@ use crate::params::room::params as room_params;
 /// nothing. One would be too few: after an outage a viewer redials while its old connection may yet
 /// recover.
 const SESSIONS_PER_TICKET: usize = 2;
+/// A session that has reported within this time gives way to no other of its ticket.
+const STILL_OPEN: TimeDelta = TimeDelta::ms(300);
+/// When a session too many is to be tried again. It is long enough for the viewer to tell its user.
+const IN_USE_RETRY_MS: u32 = 3000;
 /// How many sessions are tried to find a viewer that can migrate. Half of them are standbys.
 const MIGRATION_TRIES: usize = 64;
 
@@ -91,6 +95,11 @@ impl Viewers {
         if same.clone().count() >= SESSIONS_PER_TICKET {
             let heard = |conn: &ConnId| self.sessions.get(conn).map(|session| session.heard);
             if let Some(quietest) = same.map(|&(_, conn)| conn).min_by_key(heard) {
+                // A window that is still open would dial again, and put out the next.
+                if heard(&quietest).is_some_and(|at| cx.now - at < STILL_OPEN) {
+                    let refusal = Refusal::new(Reason::Full, IN_USE);
+                    return cx.refuse(conn, Refusal { retry_ms: Some(IN_USE_RETRY_MS), ..refusal });
+                }
                 cx.close(quietest);
             }
         }

@@ -4,7 +4,7 @@ use panorelay_client::viewer::Output;
 use panorelay_client::viewer::replay::ReplayEvent;
 use panorelay_proto::access::{EXPIRED, Withdrawal};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::Reason;
+use panorelay_proto::wire::{IN_USE, Reason};
 use serde::Serialize;
 
 /// The link counts as lost after this long without a take's first picture.
@@ -50,7 +50,7 @@ pub enum Status {
     Closed,
 }
 
-/// Why a token that was once good is [denied](Status::Denied).
+/// Why a token that was once good is [denied](Status::Denied), or the call is [full](Status::Full) for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Cause {
@@ -60,6 +60,8 @@ pub enum Cause {
     Revoked,
     /// Another link has taken its place.
     Replaced,
+    /// Its viewer has too many other windows open.
+    Busy,
 }
 
 impl Cause {
@@ -67,7 +69,11 @@ impl Cause {
         let withdrawals =
             [(Withdrawal::Revoked, Self::Revoked), (Withdrawal::Replaced, Self::Replaced)];
         let withdrawn = withdrawals.into_iter().find(|(how, _)| how.to_string() == detail);
-        withdrawn.map(|(_, cause)| cause).or((detail == EXPIRED).then_some(Self::Expired))
+        match detail {
+            EXPIRED => Some(Self::Expired),
+            IN_USE => Some(Self::Busy),
+            _ => withdrawn.map(|(_, cause)| cause),
+        }
     }
 }
 

@@ -26,6 +26,10 @@ const NOTICES: Record<Exclude<Status, "live"> | Reason, Notice> = {
     "This call is full",
     "Stay on this page, and you will be let in when there is room.",
   ),
+  busy: trying(
+    "This link is open in too many windows",
+    "Close one of the others, and this page joins the call.",
+  ),
   locked: trying(
     "This call is locked",
     "You are asking to come in. Stay on this page until the guide answers.",

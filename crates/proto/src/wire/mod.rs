@@ -22,7 +22,7 @@ pub use heartbeat::RelayHeartbeat;
 pub use message::{
     Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, SnapshotRequest,
 };
-pub use refusal::{Reason, Refusal, misbehaved};
+pub use refusal::{IN_USE, Reason, Refusal, misbehaved};
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
 pub use seats::{Block, Census, Newcomer, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
 pub use signal::{DuplicateFilter, Signal, SignalBody};

@@ -35,6 +35,9 @@ impl Refusal {
     }
 }
 
+/// The detail of a refusal as [`Reason::Full`] whose viewer holds all the sessions that it may.
+pub const IN_USE: &str = "this viewer has the call open in too many other windows";
+
 /// The kinds of [`Refusal`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

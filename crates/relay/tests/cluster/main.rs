@@ -46,5 +46,6 @@ mod tours;
 mod tree_rooms;
 mod trees;
 mod weeks;
+mod windows;
 mod work;
 mod world;
