@@ -162,6 +162,8 @@ export type NetEvent =
   | { type: "sandboxed" }
   /** What would explain it if no relay were heard, other than the network. */
   | { type: "cause"; cause: string | undefined }
+  /** A take has begun while no relay was heard, so the call may have ended meanwhile. */
+  | { type: "missed" }
   | { type: "link"; link: Link }
   | { type: "room"; output: RoomOutput }
   | SnapshotOutput

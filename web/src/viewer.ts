@@ -297,6 +297,10 @@ export class Viewer {
         this.room.onStatus(event.status, event.reason);
         this.tellChange();
         break;
+      case "missed":
+        void this.room.setMicrophone(false);
+        this.room.raiseHand(false);
+        break;
       case "sandboxed":
       case "cause":
         this.tellChange();

@@ -231,9 +231,11 @@ pub enum Output<'a> {
     Status {
         /// To what.
         status: Status,
-        /// Why it is denied, if that is known.
+        /// Why it is refused, if that is known.
         cause: Option<Cause>,
     },
+    /// A take has begun while the viewer heard no relay, so it may have missed the call's end.
+    Missed,
     /// Whether the call is recorded or locked has changed.
     Call(CallMarks),
     /// The seats that a guide has looked for.

@@ -255,6 +255,9 @@ impl Session {
             self.outbox.push(&Output::Call(self.marks), &[]);
         }
         for output in viewer.outputs() {
+            if matches!(output, viewer::Output::Take(_)) && self.tracker.was_away(self.now) {
+                self.outbox.push(&Output::Missed, &[]);
+            }
             self.tracker.note(self.now, &output);
             match output {
                 viewer::Output::Take(take) => self.outbox.push(&Output::Take((&take).into()), &[]),

@@ -95,6 +95,8 @@ pub(crate) struct StatusTracker {
     picture_at: Time,
     camera_silent_at: Option<Time>,
     heard_at: Option<Time>,
+    /// When relays were last heard again after a silence.
+    returned_at: Option<Time>,
 }
 
 impl StatusTracker {
@@ -117,12 +119,21 @@ impl StatusTracker {
     }
 
     pub fn cause(&self) -> Option<Cause> {
-        self.cause.filter(|_| self.status == Status::Denied)
+        self.cause.filter(|_| matches!(self.status, Status::Denied | Status::Full))
     }
 
     /// Notes that something has come from a relay.
     pub fn on_heard(&mut self, now: Time) {
-        self.heard_at = Some(now);
+        let has_take = self.frame_interval > TimeDelta::ZERO;
+        let silence = if has_take { NEXT_PICTURE_TIMEOUT } else { RELAY_TIMEOUT };
+        if self.heard_at.replace(now).is_some_and(|at| now >= at + silence) {
+            self.returned_at = Some(now);
+        }
+    }
+
+    /// Whether a take that it learns of now may have begun while it heard nothing, and so in another visit.
+    pub fn was_away(&self, now: Time) -> bool {
+        self.returned_at.is_some_and(|at| now < at + RELAY_TIMEOUT)
     }
 
     /// Notes that a viewer without video hears its edge, which in a take is all that makes it live.
@@ -206,6 +217,27 @@ mod tests {
             tracker.note(Time(0), output);
         }
         tracker.status(Time(second * 1_000_000))
+    }
+
+    #[test]
+    fn a_window_too_many_knows_why_the_call_is_full() {
+        let mut tracker = StatusTracker::new(Time(0));
+        tracker.note(Time(0), &Output::Refused(Refusal::new(Reason::Full, IN_USE)));
+        assert_eq!((tracker.status(Time(0)), tracker.cause()), (Status::Full, Some(Cause::Busy)));
+    }
+
+    #[test]
+    fn a_page_that_wakes_was_away_though_old_pictures_make_it_live() {
+        let (mut tracker, at) = (StatusTracker::new(Time(0)), |s: i64| Time(s * 1_000_000));
+        tracker.note(at(0), &Output::Take(sample::take()));
+        let mut away = Vec::new();
+        for second in (0..20).chain(60..90) {
+            tracker.on_heard(at(second));
+            tracker.note(at(second), &picture());
+            assert_eq!(tracker.status(at(second)), Status::Live);
+            away.extend(tracker.was_away(at(second)).then_some(second));
+        }
+        assert_eq!(away, Vec::from_iter(60..70));
     }
 
     #[test]

@@ -52,6 +52,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   /** Get `/entry` from a relay, or else from the host that the page named. */
   | { type: "probe"; probe: number; endpoint: Endpoint | null; withCredentials: boolean }
   | { type: "status"; status: NetStatus | "closed"; cause: Reason | null }
+  | { type: "missed" }
   | { type: "memory"; memory: Memory }
   /** The last input could not be read, and has had no effect. */
   | { type: "badInput" }

@@ -241,6 +241,9 @@ export class Driver {
         if (output.status === "closed") this.setStatus("ended", "closed");
         else this.setStatus(output.status, output.cause ?? undefined);
         break;
+      case "missed":
+        this.post({ type: "missed" });
+        break;
       case "memory":
         this.memory = output.memory;
         if (this.memory.ticket)

@@ -1,5 +1,6 @@
 /** Who is let in and heard, and what each page says of that, on real relays. */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import {
@@ -83,6 +84,30 @@ test("a tap on faded buttons only brings them back, and the recording mark never
   await camera.stop();
   await page.getByText("The call has ended").waitFor();
   expect(await tracks()).toEqual(["ended"]);
+});
+
+test("a microphone outlasts a new take, but not one that began while the browser slept", async () => {
+  const { cluster, guide, join } = await startCall();
+  const page = await join("name=Ann");
+  await Promise.all([settled(page), guide.close()]);
+  const tracks = await spyOnMicrophone(page);
+  await page.getByTitle("Microphone").press("Enter");
+  await expect.poll(tracks, { timeout: PATIENCE_MS }).toEqual(["live"]);
+  const replaceCamera = () => cluster.publish("hall", ...SMALL).printed(/Live through/);
+  const take = await page.evaluateHandle(() => viewer.take);
+  await replaceCamera();
+  await page.waitForFunction((old) => viewer.take !== old && viewer.status === "live", take);
+  expect(await tracks()).toEqual(["live"]);
+
+  const session = await browser.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  try {
+    for (const { id } of processInfo) process.kill(id, "SIGSTOP");
+    await Promise.all([replaceCamera(), sleep(4000)]);
+  } finally {
+    for (const { id } of processInfo) process.kill(id, "SIGCONT");
+  }
+  await expect.poll(tracks, { timeout: PATIENCE_MS }).toEqual(["ended"]);
 });
 
 test("a viewer is asked once for a name, and the guide can tell apart those who give none", async () => {
