@@ -2,10 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::StatusCode;
+use panorelay_node::keys::READ_EVERY;
 use panorelay_proto::access::Authority;
 use panorelay_proto::room::Order;
+use tokio::time::sleep;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -14,6 +17,10 @@ use super::owner::{Guided, IdempotencyKey, Named, Target};
 use crate::call::{Call, ClosedBy};
 use crate::rooms;
 use crate::site::Site;
+
+/// How long ingests may take to read of a visit's end. They then cut off whichever camera they have, so no
+/// answer comes before.
+const INGESTS_LAG: Duration = READ_EVERY.saturating_mul(3);
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()
@@ -30,7 +37,9 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[utoipa::path(post, path = "/api/calls/{name}/end", params(Named, IdempotencyKey),
     responses((status = NO_CONTENT), Failure))]
 async fn end_visit(target: Target) -> Answer {
-    target.commit(|call| call.ends_ms.push(target.site.keys.calendar_ms())).await
+    let status = target.commit(|call| call.ends_ms.push(target.site.keys.calendar_ms())).await?;
+    sleep(INGESTS_LAG).await;
+    Ok(status)
 }
 
 /// Puts the camera and the viewers out, until the call is opened again.
@@ -89,6 +98,7 @@ async fn open_call(target: Target) -> Answer {
         target.commit(|call| rooms::open(call, opened_ms, site.keys.calendar_ms())).await?;
     // That may have lifted the closure of a later end.
     rooms::reconcile(&site.directory, name).await?;
+    sleep(INGESTS_LAG).await;
     Ok(status)
 }
 

@@ -118,6 +118,24 @@ fn a_recording_has_not_ended_while_a_crashed_ingest_has_some_of_it_in_its_spool(
 }
 
 #[test]
+fn a_camera_that_dials_once_an_end_is_answered_is_not_cut_off() {
+    let service = Service::new();
+    let (_ingest, url) = service.ingest("first");
+    for name in ["first", "second", "third"] {
+        let call = service.ask(0, "POST calls", json!({ "name": name }));
+        let push = || camera(PATTERN, &format!("{url}/{}", text(&call["stream_key"])));
+        let status = || service.ask(0, &format!("GET calls/{name}"), NONE)["camera"].clone();
+        let _earlier = push();
+        eventually("it is live", || status()["state"] == "live");
+        service.ask(1, &format!("POST calls/{name}/end"), NONE);
+        let (_next, frames) = (push(), status()["frames"].as_u64().unwrap_or(0));
+        eventually("the next camera films on", || status()["frames"].as_u64() > Some(frames + 30));
+        service.ask(1, &format!("POST calls/{name}/end"), NONE);
+        eventually("it has ended", || status()["state"] == "ended");
+    }
+}
+
+#[test]
 fn an_end_and_a_reopening_each_begin_a_recording_whoever_orders_them() {
     let service = Service::new();
     service.ask(0, "POST calls", json!({ "name": "site" }));
