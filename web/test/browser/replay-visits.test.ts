@@ -144,6 +144,22 @@ test("without the catalog, Go back says so and Live leads back", async () => {
   }
 });
 
+test("once the running recording is deleted, Go back plays the next, and its links do not", async () => {
+  film();
+  const page = await join();
+  const listed = async () => (await ask(cluster, "GET", "recordings")).recordings[0];
+  const { id } = await listed();
+  const { link } = await ask(cluster, "POST", `recordings/hall/${id}/shares`);
+  cluster.run("recording", "delete", "hall");
+  await expect.poll(async () => (await listed())?.id ?? id, { timeout: PATIENCE_MS }).not.toBe(id);
+  await recordedFor(cluster, "hall", 3);
+  await goBack(page);
+  expect((await listed()).shares).toEqual([]);
+  const { search, hash } = new URL(link);
+  const shared = await openPage(browser, `${cluster.relays[0]?.url}${search}${hash}`);
+  await shared.getByText("This recording is gone").waitFor();
+});
+
 test("the first Go back works after the relay of the page's link has died", async () => {
   film();
   const page = await join();

@@ -57,7 +57,8 @@ impl Replays {
         if let Applicant { ref call, subject: Subject::Recording(take), ref token, .. } =
             session.applicant
         {
-            self.recordings.get(cx.now, &(call.clone(), take));
+            self.recordings
+                .get(cx.now, &RecordingName { call: call.clone(), id: take, is_live: false });
             session.account = Some((call.clone(), take, cx.shard.config.authority.viewer(token)));
         }
         self.sessions.insert(conn, session);
@@ -170,7 +171,11 @@ impl Replays {
         let share = if self.segments.is_full() { Rate::ZERO } else { self.share };
         for (&conn, session) in &mut self.sessions {
             let outcome = check(conn, session, viewers, cx).and_then(|()| {
-                let name = session.take.map(|take| (session.applicant.call.clone(), take));
+                let name = session.take.map(|id| RecordingName {
+                    call: session.applicant.call.clone(),
+                    id,
+                    is_live: session.applicant.subject == Subject::Live,
+                });
                 match name.and_then(|name| self.recordings.get(cx.now, &name)) {
                     Some(found) => inform(conn, session, found, share, viewers, cx),
                     None => Ok(()),

@@ -9,8 +9,16 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit};
 
-/// Names a recording by its call, and by any of its takes.
-pub type RecordingName = (CallName, TakeId);
+/// Names a recording.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordingName {
+    /// Its call.
+    pub call: CallName,
+    /// Its id, or the number of any of its takes.
+    pub id: TakeId,
+    /// Whether that is a live call's take, which goes on in another recording if its own is deleted.
+    pub is_live: bool,
+}
 
 /// One take of a recording, and where it can be had.
 #[derive(Clone, Debug)]

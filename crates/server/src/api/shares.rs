@@ -99,7 +99,12 @@ impl ReplayLinks {
         let (name, id) = (&recording.call, TakeId(recording.id));
         let (call, now_s) = (site.directory.any_cached(name), site.keys.calendar_s());
         let shares = call.iter().flat_map(|call| &call.shares);
-        let is_own = |it: &Share| it.recording == id || recording.takes.contains(&it.recording);
+        // A take that outlives a deletion is in the next recording, which earlier links do not play.
+        let plays =
+            |it: &Share| it.ranks.iter().all(|ranks| ranks.end() >= recording.ranks().start());
+        let is_own = |it: &Share| {
+            it.recording == id || (recording.takes.contains(&it.recording) && plays(it))
+        };
         // The key file can revoke one too.
         let holds = |it: &Share| {
             site.keys.withdrawal(&site.keys.complete(&it.token), name, Right::Replay).is_none()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
-use panorelay_proto::unit::{Frame, TakeId};
+use panorelay_proto::unit::Frame;
 use panorelay_reader::{Copies, Finding, Listing, Request, Task};
 use panorelay_relay::params::replay::params;
 use panorelay_relay::{RecordingName, ReplayAnswer, ReplayRequest, Shard, StoredTake};
@@ -24,8 +24,8 @@ use panorelay_transport::clock;
 use panorelay_transport::runner::Handle;
 use panorelay_transport::tls::Trust;
 
-/// Picks from a call's listing, in order, the takes that make one recording with the take of this number.
-pub type Grouping = Arc<dyn Fn(&Listing, TakeId) -> Vec<Key> + Send + Sync>;
+/// Picks from a call's listing, in order, the takes of the recording that has this name.
+pub type Grouping = Arc<dyn Fn(&Listing, &RecordingName) -> Vec<Key> + Send + Sync>;
 
 /// How a relay asks its own recorder about the cluster's recordings.
 pub struct ClusterAccess {
@@ -141,14 +141,15 @@ impl ClusterAccess {
     /// A recording's takes. While they are those that are `known`, the catalog alone brings them up to date.
     fn find(
         &self,
-        (call, id): &RecordingName,
+        name: &RecordingName,
         known: &[Arc<StoredTake>],
     ) -> io::Result<Vec<Arc<StoredTake>>> {
+        let RecordingName { call, id, .. } = name;
         let group =
             self.grouping.as_ref().ok_or(io::Error::other("this relay plays no recordings"))?;
         if !known.is_empty() {
             let listing = self.list(call, Task::ListCatalog)?;
-            if group(&listing, *id).into_iter().eq(known.iter().map(|it| it.manifest.key())) {
+            if group(&listing, name).into_iter().eq(known.iter().map(|it| it.manifest.key())) {
                 let renew = |old: &Arc<StoredTake>| {
                     let StoredTake { mut manifest, is_over, .. } =
                         describe(&listing, &listing.takes[&old.manifest.key()]);
@@ -159,7 +160,7 @@ impl ClusterAccess {
             }
         }
         let listing = self.list(call, Task::List)?;
-        let keys = group(&listing, *id);
+        let keys = group(&listing, name);
         let is_deleted = listing.takes.range(Key::of_number(call, *id)).next().is_some();
         match listing.doubt(Some(call)).filter(|_| keys.is_empty() && !is_deleted) {
             Some(why) => Err(io::Error::other(why)),
