@@ -314,6 +314,7 @@ impl Peers {
                 refusal: None,
                 from: None,
                 catalog: None,
+                cluster: Vec::new(),
                 disk: None,
                 lacks_catalog: false,
                 cannot_commit: false,

@@ -132,6 +132,11 @@ impl Recorder {
         self.clocks.wall_offset_ms = (wall_clock_ms as i64).saturating_sub(now.0 / 1000);
     }
 
+    /// Tells it the ids of its cluster, by which a camera's spool knows that again.
+    pub fn set_cluster_ids(&mut self, ids: Vec<u64>) {
+        self.inbound.cluster = ids;
+    }
+
     /// Says that the relay has no folder for recordings. It then only leads readers to the others.
     pub fn set_diskless(&mut self, why: &str) {
         self.takes.syncs.barred = Some(why.into());

@@ -295,3 +295,21 @@ fn an_ingest_that_was_killed_in_an_outage_saves_its_spool_without_the_cameras() 
         assert_eq!(ramp_length(&shades), shades.len(), "{shades:?}");
     }
 }
+
+#[test]
+fn a_spool_knows_its_cluster_after_a_rebuild_although_every_disk_is_new() {
+    let mut cluster = Cluster::start(3);
+    let (machine, relays) = (Machine::new(&cluster.relays), &mut cluster.relays);
+    let mut camera = machine.record("--save-timeout-s 1");
+    (0..3).for_each(|relay| relays.kill(relay).unwrap());
+    says(&mut camera, "in the spool");
+    camera.signal(Signal::TERM);
+    exits(camera, 4);
+    for relay in 0..3 {
+        fs::remove_dir_all(relays.plan().recordings(relay)).unwrap();
+        relays.restart(relay).unwrap();
+    }
+    let catalog = relays.plan().catalog().unwrap();
+    exits(machine.run(&format!("catalog rebuild --catalog {}", catalog.display())), 0);
+    says(&mut machine.publish("--spool-only"), "frames of earlier takes");
+}

@@ -150,11 +150,14 @@ pub enum RecorderMessage {
         /// Between recorders: who speaks.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         from: Option<Incarnation>,
-        /// To a camera: the catalog's epoch, which changes when that is rebuilt. By this or by `disk` a
+        /// To a camera: the catalog's epoch, which changes when that is rebuilt. By this, `cluster` or `disk` a
         /// camera knows the cluster that a spooled take was meant for. To a recorder: the same, but only
         /// while the catalog answers.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         catalog: Option<u64>,
+        /// To a camera, once on each connection: the cluster's ids, which outlast its epoch and its disks.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        cluster: Vec<u64>,
         /// To a camera: the relay's disk.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         disk: Option<DiskId>,

@@ -45,6 +45,8 @@ pub(crate) struct Connection {
     since: Time,
     /// Whether it has said anything since the last heartbeat.
     pub has_spoken: bool,
+    /// How many of the cluster's ids it has been told. Those are only ever added to.
+    pub told_ids: usize,
     pub hello: Option<RecorderHello>,
     /// The latest right that it proved.
     granted: Option<Grant>,

@@ -35,6 +35,8 @@ pub(crate) struct Inbound {
     pub listings: Listings,
     pub deletions: Deletions,
     pub quotas: Quotas,
+    /// The cluster's ids, which cameras are told.
+    pub cluster: Vec<u64>,
 }
 
 impl Inbound {
@@ -165,7 +167,7 @@ impl Server<'_> {
         let call = hello.call.clone().unwrap_or_else(any_call);
         connection.authorise_afresh((self.authority, self.takes), hello.right, &call)?;
         if hello.right == Right::Peer {
-            self.heartbeat(Right::Peer).send(conn, self.net);
+            self.send_heartbeat(conn, Right::Peer);
         }
         if let Some(excess) = self.inbound.clients.add(conn, &hello) {
             self.refuse(excess, Refusal::new(Reason::Full, "this call has too many connections"));
@@ -297,17 +299,22 @@ impl Server<'_> {
                 // A relay that can speak and not hear must not pass for a copy.
                 (None, Some(Right::Peer)) if !has_spoken => {}
                 (None, Some(right @ (Right::Peer | Right::Publish))) => {
-                    self.heartbeat(right).send(conn, self.net)
+                    self.send_heartbeat(conn, right)
                 }
                 (None, Some(right)) if self.is_kept_waiting(conn) => {
-                    self.heartbeat(right).send(conn, self.net)
+                    self.send_heartbeat(conn, right)
                 }
                 (None, _) => {}
             }
         }
     }
 
-    fn heartbeat(&self, to: Right) -> RecorderMessage {
+    fn send_heartbeat(&mut self, conn: ConnId, to: Right) {
+        let (ids, connection) =
+            (&self.inbound.cluster, served(&mut self.inbound.connections, conn));
+        let has_news = to == Right::Publish
+            && std::mem::replace(&mut connection.told_ids, ids.len()) != ids.len();
+        let cluster = if has_news { ids.clone() } else { Vec::new() };
         let from = (to == Right::Peer).then_some(self.me);
         let reaches_catalog = self.catalog.get().is_some_and(|it| it.is_reachable());
         let tells_epoch = to == Right::Publish || to == Right::Peer && reaches_catalog;
@@ -315,11 +322,13 @@ impl Server<'_> {
             refusal: self.takes.syncs.refusal(),
             from,
             catalog: self.catalog.get().filter(|_| tells_epoch).and_then(|it| it.epoch()),
+            cluster,
             disk: self.takes.disk.filter(|_| to == Right::Publish),
             lacks_catalog: !reaches_catalog && self.peers.any_reaches_catalog(self.now),
             cannot_commit: to == Right::Publish && !reaches_catalog,
             hears_other_zone: to == Right::Peer && self.peers.hears_other_zone,
         }
+        .send(conn, self.net)
     }
 
     fn is_kept_waiting(&self, conn: ConnId) -> bool {

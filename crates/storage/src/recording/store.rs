@@ -60,7 +60,7 @@ pub struct Store {
     index: Index,
     relay: RelayId,
     /// Without it, every tombstone holds.
-    cluster: Option<ClusterIds>,
+    pub(super) cluster: Option<ClusterIds>,
     /// Only while logs are being loaded.
     sifting: Option<Sifting>,
     /// The directory itself, locked: two relays on one directory would be one copy, not two.

@@ -1,7 +1,7 @@
 //! Keeps a spooled take out of a cluster that merely has the addresses of its own.
 //!
-//! A cluster is known by the random numbers of its catalog and its disks. Any one of them will do, since a
-//! catalog can be rebuilt and a disk replaced.
+//! A cluster is known by its ids, and by the random numbers of its catalog and its disks, which are all that earlier
+//! releases tell. Any one of them will do.
 
 use std::collections::BTreeSet;
 
@@ -26,8 +26,15 @@ impl Cluster {
     }
 
     /// Takes in what a home says of itself.
-    pub fn meet(&mut self, relay: RelayId, catalog: Option<u64>, disk: Option<DiskId>) {
-        let shown: Vec<_> = catalog.into_iter().chain(disk.map(|disk| disk.0)).collect();
+    pub fn meet(
+        &mut self,
+        relay: RelayId,
+        catalog: Option<u64>,
+        disk: Option<DiskId>,
+        ids: &[u64],
+    ) {
+        let shown: Vec<_> =
+            ids.iter().copied().chain(catalog).chain(disk.map(|disk| disk.0)).collect();
         self.strangers.take_if(|_| shown.iter().any(|id| self.ids.contains(id)));
         match &mut self.strangers {
             Some(strangers) => strangers.extend(catalog.map(|_| relay)),
@@ -57,7 +64,7 @@ mod tests {
     fn verdict(homes: [(Option<u64>, u64); 2]) -> (bool, bool) {
         let mut cluster = Cluster::expected(vec![1, 2, 3]);
         for (relay, (catalog, disk)) in (0..).map(RelayId).zip(homes) {
-            cluster.meet(relay, catalog, Some(DiskId(disk)));
+            cluster.meet(relay, catalog, Some(DiskId(disk)), &[]);
         }
         (cluster.is_own(), cluster.is_other())
     }

@@ -398,13 +398,19 @@ impl Machine for Uploader {
             }
             RecorderMessage::Saved { frames, ended } => self.on_saved(&frames, ended),
             RecorderMessage::Alive {
-                refusal, catalog, disk, lacks_catalog, cannot_commit, ..
+                refusal,
+                catalog,
+                cluster,
+                disk,
+                lacks_catalog,
+                cannot_commit,
+                ..
             } => {
                 replica.uncommitted_since =
                     cannot_commit.then(|| replica.uncommitted_since.unwrap_or(now));
                 replica.lacks_catalog_since =
                     lacks_catalog.then(|| replica.lacks_catalog_since.unwrap_or(now));
-                self.cluster.meet(relay, catalog, disk);
+                self.cluster.meet(relay, catalog, disk, &cluster);
                 replica.refusing = refusal.is_some();
                 if let Some(why) = refusal {
                     self.report_refusal(relay, why);
