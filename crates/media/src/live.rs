@@ -429,3 +429,17 @@ impl LiveEncoder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "viewers are still behind")]
+    fn known_issue_viewers_of_a_pipe_need_half_a_stall_to_catch_up() {
+        let mut pace = Pace::new(|| Time(0), TimeDelta::secs(1.0));
+        pace.make_up_for(TimeDelta::secs(30.0));
+        while pace.wait() < Time(0) + TimeDelta::secs(1.0) {}
+        assert!(pace.debt < TimeDelta::secs(1.0), "viewers are still behind");
+    }
+}

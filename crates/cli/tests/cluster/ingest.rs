@@ -331,3 +331,23 @@ fn the_status_names_a_jump_of_the_timestamps() {
         ingest.status()["calls"]["hall"]["jumps"].to_string().contains("timestamps jump ahead")
     });
 }
+
+#[test]
+fn a_stream_whose_colours_come_to_need_converting_is_given_the_cores_for_that() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 4 --set ingest.converted_pixel_rate=2000000");
+    let part = |tags| {
+        let encoding = "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 10";
+        crate::cameras::ffmpeg(&format!(
+            "-f lavfi -i {PATTERN} -t 6 {encoding} -x264-params {tags} -f h264 -"
+        ))
+    };
+    let clip = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&clip, ["colormatrix=bt709", "colormatrix=smpte170m"].map(part).concat())
+        .unwrap();
+    let (path, url) = (clip.path().display(), ingest.url("rtmp", &cluster.key("hall")));
+    crate::cameras::ffmpeg(&format!(
+        "-re -f h264 -r 10 -i {path} -c copy -bsf:v setts=ts=N/10/TB -f flv {url}"
+    ));
+    eventually("it has more", || ingest.status()["calls"]["hall"]["cores"].as_f64() > Some(1.4));
+}

@@ -73,8 +73,10 @@ impl Feed {
     fn switch(&mut self, stream: Option<Stream>) -> bool {
         match stream {
             Some(stream) if stream.can_follow(&self.stream) => {
-                let (grant, backlogs) = (self.stream.grant, self.stream.backlogs.clone());
-                (self.stream, self.is_connected) = (Stream { grant, backlogs, ..stream }, true);
+                let (&Stream { grant, is_converted, .. }, backlogs) =
+                    (&self.stream, self.stream.backlogs.clone());
+                (self.stream, self.is_connected) =
+                    (Stream { grant, is_converted, backlogs, ..stream }, true);
                 self.format.inspect(|format| self.stream.input.prepare(format));
             }
             Some(stream) => {
@@ -164,6 +166,7 @@ impl Feed {
         match self.advance_input() {
             Ok(Advance::Frame) => {
                 self.last_picture = Instant::now();
+                self.stream.review_cores(&self.registry, &self.call);
                 self.status.see_frame(&self.registry, &self.call, &self.stream.input);
                 return Some(Advance::Frame);
             }

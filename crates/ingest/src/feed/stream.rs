@@ -33,6 +33,8 @@ pub struct Stream {
     pub admission: Admission,
     /// What it may be tiled at.
     pub grant: Grant,
+    /// Whether that allows for converting its pictures.
+    pub is_converted: bool,
     /// Whether it goes on with the connection of an earlier one.
     pub is_sequel: bool,
     /// Whether the connection before its own was never played.
@@ -147,6 +149,18 @@ impl Stream {
         Ok(next.transpose()?.map(|next| self.input = next).is_some())
     }
 
+    /// Reserves more cores, as far as they are free, if its pictures have come to need converting.
+    pub fn review_cores(&mut self, registry: &Registry, call: &CallName) {
+        if self.input.is_converted()
+            && !std::mem::replace(&mut self.is_converted, true)
+            && let Ok(grant) =
+                registry.reserve(call, self.input.size(), self.camera_fps, true, true)
+        {
+            self.grant.cores = grant.cores.max(self.grant.cores);
+            registry.restore(call, self.grant);
+        }
+    }
+
     /// Whether its stream key asks for a recording.
     pub fn is_recorded(&self) -> bool {
         self.admission.records()
@@ -230,16 +244,18 @@ impl Opening<'_> {
                 self.demand_all(&input);
                 return Err(("key", WITHDRAWN.into()));
             }
-            let grant = self.reserve(input.size(), camera_fps, input.is_converted())?;
+            let is_converted = input.is_converted();
+            let grant = self.reserve(input.size(), camera_fps, is_converted)?;
             let grant = Grant { fps: input.fps(), ..grant };
             self.demand_all(&input);
-            Ok((input, camera_fps, grant))
+            Ok((input, camera_fps, grant, is_converted))
         });
         let Self { registry, call, closer, admission, is_sequel, .. } = self;
-        let (input, camera_fps, grant) =
+        let (input, camera_fps, grant, is_converted) =
             granted.map_err(|(cause, why)| registry.give_up(call, &closer, cause, &why)).ok()?;
         closer.accept();
         Some(Stream {
+            is_converted,
             input,
             closer,
             admission,

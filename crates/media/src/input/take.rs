@@ -125,7 +125,7 @@ impl Input {
 
     /// Whether its pictures must be recoloured or reprojected, which takes more CPU than decoding them.
     pub fn is_converted(&self) -> bool {
-        self.process().is_some_and(|it| it.is_converted)
+        self.process().is_some_and(|it| it.converted.get().is_some())
     }
 
     /// Whether its decoder has had no room for a picture.

@@ -358,3 +358,28 @@ fn so_does_what_later_connections_had_brought() {
     eventually("the spool is empty", || is_empty(&spool));
     assert!(!run("verify"));
 }
+
+#[test]
+#[should_panic(expected = "the picture stands")]
+fn known_issue_the_picture_stands_while_the_decoder_of_a_jump_opens() {
+    let (cluster, [spool, parts]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let (ingest, gate) = (gated_ingest(&cluster, &spool, &parts), parts.path().join("open"));
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    fs::write(&gate, "").unwrap();
+    // With one keyframe, this backlog has nowhere to jump to until the camera connects again.
+    ffmpeg(&format!(
+        "-f lavfi -i {} -t 200 -c:v libx264 -preset ultrafast -g 9999 -f flv {url}",
+        shaded("16")
+    ));
+    ingest.saves_more("hall");
+    fs::remove_file(&gate).unwrap();
+    send(&url);
+    let frames = || {
+        thread::sleep(std::time::Duration::from_secs(4));
+        ingest.status()["calls"]["hall"]["frames"].as_u64()
+    };
+    let (before, after) = (frames(), frames());
+    fs::write(&gate, "").unwrap();
+    ingest.saves_more("hall");
+    assert!(after > before, "the picture stands");
+}

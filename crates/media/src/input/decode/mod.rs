@@ -72,8 +72,8 @@ pub struct Process {
     input_name: String,
     /// Why it has left out part of its input, if it has.
     omission: Arc<OnceLock<String>>,
-    /// Whether its first picture had to be recoloured or reprojected.
-    pub is_converted: bool,
+    /// Set once a picture has had to be recoloured or reprojected.
+    pub converted: Arc<OnceLock<()>>,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
 }
 
@@ -130,6 +130,7 @@ pub struct Decoder {
     descriptions: Receiver<Description>,
     coded: Option<CodedCopy>,
     converter: Converter,
+    converted: Arc<OnceLock<()>>,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
     /// What was read up to the first picture.
     opening: VecDeque<Packet>,
@@ -277,7 +278,7 @@ impl Decoder {
             ffmpeg,
             input_name: name.into(),
             omission,
-            is_converted: false,
+            converted: Arc::default(),
             fisheye: Arc::default(),
         };
 
@@ -291,9 +292,18 @@ impl Decoder {
             has_length: true,
         };
         let (converter, opening) = (Converter::new(fisheye_fov_deg), VecDeque::new());
-        let fisheye = process.fisheye.clone();
-        let mut decoder =
-            Self { streams, socket, frames, descriptions, coded, converter, fisheye, opening };
+        let (converted, fisheye) = (process.converted.clone(), process.fisheye.clone());
+        let mut decoder = Self {
+            streams,
+            socket,
+            frames,
+            descriptions,
+            coded,
+            converter,
+            converted,
+            fisheye,
+            opening,
+        };
         while decoder.streams.size.area() == 0 {
             let packet =
                 decoder.read(|| None).map_err(stalled)?.ok_or_else(|| process.refusal())?;
@@ -304,7 +314,6 @@ impl Decoder {
         }
         // The log has been read up to the first picture's description.
         decoder.streams.has_length = has_length.get() != Some(&false);
-        process.is_converted = decoder.converter.is_converting();
         Ok((process, decoder))
     }
 
@@ -341,6 +350,9 @@ impl Decoder {
         let mut bytes = corrected.chain(bytes);
         let picture = self.converter.convert(&said, len, |to| bytes.read_exact(to), spare())?;
         *self.fisheye.lock().expect("nothing panics with it") = self.converter.fisheye();
+        if self.converter.is_converting() {
+            _ = self.converted.set(());
+        }
         Ok(Some(Packet::Picture(time_s, picture)))
     }
 }
