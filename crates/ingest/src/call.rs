@@ -152,7 +152,8 @@ fn take_id(registry: &Registry, call: &CallName, stream: &Stream, last: Option<T
     // The camera may be live elsewhere by now, and a later take would put it out.
     next.filter(|_| is_rest).unwrap_or_else(|| {
         let heard_ms = || new_take_id().0.saturating_sub(stream.closer.silent_ms());
-        let dated = TakeId(stream.closer.sent_until_ms().unwrap_or_else(heard_ms));
+        let sent_ms = stream.closer.sent_until_ms().unwrap_or_else(heard_ms);
+        let dated = TakeId(sent_ms.saturating_sub(stream.closer.lapsed_ms()));
         // Above a number that is in the future, a new connection still outranks a stream that has moved.
         let is_new = !stream.is_sequel && stream.closer.sent_until_ms().is_none();
         let ahead = last.filter(|it| is_new && it.0 > new_take_id().0 + RENUMBER_STEP);

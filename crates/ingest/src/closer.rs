@@ -1,11 +1,15 @@
 //! What both ends of a camera's connection know of it.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use panorelay_proto::unit::TakeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+
+/// A front gives its tiler up after this long without a word.
+pub const WORD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Cuts one connection off, and tells how it stands. Clones stand for the same one.
 #[derive(Clone)]
@@ -31,8 +35,19 @@ struct Progress {
     open_ms: Option<u64>,
     /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
     can_move: bool,
+    /// When that peer was last given a word, and the latest pause in which it may have given this tiler up.
+    spoke_at: Option<Instant>,
+    lapse: Option<Range<Instant>>,
     /// Whether that peer has broken it off.
     is_abandoned: bool,
+}
+
+impl Progress {
+    /// The pause since which its front may have had it tiled elsewhere.
+    fn lapse_at(&self, now: Instant) -> Option<Range<Instant>> {
+        let present = self.spoke_at.filter(|&at| now - at > WORD_TIMEOUT * 4 / 5);
+        present.map(|at| self.lapse.as_ref().map_or(at, |it| it.start)..now).or(self.lapse.clone())
+    }
 }
 
 impl Closer {
@@ -50,6 +65,22 @@ impl Closer {
     /// For how many milliseconds it has brought nothing.
     pub fn silent_ms(&self) -> u64 {
         self.progress.lock().written_at.map_or(0, |at| at.elapsed().as_millis() as u64)
+    }
+
+    /// Notes that the peer from which it comes is given a word. One that keeps sending has not given it up.
+    pub fn note_word(&self) {
+        let (mut progress, now) = (self.progress.lock(), Instant::now());
+        let is_outlived =
+            |it: &Range<Instant>| progress.written_at > Some(it.end + 2 * WORD_TIMEOUT);
+        progress.lapse = progress.lapse_at(now).filter(|it| !is_outlived(it));
+        progress.spoke_at = Some(now);
+    }
+
+    /// By how many milliseconds its last bytes may be older than they seem, since this process had paused.
+    pub fn lapsed_ms(&self) -> u64 {
+        let progress = self.progress.lock();
+        let lapse = progress.lapse_at(Instant::now()).zip(progress.written_at);
+        lapse.map_or(0, |(lapse, at)| at.saturating_duration_since(lapse.start).as_millis() as u64)
     }
 
     /// Notes [when it lost its last tiler](crate::connection::Offer::moved_ms).

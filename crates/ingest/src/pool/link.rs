@@ -40,7 +40,7 @@ const CUT_TIMEOUTS: u32 = 10;
 /// Why a link closes if its tiler does not say.
 pub const LOST: &str = "the ingest that tiled the stream has stopped answering";
 /// A tiler is given up after this long without a word. It sends so many in that time.
-const TIMEOUT: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = crate::closer::WORD_TIMEOUT;
 const WORDS: u32 = 5;
 
 /// How a stream stands at its tiler.
@@ -206,6 +206,7 @@ pub async fn accept(
         Err(refusal) => return (StatusCode::SERVICE_UNAVAILABLE, refusal.to_string()),
     };
     writer.closer.allow_moving();
+    writer.closer.note_word();
     let call = registry.check_key(&key).map(|it| it.key.call);
     let (own, name) = (registry.clone(), call.clone().ok());
     let take = move || own.take_of(name.as_ref()?);
@@ -222,6 +223,7 @@ pub async fn accept(
                 receiving.is_finished(),
                 closer.reason(),
             );
+            closer.note_word();
             let taken_bytes = closer.taken_bytes();
             if closed.is_none() {
                 (open_ms, fed) =

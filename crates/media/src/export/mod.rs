@@ -268,6 +268,9 @@ impl Export {
             let next_s = place(since).max(written) as f64 / file_fps + DELAY_S;
             part.sound.from_s = next_s.max(part.sound.heard_s);
         }
+        let length = mark
+            .zip(share.cut_at_s)
+            .map_or(1.0, |(it, end_s)| ((end_s - it.time_s) * fps).clamp(0.0, 1.0));
         let write = |unit| self.write_sound(&mut part, unit, frame, at_s, share);
         let is_whole = unit.map_or(Ok(true), write)?;
         if copy_s.is_some() {
@@ -283,7 +286,7 @@ impl Export {
         self.part = Some(part);
         // The first picture also fills any pause before it.
         let start = if written > 0 { place(since).max(written) } else { 0 };
-        let frames = start..place(since + 1.0).max(start + 1);
+        let frames = start..place(since + length).max(start + 1);
         Ok((copy_s.is_none().then_some(frames), is_whole))
     }
 
@@ -294,7 +297,7 @@ impl Export {
         unit: &[u8],
         frame: Frame,
         at_s: f64,
-        Share { shown_until_s, heard_s }: Share,
+        Share { shown_until_s, heard_s, .. }: Share,
     ) -> Result<bool, Error> {
         let stream_origin_s = at_s + DELAY_S - Mark::of(unit).map_or(0.0, |it| it.time_s);
         sound.from_s = sound.from_s.max(stream_origin_s + heard_s.start);

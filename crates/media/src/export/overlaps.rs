@@ -34,11 +34,17 @@ struct Run {
 pub struct Share {
     pub shown_until_s: f64,
     pub heard_s: Range<f64>,
+    /// Where its last frame is cut short by a faster take.
+    pub cut_at_s: Option<f64>,
 }
 
 impl Default for Share {
     fn default() -> Self {
-        Self { shown_until_s: f64::INFINITY, heard_s: f64::NEG_INFINITY..f64::INFINITY }
+        Self {
+            shown_until_s: f64::INFINITY,
+            heard_s: f64::NEG_INFINITY..f64::INFINITY,
+            cut_at_s: None,
+        }
     }
 }
 
@@ -58,6 +64,8 @@ pub struct Overlaps {
     /// The streams that takes have proven to be theirs, each with the earlier take that the proof names. Only
     /// those can displace each other's frames.
     proven: BTreeMap<(TakeId, Name), Option<TakeId>>,
+    /// The run of the last surveyed frame that was no repeat.
+    newest: Option<(TakeId, Frame)>,
     is_settled: bool,
     last: Option<Placed>,
     /// How much later than its frames the present run's voices belong. It has begun in its stream's past,
@@ -98,6 +106,12 @@ impl Overlaps {
         if !is_repeat {
             run.times_s.start = run.times_s.start.min(time_s);
             run.first_picture_s = run.first_picture_s.min(picture_s);
+            let before = self.newest.replace(first).and_then(|it| self.runs.get_mut(&it));
+            if let Some(slower) =
+                before.filter(|it| it.stream == stream && it.interval_s > interval_s)
+            {
+                slower.make_way_at(time_s);
+            }
         }
     }
 
@@ -159,6 +173,15 @@ impl Overlaps {
 }
 
 impl Run {
+    /// Ends its last frame where a faster take begins, if that is within it. A rise of the rate shows only at the
+    /// second fast picture, when the first has been given a slow frame.
+    fn make_way_at(&mut self, time_s: f64) {
+        if self.last.1 < time_s && time_s < self.times_s.end {
+            (self.times_s.end, self.share.heard_s.end, self.share.cut_at_s) =
+                (time_s, time_s, Some(time_s));
+        }
+    }
+
     /// Moves the run that this one goes straight on from to the end of some that are ordered by their ends. The
     /// two are as one, and another tiler's run may end there with mere stills.
     fn put_own_last(&self, earlier: &mut [&mut Self]) {

@@ -225,3 +225,37 @@ fn a_tilers_short_first_take_is_not_displaced_by_the_stills_that_end_the_last_ti
     assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
     played.hears(1..12);
 }
+
+#[test]
+fn a_rise_of_the_rate_costs_an_export_no_picture_and_adds_no_time() {
+    for (step, is_pooled) in [(2, true), (3, false)] {
+        let slow = format!(
+            "-vf select=gt(t\\,2.99)+not(mod(n\\,{step})) -fps_mode passthrough -enc_time_base:v 1:1000"
+        );
+        let tags = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same -bf 0 {slow}"));
+        let provenance = is_pooled.then(|| Timekeeper::new(Container::Flv).provenance(0));
+        let bytes = Cursor::new(flv(tags));
+        let push =
+            Push::resume(Sequel::of_stream(Container::Flv, bytes, || None, None, provenance))
+                .unwrap();
+        let (mut next, mut takes) = (push.decode(f64::from(30 / step)).ok(), Vec::new());
+        while let Some(mut input) = next {
+            input.hurry(240.0);
+            let (source, later) =
+                panorelay_media::InputTakes::new(input, None, None, crate::TIMEOUT);
+            takes.push(recorded(
+                encoder(source, 100 + takes.len() as u64, || Time(0)),
+                |_, _, _| (),
+            ));
+            next = later.try_recv().ok();
+        }
+        let (played, _) = Played::exported(&takes, 30);
+        assert_eq!((takes.len(), &played.pictures[90..180]), (2, &Vec::from_iter(90..180)[..]));
+        let usual = played.powers[30];
+        assert!(
+            played.powers[10..170].iter().all(|&it| it > usual / 2.0),
+            "{:?}",
+            &played.powers[85..100]
+        );
+    }
+}

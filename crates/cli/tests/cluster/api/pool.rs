@@ -368,3 +368,20 @@ fn a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next() {
     send(rest);
     eventually("it is saved", || second.status()["calls"]["site"]["saved"].as_u64() > Some(20));
 }
+
+#[test]
+fn a_tiler_that_has_paused_before_its_first_take_does_not_put_out_the_next() {
+    let service = Service::new();
+    let [front, paused, second] = service.pool([0, 8, 2]);
+    let mut pushing = camera(PATTERN, &front.url("rtmp", &service.recorded_key("site")));
+    let began = std::time::Instant::now();
+    while crate::cameras::children(paused.process.child.id()).is_empty() {
+        assert!(began.elapsed() < TIMEOUT, "it never probes the stream");
+    }
+    paused.process.signal(Signal::STOP);
+    second.saves_more("site");
+    paused.process.signal(Signal::CONT);
+    eventually("it lets go", || paused.status()["calls"]["site"]["state"] == "ended");
+    assert!(pushing.is_running());
+    second.saves_more("site");
+}
