@@ -423,7 +423,14 @@ fn a_backlog_has_the_sound_before_its_first_picture_even_if_none_comes() {
     for back_ms in [3990, u32::MAX] {
         let mut tags = tags(30, &format!("{AAC} -bf 0"));
         tags.retain(|tag| tag.kind == SOUND || !(1990..back_ms).contains(&tag.ms));
-        let played = after_a_crash(tags, 68);
+        // The stream ends, since a decoder would hold its last pictures back for as long as it is open.
+        let (process, bytes) = (Process::new(), Cursor::new(flv(tags)));
+        let stream =
+            Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()), None);
+        let (mut takes, claims) = first_take(stream, 68);
+        claims.into_iter().take(68).for_each(Claim::release);
+        takes.extend(process.crash());
+        let (played, _) = Played::exported(&takes, 30);
         // A beep begins at every fifteenth frame, whether or not that has a picture to find it by.
         let is_heard = |beep: usize| {
             played.powers[15 * beep + 1] > 0.05 && played.powers[15 * beep - 2] < 0.001

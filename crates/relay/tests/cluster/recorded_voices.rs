@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use panorelay_client::camera;
 use panorelay_client::viewer::Config;
 use panorelay_client::viewer::replay::Command;
 use panorelay_proto::access::Ticket;
@@ -15,7 +16,7 @@ use panorelay_proto::unit::{Frame, Track, Unit, UnitId};
 use panorelay_relay::{ReplayAnswer, ReplayRequest, StoredTake};
 
 use crate::knocks::close_page;
-use crate::room::act;
+use crate::room::{act, join, talk};
 use crate::world::{Node, World, take, unit};
 
 /// What is said while the camera is away, and what is said after that.
