@@ -279,6 +279,9 @@ pub enum Message {
     AskCensus {
         /// Whether to include the seats that are held.
         with_seats: bool,
+        /// From the other home of a call with a limit: how many places it counts as taken.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        taken: Option<u32>,
     },
     /// From a home: the answer to `AskCensus`.
     #[cfg_attr(target_family = "wasm", serde(skip))]

@@ -121,6 +121,9 @@ pub struct Census {
     /// The seats that it sees in use, if the call has a limit and the other home asks.
     #[serde(default, skip_serializing_if = "is_default")]
     pub places: Option<SeatSet>,
+    /// With `places`: how many the other home has last said to be taken.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub noted: Option<u32>,
 }
 
 /// Which seats a guide looks for.

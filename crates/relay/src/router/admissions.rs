@@ -255,6 +255,9 @@ impl CallRouter {
         let Some(homes) = self.call.homes.clone().filter(|_| !self.is_over_cap(request, cx)) else {
             return Some(Vec::new());
         };
+        if self.awaits_other_home(request, cx) {
+            return None;
+        }
         let may_wait = cx.now - request.since < params().dial_wait;
         if self.admissions.load_table.is_crowded(&homes.take, &request.applicant.region) {
             self.widen(params().crowded_width, cx);

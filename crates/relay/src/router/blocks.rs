@@ -64,7 +64,9 @@ impl CallRouter {
         let decides = self.call.is_ingest(cx) && self.is_sure(cx) && !self.keeper.doubts(false, cx);
         let blocks = if decides { self.reserve(&applicant, count, cx) } else { Vec::new() };
         let is_full = decides && blocks.is_empty() && self.is_still_full(&applicant, cx);
-        self.seats.ledger.reserve(cx.now, conn, blocks.iter().map(|block| block.count).sum());
+        let reserved = blocks.iter().map(|block| block.count).sum();
+        self.seats.ledger.reserve(cx.now, conn, reserved);
+        self.note_reserved(reserved, cx);
         cx.net.send(conn, Message::Reserved { blocks, is_full });
     }
 
@@ -77,7 +79,9 @@ impl CallRouter {
         let Some(homes) = self.call.homes.clone().filter(|_| is_ready) else { return Vec::new() };
         let taken = self.seats.ledger.count() as u32;
         let cap = cx.shard.config.authority.max_viewers(&call);
-        let mut left = cap.map_or(count, |cap| count.min(cap.saturating_sub(taken) / 2));
+        let most =
+            |cap: u32| (cap.saturating_sub(taken) / 2).min(self.share(cap as usize, cx) as u32);
+        let mut left = cap.map_or(count, |cap| count.min(most(cap)));
         let context = self.context(&call, &homes, &applicant.region, cx);
         let (table, random) = (&mut self.admissions.load_table, &mut cx.shard.random);
         let next = || {

@@ -2,14 +2,17 @@
 //!
 //! The ingest counts, and the second home passes newcomers on to it. Each tells the other whom it sees in
 //! the call, since an edge may reach only one of them. While they do not hear each other, each gives half
-//! of the places that were free.
+//! of the places that were free. A cut is noticed only after a while, so a home never gives more than that half
+//! until the other has acknowledged its count.
 
 use panorelay_proto::decisions::SeatSet;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::room::ParticipantId;
 use panorelay_proto::wire::Message;
 
 use super::CallRouter;
 use super::admission_queue::Request;
+use super::seat_state::Count;
 use crate::context::Context;
 
 /// The epoch by which a camera has named its first two homes.
@@ -28,7 +31,14 @@ impl CallRouter {
 
     /// Whether the other home may be giving places unknown to this one.
     pub(super) fn counts_apart(&self, cx: &Context<'_>) -> bool {
-        self.counts_with(cx).is_some_and(|other| !self.call.links.is_alive(cx.now, other))
+        // A link can fail in one direction alone.
+        let is_unanswered = self
+            .seats
+            .count
+            .awaited_since
+            .is_some_and(|at| cx.now - at > self.seats_interval() * 2.0);
+        self.counts_with(cx)
+            .is_some_and(|other| is_unanswered || !self.call.links.is_alive(cx.now, other))
     }
 
     /// Whether it asks to come into a call with a limit.
@@ -52,42 +62,117 @@ impl CallRouter {
         if ledger.has_place(newcomer.seat) {
             return ledger.taken() > cap;
         }
-        ledger.taken() >= cap || (self.counts_apart(cx) && self.has_given_half(cap, cx))
+        ledger.taken() >= cap || (self.counts_apart(cx) && self.is_over_share(newcomer.seat, cx))
     }
 
-    fn has_given_half(&self, cap: usize, cx: &Context<'_>) -> bool {
+    /// Whether a newcomer must wait until the other home has acknowledged the count, for which it is then asked.
+    pub(super) fn awaits_other_home(&mut self, request: &Request, cx: &mut Context<'_>) -> bool {
+        let waits =
+            request.newcomer.is_some_and(|it| !it.is_guide && self.is_over_share(it.seat, cx));
+        if waits && self.seats.count.awaited_since.is_none() {
+            self.tell_count(cx);
+        }
+        waits
+    }
+
+    fn is_over_share(&self, seat: ParticipantId, cx: &Context<'_>) -> bool {
+        let is_counted =
+            self.seats.ledger.has_place(seat) || self.seats.count.given.contains(&seat);
+        !is_counted && self.cap(cx).is_some_and(|cap| self.share(cap, cx) == 0)
+    }
+
+    /// How many more places this home may give before the other answers. One that it has given does not come
+    /// back meanwhile, since its viewer may be watching beyond a cut.
+    pub(super) fn share(&self, cap: usize, cx: &Context<'_>) -> usize {
+        if self.counts_with(cx).is_none() {
+            return cap;
+        }
+        let count = &self.seats.count;
+        let odd = usize::from(count.was_ingest.unwrap_or_else(|| self.call.is_ingest(cx)));
+        let half_beside = |taken| (cap.saturating_sub(taken) + odd) / 2;
+        let mut half = half_beside(count.acknowledged).saturating_sub(count.unacknowledged);
+        if self.counts_apart(cx) || count.was_ingest != Some(true) {
+            half = half.min(half_beside(self.taken_otherwise().max(count.theirs as usize)));
+        }
+        half.saturating_sub(count.given.len())
+    }
+
+    /// The most places that have been taken since the other home last answered, but for those that this one gave.
+    fn taken_otherwise(&self) -> usize {
         let (ledger, count) = (&self.seats.ledger, &self.seats.count);
         let given = count.given.iter().filter(|&&seat| ledger.has_place(seat)).count();
-        let free = cap.saturating_sub(count.taken.max(ledger.taken() - given));
-        given >= (free + usize::from(self.call.is_ingest(cx))) / 2
+        count.taken.max(ledger.taken() - given)
+    }
+
+    /// Counts the seats of new blocks against this home's share.
+    pub(super) fn note_reserved(&mut self, seats: u32, cx: &mut Context<'_>) {
+        if seats > 0 && self.counts_with(cx).is_some() {
+            self.seats.count.unacknowledged += seats as usize;
+            self.tell_count(cx);
+        }
     }
 
     /// Asks the other home whom it sees, if that is due.
     pub(super) fn tend_cap(&mut self, cx: &mut Context<'_>) {
-        if self.seats.count.asked_at.is_some_and(|at| cx.now - at < self.seats_interval()) {
+        let (other, interval) = (self.counts_with(cx), self.seats_interval());
+        let count = &mut self.seats.count;
+        if std::mem::replace(&mut count.other, other) != other {
+            (count.asked_at, count.awaited_since, count.theirs) = (None, None, 0);
+        }
+        if count.asked_at.is_some_and(|at| cx.now - at < interval) {
             return;
         }
-        let (ledger, count) = (&self.seats.ledger, &mut self.seats.count);
-        count.asked_at = Some(cx.now);
-        count.given.retain(|&seat| ledger.has_place(seat));
-        count.taken = count.taken.max(ledger.taken() - count.given.len());
+        if other.is_none() {
+            self.seats.count = Count::default();
+        }
+        self.seats.count.asked_at = Some(cx.now);
+        self.seats.count.taken = self.taken_otherwise();
+        self.tell_count(cx);
+    }
+
+    fn tell_count(&mut self, cx: &mut Context<'_>) {
         if let Some(conn) = self.counts_with(cx).and_then(|other| self.call.links.to(other)) {
-            cx.net.send(conn, Message::AskCensus { with_seats: false });
+            let taken = Some(self.seats.ledger.taken() as u32);
+            cx.net.send(conn, Message::AskCensus { with_seats: false, taken });
+            self.seats.count.awaited_since.get_or_insert(cx.now);
         }
     }
 
-    /// The places that this relay sees in use, if it counts them with the relay that `asks`.
-    pub(super) fn places_for(&mut self, asks: RelayId, cx: &Context<'_>) -> Option<SeatSet> {
-        (self.counts_with(cx) == Some(asks))
-            .then(|| self.with_ledger(cx.now, |ledger, setting| ledger.places_in_use(setting)))
+    /// If this relay counts with the one that `asks`, it notes how many places that one says are `taken`. It
+    /// returns the places that it sees in use itself, and the number that it has noted last.
+    pub(super) fn places_for(
+        &mut self,
+        asks: RelayId,
+        taken: Option<u32>,
+        cx: &Context<'_>,
+    ) -> Option<(SeatSet, u32)> {
+        self.counts_with(cx).filter(|&other| other == asks)?;
+        self.seats.count.theirs = taken.unwrap_or(self.seats.count.theirs);
+        let places = self.with_ledger(cx.now, |ledger, setting| ledger.places_in_use(setting));
+        Some((places, self.seats.count.theirs))
     }
 
-    /// Takes the places that the other home sees in use.
-    pub(super) fn on_places(&mut self, places: &SeatSet, cx: &Context<'_>) {
+    /// Takes a relay's answer, if it is the other home. One that has `noted` nothing does not know of the limit
+    /// yet, or is of an earlier release, and is not waited for.
+    pub(super) fn on_places(
+        &mut self,
+        relay: RelayId,
+        places: Option<SeatSet>,
+        noted: Option<u32>,
+        cx: &Context<'_>,
+    ) {
+        if self.counts_with(cx) != Some(relay) {
+            return;
+        }
         // That outlasts the loss of one answer.
-        let until = cx.now + self.seats_interval() * 3.0;
-        self.with_ledger(cx.now, |ledger, setting| ledger.vouch_for(places, until, setting));
-        self.seats.count.taken = self.seats.ledger.taken();
-        self.seats.count.given.clear();
+        let (places, until) = (places.unwrap_or_default(), cx.now + self.seats_interval() * 3.0);
+        self.with_ledger(cx.now, |ledger, setting| ledger.vouch_for(&places, until, setting));
+        let (taken, count) = (self.seats.ledger.taken(), &mut self.seats.count);
+        count.acknowledged = noted.map_or(taken, |it| it as usize);
+        count.unacknowledged = taken.saturating_sub(count.acknowledged);
+        (count.taken, count.awaited_since) = (taken, None);
+        count.was_ingest = Some(self.call.is_ingest(cx));
+        count.given.clear();
+        self.nudge_admissions(cx.now);
     }
 }

@@ -32,13 +32,21 @@ impl CallRouter {
         let has_camera = self.call.has_heard_camera_since(cx.now - params().absent_after, cx);
         let (digest, lock) = (self.keeper.decisions.digest(), self.keeper.decisions.lock());
         let is_unsaved = self.keeper.awaits_folder(cx);
-        Census { digest, has_camera, lock, held, knocking, knocks, is_unsaved, places: None }
+        Census {
+            digest,
+            has_camera,
+            lock,
+            held,
+            knocking,
+            knocks,
+            is_unsaved,
+            places: None,
+            noted: None,
+        }
     }
 
     pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {
-        if let Some(places) = census.places.take() {
-            self.on_places(&places, cx);
-        }
+        self.on_places(relay, census.places.take(), census.noted, cx);
         self.keeper.needs_census |= census.is_unsaved && self.keeper.is_pending();
         let latest = &mut self.censuses.latest;
         if let Some((last, _)) = latest.remove(&relay).filter(|_| census.held.is_none()) {
@@ -107,7 +115,7 @@ impl CallRouter {
             (self.censuses.asked_at, self.censuses.seats_asked_at) = (Some(cx.now), Some(cx.now));
         }
         for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.call.links.to(it)) {
-            cx.net.send(conn, Message::AskCensus { with_seats });
+            cx.net.send(conn, Message::AskCensus { with_seats, taken: None });
         }
     }
 

@@ -80,10 +80,10 @@ impl CallRouter {
                 keeper.on_briefing(call, conn, (&decisions, clock), cx)
             }),
             Message::Refused(_) => cx.close(conn),
-            Message::AskCensus { with_seats } => {
+            Message::AskCensus { with_seats, taken } => {
                 let asks = link.relay;
-                let places = self.places_for(asks, cx);
-                let census = Census { places, ..self.own_census(with_seats, cx) };
+                let (places, noted) = self.places_for(asks, taken, cx).unzip();
+                let census = Census { places, noted, ..self.own_census(with_seats, cx) };
                 cx.net.send(conn, Message::Census(Box::new(census)));
             }
             Message::Census(census) => {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::decisions::LockId;
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{SeatChange, SeatUse};
@@ -16,11 +17,22 @@ pub(super) type SeatKey = (ParticipantId, usize);
 /// How a home of a call with a limit stands with the other.
 #[derive(Default)]
 pub(super) struct Count {
+    pub other: Option<RelayId>,
     pub asked_at: Option<Time>,
     /// The most places that have been taken since the other last answered, but for those that were `given`.
     pub taken: usize,
     /// The seats that this home has given since then.
     pub given: BTreeSet<ParticipantId>,
+    /// Since when the other has owed an answer.
+    pub awaited_since: Option<Time>,
+    /// How many places the other has last said to be taken.
+    pub theirs: u32,
+    /// How many of those that this home counts the other has acknowledged.
+    pub acknowledged: usize,
+    /// How many more are taken or in blocks, but for those that were `given`.
+    pub unacknowledged: usize,
+    /// Whether this home was the ingest at the last answer. If so, it has the odd one of the free places.
+    pub was_ingest: Option<bool>,
 }
 
 /// The seats of this relay and, at a home, of the whole call.

@@ -40,6 +40,8 @@ struct Record {
     leased_until: Time,
     /// Until when it has a place on the other home's word alone.
     vouched_until: Time,
+    /// Until when its viewer may be on the way to its first edge.
+    arrives_until: Time,
     /// Since when two shards that are heard have both been feeding it.
     doubled_since: Option<Time>,
     passes_lock: bool,
@@ -58,6 +60,7 @@ impl Record {
             held_until,
             leased_until,
             vouched_until: now,
+            arrives_until: now,
             doubled_since: None,
             passes_lock: false,
             is_admitted: false,
@@ -114,6 +117,7 @@ impl Ledger {
             [params().arrival_time, admission_params().assignment_timeout].map(|it| now + it);
         record.held_until = record.held_until.max(times[0]);
         record.leased_until = record.leased_until.max(times[1]);
+        record.arrives_until = times[1];
         (record.passes_lock, record.is_admitted) = (passes_lock, true);
         self.places.insert(id);
         self.due.extend(times.map(|at| (at, id)));
@@ -147,7 +151,9 @@ impl Ledger {
         if usage > SeatUse::Unused {
             record.holders.push(Holder { reporter, shard, usage, has_lease });
             (record.passes_lock, record.is_guide) = (passes_lock, change.is_guide);
-            record.is_admitted |= usage >= SeatUse::Connected && shard < Member::MAX_SHARDS;
+            if usage >= SeatUse::Connected && shard < Member::MAX_SHARDS {
+                (record.is_admitted, record.arrives_until) = (true, now);
+            }
         }
         if !change.name.is_empty() {
             record.name = change.name.as_str().into();
@@ -260,9 +266,12 @@ impl Ledger {
         self.places.contains(&seat)
     }
 
-    /// The seats with a place whose viewers are at relays that it hears.
+    /// The seats with a place whose viewers are at relays that it hears, or on their way.
     pub fn places_in_use(&self, setting: &Setting<'_>) -> SeatSet {
-        let seen = self.records.iter().filter(|(_, record)| record.is_seen(setting));
+        let seen = self
+            .records
+            .iter()
+            .filter(|(_, it)| it.is_seen(setting) || setting.now < it.arrives_until);
         seen.map(|(&id, _)| id).filter(|&id| self.has_place(id)).collect()
     }
 
@@ -273,6 +282,8 @@ impl Ledger {
             if !record.is_seen(setting) {
                 record.vouched_until = until;
                 self.due.insert((until, id));
+            }
+            if !self.has_place(id) {
                 self.review(id, setting);
             }
         }

@@ -64,6 +64,50 @@ fn homes_that_do_not_hear_each_other_share_the_free_places() {
     assert!(inside.iter().all(|it| it.was_fed(&world) && it.refusal(&world).is_none()));
 }
 
+/// Has newcomers ask at once at a relay, and returns those who are admitted within so long.
+fn crowd(world: &mut World, relay: RelayId, count: u32, wait_ms: i64) -> Vec<Puppet> {
+    let all =
+        Vec::from_iter((0..count).map(|_| Puppet::join(world, door(world, relay.0), LINK, None)));
+    world.run(wait_ms);
+    all.into_iter()
+        .filter(|it| it.is_assigned(world) && !it.messages(world).contains(&Message::Waiting))
+        .collect()
+}
+
+#[test]
+fn a_cut_between_the_homes_lets_no_more_in_before_it_is_noticed() {
+    for (cap, before) in [(6, 0), (7, 0), (6, 2), (7, 5), (1, 0)] {
+        let mut world = running(2, 1000.0, 0);
+        *world.keys.max_viewers.lock().unwrap() = Some(cap);
+        world.run(3000);
+        let first = ingest(&world);
+        let second = RelayId(1 - first.0);
+        let mut admitted = crowd(&mut world, first, before, 100);
+        assert_eq!(admitted.len(), before as usize);
+        world.is_cut = Box::new(|_, _| true);
+        admitted.extend(crowd(&mut world, first, cap, 100));
+        // They watch beyond the cut, so that the ingest never sees them arrive.
+        let tickets = Vec::from_iter(admitted.iter().map(|it| it.ticket(&world)));
+        world.run(1000);
+        let mut count = admitted.len() + crowd(&mut world, second, cap, 300).len();
+        let inside = Vec::from_iter(tickets.into_iter().map(|it| show(&mut world, second.0, it)));
+        stay(&mut world, &inside, 3000);
+        count += [first, second].map(|it| crowd(&mut world, it, cap, 300)).concat().len();
+        assert!((cap.div_ceil(2)..=cap).contains(&(count as u32)), "{count} of {cap} are in");
+        world.is_cut = Box::new(|_, _| false);
+        stay(&mut world, &inside, 5000);
+        assert!(inside.iter().all(|it| it.was_fed(&world) && it.refusal(&world).is_none()));
+    }
+}
+
+#[test]
+fn a_crowd_gets_every_place_at_once_while_the_homes_hear_each_other() {
+    for entry in 0..3 {
+        let (mut world, relays) = capped(7);
+        assert_eq!(crowd(&mut world, relays[entry], 12, 300).len(), 7);
+    }
+}
+
 #[test]
 fn the_last_relay_gives_all_places() {
     for dead in (0..2).map(RelayId) {
