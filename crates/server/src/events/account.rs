@@ -27,6 +27,11 @@ pub struct Source {
     pub is_late: bool,
 }
 
+impl Source {
+    /// What stands for the relay in the keeper's own reports.
+    pub const KEEPER: u32 = u32::MAX;
+}
+
 /// What an account has to tell.
 #[derive(Default)]
 pub struct News {
@@ -182,6 +187,8 @@ impl Account {
         self.on_stop(relay, at_ms);
         let mut runs = self.run.iter_mut().chain(self.past.runs.iter_mut().rev());
         if let Some(run) = runs.find(|it| it.takes.last() == Some(&take)) {
+            run.is_end_presumed =
+                relay == Source::KEEPER && (run.is_end_presumed || run.finished_ms.is_none());
             run.finished_ms.get_or_insert(at_ms);
         }
     }

@@ -131,7 +131,8 @@ impl Ledger {
 
     fn enter(&mut self, at_ms: u64, report: Report) {
         let (date_ms, is_late) = (report.time_ms, at_ms + GRACE_MS < self.now_ms);
-        let source = Source { relay: report.relay.unwrap_or(u32::MAX), at_ms, date_ms, is_late };
+        let source =
+            Source { relay: report.relay.unwrap_or(Source::KEEPER), at_ms, date_ms, is_late };
         report.loss.inspect(|loss| self.note_loss(loss, date_ms));
         // Its time may have been told already, and only its bytes are surely new.
         let is_too_old = at_ms + MEMORY_MS < self.now_ms;

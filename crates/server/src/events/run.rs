@@ -26,6 +26,9 @@ pub struct Run {
     pub is_lost: bool,
     /// When the camera finished, or the call was closed.
     pub finished_ms: Option<u64>,
+    /// Whether only the keeper has said so. Homes that were cut off then show how long the camera went on.
+    #[serde(default)]
+    pub is_end_presumed: bool,
     /// When the next run began.
     pub followed_ms: Option<u64>,
     /// It is from a backup, and is dropped at this time unless its take is reported again.
@@ -57,6 +60,9 @@ impl Run {
 
     /// Counts what is not yet among the times at which any run of the call was `live`.
     fn count(&mut self, live: &mut Spans, since_ms: u64, until_ms: u64) -> u64 {
+        if self.is_end_presumed {
+            self.finished_ms = self.finished_ms.max(Some(until_ms));
+        }
         let until_ms = until_ms.min(self.finished_ms.unwrap_or(u64::MAX));
         if since_ms > until_ms {
             return 0;

@@ -126,6 +126,24 @@ fn the_time_for_which_a_camera_is_lost_is_not_live() {
 }
 
 #[test]
+fn a_call_that_is_closed_while_its_homes_are_cut_off_ends_once_and_is_billed_in_full() {
+    let mut story = Story::default();
+    story.says(1, &[LIVE]).waits(5).says(1, &[LIVE]).waits(12);
+    story
+        .events
+        .extend(story.ledger.apply(Report { relay: None, ..report(0, story.time_ms, &[ENDED]) }));
+    story.waits(33);
+    for at_ms in (10_000..=50_000).step_by(5000) {
+        let rows = [if at_ms < 50_000 { LIVE } else { ENDED }];
+        story.ledger.apply(Report { waited_ms: 50_000 - at_ms, ..report(1, at_ms, &rows) });
+    }
+    story.waits(60);
+    assert_eq!(types(&story.events), [USUAL[0], "camera.lost", USUAL[3], "usage.added"]);
+    assert_eq!(json!(story.events[2])["usage"]["live_seconds"], 5.0);
+    assert_eq!(json!(story.events[3])["live_seconds"], 45.0);
+}
+
+#[test]
 fn nor_is_a_shorter_pause_such_as_before_the_last_frames_of_a_camera_that_hangs() {
     let mut story = Story::default();
     story.says(1, &[LIVE]).waits(7).says(1, &[Row::Silent]).waits(2).says(1, &[LIVE]).waits(1);
