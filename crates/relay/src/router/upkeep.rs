@@ -70,6 +70,12 @@ impl CallRouter {
     fn asks_other_regions(&self, cx: &Context<'_>) -> bool {
         let is_awaited = !self.call.shards.is_empty()
             || self.admissions.is_kept_waiting(cx.now)
+            || (self.keeper.has_owner(cx.now)
+                && super::links::far::misses_region(
+                    &cx.shard.config.member,
+                    &cx.shard.members,
+                    |_| false,
+                ))
             || (self.call.links.asks_far() && self.admissions.is_busy(cx.now));
         is_awaited && self.call.homes.as_ref().is_none_or(|homes| homes.ended)
     }

@@ -11,7 +11,7 @@ use crate::decisions::{restart, stop_camera};
 use crate::locks::not_homes;
 use crate::runs::order;
 use crate::tickets::{LINK, knock, publish};
-use crate::world::{TOKEN, World};
+use crate::world::{TOKEN, World, take};
 
 #[test]
 fn a_camera_with_a_fast_clock_does_not_outlast_a_close() {
@@ -113,4 +113,50 @@ fn known_issue_a_lock_is_confirmed_once_the_camera_and_its_ingest_are_dead() {
     let states = [1, 2].map(|it| order(&mut world, (dead.0 + it) % 3, Some(Order::Lock)));
     assert_eq!(knock(&mut world, (dead.0 + 1) % 3, LINK).refusal(&world), Some(Reason::Locked));
     assert!(states.iter().all(|it| !it.pending), "the lock is pending");
+}
+
+#[test]
+fn an_order_is_pending_while_etcd_has_lost_a_region_that_may_have_the_call() {
+    for is_cut in [true, false] {
+        let is_far = |relay: RelayId| relay.0 < 3;
+        let mut world =
+            World::with(6, 1000.0, |it| it.region = is_far(it.id).to_string()).with_catalog();
+        world.add_camera(0, take(1));
+        world.run(2000);
+        world.is_cut = Box::new(move |from, to| is_cut && is_far(from) != is_far(to));
+        lose_in_etcd(&mut world, &[0, 1, 2].map(RelayId));
+        assert_eq!(
+            [3, 4, 5].map(|relay| order(&mut world, relay, Some(Order::Lock)).pending),
+            [is_cut; 3]
+        );
+        world.is_cut = Box::new(|_, _| false);
+        world.run(3000);
+        assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Locked));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the lock is confirmed, and does not hold")]
+fn known_issue_an_order_is_confirmed_although_both_homes_are_cut_off_within_a_region() {
+    let mut world = running_with_catalog(4);
+    let others = crate::locks::not_homes(&world);
+    let homes = Vec::from_iter((0..4).map(RelayId).filter(|it| !others.contains(it)));
+    crate::locks::cut_off(&mut world, others);
+    lose_in_etcd(&mut world, &homes);
+    let is_pending = order(&mut world, others[0].0, Some(Order::Lock)).pending;
+    let holds = !knock(&mut world, homes[0].0, LINK).is_assigned(&world);
+    assert!(is_pending || holds, "the lock is confirmed, and does not hold");
+}
+
+/// Cuts relays off from the catalog, and has the others list them as gone for a while.
+fn lose_in_etcd(world: &mut World, lost: &[RelayId]) {
+    world.catalog.as_mut().unwrap().cut_off = lost.into();
+    let mut list = world.members.clone();
+    for member in list.iter_mut().filter(|it| lost.contains(&it.id)) {
+        (member.draining, member.capacity) = (true, Default::default());
+    }
+    for member in list.iter().filter(|it| !it.is_gone()) {
+        world.each_shard(member.id, |now, shard, _| shard.set_members(now, list.clone().into()));
+    }
+    world.run(20_000);
 }

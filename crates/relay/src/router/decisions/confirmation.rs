@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::params::room::params;
 use crate::router::call::Call;
 use crate::router::census_state::Censuses;
+use crate::router::links::far::misses_region;
 use crate::shard_message::ShardMessage;
 
 impl DecisionKeeper {
@@ -58,7 +59,12 @@ impl DecisionKeeper {
         let hears_all = call.links.hears_all_sought(cx.now);
         let Some(homes) = &call.homes else {
             if cx.shard.catalog.is_some() {
-                return hears_all || !call.may_miss_homes(cx.now);
+                let is_heard = |relay| call.links.has_heard_since(since, relay);
+                let may_be_far = || {
+                    self.decisions.has_any()
+                        && misses_region(&cx.shard.config.member, &cx.shard.members, is_heard)
+                };
+                return (hears_all || !call.may_miss_homes(cx.now)) && !may_be_far();
             }
             // The next order and the next camera go by what the call's best relays know.
             let asked = call.links.listed().filter(|&it| call.links.is_sought(it));

@@ -1,6 +1,6 @@
 //! The relays that a router is linked with, and whom it dials.
 
-mod far;
+pub(super) mod far;
 mod link;
 
 use std::collections::{BTreeMap, BTreeSet};
