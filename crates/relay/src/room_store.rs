@@ -7,7 +7,7 @@
 //! | `rooms/active/CALL` | Nothing. It is written again and again while the run goes on |
 //! | `rooms/idle/CALL` | Nothing. It marks a call whose run has ended, for deletion |
 //!
-//! A call in which nothing is decided has no keys until a take is finished.
+//! A call in which nothing is decided has no keys until a take is finished, and none a day later.
 
 use std::collections::BTreeMap;
 

@@ -57,7 +57,8 @@ impl Sweeper {
             let step = match (applied.outcomes.pop()?, self.current.take()) {
                 (Outcome::Listed(page), _) => self.on_page(now, page),
                 (Outcome::Then(room), Some((call, revision))) => {
-                    Some(self.end_run(&call, revision, &room))
+                    let act = if self.prefix == ACTIVE { end_run } else { delete };
+                    Some(act(&call, revision, &room))
                 }
                 _ => None,
             };
@@ -93,30 +94,33 @@ impl Sweeper {
         None
     }
 
-    /// Reads the next room whose run is over, or deletes the next that has long been idle.
+    /// Reads the next room whose run is over, or that has long been idle.
     fn act_on_next(&mut self) -> Option<Op> {
         let (call, revision) = self.stale.pop()?;
         let marker = format!("{}{call}", self.prefix);
-        let then = if self.prefix == ACTIVE {
-            self.current = Some((call.clone(), revision));
-            room_store::gets(&call)
-        } else {
-            [marker.clone(), state_key(&call), seats_key(&call)].map(Op::Delete).into()
-        };
+        let then = room_store::gets(&call);
+        self.current = Some((call, revision));
         Some(Op::If { unchanged: vec![(marker, revision)], then, otherwise: Vec::new() })
     }
+}
 
-    fn end_run(&self, call: &str, marked: Revision, room: &[Outcome]) -> Op {
-        let ((stored, revision), marker) = (room_store::read(room), format!("{ACTIVE}{call}"));
-        let next = stored.after_idle();
-        let mut then = room_store::puts(call, &next, &stored);
-        then.push(Op::Delete(marker.clone()));
-        // A call that is ended, or that its owner has locked, stays so for good. An opening is kept too,
-        // since it is what voids the end, and the tickets from before it.
-        then.extend(
-            next.lasting().is_empty().then(|| Op::Put(format!("{IDLE}{call}"), Vec::new())),
-        );
-        let unchanged = vec![(marker, marked), (state_key(call), revision)];
-        Op::If { unchanged, then, otherwise: Vec::new() }
-    }
+/// Deletes an idle room. If anything was ever decided there, its state stays. Only that says that the decisions
+/// are over, should a relay whose clocks stood still bring them back.
+fn delete(call: &str, marked: Revision, room: &[Outcome]) -> Op {
+    let ((stored, _), marker) = (room_store::read(room), format!("{IDLE}{call}"));
+    let state = (!stored.run().voids_decisions()).then(|| state_key(call));
+    let then = [marker.clone(), seats_key(call)].into_iter().chain(state).map(Op::Delete).collect();
+    Op::If { unchanged: vec![(marker, marked)], then, otherwise: Vec::new() }
+}
+
+fn end_run(call: &str, marked: Revision, room: &[Outcome]) -> Op {
+    let ((stored, revision), marker) = (room_store::read(room), format!("{ACTIVE}{call}"));
+    let next = stored.after_idle();
+    let mut then = room_store::puts(call, &next, &stored);
+    then.push(Op::Delete(marker.clone()));
+    // A call that is ended, or that its owner has locked, stays so for good. An opening is kept too,
+    // since it is what voids the end, and the tickets from before it.
+    then.extend(next.lasting().is_empty().then(|| Op::Put(format!("{IDLE}{call}"), Vec::new())));
+    let unchanged = vec![(marker, marked), (state_key(call), revision)];
+    Op::If { unchanged, then, otherwise: Vec::new() }
 }

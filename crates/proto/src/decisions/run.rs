@@ -67,6 +67,11 @@ impl Run {
         self.opened_ms
     }
 
+    /// Whether an earlier run may have had decisions, which this one makes void.
+    pub fn voids_decisions(self) -> bool {
+        self.since_ms > 0
+    }
+
     /// The later of two.
     pub(super) fn merge(self, other: Self) -> Self {
         let rank = self.void.rank.max(other.void.rank);

@@ -13,7 +13,7 @@ use crate::decisions::{assert_guarded, guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
 use crate::locks::{GUS, lock, show, stay};
 use crate::returns::guide_at;
-use crate::runs::order;
+use crate::runs::{finish_take, order};
 use crate::tickets::{LINK, knock};
 use crate::world::{World, take};
 
@@ -103,7 +103,7 @@ fn a_quiet_call_costs_the_catalog_a_few_reads_a_minute_and_no_key() {
 }
 
 #[test]
-fn a_run_ends_after_ten_idle_minutes_and_its_keys_go_a_day_later() {
+fn a_run_ends_after_ten_idle_minutes_and_only_its_end_is_kept_a_day_later() {
     let (mut world, guide) = guard(running_with_catalog(2));
     leave(&mut world, guide);
     world.run(700_000);
@@ -117,11 +117,27 @@ fn a_run_ends_after_ten_idle_minutes_and_its_keys_go_a_day_later() {
     assert!(knock(&mut world, 0, LINK).is_assigned(&world));
     stop_camera(&mut world);
     world.run(680_000);
-    for _ in 0..28 {
+    pass_hours(&mut world, 28);
+    assert_eq!(keys(&world), ["rooms/state/hall"]);
+}
+
+#[test]
+fn the_keys_of_a_call_in_which_nothing_was_decided_go_after_a_day() {
+    let mut world = running_with_catalog(2);
+    let ann = open_page(&mut world, "ann", None);
+    finish_take(&mut world, ann);
+    close_page(&mut world, ann);
+    world.run(720_000);
+    assert!(keys(&world).contains(&"rooms/state/hall"));
+    pass_hours(&mut world, 28);
+    assert_eq!(keys(&world), [""; 0]);
+}
+
+pub fn pass_hours(world: &mut World, hours: u32) {
+    for _ in 0..hours {
         world.skip(TimeDelta::secs(3600.0));
         world.run(500);
     }
-    assert_eq!(keys(&world), [""; 0]);
 }
 
 #[test]

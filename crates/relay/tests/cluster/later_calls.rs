@@ -48,14 +48,16 @@ fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_nam
 
 #[test]
 fn a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name() {
-    let (world, viewer) = start_a_relay_with_an_old_lock(running_with_catalog(2));
-    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+    for hours in [0, 60] {
+        let (world, viewer) = start_a_relay_with_an_old_lock(running_with_catalog(2), hours);
+        assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+    }
 }
 
 /// Nothing is left that knows the earlier run to be over.
 #[test]
 fn without_a_catalog_the_guide_sees_and_undoes_an_old_lock_from_a_relays_folder() {
-    let (mut world, _) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0));
+    let (mut world, _) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0), 0);
     assert!(undo_any_lock(&mut world), "the guide sees no lock");
     assert!((0..2).all(|relay| knock(&mut world, relay, LINK).is_assigned(&world)));
 }
@@ -63,7 +65,7 @@ fn without_a_catalog_the_guide_sees_and_undoes_an_old_lock_from_a_relays_folder(
 #[test]
 #[should_panic(expected = "the old lock put the viewer out")]
 fn known_issue_without_a_catalog_a_relay_whose_clocks_stood_still_brings_an_old_lock() {
-    let (world, viewer) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0));
+    let (world, viewer) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0), 0);
     assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
 }
 
@@ -81,14 +83,15 @@ fn undo_any_lock(world: &mut World) -> bool {
 
 /// Locks this call, and has a relay that saved the lock start during a later one, as if no time had passed.
 /// Returns a viewer of the later call too.
-fn start_a_relay_with_an_old_lock(world: World) -> (World, Puppet) {
+fn start_a_relay_with_an_old_lock(world: World, idle_hours: u32) -> (World, Puppet) {
     let (mut world, guide) = guard(world);
     world.disks = Some(Default::default());
     leave(&mut world, guide);
     world.kill(RelayId(0));
     stop_camera(&mut world);
     world.run(700_000);
-    world.keys.calendar_s.store(710, Ordering::Relaxed);
+    crate::catalog::pass_hours(&mut world, idle_hours);
+    world.keys.calendar_s.store(710 + 3600 * u64::from(idle_hours), Ordering::Relaxed);
     world.add_camera(1, take(2));
     world.run(3000);
     let ticket = knock(&mut world, 1, LINK).ticket(&world);

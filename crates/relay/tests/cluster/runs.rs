@@ -52,7 +52,7 @@ fn begin_finishing(world: &mut World) {
 }
 
 /// Has the camera finish, and waits until a viewer has been told.
-fn finish_take(world: &mut World, page: usize) {
+pub fn finish_take(world: &mut World, page: usize) {
     let now = world.now();
     begin_finishing(world);
     while !watched(world, page).notes.contains(&Output::Ended) {
