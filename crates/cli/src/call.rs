@@ -38,6 +38,16 @@ pub fn run(Args { call, order, cluster }: Args) -> Outcome {
         match runtime.block_on(client.order(relay, &call, order)) {
             Ok(state) => {
                 println!("{}", serde_json::to_string(&state)?);
+                // Tokens alone can make a call, and it can be locked beforehand, so no name can be refused.
+                let has_camera =
+                    || runtime.block_on(client.get(relay, &format!("/calls/{call}/has-camera")));
+                if matches!(order, Some(Order::End | Order::Lock))
+                    && has_camera().is_ok_and(|it| it == "false")
+                {
+                    eprintln!(
+                        "No camera is live in {call}, so the order holds for its next use. If you meant a running call, check its name."
+                    );
+                }
                 return Ok(std::process::ExitCode::SUCCESS);
             }
             Err(error) => failures.push(format!("{relay}: {error}")),

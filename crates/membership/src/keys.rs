@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
 use jsonwebtoken::errors::ErrorKind;
@@ -58,6 +58,8 @@ pub struct Keys {
     generation: AtomicU64,
     /// How far this node's wall clock is behind the latest of the relays'.
     clock_lag_s: AtomicU64,
+    /// What most of the cluster's wall clocks had passed, and when.
+    majority_time: RwLock<Option<(SystemTime, Instant)>>,
 }
 
 struct KeyFile {
@@ -196,6 +198,7 @@ impl Keys {
                 lacks_calls: false.into(),
                 generation: 0.into(),
                 clock_lag_s: 0.into(),
+                majority_time: RwLock::default(),
             }),
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
         }
@@ -281,6 +284,21 @@ impl Keys {
         self.clock_lag_s.store(lag.as_secs(), Ordering::Relaxed);
     }
 
+    /// Notes the time that most of the cluster's wall clocks have passed, if that is known.
+    pub fn set_majority_time(&self, time: Option<SystemTime>) {
+        *self.majority_time.write().unwrap_or_else(PoisonError::into_inner) =
+            time.map(|it| (it, Instant::now()));
+    }
+
+    /// The time by which tokens expire: this node's, unless most of the cluster is ahead of it.
+    fn token_time_s(&self) -> u64 {
+        let majority = *self.majority_time.read().unwrap_or_else(PoisonError::into_inner);
+        let majority = majority.and_then(|(time, at)| {
+            (time + at.elapsed()).duration_since(SystemTime::UNIX_EPOCH).ok()
+        });
+        self.calendar_s().max(majority.unwrap_or_default().as_secs())
+    }
+
     /// A token for this node's own use, with rights in one call or in every call. It has this `life` by
     /// the clock of any relay.
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
@@ -302,7 +320,7 @@ impl Keys {
             _ => (Rights::Several(rights.into()), Right::Watch),
         };
         let call = scope.to_string();
-        let exp = self.calendar_s().saturating_add(life.as_secs()).into();
+        let exp = self.token_time_s().saturating_add(life.as_secs()).into();
         // A viewer's new token must differ from one that has just been revoked.
         let jti = viewer.as_ref().map(|_| new_jti());
         let claims = Claims { call, right, exp, viewer, recording: None, ranks: None, jti };
@@ -413,7 +431,19 @@ impl Keys {
         validation.validate_exp = must_be_current;
         for key in &self.file().keys {
             let key = DecodingKey::from_secret(key.signing(right));
-            let error = match key.and_then(|key| jsonwebtoken::decode(token, &key, &validation)) {
+            let error = match key
+                .and_then(|key| jsonwebtoken::decode::<Claims>(token, &key, &validation))
+            {
+                Ok(token)
+                    if must_be_current
+                        && token
+                            .claims
+                            .exp
+                            .as_f64()
+                            .is_some_and(|exp| exp < self.token_time_s() as f64) =>
+                {
+                    return Err(EXPIRED);
+                }
                 Ok(token) => return Ok(token.claims),
                 Err(error) => error,
             };

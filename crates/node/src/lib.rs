@@ -2,6 +2,7 @@
 //!
 //! A [`relay`] is one [`runner`] for each shard, a recorder and an [`http`] server.
 
+pub mod clock_lag;
 pub mod http;
 pub mod local;
 pub mod pins;

@@ -20,8 +20,16 @@ use crate::vital;
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// How many other members are asked besides the entries, which may all have new certificates.
 const OTHERS: usize = 2;
-/// A token is used at once, but wall clocks may differ by minutes.
-const TOKEN_LIFE: Duration = Duration::from_secs(600);
+/// Longer than any wall clock is behind.
+const TOKEN_LIFE: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+/// Asks for the members. Their clocks are not known yet, so its token hardly expires. It is for a call that
+/// does not exist, and so opens nothing else.
+pub fn members(entries: Vec<SocketAddr>, keys: &Keys, trust: Trust) -> io::Result<Vec<Member>> {
+    let call = format!("members-{:016x}", fastrand::u64(..)).parse().expect("it is a valid name");
+    let token = keys.issue(Some(&call), &[Right::Read], TOKEN_LIFE);
+    find_members(entries, (call, token), trust)
+}
 
 /// Has `trust` learn the members' certificates for ever, on a thread of its own.
 pub fn follow(entries: Vec<SocketAddr>, keys: Arc<Keys>, trust: Trust) -> io::Result<()> {
@@ -31,8 +39,7 @@ pub fn follow(entries: Vec<SocketAddr>, keys: Arc<Keys>, trust: Trust) -> io::Re
             let others = members.iter().filter(|it| !it.draining && !it.ports.is_empty());
             let others = others.map(|it| it.endpoint(0).address).filter(|it| !entries.contains(it));
             let asked = [entries.clone(), fastrand::choose_multiple(others, OTHERS)].concat();
-            let token = keys.issue(None, &[Right::Read], TOKEN_LIFE);
-            match find_members(asked, token, trust.clone()) {
+            match self::members(asked, &keys, trust.clone()) {
                 Ok(found) if !found.is_empty() => members = found,
                 // Calls report relays that are out of reach.
                 _ => {}

@@ -68,6 +68,11 @@ impl Shard {
         state
     }
 
+    /// Whether a call's router on this shard has heard of a camera. It looks for one after an [order](Self::order).
+    pub fn knows_take(&mut self, now: Time, call: &CallName) -> bool {
+        self.calls.with(now, call, |router| router.knows_take())
+    }
+
     /// Those who are in a call, wait for its camera or knock, at this shard: the `limit` lowest seats
     /// above `after`.
     pub fn occupants(

@@ -162,6 +162,6 @@ fn start_ingest(
         tiling: config.tiling,
         saving: config.saving.clone(),
     })?;
-    directory.share_handshakes(&ingest);
+    directory.share_handshakes(&ingest, None);
     Ok(Arc::new(ingest))
 }

@@ -349,6 +349,6 @@ fn an_overheard_handshake_admits_nobody_at_another_ingest() {
 
 #[test]
 #[should_panic(expected = "the copy was admitted")]
-fn known_issue_an_overheard_handshake_admits_nobody_while_the_catalog_is_silent() {
+fn known_issue_an_overheard_handshake_admits_nobody_while_the_catalog_and_the_relays_are_silent() {
     assert!(!is_taken_twice(false), "the copy was admitted");
 }

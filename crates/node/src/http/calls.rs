@@ -40,6 +40,7 @@ struct Page {
 pub(super) fn routes() -> Router<Arc<Control>> {
     Router::new()
         .route("/calls/{call}", get(obey))
+        .route("/calls/{call}/has-camera", get(has_camera))
         .route("/calls/{call}/seats", get(list_seats))
         .route("/calls/{call}/seats/{seat}/{ruling}", post(rule))
         .route("/calls/{call}/close/{by_guide}/{opened_ms}", post(close))
@@ -63,6 +64,23 @@ async fn list_seats(
         Some(refusal) => Ok(refusal),
         None => Ok(Json(relay.occupants(&call, (after, limit)).await?).into_response()),
     }
+}
+
+/// Whether the call has a camera, or has just had one.
+async fn has_camera(
+    State(relay): State<Arc<Control>>,
+    Path(call): Path<CallName>,
+    headers: HeaderMap,
+) -> Result<Response, Stopping> {
+    if let Some(refusal) = refusal(&relay, &call, &headers) {
+        return Ok(refusal);
+    }
+    let deadline = Instant::now() + PATIENCE / 4;
+    relay.order(&call, None).await?;
+    while !relay.knows_take(&call).await? && Instant::now() < deadline {
+        sleep(ASK_EVERY).await;
+    }
+    Ok(Json(relay.knows_take(&call).await?).into_response())
 }
 
 async fn rule(

@@ -1,6 +1,5 @@
 //! A running relay: a thread and a UDP socket for each shard, and an HTTP server beside them.
 
-mod clock_lag;
 mod cluster;
 mod control;
 mod decisions;
@@ -188,7 +187,15 @@ impl Relay {
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("other catalogs", other_catalogs::watch(Arc::downgrade(&control)));
-        vital::task("clock lag", clock_lag::watch(Arc::downgrade(&control)));
+        if let Some(keys) = control.keys.clone() {
+            let (relay, this) = (Arc::downgrade(&control), control.member().id);
+            let others = move || {
+                Some(
+                    relay.upgrade()?.members().iter().filter(|it| it.id != this).cloned().collect(),
+                )
+            };
+            vital::task("clock lag", crate::clock_lag::watch(keys, control.trust.clone(), others));
+        }
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
         drop(entered);
         Ok(Self { control, threads, recorder, runtime, _event_log })

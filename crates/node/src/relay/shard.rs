@@ -111,6 +111,14 @@ impl Control {
         answered.await.map_err(|_| Stopped)
     }
 
+    /// As [`Shard::knows_take`].
+    pub(crate) async fn knows_take(&self, call: &CallName) -> Result<bool, Stopped> {
+        let ((answer, answered), call) = (oneshot::channel(), call.clone());
+        self.shards[router_shard(&call, &self.member())]
+            .act(move |now, shard, _| _ = answer.send(shard.knows_take(now, &call)))?;
+        answered.await.map_err(|_| Stopped)
+    }
+
     /// Each shard's [page of a call's seats](Shard::occupants).
     pub(crate) async fn occupants(
         &self,

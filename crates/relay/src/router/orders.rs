@@ -28,6 +28,11 @@ impl CallRouter {
         Some(CallState { locked, ended, pending: self.keeper.leaves_owner_waiting(), saturated })
     }
 
+    /// Whether it has heard of a take of the call, even one that is over.
+    pub(crate) fn knows_take(&self) -> bool {
+        self.call.homes.is_some()
+    }
+
     /// Takes in decisions that have been made at this relay, or that a viewer's ticket has brought.
     pub(crate) fn on_own_decisions(&mut self, decisions: &Decisions, cx: &mut Context<'_>) {
         self.on_decisions(true, decisions, cx);

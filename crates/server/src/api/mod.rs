@@ -14,15 +14,16 @@ mod visits;
 
 use std::sync::Arc;
 
-use axum::extract::Query;
+use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use axum::routing::{any, get};
+use axum::routing::{any, get, post};
 use axum::{Json, Router, middleware};
 use panorelay_node::http::{OPEN_METRICS, bearer};
 use panorelay_node::vital;
 use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
 use tower_http::services::ServeDir;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -30,6 +31,7 @@ use utoipa_axum::routes;
 
 use self::answer::{Answer, Failure, Shared, not_found, unauthorized};
 use self::document::Document;
+use crate::directory::handshakes::HANDSHAKES_PATH;
 use crate::directory::peers::{CHANGES_PATH, ChangePage, Cursor};
 use crate::export_jobs::REPORTS_PATH;
 use crate::exports::Report;
@@ -69,6 +71,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/api/openapi.json", get(Json(document::complete(document))))
         .route("/api/{*unknown}", any(async || not_found("the API has no such path")))
         .route(CHANGES_PATH, get(changes))
+        .route(&format!("{HANDSHAKES_PATH}/{{call}}/{{digest}}"), post(handshake))
         .route(REPORTS_PATH, get(reports))
         .layer(middleware::from_fn(owner::identify_request))
         .layer(middleware::map_response(answer::finish))
@@ -96,4 +99,13 @@ async fn changes(
 ) -> Answer<Json<ChangePage>> {
     site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
     Ok(Json(site.directory.changes_after(cursor)))
+}
+
+async fn handshake(
+    site: Shared,
+    headers: HeaderMap,
+    Path((call, digest)): Path<(CallName, String)>,
+) -> Answer<Json<bool>> {
+    site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
+    Ok(Json(site.directory.remember_handshake(call, &digest)))
 }

@@ -16,7 +16,7 @@ mod changes;
 mod earlier;
 mod file;
 mod follow;
-mod handshakes;
+pub(crate) mod handshakes;
 mod lost_rooms;
 mod merge;
 pub(crate) mod peers;
@@ -24,7 +24,7 @@ mod rebuild;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -81,6 +81,8 @@ pub struct Directory {
     position: tokio::sync::Mutex<Option<Position>>,
     listener: OnceLock<Listener>,
     changes: Mutex<changes::Changes>,
+    /// The digests of the handshakes that ingests have told this relay of, newest first.
+    handshakes: Mutex<VecDeque<(CallName, String)>>,
     shortest_keep_s: Mutex<Option<u64>>,
     /// Whether it has joined two copies of a record since it last gave the catalog what that lacks.
     has_merged: AtomicBool,
@@ -97,6 +99,7 @@ impl Directory {
             keys,
             calls,
             changes: Mutex::default(),
+            handshakes: Mutex::default(),
             file: None,
             role,
             position,

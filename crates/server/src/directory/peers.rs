@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use panorelay_node::http::Client;
-use panorelay_node::keys::{PEER_TOKEN_LIFE, READ_EVERY};
-use panorelay_node::recording::find_members;
+use panorelay_node::keys::READ_EVERY;
+use panorelay_node::pins;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
@@ -30,7 +30,7 @@ use crate::stored;
 pub(crate) const CHANGES_PATH: &str = "/api/call-changes";
 /// The key of some relays that are running, for ingests, which have no member list.
 const RELAYS: &str = "call-log/relays";
-const RELAYS_LISTED: usize = 8;
+pub(super) const RELAYS_LISTED: usize = 8;
 const LIST_EVERY: Duration = Duration::from_secs(30);
 /// A node asks the relays once it has not been level with the catalog for this long.
 const STALE_AFTER: Duration = READ_EVERY.saturating_mul(2);
@@ -112,14 +112,19 @@ impl Directory {
         }
     }
 
+    /// The relays that it would ask.
+    pub fn relays(&self) -> Vec<Member> {
+        self.changes.lock().relays.clone()
+    }
+
     /// Takes that list from the relays that an ingest publishes to, until it has first reached the catalog.
     pub async fn ask_entries(self: Arc<Self>, entries: Vec<SocketAddr>, trust: Trust) {
         while self.changes.lock().level_at.is_none() {
-            let token = self.keys.issue(None, &[Right::Read], PEER_TOKEN_LIFE);
+            let keys = self.keys.clone();
             let (entries, trust, (answer, answered)) =
                 (entries.clone(), trust.clone(), oneshot::channel());
             // A runtime that stops would wait for a blocking task of its own.
-            std::thread::spawn(move || answer.send(find_members(entries, token, trust)).ok());
+            std::thread::spawn(move || answer.send(pins::members(entries, &keys, trust)).ok());
             // Calls report relays that are out of reach.
             if let Ok(Ok(relays)) = answered.await {
                 self.changes.lock().relays = relays;

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use crossbeam_channel::Receiver;
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
 use panorelay_proto::units::TimeDelta;
@@ -61,14 +62,15 @@ pub fn operate(mut request: Request, trust: Trust) -> io::Result<Findings> {
     Ok(Findings(Box::new(ClusterFindings { findings, operator, ended: false })))
 }
 
-/// The members that the first of these relays to answer names. `trust` learns their certificates.
+/// The members that the first of these relays to answer names, to a reader of any call. `trust` learns their certificates.
 pub fn find_members(
     entries: Vec<SocketAddr>,
-    token: String,
+    (call, token): (CallName, String),
     trust: Trust,
 ) -> io::Result<Vec<Member>> {
     let socket = Socket::towards(*entries.first().ok_or(io::Error::other("no relay to ask"))?)?;
-    let query = MemberQuery::new(clock::now(), &Request::new(entries, token, None, Task::List));
+    let query =
+        MemberQuery::new(clock::now(), &Request::new(entries, token, Some(call), Task::List));
     let (sender, answer) = crossbeam_channel::bounded(1);
     let runner =
         Runner::new(socket, Host::new(&Config::client(trust).bulk(), query), TimeDelta::ZERO)?;

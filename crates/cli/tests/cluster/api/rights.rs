@@ -1,5 +1,7 @@
 //! What the API has confirmed about who may be in a call holds at every relay, and lasts.
 
+use std::net::{SocketAddr, UdpSocket};
+
 use rustix::process::Signal;
 
 use super::*;
@@ -191,6 +193,54 @@ fn a_new_ingest_that_cannot_reach_the_catalog_takes_only_the_calls_present_key()
     eventually("the camera is in", || ingest.status()["calls"]["site"]["state"] == "live");
 }
 
+/// Passes an SRT camera's packets on until it is admitted, and returns its induction and its conclusion.
+fn overhear(proxy: &UdpSocket, ingest: SocketAddr) -> [Vec<u8>; 2] {
+    let (mut buffer, mut sent, mut camera) = ([0; 2000], [Vec::new(), Vec::new()], ingest);
+    loop {
+        let (length, from) = proxy.recv_from(&mut buffer).unwrap();
+        let (packet, is_conclusion) = (&buffer[..length], buffer[36..40] == [0xff; 4]);
+        if from != ingest {
+            (camera, sent[usize::from(is_conclusion)]) = (from, packet.into());
+        } else if is_conclusion {
+            return sent;
+        }
+        proxy.send_to(packet, if from == ingest { camera } else { ingest }).unwrap();
+    }
+}
+
+#[test]
+fn a_copied_srt_handshake_is_refused_at_another_ingest_while_the_catalog_is_down() {
+    let service = Service::new();
+    let call = service.ask(0, "POST calls", json!({ "name": "site" }));
+    let (id, passphrase) = panorelay_ingest::StreamKey::split(text(&call["stream_key"]));
+    (0..3).for_each(|relay| _ = service.ask(relay, "GET calls/site", NONE));
+    service.etcd.signal(Signal::KILL);
+    let ingests = ["first", "second"].map(|it| service.ingest_with(it, "--cores 2"));
+    let socket = || {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).map(|()| socket).unwrap()
+    };
+    let [[induction, mut conclusion], _] = ingests.each_ref().map(|ingest| {
+        eventually("it has the calls", || {
+            complaint(camera(PATTERN, &ingest.url("rtmp", "x"))).contains("not a stream key")
+        });
+        let proxy = socket();
+        let url = format!(
+            "srt://{}?streamid={id}&passphrase={passphrase}&connect_timeout=30000",
+            proxy.local_addr().unwrap()
+        );
+        let _pushing = camera(PATTERN, &url);
+        overhear(&proxy, ingest.address("srt").parse().unwrap())
+    });
+    let (copier, mut answer) = (socket(), [0; 2000]);
+    copier.connect(ingests[1].address("srt")).unwrap();
+    copier.send(&induction).and_then(|_| copier.recv(&mut answer)).unwrap();
+    // These bytes are the cookie.
+    conclusion[44..48].copy_from_slice(&answer[44..48]);
+    copier.send(&conclusion).and_then(|_| copier.recv(&mut answer)).unwrap();
+    assert_ne!(answer[36..40], [0xff; 4], "the copy was admitted");
+}
+
 #[test]
 fn a_relay_that_has_just_found_a_call_does_not_call_its_confirmed_lock_pending() {
     let service = Service::new();
@@ -206,14 +256,25 @@ fn a_relay_that_has_just_found_a_call_does_not_call_its_confirmed_lock_pending()
 }
 
 #[test]
-#[should_panic(expected = "a mistyped name is ended without a word")]
-fn known_issue_ending_a_call_that_never_existed_says_so() {
+fn ending_a_call_that_never_existed_says_so() {
     let service = Service::new();
-    let arguments =
-        format!("call stie end --http {} --token={}", service.cluster.http(0), service.token);
-    let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(said.contains("stie"), "a mistyped name is ended without a word");
+    let said = |words: &str, relay| {
+        let arguments = format!(
+            "call {words} --http {} --token={}",
+            service.cluster.http(relay),
+            service.token
+        );
+        let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let _camera = service.publish("site", "");
+    let mut viewer = service.watch(&service.token);
+    viewer.goes_on();
+    assert!(said("stie end", 0).contains("stie"), "a mistyped name is ended without a word");
+    (0..3).for_each(|relay| {
+        eventually("a live call needs no note", || said("site lock", relay).is_empty())
+    });
+    assert_eq!(said("site end", 2), "");
 }
 
 #[test]
