@@ -166,6 +166,10 @@ impl Route {
         let mut last_byte = None;
         writer.write(start.preface.into()).await;
         loop {
+            // The tiler was shown a renewed key, so only this ingest knows when the camera's own is revoked.
+            if !self.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
+                self.closer.close(connection::WITHDRAWN);
+            }
             let reason = tiler.reason();
             let is_moving = peer.is_some() && reason.as_deref() == Some(DRAINING);
             let next_cut = self.tail.cut_from(sent).filter(|_| is_moving).cloned();

@@ -61,6 +61,18 @@ fn a_full_ingest_is_ready_and_takes_cameras_while_its_pool_has_room() {
 }
 
 #[test]
+fn a_camera_whose_key_is_revoked_in_the_file_is_cut_off_although_a_peer_tiles_it() {
+    let service = Service::new();
+    let ([front, tiler], key) = (service.pool([0, 2]), service.recorded_key("site"));
+    let pushing = camera(PATTERN, &front.url("rtmp", &key));
+    tiler.saves_more("site");
+    let keys = service.cluster.plan().keys_file().unwrap();
+    let mut keys = std::fs::File::options().append(true).open(keys).unwrap();
+    std::io::Write::write_all(&mut keys, format!("\nrevoked {key}\n").as_bytes()).unwrap();
+    assert!(complaint(pushing).contains("withdrawn"));
+}
+
+#[test]
 fn a_stream_that_would_be_narrowed_goes_whole_to_a_peer_with_room() {
     let service = Service::new();
     let small = service.ingest_with(

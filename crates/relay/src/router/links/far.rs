@@ -28,7 +28,7 @@ pub(super) fn informants(call: &CallName, this: &Member, members: &[Member]) -> 
 
 /// Whether etcd has lost all relays of some other region, and none of them `is_heard`. That region may be
 /// cut off with a call of which nobody else knows.
-pub(in crate::router) fn misses_region(
+pub(crate) fn misses_region(
     this: &Member,
     members: &[Member],
     is_heard: impl Fn(RelayId) -> bool,
