@@ -203,9 +203,9 @@ impl Auditor {
         let stopped = context.roster.iter().filter(has_stopped).take(MAX_BATCH);
         let marked: Vec<_> = stopped
             .map(|(id, record)| {
-                let unwitnessed = Some(last_sign(id))
-                    .filter(|&it| self.was_absent && it <= context.followed_since);
-                (id, RelayRecord { is_down: true, unwitnessed, ..record.clone() })
+                let unfollowed = Some(last_sign(id)).filter(|&it| it <= context.followed_since);
+                let unwitnessed = unfollowed.filter(|_| self.was_absent);
+                (id, RelayRecord { is_down: true, unwitnessed, unfollowed, ..record.clone() })
             })
             .collect();
         if !marked.is_empty() {

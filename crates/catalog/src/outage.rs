@@ -82,8 +82,12 @@ impl Outage {
 
     /// Vouches for the last heartbeats that this relay has witnessed, and the auditor has not.
     pub fn testimony(&self, roster: &Roster) -> Vec<Op> {
-        let seen = roster.iter().filter(|(_, it)| it.unwitnessed > Some(self.followed_since));
-        let cleared = seen.map(|(id, it)| (id, RelayRecord { unwitnessed: None, ..it.clone() }));
+        let seen = roster
+            .iter()
+            .filter(|(_, it)| it.unwitnessed.or(it.unfollowed) > Some(self.followed_since));
+        let cleared = seen.map(|(id, it)| {
+            (id, RelayRecord { unwitnessed: None, unfollowed: None, ..it.clone() })
+        });
         let cleared = Vec::from_iter(cleared.take(MAX_BATCH));
         if cleared.is_empty() { Vec::new() } else { roster.write(cleared) }
     }

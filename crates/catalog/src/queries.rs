@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Manifest;
 use panorelay_proto::units::Time;
 use panorelay_store::Op;
 
@@ -127,6 +128,14 @@ fn listing(
         items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
     let began_ms = takes.iter().map(|take| take.manifest.began_ms).min().flatten();
     let is_later_call = *scope != Scope::All && began_ms > Some(epoch.ready_ms);
+    let mut unended = items.iter().zip(&takes).filter(|(_, it)| may_go_on(&it.manifest));
+    let of_unended = unended.find_map(|(item, take)| {
+        let is_earlier = take.manifest.began_ms <= Some(epoch.ready_ms);
+        let of_rebuild = || epoch.doubt_of_unended().filter(|_| is_earlier);
+        roster.doubt_of_unended(&item.record.relays()).or_else(of_rebuild)
+    });
+    let of_empty = || roster.lone_disk_doubt().filter(|_| items.is_empty());
+    let doubt = roster.doubt(scope).or(of_unended).or_else(of_empty);
     let (foreign, input) = match scope {
         Scope::Expiring(call) => {
             (adoption::foreign(&items, results).collect(), input::read(call, results, roster)?)
@@ -140,7 +149,12 @@ fn listing(
         foreign,
         input,
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
-        doubt: roster.doubt(scope),
+        doubt,
         warning: epoch.warning().filter(|_| !is_later_call),
     })
+}
+
+/// Whether a later state of the catalog could have more frames of a take.
+fn may_go_on(manifest: &Manifest) -> bool {
+    !manifest.deleted && (!manifest.is_closed() || manifest.is_end_presumed())
 }

@@ -29,6 +29,9 @@ pub struct Epoch {
     /// The epochs that are known to have come before it, the latest first.
     #[serde(deserialize_with = "encoding::or_default")]
     pub earlier: Vec<u64>,
+    /// Those of the `missing` relays that came with new disks, and that no operator had given up.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub replaced: BTreeSet<RelayId>,
 }
 
 impl Epoch {
@@ -95,7 +98,18 @@ impl Epoch {
         let missing: BTreeSet<_> =
             roster.iter().filter(is_missing).map(|(relay, _)| relay).collect();
         let (ready_ms, missing) = (wall_clock_ms.max(1), &missing & &known_before);
-        Self { is_ready: true, ready_ms, missing, ..self.clone() }
+        let blank = roster.those(|it| it.report.is_blank && it.is_expected());
+        let replaced = &missing & if is_first { &blank } else { &self.replaced };
+        Self { is_ready: true, ready_ms, missing, replaced, ..self.clone() }
+    }
+
+    /// Why a take from before the rebuild may have gone on beyond its record, if it has not ended.
+    pub fn doubt_of_unended(&self) -> Option<String> {
+        self.warning().filter(|_| self.replaced.len() > 1).map(|warning| {
+            format!(
+                "{warning}: put those disks back if they exist, and run `panorelay catalog rebuild`"
+            )
+        })
     }
 
     /// Why takes from before the rebuild may be missing, if they may. Every saved frame was on two

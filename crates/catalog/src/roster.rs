@@ -77,6 +77,10 @@ pub struct RelayRecord {
     /// Whether it has an archive, and does not rely on that to outlive any one relay.
     #[serde(deserialize_with = "encoding::or_default")]
     pub doubts_archive: bool,
+    /// As `unwitnessed`, but also where nothing shows that the store went on without the auditor, as
+    /// after a power cut. That casts doubt only on takes that have not ended.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub unfollowed: Option<Revision>,
 }
 
 impl RelayRecord {
@@ -95,6 +99,18 @@ impl RelayRecord {
     pub fn accepts_copies(&self) -> bool {
         self.disk.is_some() && self.state == DiskState::Open && !self.is_down
     }
+}
+
+/// Why the store may lack what these relays saved. Every saved frame was on two, so one cannot hide any.
+fn may_be_old_copy(relays: &BTreeSet<RelayId>) -> Option<String> {
+    (relays.len() > 1).then(|| {
+        let names = Vec::from_iter(relays.iter().map(RelayId::to_string)).join(", ");
+        format!(
+            "relays {names} went down while no other was following the catalog, which may \
+             therefore be an old copy that lacks what they saved: start them, or give them up \
+             with `panorelay catalog remove-relay`"
+        )
+    })
 }
 
 /// A cache of all relays' records.
@@ -145,18 +161,16 @@ impl Roster {
         }))
     }
 
-    /// Why the store may be an old copy, if it may. Every saved frame was on two relays, so one cannot
-    /// hide any.
+    /// Why the store may be an old copy, if it may.
     fn old_copy_doubt(&self) -> Option<String> {
-        let relays = self.those(|it| it.unwitnessed.is_some() && it.may_be_needed());
-        let names = Vec::from_iter(relays.iter().map(RelayId::to_string)).join(", ");
-        (relays.len() > 1).then(|| {
-            format!(
-                "relays {names} went down while no other was following the catalog, which may \
-                 therefore be an old copy that lacks what they saved: start them, or give them up \
-                 with `panorelay catalog remove-relay`"
-            )
-        })
+        may_be_old_copy(&self.those(|it| it.unwitnessed.is_some() && it.may_be_needed()))
+    }
+
+    /// Why a take with these holders may have gone on beyond its record, if it has not ended.
+    pub fn doubt_of_unended(&self, holders: &BTreeSet<RelayId>) -> Option<String> {
+        let relays = self.those(|it| it.unfollowed.is_some() && it.may_be_needed());
+        // A camera that has lost one home goes on with the other, and with any second relay.
+        may_be_old_copy(&relays).filter(|_| !relays.is_disjoint(holders))
     }
 
     /// The relays that are up and have yet to check this much of their disks.
@@ -170,9 +184,15 @@ impl Roster {
         let disks = self.those(|it| it.disk.is_some()).len();
         (disks < 2 && self.iter().all(|(_, it)| it.report.is_blank)).then(|| {
             "the catalog is new, and has heard from at most one disk, which was empty: if this \
-             cluster has recorded before, start a relay that has its old disk"
+             cluster has recorded before, start a relay that has its old disk, and otherwise a \
+             second one that keeps recordings"
                 .into()
         })
+    }
+
+    /// The same as a reason to fail, which a cluster that keeps no recordings at all does not have.
+    pub fn lone_disk_doubt(&self) -> Option<String> {
+        self.lone_disk_warning().filter(|_| self.iter().any(|(_, it)| it.disk.is_some()))
     }
 
     /// The record of a holder's relay, unless that disk has been replaced or given up.

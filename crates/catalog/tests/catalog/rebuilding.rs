@@ -66,6 +66,24 @@ fn reads_of_earlier_calls_warn_after_a_rebuild_without_two_disks() {
     assert!(hall.warning.unwrap().contains("relays 0, 1") && yard.warning.is_none());
 }
 
+#[test]
+fn an_unended_take_is_doubted_after_a_rebuild_on_two_new_disks_until_an_operator_accepts_that() {
+    let mut cluster = Cluster::new("aaa");
+    let mut take = manifest("hall", 1);
+    cluster.save(&mut take, 0..9, [1, 2]);
+    cluster.run(1.0);
+    cluster.save(&mut take, 9..30, [0, 1]);
+    cluster.run(1.0);
+    cluster.store = MemoryStore::default();
+    (0..2).for_each(|relay| cluster.wipe(relay));
+    cluster.run(5.0);
+    let doubt = cluster.page(2, Scope::All, None).unwrap().doubt;
+    assert!(doubt.expect("the read is short, and succeeds").contains("catalog rebuild"));
+    cluster.rebuild();
+    cluster.run(5.0);
+    assert_eq!(cluster.page(2, Scope::All, None).unwrap().doubt, None);
+}
+
 /// Takes a backup, records a take, and restores the backup with no operator's rebuild.
 fn restore_after(meanwhile: impl FnOnce(&mut Cluster), afterwards: impl FnOnce(&mut Cluster)) {
     let mut cluster = Cluster::new("aaa");

@@ -217,8 +217,7 @@ fn leave_a_lone_empty_relay(site: &mut Site) {
 }
 
 #[test]
-#[should_panic(expected = "the take is not listed")]
-fn known_issue_a_lone_relay_with_an_empty_disk_and_an_empty_etcd_lists_nothing() {
+fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_fails_its_listing() {
     let (mut site, _) = Site::recorded();
     leave_a_lone_empty_relay(&mut site);
     let listed = site.run(&format!("recording list --relay {}", site.cluster.entries()[0]));

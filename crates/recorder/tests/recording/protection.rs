@@ -261,8 +261,7 @@ fn with_old_catalog(seconds: f64) -> Site {
 }
 
 #[test]
-#[should_panic(expected = "the read is short, and succeeds")]
-fn known_issue_a_copy_of_the_catalog_from_when_the_survivor_stopped_fails_no_read() {
+fn a_copy_of_the_catalog_from_when_the_survivor_stopped_fails_reads_of_unended_takes() {
     assert!(with_old_catalog(0.0).listing().may_hide_takes(), "the read is short, and succeeds");
 }
 

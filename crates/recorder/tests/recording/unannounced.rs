@@ -6,7 +6,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Finding, Task};
 
 use crate::ages::store;
-use crate::checks::{assert_whole, honest_read};
+use crate::checks::{assert_stays_whole, assert_whole};
 use crate::site::{Site, take};
 
 /// The catalog's files are put back while the only relays that know more are down.
@@ -24,12 +24,73 @@ fn with_restored_catalog() -> Site {
 }
 
 #[test]
-#[should_panic(expected = "saved frames are missing in silence")]
-fn known_issue_a_catalog_that_is_restored_without_a_rebuild_is_short_while_all_who_know_are_down() {
+fn a_catalog_that_is_restored_without_a_rebuild_fails_reads_while_all_who_know_are_down() {
     let mut site = with_restored_catalog();
-    if !site.listing().may_hide_takes() {
-        honest_read(&mut site);
+    // Neither a presumed end nor the survivor's restart is any evidence.
+    for _ in 0..3 {
+        assert!(site.listing().may_hide_takes(), "saved frames are missing in silence");
+        site.start(2);
+        site.run(130.0);
     }
+    (0..2).for_each(|home| site.remove_from_catalog(home));
+    assert!(!site.listing().may_hide_takes());
+}
+
+#[test]
+fn a_survivor_that_was_paused_does_not_vouch_for_a_restored_catalog() {
+    let mut site = Site::new(3);
+    site.run(3.0);
+    let (paused, backup) = (site.relays[2].recorder.take(), site.store.clone());
+    site.kill(2);
+    site.record(15.0);
+    (0..2).for_each(|home| site.kill(home));
+    (site.relays[2].recorder, site.store) = (paused, backup);
+    site.run(10.0);
+    assert!(site.listing().may_hide_takes(), "saved frames are missing in silence");
+}
+
+#[test]
+fn after_a_power_cut_one_relay_reads_an_ended_take_and_two_read_any() {
+    for (has_ended, back) in [(true, 2..3), (false, 1..3)] {
+        let mut site = Site::new(3);
+        site.run(5.0);
+        if has_ended {
+            site.finish();
+        }
+        site.kill_camera();
+        site.run(10.0);
+        (0..3).for_each(|relay| site.kill(relay));
+        back.for_each(|relay| site.start(relay));
+        assert_stays_whole(&mut site);
+    }
+}
+
+#[test]
+fn an_unended_take_is_read_after_the_restart_of_a_relay_that_saw_its_homes_go() {
+    let mut site = Site::new(3);
+    site.run(5.0);
+    site.kill_camera();
+    site.run(10.0);
+    (0..2).for_each(|home| site.kill(home));
+    site.run(10.0);
+    site.start(2);
+    assert_stays_whole(&mut site);
+}
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_a_take_that_began_after_the_catalogs_copy_is_missed_while_all_who_know_are_down() {
+    let mut site = Site::new(3);
+    site.record(3.0);
+    site.kill(2);
+    let backup = site.store.clone();
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.record(10.0);
+    (0..2).for_each(|home| site.kill(home));
+    site.store = backup;
+    site.start(2);
+    site.run(10.0);
+    assert!(site.listing().may_hide_takes(), "a take is missed in silence");
 }
 
 #[test]
