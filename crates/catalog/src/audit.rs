@@ -22,6 +22,7 @@ use crate::results::{Results, if_unchanged};
 use crate::roster::{DiskState, RelayRecord, Roster};
 use crate::shortfall::{Shortfall, lacking_elsewhere};
 use crate::status::{AuditRecord, Counts};
+use crate::tally::Counter;
 use crate::update::{self, MAX_BATCH};
 
 /// What the auditor judges by.
@@ -44,6 +45,7 @@ enum Step {
     Write,
     Adoption,
     Sweep,
+    Count,
 }
 
 #[derive(Clone, Debug)]
@@ -92,6 +94,7 @@ pub struct Auditor {
     pub finished: Option<AuditRecord>,
     pub adoption: Adoption,
     inspector: Inspector,
+    counter: Counter,
     /// Whether the store has gone on without this relay, which then vouches only for what it has followed.
     pub was_absent: bool,
     had_work: bool,
@@ -110,6 +113,7 @@ impl Auditor {
             finished: None,
             adoption: Adoption::default(),
             inspector: Inspector::new(now, has_archive),
+            counter: Counter::new(now),
             was_absent: false,
             had_work: false,
             writes,
@@ -122,6 +126,7 @@ impl Auditor {
         let due = self
             .due
             .min(self.heartbeats_due)
+            .min(self.counter.deadline())
             .min(self.adoption.deadline())
             .min(self.inspector.sweep_due);
         if self.step.is_some() { Time::NEVER } else { due }
@@ -136,13 +141,20 @@ impl Auditor {
             self.step = Some(Step::Heartbeats(basis.0));
             self.heartbeats_due = now + params().heartbeat;
             let heartbeats = keys::list_relays(keys::PROGRESS, Revision::ABSENT);
-            return Some(heartbeats.chain([Op::Get(keys::ADOPTED.into())]).collect());
+            return Some(
+                heartbeats
+                    .chain([keys::ADOPTED, keys::TALLY].map(|it| Op::Get(it.into())))
+                    .collect(),
+            );
         }
         if now >= self.inspector.sweep_due {
             self.step = Some(Step::Sweep);
             return Some(self.inspector.sweep(now));
         }
         if now < self.due {
+            if now >= self.counter.deadline() {
+                return self.counter.read(now).inspect(|_| self.step = Some(Step::Count));
+            }
             return self.adoption.next_write(now).inspect(|_| self.step = Some(Step::Adoption));
         }
         if let Some((ops, takes)) = self.writes.pop_front() {
@@ -159,7 +171,7 @@ impl Auditor {
             has_found_work: false,
             replaced: BTreeSet::new(),
             is_first_page: true,
-            record: AuditRecord { auditor, counted_for: Some(basis), counts: Counts::default() },
+            record: AuditRecord { auditor, counted_for: Some(basis), ..AuditRecord::default() },
         });
         Some(pass.lookup.ops())
     }
@@ -179,6 +191,7 @@ impl Auditor {
         let outcome = results.and_then(|results| match step {
             Some(Step::Heartbeats(epoch)) => {
                 self.mark_down(now, results, context);
+                self.counter.review(now, results);
                 if context.config.has_archive {
                     events.extend(self.adoption.ask(now, epoch, results));
                 }
@@ -186,6 +199,11 @@ impl Auditor {
             }
             Some(Step::Page) => self.audit_page(now, results, context, events),
             Some(Step::Sweep) => self.inspector.absorb(now, results).map(|it| events.extend(it)),
+            Some(Step::Count) => {
+                let write = self.counter.absorb(now, results)?;
+                self.writes.extend(write.map(|op| (vec![op], 0)));
+                Ok(())
+            }
             Some(Step::Write | Step::Adoption) | None => Ok(()),
         });
         if outcome.is_err() {
@@ -242,6 +260,7 @@ impl Auditor {
         self.due = now + params().heartbeat * if is_hurried { 0.1 } else { 1.0 };
         pass.lookup = Lookup::for_audit(page.next.as_ref());
         if page.next.is_none() {
+            pass.record.misses_takes = self.counter.misses_takes;
             self.had_work = pass.has_found_work;
             self.writes.extend(pass.mark_replaced(context.roster).map(|op| (vec![op], 0)));
             self.finished = self.pass.take().map(|pass| pass.record);

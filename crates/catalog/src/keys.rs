@@ -24,6 +24,8 @@ pub const TAKES: &str = "takes/";
 pub const RETIRED: &str = "retired/";
 /// The last epoch in which all of the archive's takes were given records.
 pub const ADOPTED: &str = "adopted";
+/// How many takes have been retired.
+pub const TALLY: &str = "tally";
 
 /// Relays' keys are spread over so many prefixes, so that one transaction can list 8,000.
 const RELAY_BUCKETS: u32 = 8;

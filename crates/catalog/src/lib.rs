@@ -38,6 +38,7 @@ mod scan;
 mod schedule;
 mod shortfall;
 mod status;
+mod tally;
 mod terms;
 mod unentered;
 mod update;

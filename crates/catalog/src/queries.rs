@@ -16,7 +16,7 @@ use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::DiskState;
 use crate::view::View;
-use crate::{adoption, cluster_id, input};
+use crate::{adoption, cluster_id, input, tally};
 
 #[derive(Clone, Debug)]
 struct Query {
@@ -135,7 +135,8 @@ fn listing(
         roster.doubt_of_unended(&item.record.relays()).or_else(of_rebuild)
     });
     let of_empty = || roster.lone_disk_doubt().filter(|_| items.is_empty());
-    let doubt = roster.doubt(scope).or(of_unended).or_else(of_empty);
+    let of_retired = view.memory.tally.misses(scope, epoch).then(|| tally::MISSED.into());
+    let doubt = roster.doubt(scope).or(of_unended).or(of_retired).or_else(of_empty);
     let (foreign, input) = match scope {
         Scope::Expiring(call) => {
             (adoption::foreign(&items, results).collect(), input::read(call, results, roster)?)

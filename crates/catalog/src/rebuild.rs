@@ -32,6 +32,9 @@ pub struct Epoch {
     /// Those of the `missing` relays that came with new disks, and that no operator had given up.
     #[serde(deserialize_with = "encoding::or_default")]
     pub replaced: BTreeSet<RelayId>,
+    /// Whether an operator has asked for it.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub is_ordered: bool,
 }
 
 impl Epoch {
@@ -43,11 +46,13 @@ impl Epoch {
         revision: Revision,
         remembered: Option<u64>,
     ) -> Op {
+        // A relay ends an epoch only because of what it remembers.
+        let is_ordered = present.is_some() && remembered.is_none();
         let remembered =
             remembered.filter(|&it| present.is_none_or(|present| present.number != it));
         let stored = present.iter().flat_map(|it| [&it.number].into_iter().chain(&it.earlier));
         let earlier = remembered.iter().chain(stored).copied().take(MAX_EARLIER).collect();
-        let epoch = Self { number, earlier, ..Self::default() };
+        let epoch = Self { number, earlier, is_ordered, ..Self::default() };
         let mut ops = vec![epoch.put(), put_empty(keys::guard(number))];
         ops.extend(present.map(|present| Op::Delete(keys::guard(present.number))));
         if_unchanged(keys::EPOCH.into(), revision, ops)

@@ -11,6 +11,7 @@ use crate::interface::Scope;
 use crate::rebuild::Epoch;
 use crate::roster::{DiskState, Roster, Unchecked};
 use crate::shortfall::Shortfall;
+use crate::tally;
 
 /// Whether the catalog answers reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +67,9 @@ pub struct AuditRecord {
     /// The epoch and the version of the roster by which the counts were made.
     pub counted_for: Option<(u64, Revision)>,
     pub counts: Counts,
+    /// Whether fewer takes have records than were once retired.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub misses_takes: bool,
 }
 
 /// The state of the whole cluster's catalog.
@@ -111,7 +115,7 @@ impl Status {
                 .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             drained: roster.those(|record| record.state == DiskState::Drained),
-            doubt: roster.doubt(&Scope::All),
+            doubt: roster.doubt(&Scope::All).or(audit.misses_takes.then(|| tally::MISSED.into())),
             counts: audit.counts,
             is_audited: audit.counted_for == Some((epoch.number, roster.version()))
                 && roster.checking(Unchecked::Copies).is_empty(),

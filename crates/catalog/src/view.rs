@@ -6,11 +6,13 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::{Op, Revision};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::encode;
 use crate::interface::CatalogError;
 use crate::keys;
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::{DiskState, RelayRecord, Roster};
+use crate::tally::Tally;
 
 /// How far a relay has seen the store come. In the same epoch, no later request finds less.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub struct Memory {
     /// The relays that have been given up, which a backup of the store may not know.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub removed: BTreeSet<RelayId>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub tally: Tally,
 }
 
 /// What a reply shows of the store.
@@ -56,12 +60,22 @@ pub struct View {
     epoch_revision: Revision,
     /// Whether the store has no epoch, or has gone back within one.
     needs_epoch: bool,
+    /// The revision and version of the store's tally, when it was last read.
+    stored_tally: (Revision, u64),
 }
 
 impl View {
     pub fn new(relay: RelayId, memory: Memory) -> Self {
-        let (roster, epoch_revision) = Default::default();
-        Self { relay, memory, roster, epoch: None, epoch_revision, needs_epoch: false }
+        let (roster, epoch_revision, stored_tally) = Default::default();
+        Self {
+            relay,
+            memory,
+            roster,
+            epoch: None,
+            epoch_revision,
+            needs_epoch: false,
+            stored_tally,
+        }
     }
 
     /// The store's epoch, if it has one that can be trusted.
@@ -96,6 +110,25 @@ impl View {
         self.needs_epoch.then(|| Epoch::begin(number, present, self.epoch_revision, remembered))
     }
 
+    /// Reads the store's tally if it has changed, or else gives it this disk's if that is newer.
+    pub fn exchange_tally(&self) -> Op {
+        let (own, (revision, version)) = (&self.memory.tally, self.stored_tally);
+        let put = (own.version > version).then(|| Op::Put(keys::TALLY.into(), encode(own)));
+        Op::If {
+            unchanged: vec![(keys::TALLY.into(), revision)],
+            then: Vec::from_iter(put),
+            otherwise: vec![Op::Get(keys::TALLY.into())],
+        }
+    }
+
+    fn absorb_tally(&mut self, results: &Results) {
+        let Ok(Some(tally)) = results.value::<Tally>(keys::TALLY) else { return };
+        self.stored_tally = (results.revision_of(keys::TALLY), tally.version);
+        if tally.version >= self.memory.tally.version {
+            self.memory.tally = tally;
+        }
+    }
+
     /// A whole transaction: `ops`, between the reads by which its reply is judged.
     pub fn transaction(&self, ops: impl IntoIterator<Item = Op>) -> Vec<Op> {
         let before = Op::Get(keys::progress(self.relay));
@@ -125,6 +158,7 @@ impl View {
             return Ok(Continuity::Broken);
         }
         self.roster.absorb(results)?;
+        self.absorb_tally(results);
         if results.revision_of(keys::EPOCH) > self.epoch_revision {
             (self.epoch, self.epoch_revision) = (epoch, results.revision_of(keys::EPOCH));
         }
@@ -143,7 +177,7 @@ impl View {
         let epoch: Option<Epoch> = results.value(keys::EPOCH)?;
         let number = epoch.as_ref().map(|epoch| epoch.number);
         let is_new = number.is_some() && number != self.memory.position.epoch;
-        self.roster = Roster::default();
+        (self.roster, self.stored_tally) = Default::default();
         if is_new && had_roster {
             *self = Self::new(self.relay, self.memory.clone());
             return Ok(());

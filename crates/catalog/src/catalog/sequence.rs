@@ -53,6 +53,7 @@ impl Catalog {
                 return None;
             }
             ops.push(self.view.guarded(work));
+            ops.push(self.view.exchange_tally());
         } else {
             let number = self.config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ self.next_id();
             ops.extend(self.view.begin_epoch(number));
@@ -252,6 +253,7 @@ impl Catalog {
         let (schedule, memory) = (&mut self.schedule, &self.view.memory);
         let is_due = schedule.remembered.as_ref().is_none_or(|(at, kept)| {
             let has_news = schedule.has_written
+                || kept.tally.version != memory.tally.version
                 || kept.relays != memory.relays
                 || kept.fingerprint != memory.fingerprint;
             kept.position.epoch != memory.position.epoch

@@ -122,3 +122,59 @@ fn a_dead_relay_is_dialled_only_until_its_takes_are_repaired_and_is_used_again_o
     site.run(10.0);
     assert_eq!(site.on_disk(1), site.saved());
 }
+
+/// A site with one retired take, which the auditor has counted since.
+fn site_with_a_counted_take() -> Site {
+    let mut site = site_with_a_retired_take(false);
+    site.run(RETIRED_AFTER_S / 2.0);
+    site
+}
+
+#[test]
+fn a_retired_take_that_is_lost_with_the_catalog_is_missed_aloud_until_it_is_given_up() {
+    let mut site = site_with_a_counted_take();
+    for relay in 0..3 {
+        site.replace_disks(&[relay]);
+        site.run(10.0);
+    }
+    site.archive = MemoryArchive::default();
+    // Neither a later take nor a second loss of the catalog makes up for it.
+    for number in [4_000_000, 5_000_000] {
+        site.store = Default::default();
+        site.start_all();
+        site.begin_take(TakeId(number), &[0, 1]);
+        site.record(3.0);
+        site.run(10.0);
+        assert!(!is_call_whole(&mut site), "a take is missed in silence");
+        assert!(site.overview().status().doubt.is_some());
+    }
+    let call = site.key.call.clone();
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.record(3.0);
+    assert_whole(&mut site);
+
+    site.rebuild_catalog();
+    site.run(20.0);
+    site.key.call = call;
+    assert!(is_call_whole(&mut site) && site.is_status_clean());
+}
+
+#[test]
+fn a_rebuild_misses_no_retired_take_that_the_archive_has_or_has_erased() {
+    let mut site = site_with_a_counted_take();
+    for _ in 0..2 {
+        site.store = Default::default();
+        site.run(20.0);
+        assert!(!site.listing().may_hide_takes() && site.is_status_clean());
+        site.operate(Task::Delete, "").unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_a_take_that_is_lost_with_the_catalog_before_it_is_counted_is_not_missed() {
+    let mut site = site_with_a_retired_take(false);
+    (site.store, site.archive) = Default::default();
+    site.run(20.0);
+    assert!(site.listing().may_hide_takes(), "a take is missed in silence");
+}

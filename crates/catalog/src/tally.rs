@@ -1,0 +1,170 @@
+//! A count of the retired takes, which every disk keeps.
+//!
+//! Disks forget takes that only the archive holds. If the catalog is lost and the archive loses such a
+//! take, only this count shows that one is missing.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::unit::{TakeId, checksum};
+use panorelay_proto::units::Time;
+use panorelay_store::{Op, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::encode;
+use crate::interface::{CatalogError, Scope};
+use crate::keys;
+use crate::lookup::{Item, Lookup};
+use crate::params::params;
+use crate::rebuild::Epoch;
+use crate::results::{Results, if_unchanged};
+
+/// Calls are counted in so many groups, so that a loss fails the reads of few others.
+const GROUPS: u64 = 256;
+
+/// Why reads fail while takes are missed.
+pub const MISSED: &str = "the catalog was rebuilt, and the archive lacks takes that only it held: put \
+     them back if you can, and then run `panorelay catalog rebuild`, which gives up the rest";
+
+fn group_of(call: &CallName) -> u64 {
+    u64::from(checksum(call.as_str().as_bytes())) % GROUPS
+}
+
+/// The retired takes of some calls. The catalog forgets none, so it never has fewer up to that number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Group {
+    takes: u64,
+    /// Their highest number. Later takes must not make up for a lost one.
+    last: TakeId,
+    is_short: bool,
+}
+
+/// The value of [`keys::TALLY`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// It rises with each change. Of the store's and a disk's, the higher holds.
+    pub version: u64,
+    /// The epoch whose records it was last compared with.
+    epoch: u64,
+    groups: BTreeMap<u64, Group>,
+}
+
+impl Tally {
+    /// Whether a listing in this epoch may lack a take that has been lost.
+    pub fn misses(&self, scope: &Scope, epoch: &Epoch) -> bool {
+        let is_short = |call| self.groups.get(&group_of(call)).is_some_and(|it| it.is_short);
+        !self.is_given_up(epoch)
+            && match scope {
+                Scope::All => self.groups.values().any(|it| it.is_short),
+                Scope::Call(call) | Scope::Expiring(call) => is_short(call),
+                Scope::Take(key) => is_short(&key.call),
+            }
+    }
+
+    /// Whether an operator has asked for a rebuild since it was compared.
+    fn is_given_up(&self, epoch: &Epoch) -> bool {
+        epoch.is_ordered && epoch.number != self.epoch
+    }
+}
+
+/// The auditor's count of all records. It runs once the archive's takes have their records in a new
+/// epoch, and then as often as takes retire.
+#[derive(Clone, Debug)]
+pub struct Counter {
+    count: Option<Count>,
+    due: Time,
+    /// Whether the store's tally misses takes.
+    pub misses_takes: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Count {
+    lookup: Lookup,
+    epoch: Epoch,
+    old: Tally,
+    old_revision: Revision,
+    /// For each group, how many records may be among those that `old` counted.
+    found: BTreeMap<u64, u64>,
+    retired: BTreeMap<u64, Group>,
+}
+
+impl Counter {
+    pub fn new(now: Time) -> Self {
+        Self { count: None, due: Self::next_after(now), misses_takes: false }
+    }
+
+    fn next_after(now: Time) -> Time {
+        now + params().retire_after * 0.5
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.count.is_some() { self.due } else { Time::NEVER }
+    }
+
+    /// Begins a count if one is due. `results` must have [`keys::TALLY`] and [`keys::ADOPTED`].
+    pub fn review(&mut self, now: Time, results: &Results) -> Option<()> {
+        let epoch: Epoch = results.value(keys::EPOCH).ok()??;
+        let old: Tally = results.value(keys::TALLY).ok()?.unwrap_or_default();
+        self.misses_takes = old.misses(&Scope::All, &epoch);
+        // That value begins with its epoch.
+        let adopted_in: u64 = results.value(keys::ADOPTED).ok()??;
+        let is_due = now >= self.due || old.epoch != epoch.number && !old.groups.is_empty();
+        if self.count.is_none() && is_due && adopted_in == epoch.number {
+            let (lookup, old_revision) =
+                (Lookup::new(&Scope::All, None, usize::MAX), results.revision_of(keys::TALLY));
+            let (found, retired) = Default::default();
+            self.count = Some(Count { lookup, epoch, old, old_revision, found, retired });
+            self.due = now;
+        }
+        Some(())
+    }
+
+    /// The read of the next page. It is repeated later unless it is absorbed.
+    pub fn read(&mut self, now: Time) -> Option<Vec<Op>> {
+        self.due = now + params().patience;
+        Some(self.count.as_ref()?.lookup.ops())
+    }
+
+    /// Takes in a page. After the last, it returns the write of the new tally if that differs.
+    pub fn absorb(&mut self, now: Time, results: &Results) -> Result<Option<Op>, CatalogError> {
+        let Some(count) = &mut self.count else { return Ok(None) };
+        let is_routine = count.old.epoch == count.epoch.number;
+        self.due = now + params().heartbeat * if is_routine { 1.0 } else { 0.1 };
+        let Some(page) = count.lookup.absorb(results)? else { return Ok(None) };
+        page.items.iter().for_each(|item| count.add(item));
+        count.lookup = Lookup::new(&Scope::All, page.next.as_ref(), usize::MAX);
+        if page.next.is_some() && page.damaged.is_empty() {
+            return Ok(None);
+        }
+        self.due = Self::next_after(now);
+        Ok(self.count.take().filter(|_| page.damaged.is_empty()).and_then(Count::write))
+    }
+}
+
+impl Count {
+    fn add(&mut self, Item { key, is_retired, .. }: &Item) {
+        let id = group_of(&key.call);
+        if self.old.groups.get(&id).is_some_and(|old| key.take <= old.last) {
+            *self.found.entry(id).or_default() += 1;
+        }
+        if *is_retired {
+            let first = Group { takes: 0, last: key.take, is_short: false };
+            let group = self.retired.entry(id).or_insert(first);
+            (group.takes, group.last) = (group.takes + 1, group.last.max(key.take));
+        }
+    }
+
+    fn write(self) -> Option<Op> {
+        let Self { epoch, old, old_revision, found, retired: mut groups, .. } = self;
+        for (&id, group) in &old.groups {
+            let is_given_up = group.is_short && old.is_given_up(&epoch);
+            if found.get(&id) < Some(&group.takes) && !is_given_up {
+                groups.insert(id, Group { is_short: true, ..*group });
+            }
+        }
+        let has_news = groups != old.groups || old.epoch != epoch.number && !groups.is_empty();
+        let new = Tally { version: old.version + 1, epoch: epoch.number, groups };
+        let put = Op::Put(keys::TALLY.into(), encode(&new));
+        has_news.then(|| if_unchanged(keys::TALLY.into(), old_revision, vec![put]))
+    }
+}
