@@ -443,3 +443,32 @@ fn what_is_said_in_a_short_gap_between_two_recorded_takes_reaches_the_second() {
         assert_eq!(outputs.iter().filter(is_missed).count(), packets);
     }
 }
+
+#[test]
+fn the_mark_is_down_while_no_camera_is_there_to_record_voices() {
+    for is_same_camera in [true, false] {
+        let mut world = World::new(4, 1000.0);
+        let camera = world.add_camera_of("hall", 0, take(1), RecordMode::Top);
+        let people = ["ann", "bob", "cat", "dan"].map(|name| join(&mut world, "speaker", name));
+        let marks = |world: &World| {
+            people.map(|it| matches!(&world.nodes[it], Node::Viewer(it, _) if it.marks().recorded))
+        };
+        world.run(2500);
+        world.wires.test_films = true;
+        world.run(10_000);
+        assert_eq!(marks(&world), [true; 4], "a camera without pictures records voices");
+
+        let away = std::mem::replace(&mut world.nodes[camera], Node::Dead);
+        for _ in 0..3 {
+            world.run(3500);
+            assert_eq!(marks(&world), [false; 4]);
+        }
+        if is_same_camera {
+            world.nodes[camera] = away;
+        } else {
+            world.add_camera_of("hall", 0, take(2), RecordMode::Top);
+        }
+        world.run(500);
+        assert_eq!(marks(&world), [true; 4], "{is_same_camera}");
+    }
+}
