@@ -8,6 +8,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Refusal, misbehaved};
 
 use crate::catalog_link::CatalogLink;
+use crate::disk::DiskRequest;
 use crate::peers::Peers;
 use crate::replication::confirmable;
 use crate::takes::{Session, TakeState, Takes};
@@ -101,7 +102,8 @@ impl Camera<'_> {
         }
         let Some(take) = self.takes.all.get_mut(&self.key) else { return Ok(()) };
         held.iter_mut().for_each(|part| part.frames = part.proven(keys, &self.key));
-        take.leave_out_undecodable(&mut held);
+        let reads = take.leave_out_undecodable(&mut held);
+        self.takes.requests.extend(reads.iter().map(|it| DiskRequest::Read(self.key.clone(), it)));
         let take = &self.takes.all[&self.key];
         let mut proven = FrameSet::default();
         held.retain_mut(|part| {

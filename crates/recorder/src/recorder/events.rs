@@ -49,7 +49,7 @@ impl Recorder {
             }
             DiskEvent::Read(key, whole) => {
                 self.outbox.on_read(Source::Disk, &key, &whole);
-                self.takes.on_read(now, &key, whole.frame);
+                self.takes.on_read(now, &key, &whole);
             }
             DiskEvent::Damaged(key, frame) => {
                 self.takes.on_damaged(now, &key, frame);

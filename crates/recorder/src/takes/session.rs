@@ -37,7 +37,7 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(now: Time, conn: ConnId, take: &Take) -> Self {
+    pub fn new(now: Time, conn: ConnId, take: &Take, written: FrameSet) -> Self {
         Self {
             conn,
             from: 0,
@@ -45,7 +45,7 @@ impl Session {
             claimed: FrameSet::default(),
             wanted: Wanted::default(),
             confirmation: Confirmation::default(),
-            chains: Chains::default(),
+            chains: Chains::new(written),
             intake: Intake::new(take, Levels::new(RecordMode::Fit)),
             heard: now,
             is_silent: false,

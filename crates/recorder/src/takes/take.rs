@@ -227,10 +227,11 @@ impl TakeState {
         }
     }
 
-    /// Takes out of proven `parts` the frames that are known to need one which no relay has.
-    pub fn leave_out_undecodable(&mut self, parts: &mut [HeldTwice]) {
+    /// Takes out of proven `parts` the frames that need one which no relay has, and those that must first be
+    /// read to tell. Returns the frames to read.
+    pub fn leave_out_undecodable(&mut self, parts: &mut [HeldTwice]) -> FrameSet {
         let Some(session) = self.session.as_mut().filter(|it| !it.chains.is_empty()) else {
-            return;
+            return FrameSet::default();
         };
         let Manifest { saved, archived, take, .. } = &self.manifest;
         let mut present = self.held.union(saved).union(&archived.frames);
@@ -243,8 +244,16 @@ impl TakeState {
             asked.add(&frames.without(saved));
         }
         let from = asked.first().unwrap_or(Frame::MAX).saturating_sub(take.chain_frames());
-        let broken = session.chains.broken(from, &present).common(&asked);
-        parts.iter_mut().for_each(|part| part.frames = part.frames.without(&broken));
+        let follows_gap = |&frame: &Frame| !present.covers(&ancestors(&self.manifest, frame));
+        let unseen = session.chains.unseen_of(&asked.common(&self.held));
+        let unseen = FrameSet::from_iter(unseen.iter().filter(follows_gap));
+        let mut withheld = session.chains.broken(from, &present);
+        for run in unseen.runs() {
+            withheld.add(&(run.start..run.end.saturating_add(take.chain_frames())).into());
+        }
+        let withheld = withheld.common(&asked);
+        parts.iter_mut().for_each(|part| part.frames = part.frames.without(&withheld));
+        session.chains.next_reads(&unseen, &self.held)
     }
 
     /// The frames held for long enough that a peer which lacks them will go on lacking them.
@@ -292,7 +301,9 @@ impl TakeState {
         if self.manifest.deleted {
             return None;
         }
-        let new = || Box::new(Session::new(now, conn, &self.manifest.take));
+        let new = || {
+            Box::new(Session::new(now, conn, &self.manifest.take, self.held.union(&self.coming)))
+        };
         let session = self.session.get_or_insert_with(new);
         session.renew(now, conn, from, &self.held);
         Some(session)

@@ -247,12 +247,14 @@ fn frames_are_lost_aloud_when_homes_forget_them_without_a_restart() {
 }
 
 /// Take 7 is sound. Take 8 commits frames that are predicted from frame 20, which was never sent.
-fn with_a_broken_take(has_restart: bool) -> Site {
+/// It shows its receipts to the `committers`.
+fn with_a_broken_take(has_restart: bool, committers: &[usize]) -> Site {
     let mut site = Site::new(3);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
     manifest.pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
     manifest.camera = site.key.camera;
     site.record(3.0);
+    site.apart.extend(committers.iter().filter(|&&it| it == 2));
     (0..2).for_each(|home| say(&mut site, home, manifest.clone(), Vec::new()));
     manifest.saved = (0..60).filter(|&frame| frame != 20).collect();
     for (frame, home) in manifest.saved.iter().flat_map(|frame| [(frame, 0), (frame, 1)]) {
@@ -270,30 +272,44 @@ fn with_a_broken_take(has_restart: bool) -> Site {
     manifest.close(60);
     let receipts = [0, 1].map(|relay| receipt(&site, &manifest.key(), relay, &manifest.saved));
     let held = vec![HeldTwice { frames: manifest.saved.clone(), receipts }];
-    (0..2).for_each(|home| say(&mut site, home, manifest.clone(), held.clone()));
+    // A camera asks until it is answered.
+    for relay in committers.repeat(2) {
+        say(&mut site, relay, manifest.clone(), held.clone());
+    }
+    site.apart.clear();
     site
 }
 
 #[test]
 fn frames_without_their_chains_are_not_confirmed_and_fail_no_read() {
     assert!(
-        is_call_whole(&mut with_a_broken_take(false)),
+        is_call_whole(&mut with_a_broken_take(false, &[0, 1])),
         "a broken take fails the read of its call"
     );
 }
 
 #[test]
+fn homes_that_have_restarted_confirm_only_the_frames_that_have_their_chains() {
+    let mut site = with_a_broken_take(true, &[0, 1]);
+    assert!(is_call_whole(&mut site), "a broken take fails the read of its call");
+    let saved = |site: &mut Site| site.listing().takes.pop_last().unwrap().1.manifest.saved;
+    let sound = saved(&mut with_a_broken_take(false, &[0, 1]));
+    assert!(sound.contains(19) && !sound.contains(21));
+    assert_eq!(saved(&mut site), sound);
+}
+
+#[test]
 #[should_panic(expected = "a broken take fails the read of its call")]
-fn known_issue_homes_that_have_restarted_confirm_frames_without_their_chains() {
+fn known_issue_a_relay_that_lacks_frames_confirms_them_without_their_chains() {
     assert!(
-        is_call_whole(&mut with_a_broken_take(true)),
+        is_call_whole(&mut with_a_broken_take(false, &[2])),
         "a broken take fails the read of its call"
     );
 }
 
 #[test]
 fn frames_that_a_camera_saved_without_their_chains_are_lost_aloud_and_spoil_no_other_take() {
-    let findings = with_a_broken_take(true).operate(Task::Verify, "").unwrap().into_iter();
+    let findings = with_a_broken_take(false, &[2]).operate(Task::Verify, "").unwrap().into_iter();
     let mut lost = Vec::from_iter(findings.filter_map(|finding| match finding {
         Finding::Read(account) => Some((account.manifest.take.id.0, account.lost.first())),
         _ => None,
