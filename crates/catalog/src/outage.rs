@@ -33,7 +33,7 @@ pub struct Outage {
     pub followed_since: Revision,
     /// Whether the store went on without this relay before that, as it was stopped or could not reach it.
     pub was_absent: bool,
-    /// Whether it has seen its own record since its start, and since its last failed request.
+    /// Whether it has seen its own record since its start, its last long break and its last failed request.
     has_seen_own: bool,
     /// Whether the contact began with the relay's start.
     is_first_contact: bool,
@@ -56,7 +56,7 @@ impl Outage {
         let last = self.answered_at.replace(now);
         let is_first = self.followed_since == Revision::ABSENT;
         if is_first || last.is_none_or(|last| now - last > LONGEST_BREAK) {
-            (self.followed_since, self.was_absent) = (revision, false);
+            (self.followed_since, self.was_absent, self.has_seen_own) = (revision, false, false);
         }
         if last.is_none_or(|last| now - last > params().heartbeat * 1.5) {
             (self.since, self.unheard) = (revision, None);

@@ -169,8 +169,9 @@ impl Roster {
     /// Why a take with these holders may have gone on beyond its record, if it has not ended.
     pub fn doubt_of_unended(&self, holders: &BTreeSet<RelayId>) -> Option<String> {
         let relays = self.those(|it| it.unfollowed.is_some() && it.may_be_needed());
-        // A camera that has lost one home goes on with the other, and with any second relay.
-        may_be_old_copy(&relays).filter(|_| !relays.is_disjoint(holders))
+        // One of two holders will do, since a camera that has lost the other goes on with any second relay.
+        let least = holders.len().saturating_sub(1).clamp(1, 2);
+        may_be_old_copy(&relays).filter(|_| relays.intersection(holders).count() >= least)
     }
 
     /// The relays that are up and have yet to check this much of their disks.

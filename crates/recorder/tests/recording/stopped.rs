@@ -26,6 +26,18 @@ fn record_and_die(site: &mut Site, seconds: f64) {
     (0..2).for_each(|relay| site.kill(relay));
 }
 
+/// The same as [`lists_all_that_is_saved`] where no relay saw the homes go. The listing has all frames, but
+/// only an operator can vouch for that, by giving one home up.
+fn lists_all_and_asks_for_a_witness(site: &mut Site) -> bool {
+    let (saved, listing) = (site.saved(), site.listing());
+    let listed = listing.takes.get(&site.key).map(|take| take.manifest.saved.clone());
+    if listing.doubt(None).is_some_and(|it| it.starts_with("relays 0, 1 went down while no other"))
+    {
+        site.remove_from_catalog(0);
+    }
+    listed.unwrap_or_default().covers(&saved) && lists_all_that_is_saved(site)
+}
+
 fn say_nothing(_: Message) -> Event<'static> {
     Event::Opened
 }
@@ -66,7 +78,9 @@ fn a_relay_that_stood_still_lists_a_take_whose_homes_have_died_meanwhile() {
             site.run(1.0);
             record_and_die(site, seconds);
         });
-        assert!(lists_all_that_is_saved(&mut site), "after {seconds} s");
+        let lists =
+            if seconds < 10.0 { lists_all_that_is_saved } else { lists_all_and_asks_for_a_witness };
+        assert!(lists(&mut site), "after {seconds} s");
     }
 }
 
@@ -256,7 +270,7 @@ fn a_take_is_listed_though_the_only_third_relay_that_heard_of_it_never_synced_it
         // The power fails before its disk has got to the manifest.
         site.start(third);
         site.relays[third].disk_stuck = false;
-        assert!(lists_all_that_is_saved(&mut site), "relay {third}, {tenths}");
+        assert!(lists_all_and_asks_for_a_witness(&mut site), "relay {third}, {tenths}");
         assert!(tenths < 20 || !site.saved().is_empty(), "saving pauses for over 2 s");
     }
 }

@@ -38,15 +38,23 @@ fn a_catalog_that_is_restored_without_a_rebuild_fails_reads_while_all_who_know_a
 
 #[test]
 fn a_survivor_that_was_paused_does_not_vouch_for_a_restored_catalog() {
-    let mut site = Site::new(3);
-    site.run(3.0);
-    let (paused, backup) = (site.relays[2].recorder.take(), site.store.clone());
-    site.kill(2);
-    site.record(15.0);
-    (0..2).for_each(|home| site.kill(home));
-    (site.relays[2].recorder, site.store) = (paused, backup);
-    site.run(10.0);
-    assert!(site.listing().may_hide_takes(), "saved frames are missing in silence");
+    // If the copy shows that the catalog went on without the survivor, later calls are doubted too.
+    for is_later_call in [false, true] {
+        let mut site = Site::new(3);
+        site.run(3.0);
+        site.pause(2, |site| {
+            site.run(if is_later_call { 10.0 } else { 1.0 });
+            let backup = site.store.clone();
+            if is_later_call {
+                site.begin_call("yard".parse().unwrap(), &[0, 1]);
+            }
+            site.record(15.0);
+            (0..2).for_each(|home| site.kill(home));
+            site.store = backup;
+        });
+        site.run(10.0);
+        assert!(site.listing().may_hide_takes(), "frames are missed in silence: {is_later_call}");
+    }
 }
 
 #[test]
