@@ -18,5 +18,22 @@ Only the last was built; the figures of the others are calculated.
 brought both wrong answers back. The auditor now lists the archive once in each epoch, and enters the finished takes that have no record.
 The first idea was to enter unfinished ones too, as doubted. That was dropped: homes that are cut off from the catalog upload a live take before it has a record, and the doubt would have stuck to it.
 
-**What cannot be told.** If the catalog is lost, and the archive loses a take before the auditor has listed it, nothing anywhere names that take.
+**What cannot be told.** If the catalog is lost, and the archive loses a take before the auditor has listed it, nothing anywhere names that take, and only the tally misses it.
 A take that begins in that same time, from a clock that was set back, is ranked without the takes that are not yet entered.
+
+## The tally
+
+A take that the archive lost along with the catalog was missed by nobody. Disks must remember something of retired takes, in bounded room.
+
+| Option | Against |
+|---|---|
+| Every name | It grows with the archive |
+| A digest of the names | A rebuilt catalog rightly has more takes than the digest had, so it would always differ |
+| One count | Takes that began since make up for a lost one, and a loss fails every call |
+| **For each of 256 groups of calls, a count and the highest number counted** | A loss also fails one in 256 other calls. An uncounted take with a lower number can hide it |
+
+Only the last was built. By calculation it takes at most 4 kB. The auditor counts every half hour, a page a second, and ten times as fast after a rebuild, once the archive's takes have their records.
+Each relay copies the tally to its disk, and gives it back to a store whose own is older. So it outlasts the replacement of every disk, and needs no part in a rebuild's reports.
+A group that is short stays so through further losses of the catalog, until an operator asks for a rebuild. That also lists the archive again, and so finds what has been put back.
+
+A take is not counted for up to 90 minutes after it was archived. Reads do not wait for the count after a rebuild, since an auditor without the archive would then hold them up for good.

@@ -3,6 +3,7 @@
 use panorelay_proto::recording::Manifest;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Rate;
 use panorelay_reader::{Finding, Task};
 
 use crate::ages::store;
@@ -156,4 +157,56 @@ fn relays_that_die_while_the_catalog_is_in_reach_cause_no_warning() {
     (0..2).for_each(|home| site.kill(home));
     site.run(10.0);
     assert_eq!(site.listing().catalog_warning, None);
+}
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_a_majority_of_empty_disks_passes_for_a_new_cluster() {
+    let mut site = Site::new(3);
+    site.record(3.0);
+    site.kill_camera();
+    site.kill(2);
+    site.store = Default::default();
+    site.replace_disks(&[0, 1]);
+    site.run(10.0);
+    assert!(site.listing().may_hide_takes(), "a take is missed in silence");
+}
+
+#[test]
+#[should_panic(expected = "a sound catalog is doubted")]
+fn known_issue_the_only_survivor_of_a_power_cut_does_not_read_an_unended_take() {
+    let mut site = Site::new(3);
+    site.run(5.0);
+    site.kill_camera();
+    site.run(10.0);
+    (0..2).for_each(|home| site.kill(home));
+    site.start(2);
+    site.run(10.0);
+    assert!(!site.listing().may_hide_takes(), "a sound catalog is doubted");
+}
+
+#[test]
+#[should_panic(expected = "the status is clean")]
+fn known_issue_the_status_is_clean_for_hours_after_the_archive_has_lost_an_object() {
+    let mut site = Site::with_archive(2);
+    site.record(5.0);
+    site.run(120.0);
+    site.archive.damage(&site.key.clone(), 30);
+    site.run(600.0);
+    assert!(!site.is_status_clean(), "the status is clean");
+}
+
+#[test]
+#[should_panic(expected = "saved frames are lost")]
+fn known_issue_a_third_failure_outruns_repair() {
+    let mut site = Site::new(3);
+    let saved = site.record(20.0);
+    site.kill_camera();
+    for relay in 0..3 {
+        site.replace_disks(&[relay]);
+        site.grant(Rate::mbps(0.01));
+        site.run(1.0);
+    }
+    site.run(30.0);
+    assert!(site.verify().present.covers(&saved), "saved frames are lost");
 }

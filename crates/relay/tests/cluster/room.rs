@@ -421,27 +421,38 @@ fn a_relay_whose_packets_to_its_peers_stutter_interrupts_no_voice() {
     }
 }
 
+/// How many of the 50 packets that are spoken between two takes reach the second.
+fn packets_handed_on(first_mode: RecordMode, wait_ms: i64) -> usize {
+    let mut world = World::new(3, 1000.0);
+    let first = world.add_camera_of("hall", 0, take(1), first_mode);
+    let guide = join(&mut world, "guide", "gus");
+    world.run(2500);
+    talk(&mut world, &[guide], 500);
+    world.nodes[first] = Node::Dead;
+    world.run(wait_ms);
+    let unheard = (world.now().0 / 20_000) as u32;
+    talk(&mut world, &[guide], 1000);
+    let second = world.add_camera_of("hall", 0, take(2), RecordMode::Top);
+    world.run(1000);
+    let Node::Camera(.., outputs) = &world.nodes[second] else { unreachable!() };
+    let is_missed =
+        |it: &&_| matches!(it, camera::Output::Voice(_, voice) if voice.index >= unheard);
+    outputs.iter().filter(is_missed).count()
+}
+
 #[test]
 fn what_is_said_in_a_short_gap_between_two_recorded_takes_reaches_the_second() {
     for (first_mode, wait_ms, packets) in
         [(RecordMode::Top, 0, 50), (RecordMode::Off, 0, 0), (RecordMode::Top, 1500, 0)]
     {
-        let mut world = World::new(3, 1000.0);
-        let first = world.add_camera_of("hall", 0, take(1), first_mode);
-        let guide = join(&mut world, "guide", "gus");
-        world.run(2500);
-        talk(&mut world, &[guide], 500);
-        world.nodes[first] = Node::Dead;
-        world.run(wait_ms);
-        let unheard = (world.now().0 / 20_000) as u32;
-        talk(&mut world, &[guide], 1000);
-        let second = world.add_camera_of("hall", 0, take(2), RecordMode::Top);
-        world.run(1000);
-        let Node::Camera(.., outputs) = &world.nodes[second] else { unreachable!() };
-        let is_missed =
-            |it: &&_| matches!(it, camera::Output::Voice(_, voice) if voice.index >= unheard);
-        assert_eq!(outputs.iter().filter(is_missed).count(), packets);
+        assert_eq!(packets_handed_on(first_mode, wait_ms), packets);
     }
+}
+
+#[test]
+#[should_panic(expected = "voices are lost")]
+fn known_issue_what_is_said_in_a_long_gap_between_two_takes_is_not_recorded() {
+    assert_eq!(packets_handed_on(RecordMode::Top, 5000), 50, "voices are lost");
 }
 
 #[test]
