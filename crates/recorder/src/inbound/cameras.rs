@@ -100,8 +100,14 @@ impl Camera<'_> {
         if held.len() > HeldTwice::MAX_PER_COMMIT {
             return Err(misbehaved("that commit has too many parts"));
         }
-        let Some(take) = self.takes.all.get_mut(&self.key) else { return Ok(()) };
         held.iter_mut().for_each(|part| part.frames = part.proven(keys, &self.key));
+        self.confirm(held);
+        Ok(())
+    }
+
+    /// Does so for parts whose receipts have been checked.
+    pub fn confirm(&mut self, mut held: Vec<HeldTwice>) {
+        let Some(take) = self.takes.all.get_mut(&self.key) else { return };
         let reads = take.leave_out_undecodable(&mut held);
         self.takes.requests.extend(reads.iter().map(|it| DiskRequest::Read(self.key.clone(), it)));
         let take = &self.takes.all[&self.key];
@@ -111,7 +117,7 @@ impl Camera<'_> {
             proven.add(&part.frames);
             !part.frames.is_empty()
         });
-        let Some(session) = self.session() else { return Ok(()) };
+        let Some(session) = self.session() else { return };
         let holders = Vec::from_iter(held.iter().flat_map(|it| &it.receipts).map(|it| it.relay));
         session.confirmation.held = held;
         self.takes.edit(self.now, &self.key, |manifest| {
@@ -119,7 +125,6 @@ impl Camera<'_> {
             holders.into_iter().for_each(|relay| manifest.add_holder(relay));
         });
         self.commit();
-        Ok(())
     }
 
     fn commit(&mut self) -> Option<()> {

@@ -14,5 +14,6 @@ mod reads;
 mod reports;
 mod server;
 
+pub(crate) use self::cameras::Camera;
 pub use self::reads::READ_WINDOW;
 pub(crate) use self::server::{Inbound, Server};

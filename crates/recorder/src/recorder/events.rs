@@ -2,7 +2,7 @@
 
 use panorelay_catalog::Event as CatalogEvent;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::recording::{Found, Key, Manifest, RecorderMessage};
+use panorelay_proto::recording::{Found, Key, Manifest, RecordedFrame, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Reason, Refusal};
@@ -12,6 +12,7 @@ use super::Recorder;
 use crate::archive::{ArchiveEvent, ArchiveMode, ArchivedTakes};
 use crate::catalog_link::DiskFacts;
 use crate::disk::{DiskEvent, DiskRequest};
+use crate::inbound::Camera;
 use crate::outbox::Source;
 use crate::params::params;
 use crate::replication::{self, ReplicationQueue};
@@ -49,7 +50,8 @@ impl Recorder {
             }
             DiskEvent::Read(key, whole) => {
                 self.outbox.on_read(Source::Disk, &key, &whole);
-                self.takes.on_read(now, &key, &whole);
+                self.takes.on_read(now, &key, whole.frame);
+                self.resume_commit(now, key, &whole);
             }
             DiskEvent::Damaged(key, frame) => {
                 self.takes.on_damaged(now, &key, frame);
@@ -59,6 +61,18 @@ impl Recorder {
                 self.takes.on_read_failed(now, &key, frame);
                 self.on_unreadable(now, Source::Disk, (&key, frame), net);
             }
+        }
+    }
+
+    /// Goes on with a commit that has waited for frames to be read.
+    fn resume_commit(&mut self, now: Time, key: Key, whole: &RecordedFrame) {
+        let wall_clock_ms = self.wall_clock_ms(now);
+        let Self { takes, peers, catalog, .. } = self;
+        let Some(session) = takes.all.get_mut(&key).and_then(|it| it.session.as_mut()) else {
+            return;
+        };
+        if let (conn, Some(held)) = (session.conn, session.chains.on_read(whole)) {
+            Camera { now, wall_clock_ms, conn, key, takes, peers, catalog }.confirm(held);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::recording::{FrameSet, RecordedFrame};
+use panorelay_proto::recording::{FrameSet, HeldTwice, RecordedFrame};
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, Track};
 
 /// The most frames that are remembered for one camera. The oldest go first.
@@ -18,6 +18,8 @@ pub(crate) struct Chains {
     unseen: FrameSet,
     /// Those of them that the disk has been asked for.
     reading: FrameSet,
+    /// The camera's last commit, if it waits for those.
+    pub commit: Option<Vec<HeldTwice>>,
 }
 
 impl Chains {
@@ -39,11 +41,12 @@ impl Chains {
         next
     }
 
-    /// Notes a frame that the disk has read.
-    pub fn on_read(&mut self, whole: &RecordedFrame) {
+    /// Notes a frame that the disk has read. After the last, it returns the commit that has waited.
+    pub fn on_read(&mut self, whole: &RecordedFrame) -> Option<Vec<HeldTwice>> {
         if self.reading.contains(whole.frame) {
             self.add(whole);
         }
+        self.commit.take_if(|_| self.reading.is_empty())
     }
 
     /// Notes a frame that is being written.

@@ -272,11 +272,7 @@ impl Takes {
     }
 
     /// Claims a frame again, if it could not be read before.
-    pub fn on_read(&mut self, now: Time, key: &Key, whole: &RecordedFrame) {
-        if let Some(session) = self.all.get_mut(key).and_then(|it| it.session.as_mut()) {
-            session.chains.on_read(whole);
-        }
-        let frame = whole.frame;
+    pub fn on_read(&mut self, now: Time, key: &Key, frame: Frame) {
         self.on_probed(key, frame, Reading::Sound);
         if self.rereads.remove(key, frame) {
             self.claim(now, key, frame);

@@ -247,6 +247,7 @@ impl TakeState {
         let follows_gap = |&frame: &Frame| !present.covers(&ancestors(&self.manifest, frame));
         let unseen = session.chains.unseen_of(&asked.common(&self.held));
         let unseen = FrameSet::from_iter(unseen.iter().filter(follows_gap));
+        session.chains.commit = (!unseen.is_empty()).then(|| parts.to_vec());
         let mut withheld = session.chains.broken(from, &present);
         for run in unseen.runs() {
             withheld.add(&(run.start..run.end.saturating_add(take.chain_frames())).into());

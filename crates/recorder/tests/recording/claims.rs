@@ -254,7 +254,9 @@ fn with_a_broken_take(has_restart: bool, committers: &[usize]) -> Site {
     manifest.pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
     manifest.camera = site.key.camera;
     site.record(3.0);
-    site.apart.extend(committers.iter().filter(|&&it| it == 2));
+    if committers == [2] {
+        site.cuts = vec![[0, 2], [1, 2]];
+    }
     (0..2).for_each(|home| say(&mut site, home, manifest.clone(), Vec::new()));
     manifest.saved = (0..60).filter(|&frame| frame != 20).collect();
     for (frame, home) in manifest.saved.iter().flat_map(|frame| [(frame, 0), (frame, 1)]) {
@@ -276,7 +278,7 @@ fn with_a_broken_take(has_restart: bool, committers: &[usize]) -> Site {
     for relay in committers.repeat(2) {
         say(&mut site, relay, manifest.clone(), held.clone());
     }
-    site.apart.clear();
+    site.cuts.clear();
     site
 }
 
