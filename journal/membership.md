@@ -79,3 +79,5 @@ no list fell below 1,000; but etcd also healed sooner in it, so the two runs alo
   system calls of a relay traced from start to drain are within its filter.
 - **Not run:** the Dockerfile, of which we checked only that the files it copies make a whole workspace;
   Grafana itself; certificates from a public authority.
+
+Watches no longer resume, since [a restored etcd has the leases too](bugs/a-restored-etcd-hid-a-member.md).

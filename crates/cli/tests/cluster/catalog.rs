@@ -241,19 +241,11 @@ fn a_restored_snapshot_is_noticed_by_a_relay_that_saw_nothing_newer() {
     let mut site = Site::new(3);
     let first = site.record();
     site.cluster.kill(2).unwrap();
-    let (folder, url) = (site.etcd.folder.path().to_owned(), site.etcd.url());
-    let etcdctl = |task: &str| {
-        let arguments =
-            format!("--endpoints {url} --cacert ca.pem --cert relay.pem --key relay.pem {task}");
-        let output =
-            Command::new("etcdctl").args(arguments.split(' ')).current_dir(&folder).output();
-        assert!(output.as_ref().is_ok_and(|it| it.status.success()), "{output:?}");
-    };
-    etcdctl("snapshot save snapshot.db");
+    site.etcd.etcdctl("snapshot save snapshot.db");
     let second = site.record();
     site.each([0, 1], LocalCluster::kill);
     site.etcd.process = None;
-    etcdctl("snapshot restore snapshot.db --data-dir restored");
+    site.etcd.etcdctl("snapshot restore snapshot.db --data-dir restored");
     site.etcd.start("restored");
     site.cluster.restart(2).unwrap();
     site.status_comes_to_say(2, "reads wait for relays 0, 1");

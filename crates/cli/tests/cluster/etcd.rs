@@ -1,11 +1,14 @@
 //! A real etcd for the tests' relays.
 
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use panorelay_node::etcd::{Config, Tls};
+use panorelay_node::etcd::{Config, Listed, Membership, Tls};
 use panorelay_node::local::{self, Plan};
 use panorelay_node::relay::RelayStatus;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::units::Rate;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -69,6 +72,14 @@ impl Etcd {
         serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
     }
 
+    pub fn etcdctl(&self, task: &str) {
+        let tls = "--cacert ca.pem --cert relay.pem --key relay.pem";
+        let arguments = format!("--endpoints {} {tls} {task}", self.url());
+        let output =
+            Command::new("etcdctl").args(arguments.split(' ')).current_dir(&self.folder).output();
+        assert!(output.as_ref().is_ok_and(|it| it.status.success()), "{output:?}");
+    }
+
     pub fn arguments(&self) -> String {
         let folder = self.folder.path().display();
         format!("--etcd-lease-s 2 --etcd-ca {folder}/ca.pem --etcd-certificate {folder}/relay.pem")
@@ -110,4 +121,52 @@ pub fn all_say(
 pub fn agree(live: &LiveCall, relays: impl IntoIterator<Item = usize> + Clone, working: usize) {
     let what = format!("the relays count {working} members");
     all_say(live, relays, &what, |it| it.etcd_trouble.is_none() && it.working_members == working);
+}
+
+fn member(id: u16) -> Member {
+    Member::new(RelayId(id.into()), [127, 0, 0, 1].into(), vec![id], Rate::mbps(100.0))
+}
+
+/// Relay 1, which only keeps the member list that it is given.
+#[derive(Default)]
+struct Watcher(Mutex<Vec<Member>>);
+
+impl Listed for Watcher {
+    fn member(&self) -> Member {
+        member(1)
+    }
+
+    fn set_members(&self, members: Vec<Member>) {
+        *self.0.lock().unwrap() = members;
+    }
+
+    fn set_etcd_trouble(&self, _: Option<String>) {}
+}
+
+#[test]
+fn a_member_that_joins_a_restored_etcd_at_a_revision_already_seen_is_not_missed() {
+    let (mut etcd, watcher) = (Etcd::new(), Arc::new(Watcher::default()));
+    let config = Config { lease: Duration::from_secs(9), ..etcd.config() };
+    let membership = Membership::new(config, watcher.clone()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // The watcher runs only while it is awaited.
+    let mut running = Box::pin(membership.run(std::future::pending::<()>()));
+    let mut comes_to_list = |id| {
+        eventually(&format!("relay {id} is listed"), || {
+            let turn =
+                async { tokio::time::timeout(Duration::from_millis(200), &mut running).await };
+            assert!(runtime.block_on(turn).is_err());
+            watcher.0.lock().unwrap().iter().any(|it| it.id == RelayId(id))
+        })
+    };
+    let put = |id| format!("put /panorelay/members/{id} {}", serde_json::json!(member(id)));
+    comes_to_list(1);
+    etcd.etcdctl("snapshot save snapshot.db");
+    etcd.etcdctl("snapshot restore snapshot.db --data-dir restored");
+    etcd.etcdctl(&put(2));
+    comes_to_list(2);
+    etcd.start("restored");
+    eventually("etcd answers", || etcd.ask("range", "eA==")["header"].is_object());
+    etcd.etcdctl(&put(3));
+    comes_to_list(3);
 }

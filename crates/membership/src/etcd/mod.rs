@@ -117,10 +117,8 @@ impl Membership {
     async fn follow(&mut self, url: &Uri) -> Result<Infallible, EtcdError> {
         self.client = Some(Client::connect(url, &self.config.tls).await?);
         self.renew().await?;
-        let seen = match self.seen {
-            Some(seen) => seen,
-            None => self.load().await?,
-        };
+        // A watch cannot resume: a restored etcd may have the lease, and other changes at the revisions seen.
+        let seen = self.load().await?;
         if self.lease.is_none() {
             self.register().await?;
         }
@@ -143,7 +141,7 @@ impl Membership {
         self.client.as_mut().expect("it is connected")
     }
 
-    /// While the lease lives, this is the etcd that was being watched, and the watch can resume.
+    /// Renews the lease, or forgets it if etcd has.
     async fn renew(&mut self) -> Result<(), EtcdError> {
         let Some(lease) = self.lease else {
             self.seen = None;
@@ -160,6 +158,7 @@ impl Membership {
     async fn load(&mut self) -> Result<i64, EtcdError> {
         let prefix = self.prefix.clone();
         let listing = self.client().list(&prefix).await?;
+        self.written = self.written.min(listing.header.revision);
         self.list.mark_all_absent();
         listing.records.iter().for_each(|record| self.on_record(record));
         Ok(*self.seen.insert(listing.header.revision))
