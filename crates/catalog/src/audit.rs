@@ -330,7 +330,7 @@ impl PageWork {
     fn spread_tombstone(&mut self, key: &Key, record: &Record, context: &Context<'_>) -> bool {
         let keepers = record.keepers.iter().filter(|&&it| context.roster.is_open(it));
         let keepers = Vec::from_iter(keepers.map(|it| it.relay));
-        let mut others = context.roster.those(RelayRecord::accepts_copies);
+        let mut others = context.roster.those(|it| it.accepts_copies() && it.reports_tombstones);
         others.retain(|relay| !keepers.contains(relay));
         let (lacking, before) =
             (context.config.replicas.saturating_sub(keepers.len()), self.ops.len());
@@ -378,3 +378,6 @@ fn rewrite(Item { key, record, revision, .. }: &Item, change: impl FnOnce(&mut R
     let ops = update::write(key, Some(record), Some(&changed), None);
     if_unchanged(keys::take(keys::TAKES, key), *revision, ops)
 }
+
+#[cfg(test)]
+mod tests;

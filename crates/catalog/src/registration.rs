@@ -32,6 +32,7 @@ impl Registration {
             zone: config.zone.clone(),
             region: config.region.clone(),
             has_archive: config.has_archive,
+            reports_tombstones: true,
             ..RelayRecord::default()
         };
         Self { relay: config.relay, wanted, is_blank, joined_at: Time::NEVER }

@@ -81,6 +81,9 @@ pub struct RelayRecord {
     /// after a power cut. That casts doubt only on takes that have not ended.
     #[serde(deserialize_with = "encoding::or_default")]
     pub unfollowed: Option<Revision>,
+    /// Whether it names itself in the records of the tombstones that it has, as 979a6056 does not.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub reports_tombstones: bool,
 }
 
 impl RelayRecord {
