@@ -17,6 +17,8 @@ use super::{Archive, MAX_OBJECT_BYTES, failure};
 /// How long a folder may take over a request that moves little data, and how long a bucket.
 const FOLDER_TIMEOUT: Duration = Duration::from_secs(10);
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a bucket is asked for a sign of life during an upload.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// An object is first given the time that it takes at this rate. Its progress cannot be seen.
 const SLOW_BYTES_PER_S: u64 = 32_000;
 /// That time doubles whenever it was not enough, up to so many times.
@@ -112,13 +114,26 @@ impl Archive {
         let transfer = Duration::from_secs(bytes / SLOW_BYTES_PER_S);
         let timeout = BUCKET_TIMEOUT + transfer * (1 << doublings);
         let work = async move { store.put_opts(&name, payload, mode.into()).await };
-        let outcome = self.until((timeout, CALLS_PER_WRITE), work).await;
+        let outcome = tokio::select! {
+            outcome = self.until((timeout, CALLS_PER_WRITE), work) => outcome,
+            () = self.falls_silent(path), if self.folder.is_none() => return Err(no_answer()),
+        };
         match outcome {
             None => self.doublings.store((doublings + 1).min(MAX_DOUBLINGS), Relaxed),
             Some(Ok(_)) if began.elapsed() < transfer / 2 => self.doublings.store(0, Relaxed),
             Some(_) => {}
         }
         outcome.ok_or_else(no_answer)?.map(drop)
+    }
+
+    /// Returns once a small request gets no answer, which tells a silent bucket from a slow upload.
+    async fn falls_silent(&self, path: &Path) {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            if tokio::time::timeout(BUCKET_TIMEOUT, self.store.head(path)).await.is_err() {
+                return;
+            }
+        }
     }
 
     pub(super) async fn size(&self, path: &Path) -> Result<Option<u64>> {

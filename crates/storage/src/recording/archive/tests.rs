@@ -480,3 +480,12 @@ async fn a_folder_that_ignores_letter_case_gives_no_call_the_takes_of_another() 
     archive.erase(&Manifest::tombstone(other)).await.unwrap();
     assert_eq!(check(&archive).await.unwrap(), (0..3).into());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upload_soon_fails_if_its_bucket_is_silent_and_goes_on_if_that_is_slow() {
+    let (path, long) = (Path::from("large"), Duration::from_secs(300));
+    let (object, began) = (|| vec![0; 20 << 20].into(), tokio::time::Instant::now());
+    assert!(slow_bucket(long, long).put(&path, object()).await.is_err());
+    assert!(began.elapsed() <= Duration::from_secs(41), "{:?}", began.elapsed());
+    slow_bucket(long, Duration::ZERO).put(&path, object()).await.unwrap();
+}
