@@ -11,14 +11,9 @@ fn a_tombstone_does_not_wait_for_a_relay_whose_release_cannot_report_it() {
         let ops = vec![roster.refresh()];
         roster.absorb(&Results::new(ops.clone(), store.transact(&ops).unwrap())).unwrap();
 
-        let (config, ages, followed_since) = &Default::default();
-        let context = Context {
-            sent_at: Time(0),
-            config,
-            roster: &roster,
-            ages,
-            followed_since: *followed_since,
-        };
+        let config = &Config { replicas: 3, ..Config::default() };
+        let (ages, followed_since) = (&Ages::default(), Revision::ABSENT);
+        let context = Context { sent_at: Time(0), config, roster: &roster, ages, followed_since };
         let manifest = Manifest::new("hall".parse().unwrap(), panorelay_proto::sample::take());
         let mut record = Record::new(&manifest.take, "");
         record.delete(None);
