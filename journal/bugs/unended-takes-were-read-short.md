@@ -8,7 +8,7 @@
 
 **Fix.** The auditor notes in the record of each relay that it marks as down whether it saw its last heartbeat, and any relay that did takes the note back. While two relays have the note, a call's reads fail if it has a take that its camera has not ended, and they are two of its holders or one of only two. The note is stored, so a restart does not clear it. After a rebuild on two new disks, unended takes from before it fail likewise, until an operator runs `catalog rebuild`. A long pause now counts as an absence.
 
-The first rule doubted a take if any one of its holders had the note. `making_a_cluster_smaller_fails_no_abandoned_take` showed that to fail reads with both homes up.
+The first rule doubted a take if any one of its holders had the note. `making_a_cluster_smaller_fails_no_abandoned_take` showed that to fail reads with both homes up. Trial 11000000001 showed that the loss of one zone's disks failed reads after a rebuild, although a second zone has every frame. So two disks of one zone count only if their region has no other. What they confirmed while that other was down can still be missed.
 
 A take that began after the copy is [still missed](../what-no-survivor-can-know.md).
 

@@ -131,7 +131,7 @@ fn listing(
     let mut unended = items.iter().zip(&takes).filter(|(_, it)| may_go_on(&it.manifest));
     let of_unended = unended.find_map(|(item, take)| {
         let is_earlier = take.manifest.began_ms <= Some(epoch.ready_ms);
-        let of_rebuild = || epoch.doubt_of_unended().filter(|_| is_earlier);
+        let of_rebuild = || epoch.doubt_of_unended(roster).filter(|_| is_earlier);
         roster.doubt_of_unended(&item.record.relays()).or_else(of_rebuild)
     });
     let of_empty = || roster.lone_disk_doubt().filter(|_| items.is_empty());

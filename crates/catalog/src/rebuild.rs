@@ -109,8 +109,8 @@ impl Epoch {
     }
 
     /// Why a take from before the rebuild may have gone on beyond its record, if it has not ended.
-    pub fn doubt_of_unended(&self) -> Option<String> {
-        self.warning().filter(|_| self.replaced.len() > 1).map(|warning| {
+    pub fn doubt_of_unended(&self, roster: &Roster) -> Option<String> {
+        self.warning().filter(|_| roster.could_confirm(&self.replaced)).map(|warning| {
             format!(
                 "{warning}: put those disks back if they exist, and run `panorelay catalog rebuild`"
             )

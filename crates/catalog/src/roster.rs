@@ -177,6 +177,15 @@ impl Roster {
         may_be_old_copy(&relays).filter(|_| relays.intersection(holders).count() >= least)
     }
 
+    /// Whether these relays are enough to confirm a frame while all zones are up.
+    pub fn could_confirm(&self, relays: &BTreeSet<RelayId>) -> bool {
+        let records = Vec::from_iter(relays.iter().filter_map(|&relay| self.get(relay)));
+        let [first, _, ..] = records[..] else { return false };
+        let is_other_zone = |it: &RelayRecord| it.region == first.region && it.zone != first.zone;
+        records.iter().any(|it| it.region != first.region || is_other_zone(it))
+            || !self.iter().any(|(_, it)| it.is_expected() && is_other_zone(it))
+    }
+
     /// The relays that are up and have yet to check this much of their disks.
     pub fn checking(&self, least: Unchecked) -> BTreeSet<RelayId> {
         self.those(|it| it.unchecked >= least && it.may_be_needed() && !it.is_down)
