@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::recording::{FrameSet, Key, Manifest};
+use panorelay_proto::recording::{FrameSet, Import, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
@@ -20,7 +20,7 @@ use crate::params::{params, spacing};
 use crate::record::Record;
 use crate::results::Results;
 use crate::terms::Terms;
-use crate::update;
+use crate::{cluster_id, update};
 
 /// The value of [`keys::ADOPTED`].
 #[derive(Serialize, Deserialize)]
@@ -127,11 +127,31 @@ pub fn foreign(items: &[Item], results: &Results) -> impl Iterator<Item = TakeId
         let began_s = record.manifest(key).captured_ms().start / 1000;
         (1..=began_s).contains(&Terms::read(&key.call, results).created_s)
     };
-    let is_adopted = move |Item { record, revision, is_retired, .. }: &Item| {
-        let may_be_unmarked = *is_retired && *revision <= unmarked_until;
-        record.belonging.visit.is_none() && (record.is_adopted || may_be_unmarked)
-    };
-    items.iter().filter(move |it| is_adopted(it) && !is_of_own_call(it)).map(|it| it.key.take)
+    let is_old_and_adopted =
+        move |it: &Item| it.record.belonging.visit.is_none() && is_adopted(it, unmarked_until);
+    items
+        .iter()
+        .filter(move |it| is_old_and_adopted(it) && !is_of_own_call(it))
+        .map(|it| it.key.take)
+}
+
+/// The takes that came to this cluster's disks from elsewhere, and whose manifests have yet to say so.
+/// `results` must have [`keys::ADOPTED`] and the cluster's ids.
+pub fn imports(items: &[Item], results: &Results) -> impl Iterator<Item = (Key, Import)> {
+    let (ids, unmarked_until) = (cluster_id::ids_in(results), unmarked_until(results));
+    items.iter().filter_map(move |item @ Item { key, record, .. }| {
+        let is_others = record.maker().is_some_and(|id| !ids.contains(&id));
+        let is_import =
+            record.imported_ms.is_some() || is_others && !is_adopted(item, unmarked_until);
+        let is_new =
+            is_import && !record.deleted && record.manifest(key).import_into(&ids).is_none();
+        let import = Import { cluster: *ids.first()?, at_ms: record.imported_ms };
+        is_new.then(|| (key.clone(), import))
+    })
+}
+
+fn is_adopted(item: &Item, unmarked_until: Revision) -> bool {
+    item.record.is_adopted || item.is_retired && item.revision <= unmarked_until
 }
 
 /// Whether the archive says that a take has ended, or has erased it. One that may have gone on is left

@@ -357,6 +357,7 @@ impl Catalog {
         if let Some(listing) = self.queries.absorb(now, id, results, &self.view, importing) {
             let takes = listing.iter().flat_map(|it| &it.takes);
             self.placer.review_listed(now, takes.map(|it| &it.manifest));
+            listing.iter().for_each(|it| self.placer.review_imports(it));
             self.events.push(Event::Listed(id, listing));
         }
     }

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Key, Manifest};
+use panorelay_proto::recording::{Extent, Import, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
-use crate::interface::{QueryId, Scope};
+use crate::interface::{Listing, QueryId, Scope};
 use crate::job::Place;
 use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
@@ -34,6 +34,7 @@ struct Survey {
     lookup: Lookup,
     takes: Vec<Manifest>,
     foreign: BTreeSet<TakeId>,
+    imports: BTreeMap<Key, Import>,
     /// The revision of [`keys::visits`] before any of those was read.
     visits_at: Option<Revision>,
     /// When to ask the store. Never, while it is being asked.
@@ -77,9 +78,11 @@ impl Placer {
 
     fn begin(&mut self, now: Time, id: QueryId, call: CallName, newcomer: Option<Manifest>) {
         let lookup = Lookup::new(&Scope::Call(call.clone()), None, MAX_PAGE);
-        let (takes, foreign, visits_at) = Default::default();
-        self.open
-            .insert(id, Survey { call, newcomer, lookup, takes, foreign, visits_at, due: now });
+        let (takes, foreign, imports, visits_at) = Default::default();
+        self.open.insert(
+            id,
+            Survey { call, newcomer, lookup, takes, foreign, imports, visits_at, due: now },
+        );
     }
 
     /// Has a call surveyed in the background.
@@ -105,6 +108,13 @@ impl Placer {
                 self.review(&take.call);
             }
         }
+    }
+
+    /// The same for each call of which this cluster's disks have a take that seems to be another's.
+    pub fn review_imports(&mut self, Listing { takes, cluster, .. }: &Listing) {
+        let on_disks = takes.iter().filter(|it| !it.copies.is_empty()).map(|it| &it.manifest);
+        let imported = on_disks.filter(|it| !it.deleted && it.is_foreign_to(cluster));
+        imported.for_each(|it| self.review(&it.call));
     }
 
     /// Notes that a take's record has its place.
@@ -162,6 +172,7 @@ impl Placer {
         if let Ok(Page { items, next, .. }) = &page {
             survey.takes.extend(items.iter().map(|it| it.record.manifest(&it.key)));
             survey.foreign.extend(adoption::foreign(items, results));
+            survey.imports.extend(adoption::imports(items, results));
             if next.is_some() {
                 survey.lookup =
                     Lookup::new(&Scope::Call(survey.call.clone()), next.as_ref(), MAX_PAGE);
@@ -187,7 +198,7 @@ impl Placer {
     fn conclude(
         &mut self,
         now: Time,
-        Survey { call, newcomer, mut takes, foreign, visits_at, .. }: Survey,
+        Survey { call, newcomer, mut takes, foreign, imports, visits_at, .. }: Survey,
         epoch: &Epoch,
         results: &Results,
     ) -> Vec<Place> {
@@ -233,6 +244,7 @@ impl Placer {
             } else if !is_first {
                 self.began.remove(&new.key());
             }
+            new.imports.extend(imports.get(&new.key()));
             if new != *old {
                 changed.push(Place { take: new, begins_visit_at: visits_at.filter(|_| is_first) });
             }

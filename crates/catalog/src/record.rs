@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    Archived, DiskId, Extent, Found, FrameSet, Holding, Key, Manifest, Mirrored, VisitTag,
+    Archived, DiskId, Extent, Found, FrameSet, Holding, Import, Key, Manifest, Mirrored, VisitTag,
 };
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
@@ -52,6 +52,8 @@ pub struct Record {
     /// How it stands if the cluster that it came from has deleted it.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub dispute: Option<Dispute>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub imports: BTreeSet<Import>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -127,6 +129,7 @@ impl Record {
             imported_ms: None,
             is_adopted: false,
             dispute: None,
+            imports: BTreeSet::new(),
             is_retired: false,
         }
     }
@@ -173,6 +176,17 @@ impl Record {
         self.dispute == Some(Dispute::Withheld) && !self.deleted
     }
 
+    /// An id of the cluster that began its visit, if that is known.
+    pub fn maker(&self) -> Option<u64> {
+        self.belonging.visit?.cluster.filter(|&id| id != VisitTag::OTHER_CLUSTER)
+    }
+
+    /// Whether only this record has the date of its import, which its manifests are to have too.
+    pub fn has_untold_import(&self) -> bool {
+        let is_told = self.imports.iter().any(|it| it.at_ms == self.imported_ms);
+        self.imported_ms.is_some() && !is_told && !self.deleted
+    }
+
     /// The relays that it lists for frames.
     pub fn relays(&self) -> BTreeSet<RelayId> {
         self.progress.copies.iter().map(|(holder, _)| holder.relay).collect()
@@ -202,6 +216,7 @@ impl Record {
             camera: key.camera,
             rank: self.rank,
             visit,
+            imports: self.imports.clone(),
             continues,
             first_of_stream: self.first_of_stream,
             follows,
@@ -258,6 +273,7 @@ impl Record {
         let Manifest { visit, continues, follows, span_ms, .. } = merged;
         self.belonging = Belonging { visit, continues, follows, span_ms, ..self.belonging };
         self.first_of_stream = merged.first_of_stream;
+        self.imports.extend(&manifest.imports);
         if self.progress.saved.covers(&manifest.saved) {
             self.ends = Ends::of(&merged);
             // A home that is new to the take does not know that its end had been presumed.
@@ -274,6 +290,7 @@ impl Record {
         self.rank = self.rank.or(placed.rank);
         self.began_ms = self.began_ms.or(placed.began_ms);
         self.belonging.visit = self.belonging.visit.or(placed.visit);
+        self.imports.extend(&placed.imports);
         if placed.deleted && self.belonging.visit == placed.visit {
             self.delete(placed.extent);
         }

@@ -189,7 +189,7 @@ pub fn write(
 fn concerns_holders(key: &Key, old: &Record, new: &Record) -> bool {
     let facts = |it: &Record| {
         let Belonging { visit, extent, is_end_confirmed, .. } = it.belonging;
-        (it.deleted, it.rank, visit, extent, is_end_confirmed)
+        (it.deleted, it.rank, visit, extent, is_end_confirmed, it.imports.len())
     };
     facts(new) != facts(old)
         || !old.writers.is_subset(&new.writers)

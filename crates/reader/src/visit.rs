@@ -40,6 +40,8 @@ pub struct Part {
     seconds: f64,
     saved: usize,
     is_readable: bool,
+    /// Whether only relays that do not answer have some of its saved frames.
+    pub is_out_of_reach: bool,
     is_ended_by_camera: bool,
     /// Whether the catalog has stored its visit yet.
     is_placed: bool,
@@ -63,6 +65,7 @@ pub struct Visit {
     /// Whether that is only because nothing says whose it is.
     pub is_unclaimed: bool,
     call_made_s: u64,
+    is_imported: bool,
     is_spooled: bool,
     has_camera: bool,
 }
@@ -139,7 +142,8 @@ impl Visit {
             parts: Vec::new(),
             unerased: Vec::new(),
             doubt: listing.doubt(Some(&first.call)),
-            is_foreign: tag.cluster.is_some_and(|id| !listing.cluster.contains(&id)),
+            is_foreign: false,
+            is_imported: first.import_into(&listing.cluster).is_some(),
             is_unclaimed: tag.cluster == Some(VisitTag::OTHER_CLUSTER),
             call_made_s: tag.call_made_s,
             is_spooled: false,
@@ -155,7 +159,7 @@ impl Visit {
             return self.unerased.extend(is_left.then_some(name));
         }
         self.call_made_s = self.call_made_s.min(placed.visit.unwrap_or_default().call_made_s);
-        self.is_foreign &= !is_on_disks;
+        self.is_foreign |= !is_on_disks && placed.is_foreign_to(&listing.cluster);
         let (account, captured_ms) = (listing.expected(copies), placed.captured_ms());
         // A take that goes on after a deletion or an expiry lacks its start.
         let lead_ms = 1000.0 * f64::from(manifest.saved.first().unwrap_or(0)) / manifest.take.fps;
@@ -170,6 +174,7 @@ impl Visit {
             settled: manifest.settled.into(),
             seconds: account.present.len() as f64 / manifest.take.fps,
             saved: manifest.saved.len(),
+            is_out_of_reach: !account.unreachable.is_empty() && !account.silent.is_empty(),
             is_readable: account.is_whole(),
             is_ended_by_camera: manifest.is_closed() && !manifest.is_end_presumed(),
             is_placed: manifest.visit.is_some(),
@@ -242,6 +247,23 @@ impl Visit {
     /// Whether it was recorded in the call that the API made at this time, and not earlier under its name.
     pub fn is_of_call_made(&self, made_s: u64) -> bool {
         self.call_made_s == made_s || self.began_ms() / 1000 > made_s
+    }
+
+    /// How long it is kept, if the call that was made at this time has its `own` time. None is for ever.
+    pub fn keep(
+        &self,
+        made_s: u64,
+        own: Duration,
+        otherwise: Option<Duration>,
+    ) -> Option<Duration> {
+        if !self.is_of_call_made(made_s) {
+            otherwise
+        } else if self.call_made_s == made_s || self.is_imported {
+            Some(own)
+        } else {
+            // The catalog had no such call when the visit began. Either it had lost that, or a clock is wrong.
+            otherwise.map(|it| it.max(own))
+        }
     }
 
     fn ages(&self) -> impl Iterator<Item = Age> {

@@ -69,8 +69,10 @@ async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
     site.directory.sync().await?;
     let keep = |visit: &Visit| {
         let call = site.directory.cached(&visit.call);
-        let own = call.filter(|it| visit.is_of_call_made(it.created_s)).and_then(|it| it.keep_s);
-        own.map(Duration::from_secs).or(site.keep_recordings)
+        match call.and_then(|it| Some((it.created_s, Duration::from_secs(it.keep_s?)))) {
+            Some((made_s, own)) => visit.keep(made_s, own, site.keep_recordings),
+            None => site.keep_recordings,
+        }
     };
     let on_deleted = |visit: &Visit, TakeId(take)| {
         tracing::info!(call = %visit.call, id = visit.id, take, "recording expired");

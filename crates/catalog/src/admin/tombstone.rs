@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Key, Manifest, VisitTag};
+use panorelay_proto::recording::{Extent, Key, Manifest};
 use panorelay_store::{Applied, Op};
 
 use crate::interface::{CatalogError, Scope};
@@ -86,19 +86,26 @@ impl FoundTombstone {
     }
 
     fn foreign_fate(&self, record: Option<&Record>, ids: &BTreeSet<u64>) -> Fate {
-        let maker =
-            |tag: Option<VisitTag>| tag?.cluster.filter(|&id| id != VisitTag::OTHER_CLUSTER);
-        let may_have_come_later = |record: &Record| match record.imported_ms {
+        let import = |record: &Record| record.manifest(&self.manifest.key()).import_into(ids);
+        let date_ms = |record: &Record| record.imported_ms.or_else(|| import(record)?.at_ms);
+        let may_have_come_later = |record: &Record| match date_ms(record) {
             Some(imported_ms) => {
                 let is_earlier = |ms| ms < imported_ms;
                 self.deleted_ms.is_none_or(is_earlier)
                     || self.folder_ms.is_some_and(|ms| !is_earlier(ms))
             }
-            None => maker(record.belonging.visit).is_some_and(|id| !ids.contains(&id)),
+            None => import(record).is_some() || record.maker().is_some_and(|id| !ids.contains(&id)),
         };
         match record {
             Some(record) if record.deleted => Fate::Deleted,
-            _ if maker(self.manifest.visit).is_some_and(|id| ids.contains(&id)) => Fate::Kept,
+            _ if self
+                .manifest
+                .visit
+                .and_then(|tag| tag.cluster)
+                .is_some_and(|id| ids.contains(&id)) =>
+            {
+                Fate::Kept
+            }
             None => Fate::Deleted,
             Some(record) if record.dispute == Some(Dispute::Kept) => Fate::Kept,
             Some(record) if record.is_withheld() || may_have_come_later(record) => Fate::Withheld,

@@ -2,6 +2,7 @@
 
 use panorelay_catalog::admin::Fate::{self, Deleted, Kept, Withheld};
 use panorelay_catalog::admin::{FoundTombstone, settle_withheld};
+use panorelay_catalog::cluster_id::put_ids;
 use panorelay_catalog::{CatalogError, Scope};
 use panorelay_proto::recording::{Manifest, VisitTag};
 use panorelay_store::{Applied, Op};
@@ -11,6 +12,7 @@ use crate::cluster::{Cluster, manifest};
 /// A cluster that has imported a take after 10 s. One of 979a6056 names no `source`.
 fn with_import(source: Option<u64>) -> (Cluster, Manifest) {
     let mut cluster = Cluster::new("aaa");
+    cluster.store.transact(&put_ids(&[1].into(), Default::default(), 0)).unwrap();
     cluster.run(9.0);
     let visit = source.map(|_| VisitTag { cluster: source, ..VisitTag::default() });
     let take = Manifest { saved: (0..30).into(), visit, ..manifest("tour", 1) };
@@ -135,4 +137,19 @@ fn known_issue_an_old_take_stays_if_its_tombstone_is_copied_alone_without_its_da
 fn known_issue_a_clock_that_is_behind_has_an_imported_take_withheld() {
     let ((mut cluster, take), behind_ms) = (with_import(None), 10_000);
     assert_eq!(fate(&mut cluster, &take, 15_000 - behind_ms), Ok(Kept), "the take cannot be read");
+}
+
+#[test]
+fn the_date_of_an_import_that_has_been_listed_outlasts_the_catalog() {
+    for source in [None, Some(2)] {
+        let (mut cluster, take) = with_import(source);
+        cluster.relays[0].catalog.list(cluster.now, Scope::All, None, 10);
+        cluster.run(10.0);
+        cluster.store = Default::default();
+        cluster.run(10.0);
+        assert_eq!(
+            [15_000, 5000].map(|ms| fate(&mut cluster, &take, ms)),
+            [Ok(Kept), Ok(Withheld)]
+        );
+    }
 }

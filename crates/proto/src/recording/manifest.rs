@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Archived, CameraId, Extent, FrameSet, Key, VisitTag};
+use super::{Archived, CameraId, Extent, FrameSet, Import, Key, VisitTag};
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::sphere::{Layout, Projection};
@@ -54,6 +54,9 @@ pub struct Manifest {
     /// Its visit, once the catalog has given it one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub visit: Option<VisitTag>,
+    /// The clusters that have imported it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub imports: BTreeSet<Import>,
     /// The take whose stream it goes on with, if its camera knows of one. It belongs to that one's visit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continues: Option<TakeId>,
@@ -162,6 +165,7 @@ impl Manifest {
             began_ms: None,
             rank: None,
             visit: None,
+            imports: BTreeSet::new(),
             continues: None,
             first_of_stream: None,
             follows: None,
@@ -233,6 +237,17 @@ impl Manifest {
     /// chains of later ones.
     pub fn first_own_frame(&self) -> Frame {
         self.saved.first().filter(|_| self.renewals > 0).unwrap_or(0)
+    }
+
+    /// Its first import into the cluster with these ids.
+    pub fn import_into(&self, ids: &BTreeSet<u64>) -> Option<Import> {
+        self.imports.iter().copied().find(|it| ids.contains(&it.cluster))
+    }
+
+    /// Whether its visit names another cluster than the one with these ids, which has not imported it either.
+    pub fn is_foreign_to(&self, ids: &BTreeSet<u64>) -> bool {
+        let maker = self.visit.and_then(|tag| tag.cluster);
+        maker.is_some_and(|id| !ids.contains(&id)) && self.import_into(ids).is_none()
     }
 
     /// The id of its visit, if it has one.
@@ -311,6 +326,7 @@ impl Manifest {
         self.began_ms = self.began_ms.max(other.began_ms);
         self.rank = self.rank.max(other.rank);
         self.visit = self.visit.max(other.visit);
+        self.imports.extend(&other.imports);
         self.continues = self.continues.max(other.continues);
         self.first_of_stream = self.first_of_stream.max(other.first_of_stream);
         self.follows = self.follows.max(other.follows);

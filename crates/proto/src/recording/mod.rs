@@ -25,7 +25,7 @@ pub use manifest::{Manifest, Pair};
 pub use message::{Deleted, Incarnation, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
 pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use set::FrameSet;
-pub use visit::{Extent, PendingInput, SpooledInput, VisitTag};
+pub use visit::{Extent, Import, PendingInput, SpooledInput, VisitTag};
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.
 pub const MAX_KEPT_BYTES: usize = 512 << 20;

@@ -27,6 +27,15 @@ impl VisitTag {
     pub const OTHER_CLUSTER: u64 = 0;
 }
 
+/// That a take was brought to the disks of a cluster, which owns its copy from then on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Import {
+    /// An id of that cluster.
+    pub cluster: u64,
+    /// When it came, in milliseconds since 1970, if that is known.
+    pub at_ms: Option<u64>,
+}
+
 /// What a deletion covers. Of two, the wider stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -6,7 +6,7 @@ use panorelay_reader::{State, Visit};
 use super::Recording;
 use crate::events::{Awaited, FinishedRecording};
 
-/// Those of a call's visits that have takes of these runs, once none of them grows any more.
+/// Those of a call's visits that have takes of these runs, once none of them grows any more or is out of reach.
 pub(crate) fn finished(
     mut visits: Vec<Visit>,
     may_be_short: bool,
@@ -23,7 +23,8 @@ pub(crate) fn finished(
     });
     let finished = |Recording { id, began_ms, end_ms, seconds, whole, visit, .. }| {
         let is_growing = matches!(visit.state(), State::Growing(_));
-        (!is_growing).then_some(FinishedRecording { id, began_ms, end_ms, seconds, whole })
+        (!is_growing && !visit.parts.iter().any(|it| it.is_out_of_reach))
+            .then_some(FinishedRecording { id, began_ms, end_ms, seconds, whole })
     };
     visits.into_iter().filter_map(Recording::of).map(finished).collect()
 }

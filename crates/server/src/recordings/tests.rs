@@ -158,3 +158,16 @@ fn known_issue_seconds_count_twice_what_a_new_tiler_has_repeated() {
     let visit = visits(&[of_stream(0, 18), second], 0).remove(0);
     assert_eq!(visit.seconds().round(), 24.0, "a repeat is counted twice");
 }
+
+#[test]
+fn a_call_that_was_made_by_a_slow_clock_shortens_the_life_of_no_earlier_recording() {
+    let [short, long] = [6, 600].map(Duration::from_secs);
+    let tag = Some(VisitTag { id: 70_000, call_made_s: 50, ..VisitTag::default() });
+    let takes = [take(60_000, 60_000, true), Manifest { visit: tag, ..take(70_000, 0, true) }];
+    let kept = |own, otherwise| {
+        Vec::from_iter(visits(&takes, 0).iter().map(|it| it.keep(50, own, otherwise)))
+    };
+    assert_eq!(kept(short, None), [None, Some(short)]);
+    assert_eq!(kept(short, Some(long)), [Some(long), Some(short)]);
+    assert_eq!(kept(long, Some(short)), [Some(long); 2]);
+}

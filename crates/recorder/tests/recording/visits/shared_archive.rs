@@ -121,3 +121,25 @@ fn known_issue_an_old_take_does_not_expire_if_the_catalog_was_rebuilt_before_the
     with_new_catalog.site.archive = just_upgraded().site.archive;
     assert_eq!(left_by_expiry(&mut with_new_catalog), 0, "the cluster's own take stays");
 }
+
+#[test]
+fn an_imported_take_expires_once_it_is_archived_even_if_the_catalog_is_lost() {
+    let mut source = Calendar::new(Site::new(3));
+    source
+        .site
+        .store
+        .transact(&panorelay_catalog::cluster_id::put_ids(&[2].into(), Default::default(), 0))
+        .unwrap();
+    source.begin(0);
+    source.site.record(1.0);
+    source.site.run(10.0);
+    let [mut importer, mut with_new_catalog] = [1, 1].map(cluster);
+    importer.site.run(10.0);
+    importer.site.kill(2);
+    importer.site.relays[2].disk = source.site.relays[0].disk.clone();
+    importer.site.start(2);
+    importer.site.run(4000.0);
+    with_new_catalog.site.archive = importer.site.archive.clone();
+    assert!(!importer.site.archive.frames(&source.site.key).is_empty());
+    assert_eq!([&mut importer, &mut with_new_catalog].map(left_by_expiry), [0, 0]);
+}
