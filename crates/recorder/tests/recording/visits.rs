@@ -325,3 +325,20 @@ fn a_camera_can_end_its_take_just_where_relays_had_presumed() {
     assert!(!is_in_doubt(site));
     assert!(calendar.visits()[0].is_whole());
 }
+
+#[test]
+fn a_visit_is_out_of_reach_only_while_none_of_its_holders_answers() {
+    let mut calendar = Calendar::new(Site::new(4));
+    calendar.site.kill(3);
+    calendar.begin(0);
+    calendar.site.record(1.0);
+    calendar.site.run(30.0);
+    let mut is_out_of_reach = |change: fn(&mut Site)| {
+        change(&mut calendar.site);
+        calendar.site.run(30.0);
+        calendar.visits()[0].parts[0].is_out_of_reach
+    };
+    assert!(!is_out_of_reach(|site| site.start(3)));
+    assert!(is_out_of_reach(|site| (0..3).for_each(|relay| site.kill(relay))));
+    assert!(!is_out_of_reach(|site| site.start(0)));
+}

@@ -143,6 +143,9 @@ fn only_a_runs_own_recording_is_announced_and_only_once_all_of_it_is_known() {
     assert_eq!(told(&both, true, false), None, "the archive is down");
     assert_eq!(told(&both[..1], false, true), None, "all of it is in a spool");
     assert_eq!(told(&both[..1], false, false), Some(vec![]), "it has been deleted");
+    let mut cut_off = visits(&both, 0);
+    cut_off[1].parts[0].is_out_of_reach = true;
+    assert!(finished(cut_off, false, |_| false, &runs).is_none(), "its holders do not answer");
 }
 
 #[test]

@@ -71,7 +71,8 @@ impl Evidence {
             return Verdict::Foreign;
         }
         if is_first {
-            let may_be_import = self.is_renumbered && !is_unstamped && !self.has_same_address;
+            let may_be_import =
+                self.is_renumbered && !self.known_ids().is_empty() && !self.has_same_address;
             return if may_be_import { Verdict::Conflict } else { Verdict::Own };
         }
         if self.is_renumbered {
@@ -168,9 +169,16 @@ mod tests {
     }
 
     #[test]
+    fn an_imported_folder_that_has_only_an_epoch_founds_no_cluster_unless_it_is_joined() {
+        let folder = Evidence { is_renumbered: true, ids: [].into(), ..folder() };
+        let joined = Cluster { ids: folder.known_ids(), ..Cluster::default() };
+        assert_eq!([Cluster::default(), joined].map(|it| folder.verdict(&it)), [Conflict, Own]);
+    }
+
+    #[test]
     #[should_panic(expected = "the import brings its calls and members")]
     fn known_issue_an_imported_folder_of_an_earlier_release_founds_a_cluster() {
-        let folder = Evidence { is_renumbered: true, ids: [].into(), ..folder() };
+        let folder = Evidence { is_renumbered: true, ids: [].into(), epoch: None, ..folder() };
         let verdict = folder.verdict(&Cluster::default());
         assert_ne!(verdict, Own, "the import brings its calls and members");
     }
