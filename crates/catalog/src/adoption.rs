@@ -140,9 +140,10 @@ pub fn foreign(items: &[Item], results: &Results) -> impl Iterator<Item = TakeId
 pub fn imports(items: &[Item], results: &Results) -> impl Iterator<Item = (Key, Import)> {
     let (ids, unmarked_until) = (cluster_id::ids_in(results), unmarked_until(results));
     items.iter().filter_map(move |item @ Item { key, record, .. }| {
-        let is_others = record.maker().is_some_and(|id| !ids.contains(&id));
-        let is_import =
-            record.imported_ms.is_some() || is_others && !is_adopted(item, unmarked_until);
+        let is_import = match record.maker() {
+            Some(id) => !ids.contains(&id) && !is_adopted(item, unmarked_until),
+            None => record.imported_ms.is_some() && record.belonging.span_ms.is_none(),
+        };
         let is_new =
             is_import && !record.deleted && record.manifest(key).import_into(&ids).is_none();
         let import = Import { cluster: *ids.first()?, at_ms: record.imported_ms };

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Import, Key, Manifest};
+use panorelay_proto::recording::{Extent, Import, Key, Manifest, VisitTag};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
@@ -110,10 +110,11 @@ impl Placer {
         }
     }
 
-    /// The same for each call of which this cluster's disks have a take that seems to be another's.
+    /// The same for each call with a take that seems to be another cluster's, and may have been imported.
     pub fn review_imports(&mut self, Listing { takes, cluster, .. }: &Listing) {
-        let on_disks = takes.iter().filter(|it| !it.copies.is_empty()).map(|it| &it.manifest);
-        let imported = on_disks.filter(|it| !it.deleted && it.is_foreign_to(cluster));
+        let imported = takes.iter().map(|it| &it.manifest).filter(|it| {
+            !it.deleted && it.is_foreign_to(cluster) && it.visit.and_then(VisitTag::maker).is_some()
+        });
         imported.for_each(|it| self.review(&it.call));
     }
 

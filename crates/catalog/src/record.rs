@@ -178,13 +178,7 @@ impl Record {
 
     /// An id of the cluster that began its visit, if that is known.
     pub fn maker(&self) -> Option<u64> {
-        self.belonging.visit?.cluster.filter(|&id| id != VisitTag::OTHER_CLUSTER)
-    }
-
-    /// Whether only this record has the date of its import, which its manifests are to have too.
-    pub fn has_untold_import(&self) -> bool {
-        let is_told = self.imports.iter().any(|it| it.at_ms == self.imported_ms);
-        self.imported_ms.is_some() && !is_told && !self.deleted
+        self.belonging.visit?.maker()
     }
 
     /// The relays that it lists for frames.

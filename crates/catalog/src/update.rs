@@ -74,6 +74,8 @@ impl Update<'_> {
             record.delete(self.deletes);
         }
         if let Some(commit) = self.commit.filter(|_| !record.deleted) {
+            // A home may have reported the take before its first commit.
+            record.imported_ms = None;
             record.progress.merge(&commit.progress);
             record.merge_manifest(&commit.manifest);
             if !commit.progress.saved.is_empty() && encode(&record).len() > MAX_COMMITTED_BYTES {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use panorelay_catalog::{Circumstances, MAX_PAUSE_MS, Terms, place};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput, VisitTag};
+use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput};
 use panorelay_proto::unit::TakeId;
 
 use crate::age::Age;
@@ -62,8 +62,8 @@ pub struct Visit {
     pub doubt: Option<String>,
     /// Whether another cluster may have recorded it, into an archive that this one shares.
     pub is_foreign: bool,
-    /// Whether that is only because nothing says whose it is.
-    pub is_unclaimed: bool,
+    /// An id of the cluster that began it, unless nothing says whose it is.
+    pub maker: Option<u64>,
     call_made_s: u64,
     is_imported: bool,
     is_spooled: bool,
@@ -103,12 +103,11 @@ impl Listing {
             last.expect_camera();
         }
         // A camera lets go of frames that any two relays hold, although those cannot reach the catalog.
+        // It may have moved to them behind a cut, so they need not be listed as holders.
         let unheard = &(&self.input.unheard - &self.answered) | &self.silent;
         for Visit { call, parts, doubt, .. } in visits.iter_mut().filter(|_| unheard.len() > 1) {
-            let unended = parts.iter().filter(|it| !it.is_ended_by_camera);
-            let takes = unended.filter_map(|it| self.takes.get(&it.name.key(call.clone())));
             if let Some(relay) =
-                takes.flat_map(|it| it.listed.keys()).find(|it| unheard.contains(it))
+                unheard.first().filter(|_| parts.iter().any(|it| !it.is_ended_by_camera))
             {
                 doubt.get_or_insert(format!(
                     "relay {relay} is silent, and may be recording {call} with another that is: \
@@ -144,7 +143,7 @@ impl Visit {
             doubt: listing.doubt(Some(&first.call)),
             is_foreign: false,
             is_imported: first.import_into(&listing.cluster).is_some(),
-            is_unclaimed: tag.cluster == Some(VisitTag::OTHER_CLUSTER),
+            maker: tag.maker(),
             call_made_s: tag.call_made_s,
             is_spooled: false,
             has_camera: false,

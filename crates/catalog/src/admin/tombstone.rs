@@ -86,15 +86,17 @@ impl FoundTombstone {
     }
 
     fn foreign_fate(&self, record: Option<&Record>, ids: &BTreeSet<u64>) -> Fate {
-        let import = |record: &Record| record.manifest(&self.manifest.key()).import_into(ids);
-        let date_ms = |record: &Record| record.imported_ms.or_else(|| import(record)?.at_ms);
-        let may_have_come_later = |record: &Record| match date_ms(record) {
-            Some(imported_ms) => {
-                let is_earlier = |ms| ms < imported_ms;
-                self.deleted_ms.is_none_or(is_earlier)
-                    || self.folder_ms.is_some_and(|ms| !is_earlier(ms))
-            }
-            None => import(record).is_some() || record.maker().is_some_and(|id| !ids.contains(&id)),
+        let may_precede = |imported_ms: u64| {
+            self.deleted_ms.is_none_or(|ms| ms < imported_ms) || self.folder_ms >= Some(imported_ms)
+        };
+        // A record's own date may be that of a rebuild which an old disk has reopened.
+        let may_have_come_later = |record: &Record| match (
+            record.manifest(&self.manifest.key()).import_into(ids),
+            record.maker(),
+        ) {
+            (Some(import), _) => import.at_ms.is_none_or(may_precede),
+            (None, Some(id)) => !ids.contains(&id) && record.imported_ms.is_none_or(may_precede),
+            (None, None) => record.imported_ms.is_some_and(may_precede),
         };
         match record {
             Some(record) if record.deleted => Fate::Deleted,

@@ -25,6 +25,11 @@ pub struct VisitTag {
 impl VisitTag {
     /// Stands for the cluster of an old take that nothing shows to be this one's.
     pub const OTHER_CLUSTER: u64 = 0;
+
+    /// An id of the cluster that began the visit, unless nothing says whose it is.
+    pub fn maker(self) -> Option<u64> {
+        self.cluster.filter(|&id| id != Self::OTHER_CLUSTER)
+    }
 }
 
 /// That a take was brought to the disks of a cluster, which owns its copy from then on.

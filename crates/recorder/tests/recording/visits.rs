@@ -342,3 +342,21 @@ fn a_visit_is_out_of_reach_only_while_none_of_its_holders_answers() {
     assert!(is_out_of_reach(|site| (0..3).for_each(|relay| site.kill(relay))));
     assert!(!is_out_of_reach(|site| site.start(0)));
 }
+
+#[test]
+fn an_unended_take_does_not_expire_while_its_camera_may_have_moved_to_two_silent_relays() {
+    let mut calendar = Calendar::new(Site::new(5));
+    calendar.site.run(10.0);
+    (3..5).for_each(|relay| calendar.site.kill(relay));
+    calendar.begin(0);
+    calendar.site.run(2.0);
+    calendar.site.kill_camera();
+    calendar.site.run(130.0);
+    calendar.expire(60_000);
+    assert_eq!(calendar.visits().len(), 1);
+    calendar.site.start(3);
+    calendar.site.run(10.0);
+    calendar.leap(0);
+    calendar.expire(60_000);
+    assert_eq!(calendar.visits().len(), 0);
+}

@@ -1,5 +1,6 @@
 //! Erasing the visits whose time is up.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -20,7 +21,8 @@ impl Recordings {
         keep: impl Fn(&Visit) -> Option<Duration>,
         mut on_deleted: impl FnMut(&Visit, TakeId),
     ) -> io::Result<()> {
-        let (mut problems, mut doubt, mut foreign, mut unclaimed) = (Vec::new(), None, 0, 0);
+        let (mut problems, mut doubt, mut foreign, mut unclaimed) =
+            (Vec::new(), None, BTreeMap::new(), 0);
         let is_old = |visit: &Visit| keep(visit).is_some_and(|keep| visit.quiet() > keep);
         for listing in self.pages(Request { needs_date: true, ..self.request(None, Task::List) })? {
             let mut listing = listing?;
@@ -33,10 +35,10 @@ impl Recordings {
                 let of_old = visits.iter().filter(|it| is_old(it)).find_map(|it| it.doubt.clone());
                 doubt = doubt.or(why).or(of_old);
                 for visit in visits.iter_mut().filter(|it| it.is_foreign && is_old(it)) {
-                    match visit.is_unclaimed {
-                        true if with_unclaimed => visit.is_foreign = false,
-                        true => unclaimed += 1,
-                        false => foreign += 1,
+                    match visit.maker {
+                        None if with_unclaimed => visit.is_foreign = false,
+                        None => unclaimed += 1,
+                        Some(maker) => *foreign.entry(maker).or_insert(0) += 1,
                     }
                 }
                 let delete = |call: &CallName, deletion| self.delete_take(call, deletion);
@@ -46,10 +48,10 @@ impl Recordings {
                 }
             }
         }
-        problems.extend((foreign > 0).then(|| {
+        problems.extend(foreign.iter().map(|(id, count)| {
             format!(
-                "{foreign} old recordings in the archive are kept, since another cluster has made them: \
-                 if that is gone, erase them with `recording delete`"
+                "{count} old recordings in the archive are kept, since another cluster has made them: \
+                 if this one has replaced it, run `panorelay catalog join {id}`"
             )
         }));
         problems.extend((unclaimed > 0).then(|| {

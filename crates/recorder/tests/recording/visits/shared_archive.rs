@@ -1,5 +1,6 @@
 //! Expiry in clusters that share an archive.
 
+use panorelay_catalog::cluster_id::{get_ids, put_ids, read_ids};
 use panorelay_proto::recording::Manifest;
 use panorelay_recorder::{ArchiveRequest, Upload};
 
@@ -7,7 +8,7 @@ use super::*;
 
 fn cluster(id: u64) -> Calendar {
     let mut calendar = Calendar::new(Site::with_archive(3));
-    let ops = panorelay_catalog::cluster_id::put_ids(&[id].into(), Default::default(), 0);
+    let ops = put_ids(&[id].into(), Default::default(), 0);
     calendar.site.store.transact(&ops).unwrap();
     calendar
 }
@@ -125,11 +126,7 @@ fn known_issue_an_old_take_does_not_expire_if_the_catalog_was_rebuilt_before_the
 #[test]
 fn an_imported_take_expires_once_it_is_archived_even_if_the_catalog_is_lost() {
     let mut source = Calendar::new(Site::new(3));
-    source
-        .site
-        .store
-        .transact(&panorelay_catalog::cluster_id::put_ids(&[2].into(), Default::default(), 0))
-        .unwrap();
+    source.site.store.transact(&put_ids(&[2].into(), Default::default(), 0)).unwrap();
     source.begin(0);
     source.site.record(1.0);
     source.site.run(10.0);
@@ -138,8 +135,23 @@ fn an_imported_take_expires_once_it_is_archived_even_if_the_catalog_is_lost() {
     importer.site.kill(2);
     importer.site.relays[2].disk = source.site.relays[0].disk.clone();
     importer.site.start(2);
+    importer.site.run(60.0);
+    assert_eq!(importer.visits().len(), 1);
     importer.site.run(4000.0);
     with_new_catalog.site.archive = importer.site.archive.clone();
     assert!(!importer.site.archive.frames(&source.site.key).is_empty());
     assert_eq!([&mut importer, &mut with_new_catalog].map(left_by_expiry), [0, 0]);
+}
+
+#[test]
+fn a_cluster_that_is_joined_with_a_visits_maker_expires_it() {
+    let [mut lost, mut new] = [1, 2].map(cluster);
+    lost.begin(0);
+    lost.site.record(1.0);
+    lost.site.run(60.0);
+    new.site.archive = lost.site.archive;
+    let ids = [2, new.visits()[0].maker.unwrap()].into();
+    let (_, revision) = read_ids(new.site.store.transact(&get_ids()).unwrap()).unwrap();
+    new.site.store.transact(&put_ids(&ids, revision, 0)).unwrap();
+    assert_eq!(left_by_expiry(&mut new), 0);
 }
