@@ -6,8 +6,8 @@
 
 **Cause.** Any folder was believed by an empty catalog, since its cluster may have moved there.
 
-**Fix.** A folder that has both a new relay's id and a new catalog's address may be either, so the relay stops and says how to do each. A folder of 979a6056 does not name its catalog, and is still believed.
+**Fix.** A folder that has both a new relay's id and a new catalog's address may be either, so the relay stops and says how to do each. A folder of 979a6056 does not name its catalog, so a new relay's id is enough. One from before the catalog has no epoch that `catalog join` could name, and is still believed.
 
-**Test.** `an_imported_folder_founds_no_cluster`, and the known issue beside it.
+**Test.** `an_imported_folder_founds_no_cluster`, and the two tests beside it.
 
 **Cost.** A move that also gives the first relay a new id needs `catalog join`.

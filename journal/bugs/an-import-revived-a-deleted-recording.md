@@ -8,6 +8,6 @@
 
 **Fix.** It is now [withheld](../foreign-tombstones.md). A file's date is not believed if even the file that names its disk is younger than the import. A take whose tag names another cluster is known to be imported without any date.
 
-**What is left.** A take of 979a6056 has no such tag, and logs that come without their folder have nothing to compare their dates with. Withholding those too would hide the cluster's own old takes, and every take that a source deletes after a plain `cp` of its logs.
+**What is left.** A take of 979a6056 has no such tag, and its manifest [gets the date](imported-recordings-never-expired.md) only when it is first listed. So its import is forgotten if the catalog is lost before that, and logs that come without their folder have nothing to compare their dates with. Withholding those too would hide the cluster's own old takes, and every take that a source deletes after a plain `cp` of its logs.
 
 **Test.** `the_date_of_a_copy_does_not_pass_for_that_of_a_deletion`, `a_take_is_withheld_if_the_catalog_is_lost_between_its_import_and_its_tombstones`.
