@@ -355,8 +355,8 @@ fn an_unended_take_does_not_expire_while_its_camera_may_have_moved_to_two_silent
     calendar.expire(60_000);
     assert_eq!(calendar.visits().len(), 1);
     calendar.site.start(3);
+    calendar.site.set_wall_clock(3, calendar.now_ms());
     calendar.site.run(10.0);
-    calendar.leap(0);
     calendar.expire(60_000);
     assert_eq!(calendar.visits().len(), 0);
 }
