@@ -29,7 +29,7 @@ impl Archive {
         match self.create(&path, json.clone().into()).await {
             Err(error) if requests::is_full(&error) => {
                 for folders in &all_folders {
-                    self.remove_all(folders.frames()).await?;
+                    self.remove_all(folders.frames(), &all_folders).await?;
                 }
                 self.create(&path, json.into()).await?
             }
@@ -51,18 +51,21 @@ impl Archive {
     /// Removes all from these folders but a tombstone.
     pub(super) async fn sweep(&self, all_folders: &[Folders]) -> Result<()> {
         for folders in all_folders {
-            self.remove_all(folders.frames()).await?;
-            self.remove_all(folders.manifests()).await?;
+            self.remove_all(folders.frames(), all_folders).await?;
+            self.remove_all(folders.manifests(), all_folders).await?;
         }
         Ok(())
     }
 
-    /// Erases these objects of one take for good, if the bucket has given the last of them a version.
-    async fn erase_versions(&self, paths: &[Path]) -> Result<()> {
+    /// Erases these objects of one take for good, if the bucket has given a version to the last of them, or
+    /// to the tombstone. Objects from before it began to keep versions may show none.
+    async fn erase_versions(&self, paths: &[Path], all_folders: &[Folders]) -> Result<()> {
         let Some((versions, last)) = self.versions.as_deref().zip(paths.last()) else {
             return Ok(());
         };
-        if !self.promptly(versions.clone().has_any(last.clone())).await? {
+        let samples =
+            [last.clone()].into_iter().chain(all_folders.iter().map(Folders::tombstone)).collect();
+        if !self.promptly(versions.clone().has_any(samples)).await? {
             return Ok(());
         }
         let erase = |path| self.promptly(versions.clone().erase(path));
@@ -70,10 +73,10 @@ impl Archive {
     }
 
     /// Removes all under `prefix` but a tombstone.
-    async fn remove_all(&self, prefix: Path) -> Result<()> {
+    async fn remove_all(&self, prefix: Path, all_folders: &[Folders]) -> Result<()> {
         let mut paths = self.paths(&prefix).await?;
         paths.retain(|path| !is_tombstone(path));
-        self.erase_versions(&paths).await?;
+        self.erase_versions(&paths, all_folders).await?;
         self.remove(&paths).await?;
         let Some(folder) = &self.folder else { return Ok(()) };
         let folder = folder.join(prefix.as_ref());

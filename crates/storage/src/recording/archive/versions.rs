@@ -92,15 +92,21 @@ pub(super) struct Versions {
 }
 
 impl Versions {
-    /// Whether the bucket has given this object a version.
-    pub async fn has_any(self, path: Path) -> Result<bool> {
-        Ok(self.latest(&path).await?.is_some())
+    /// Whether the bucket has given any of these objects a version.
+    pub async fn has_any(self, paths: Vec<Path>) -> Result<bool> {
+        for path in &paths {
+            if self.latest(path, None).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Deletes an object's versions, newest first, as far as the bucket shows them.
     pub async fn erase(self, path: Path) -> Result<()> {
         let mut erased = None;
-        while let Some(version) = self.latest(&path).await? {
+        let unnamed = matches!(self.provider, Provider::S3 { .. }).then_some("null");
+        while let Some(version) = self.latest(&path, unnamed).await? {
             if erased.as_ref() == Some(&version) {
                 return Err(kept(&path, format!("{version} is still there")));
             }
@@ -118,10 +124,11 @@ impl Versions {
         Ok(())
     }
 
-    async fn latest(&self, path: &Path) -> Result<Option<String>> {
+    /// The newest version of an object, which is called `unnamed` if the bucket names none.
+    async fn latest(&self, path: &Path, unnamed: Option<&str>) -> Result<Option<String>> {
         match self.store.head(path).await {
             Err(Error::NotFound { .. }) => Ok(None),
-            found => Ok(found?.version),
+            found => Ok(found?.version.or(unnamed.map(Into::into))),
         }
     }
 

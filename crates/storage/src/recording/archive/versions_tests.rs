@@ -59,10 +59,11 @@ fn answer(stream: &TcpStream, versions: &mut Vec<&str>, may_delete: bool) -> std
         "DELETE" => (403, "", String::new()),
         _ => (404, "", String::new()),
     };
-    let headers = format!(
-        "connection: close\r\netag: \"1\"\r\nx-amz-version-id: {version}\r\ncontent-length: {}",
-        body.len()
-    );
+    // An object from before the bucket kept versions has this one, which is not named.
+    let version =
+        if version == "null" { String::new() } else { format!("x-amz-version-id: {version}\r\n") };
+    let headers =
+        format!("connection: close\r\netag: \"1\"\r\n{version}content-length: {}", body.len());
     write!(
         &mut { stream },
         "HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{}",
@@ -80,7 +81,8 @@ fn json() -> String {
 
 #[test]
 fn a_deletion_erases_every_version_or_fails() {
-    for may_delete in [true, false] {
+    let histories: [&[_]; 3] = [&["new", "old"], &["new", "null"], &["null"]];
+    for (history, may_delete) in histories.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -88,7 +90,7 @@ fn a_deletion_erases_every_version_or_fails() {
             .with_access_key_id("id")
             .with_secret_access_key("secret")
             .with_bucket_name("bucket");
-        let versions = Arc::new(Mutex::new(vec!["new", "old"]));
+        let versions = Arc::new(Mutex::new(history.to_vec()));
         let kept = versions.clone();
         std::thread::spawn(move || {
             listener
