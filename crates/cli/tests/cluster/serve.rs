@@ -394,3 +394,19 @@ fn renewals_go_on_after_the_authority_has_forgotten_the_account() {
     let _pebble = run_pebble(&folder.path().join("pebble.json"));
     eventually("it has been renewed", || before.iter().all(|(name, old)| read(name) != *old));
 }
+
+#[test]
+fn a_certificate_is_replaced_at_the_start_when_the_authority_has_changed() {
+    let (folder, http_port) = (TempDir::new().unwrap(), reserve(1).unwrap());
+    let [first, second] = [(); 2].map(|()| {
+        let (_pebble, directory, roots) = pebble(folder.path(), http_port);
+        let roots = roots.display();
+        let acme =
+            format!("--acme-directory {directory} --acme-ca {roots} --acme-port {http_port}");
+        let server = Server::start(folder.path(), "-k", &format!("--name localhost {acme}"));
+        let pem = fs::read(folder.path().join("data/acme/localhost/localhost.pem")).unwrap();
+        server.stop();
+        pem
+    });
+    assert!(first != second, "it has kept the former authority's certificate");
+}

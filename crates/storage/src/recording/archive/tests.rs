@@ -489,3 +489,11 @@ async fn a_large_upload_soon_fails_if_its_bucket_is_silent_and_goes_on_if_that_i
     assert!(began.elapsed() <= Duration::from_secs(41), "{:?}", began.elapsed());
     slow_bucket(long, Duration::ZERO).put(&path, object()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is slow to fail")]
+async fn known_issue_a_request_to_a_silent_bucket_waits_for_half_a_minute() {
+    let (long, began) = (Duration::from_secs(300), tokio::time::Instant::now());
+    assert!(slow_bucket(long, long).get(&path_of(0..6)).await.is_err());
+    assert!(began.elapsed() <= Duration::from_secs(11), "it is slow to fail");
+}

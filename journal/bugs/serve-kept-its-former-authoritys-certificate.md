@@ -1,0 +1,11 @@
+# `serve` kept the certificate of its former authority
+
+**Found by.** An independent test of the operator's tools (tools-28).
+
+**How it showed.** With another private authority on the same host, and only its root, `serve` ordered nothing and its relays refused each other.
+
+**Cause.** A certificate is kept under the directory's host, and only its end was looked at.
+
+**Fix.** The directory and the roots are kept beside each certificate, and a start with others orders a new one. If that fails, the old one is used and the error logged. A certificate from 979a6056 has no such note until it is renewed.
+
+**Test.** `a_certificate_is_replaced_at_the_start_when_the_authority_has_changed`.
