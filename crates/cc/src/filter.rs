@@ -27,6 +27,8 @@ pub struct Selection {
 impl Selection {
     /// The base and the sound alone.
     pub const BASE: Self = Self { essentials: true, levels: [false; 3] };
+    /// Those and the low level.
+    pub const LOW: Self = Self { essentials: true, levels: [true, false, false] };
     /// Every track.
     pub const ALL: Self = Self { essentials: true, levels: [true; 3] };
 

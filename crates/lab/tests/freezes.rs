@@ -460,5 +460,7 @@ fn voices_are_heard_on_a_jittery_link_that_has_room_for_them() {
 mod crowds;
 #[path = "freezes/sacrifice.rs"]
 mod sacrifice;
+#[path = "freezes/splits.rs"]
+mod splits;
 #[path = "freezes/voices.rs"]
 mod voices;

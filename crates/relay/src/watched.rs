@@ -12,6 +12,8 @@ pub(crate) struct Watched {
     viewers: Vec<u32>,
     /// The tracks above the low level that any viewer may soon want. The camera need not encode others.
     pub wanted: Tracks,
+    /// Whether the viewers are below a second home that is cut off from the ingest. Only a camera is told that.
+    pub is_stranded: bool,
 }
 
 impl Watched {
@@ -21,7 +23,8 @@ impl Watched {
             return Self::default();
         };
         viewers.truncate(Layout::MAX_TILES);
-        Self { tracks: tracks.into_iter().collect(), viewers, wanted: wanted.into_iter().collect() }
+        let (tracks, wanted) = (tracks.into_iter().collect(), wanted.into_iter().collect());
+        Self { tracks, viewers, wanted, is_stranded: false }
     }
 
     /// Whether it has a track that `told` lacks. That goes upstream at once.
@@ -54,6 +57,7 @@ impl Watched {
     pub fn to_message(&self, keyframes_from: panorelay_proto::unit::Frame) -> Message {
         Message::Watched {
             keyframes_from,
+            stranded: self.is_stranded,
             tracks: self.tracks.to_vec(),
             viewers: self.viewers.clone(),
             wanted: self.wanted.to_vec(),

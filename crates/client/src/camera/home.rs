@@ -17,6 +17,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{SwitchCause, TransportFeedback};
 
+use super::audience::Audience;
 use super::lapses::Lapses;
 use super::params::params;
 use super::probe::Prober;
@@ -42,6 +43,8 @@ pub(super) struct Home {
     pub backlog: Option<Key>,
     /// Whether it has said that it is cut off from the other relays.
     pub partitioned: bool,
+    /// As a second home that is cut off from the ingest, what its viewers watch. It then gets tiles too.
+    pub stranded: Option<Audience>,
     /// A home that was told to leave still keeps its place until then.
     pub kept_until: Time,
     /// Until then it lets any healthy home be the ingest in its place.
@@ -91,6 +94,7 @@ impl Home {
             catalog_sent: CatalogSender::default(),
             backlog: None,
             partitioned: false,
+            stranded: None,
             kept_until: now,
             steps_aside_until: now,
             sent_at: now,

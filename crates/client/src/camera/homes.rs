@@ -7,6 +7,7 @@ use panorelay_proto::unit::{Frame, Track};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Datagram, Message, SwitchCause};
 
+use super::audience::Audience;
 use super::home::Home;
 use super::interface::Output;
 use super::params::params;
@@ -133,7 +134,14 @@ impl Camera {
     /// A track that starts has its chain sent, and its frames from `first_missed` on.
     pub(super) fn direct_tracks(&mut self, now: Time, first_missed: Option<Frame>) {
         let is_live = !self.stage.is_over() && !self.burst.is_skipping();
-        for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
+        for (index, home) in self.homes.iter_mut().enumerate() {
+            let selection = match home.stranded {
+                _ if index == 0 => Selection::ALL,
+                None => Selection::BASE,
+                // The recording crosses the uplink twice meanwhile, and more tiles would hold it up.
+                Some(_) if self.recording.is_some() => Selection::LOW,
+                Some(_) => Selection::ALL,
+            };
             let selection = if is_live { selection } else { Selection::default() };
             home.filter.take_over(now, selection, first_missed, &self.cache);
         }
@@ -256,12 +264,17 @@ impl Camera {
                 let voices = self.voices.new_voices(signal);
                 self.outputs.extend(voices.map(|voice| Output::Voice(now, voice)));
             }
-            Event::Message(Message::Watched { tracks, viewers, wanted, keyframes_from }) => {
+            Event::Message(Message::Watched {
+                tracks,
+                viewers,
+                wanted,
+                keyframes_from,
+                stranded,
+            }) => {
                 self.tracks.keyframes_from = self.tracks.keyframes_from.max(keyframes_from);
-                self.tracks.demand.of_viewers = wanted.into_iter().collect();
-                self.tracks.popularity.viewers = viewers;
-                self.watched = tracks.into_iter().collect();
-                self.homes.iter_mut().for_each(|home| home.filter.watch(self.watched));
+                let (watched, wanted) =
+                    (tracks.into_iter().collect(), wanted.into_iter().collect());
+                self.on_audience(index, Audience { watched, viewers, wanted }, stranded);
             }
             Event::Message(Message::Holds(holds)) => self.homes[index].filter.on_holds(holds),
             Event::Message(Message::Partitioned { partitioned }) => {

@@ -7,6 +7,7 @@
 //! the `spool`. What is unsaved when a take ceases to be live goes behind the next (`earlier`).
 
 mod allocator;
+mod audience;
 mod audition;
 mod backoff;
 mod burst;
@@ -43,6 +44,7 @@ use panorelay_proto::unit::{Tracks, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
+use self::audience::Audience;
 use self::burst::Burst;
 use self::earlier::EarlierTakes;
 use self::home::{Home, Predecessor};
@@ -102,6 +104,8 @@ pub struct Camera {
     failed: Option<(RelayId, SwitchCause)>,
     /// How often the homes have changed.
     epoch: u32,
+    /// What an ingest last reported of its viewers.
+    audience: Audience,
     /// The tracks that any viewer is being sent.
     watched: Tracks,
     /// Each packet of voice comes from both homes.
@@ -141,6 +145,7 @@ impl Camera {
             announced: Vec::new(),
             failed: None,
             epoch: 0,
+            audience: Audience::default(),
             watched: Tracks::default(),
             voices: DuplicateFilter::default(),
             review_at: now,

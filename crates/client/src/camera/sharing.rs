@@ -2,8 +2,9 @@
 //!
 //! On a thin uplink the base goes to the ingest first. The second home then has it sooner from there
 //! than from the camera, whose own copy takes only what is left. That holds only while the ingest gets what
-//! it is sent: one that is starved has no such right.
+//! it is sent: one that is starved has no such right, and nor has one that is cut off from the second.
 
+use panorelay_cc::filter::Selection;
 use panorelay_cc::trunk::{Limits, Priority};
 use panorelay_proto::machine::Net;
 use panorelay_proto::take::Take;
@@ -30,6 +31,7 @@ pub(super) fn divide(now: Time, ingest: &mut Home, second: Option<&mut Home>, ta
     ingest.compare_loss(now, second.as_deref());
     let Some(second) = second else { return };
     second.compare_loss(now, Some(ingest));
+    let has_all_tracks = second.stranded.is_some() && second.filter.selection() == Selection::ALL;
     let (uplink, trunk) = (ingest.filter.trunk.rate(), &mut second.filter.trunk);
     trunk.hurries = false;
     if ingest.is_starved {
@@ -39,7 +41,9 @@ pub(super) fn divide(now: Time, ingest: &mut Home, second: Option<&mut Home>, ta
         trunk.assume(least..=Rate::UNLIMITED);
     } else {
         trunk.set_min_rate(take.base_rate * bases[1]);
-        trunk.assume(uplink * params().second_share..=uplink);
+        // The tracks are chosen by the ingest's rate, so a trunk that carries them all needs as much.
+        let share = if has_all_tracks { 1.0 } else { params().second_share };
+        trunk.assume(uplink * share..=uplink);
     }
     // Whatever the second home lacks when it takes over has to cross the uplink again.
     let is_new = now - second.adopted < params().link_timeout;
@@ -84,7 +88,9 @@ pub(super) fn send(
         let home = &mut homes[index];
         // A new second home is getting the base's chain from the ingest, and will soon say so.
         let is_pulling = is_served && now - home.adopted < params().link_timeout;
-        let gives_way = index > 0 && !is_starved && (is_base_waiting || is_taken || is_pulling);
+        let is_fed_by_ingest = index > 0 && home.stranded.is_none();
+        let gives_way =
+            is_fed_by_ingest && !is_starved && (is_base_waiting || is_taken || is_pulling);
         // Single packets never correct an estimate. One that came sooner than it allows calls for a pair.
         let trunk = &home.filter.trunk;
         let is_underrated = trunk.last_queue() < trunk.capacity().time_for(PACKET_BYTES) * -0.5;
@@ -103,7 +109,7 @@ pub(super) fn send(
             _ => burst,
         };
         let trunk = &mut home.filter.trunk;
-        let must_wait = index > 0 && is_ingest_busy && trunk.waiting(Priority::Backlog) > 0;
+        let must_wait = is_fed_by_ingest && is_ingest_busy && trunk.waiting(Priority::Backlog) > 0;
         let bytes_with_tiles =
             if must_wait || is_taken || gives_way || makes_way { 0 } else { burst };
         if trunk.deadline() <= now

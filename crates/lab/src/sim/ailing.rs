@@ -47,6 +47,7 @@ impl Ailing {
         match self.ailment {
             _ if is_cut => true,
             Some(Ailment::CutFromOtherRegions) => post.joins_regions(packet),
+            Some(Ailment::CutFromOtherZones) => post.joins_zones(packet),
             Some(Ailment::RecorderDeaf) => self.is_recorder && is_inbound,
             Some(Ailment::RecorderCut) => self.is_recorder,
             Some(Ailment::ThrottledIn(rate)) if is_inbound => self.exceeds(now, packet, rate),

@@ -129,6 +129,8 @@ pub enum Ailment {
     },
     /// Packets to and from the relays of other regions are lost.
     CutFromOtherRegions,
+    /// Packets to and from the relays of other zones are lost.
+    CutFromOtherZones,
     /// Its requests to the catalog's store are lost.
     CutFromCatalog,
     /// Its process runs only for so long in every 100 ms, as under a CPU quota.

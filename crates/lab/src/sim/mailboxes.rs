@@ -62,6 +62,11 @@ impl Mailboxes {
         self.is_relay(from.host) && self.is_relay(to.host) && self.regions.are_apart(from, to)
     }
 
+    /// Whether a packet goes from a relay to a relay of another zone.
+    pub fn joins_zones(&self, &Packet { from, to, .. }: &Packet) -> bool {
+        self.is_relay(from.host) && self.is_relay(to.host) && !self.regions.share_zone(from, to)
+    }
+
     /// Puts packets in their receivers' boxes. Those for nobody are lost.
     pub fn send(&self, packets: impl Iterator<Item = Packet>) {
         let cross = |packet: Packet| Packet {

@@ -12,6 +12,8 @@ use crate::scenario::Cluster;
 #[derive(Clone, Copy)]
 pub struct Regions {
     count: u32,
+    /// How many zones they have in all.
+    zones: u32,
     one_way: TimeDelta,
 }
 
@@ -20,6 +22,7 @@ impl Regions {
     pub fn of(cluster: &Cluster) -> Self {
         Self {
             count: cluster.regions as u32,
+            zones: (cluster.regions * cluster.zones) as u32,
             one_way: TimeDelta::secs(cluster.region_rtt_ms / 2000.0),
         }
     }
@@ -37,6 +40,11 @@ impl Regions {
     /// Whether two hosts are in different regions.
     pub fn are_apart(self, one: Address, other: Address) -> bool {
         one.host % self.count != other.host % self.count
+    }
+
+    /// Whether two relays are in the same zone.
+    pub fn share_zone(self, one: Address, other: Address) -> bool {
+        one.host % self.zones == other.host % self.zones
     }
 
     /// What a journey between a host and the first region takes.

@@ -358,6 +358,9 @@ pub enum Message {
         /// To a camera: each track whose last keyframe is before this frame should have another soon.
         #[serde(default, skip_serializing_if = "crate::room::is_default")]
         keyframes_from: crate::unit::Frame,
+        /// From the second home to the camera: no tiles reach it from the ingest, so it needs its own copy.
+        #[serde(default, skip_serializing_if = "crate::room::is_default")]
+        stranded: bool,
     },
 
     /// From a relay that is about to pull, and from the second home to the camera: the frames that

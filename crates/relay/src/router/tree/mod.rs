@@ -42,6 +42,8 @@ pub(super) struct Tree {
     /// When this relay last had a viewer that was not a standby.
     watched_at: Option<Time>,
     watched_sent: Time,
+    /// Since when it has been the second home and has missed the ingest.
+    stranded_since: Option<Time>,
     /// What the shards were last told of the delay from the ingest.
     pub inter_region_delay_ms: u16,
 }
@@ -57,6 +59,9 @@ impl Tree {
             self.watched_at = Some(cx.now);
         }
         if let Some(homes) = &call.homes {
+            let is_stranded =
+                homes.second == Some(cx.shard.id()) && call.links.is_missing(cx.now, homes.ingest);
+            self.stranded_since = self.stranded_since.or(Some(cx.now)).filter(|_| is_stranded);
             self.parents.review(homes, self.need(call, homes, cx).is_own, &call.links, cx);
         }
     }
@@ -169,6 +174,13 @@ impl Tree {
         }
     }
 
+    /// Whether its viewers can get tiles in no other way. The camera is first given time to mend the cut
+    /// by replacing a home, which costs its uplink less.
+    fn needs_tiles_from_camera(&self, call: &Call, cx: &Context<'_>) -> bool {
+        self.stranded_since.is_some_and(|since| cx.now - since >= params().suspect_after * 2.0)
+            && call.homes.as_ref().is_some_and(|it| self.need(call, it, cx).tracks == Want::All)
+    }
+
     /// Tells the camera, or the parent that sends it tiles, what is watched here and beyond.
     pub fn send_watched(
         &mut self,
@@ -180,8 +192,9 @@ impl Tree {
         call.shards.values().for_each(|subscribers| watched.merge(&subscribers.watched));
         let beyond = call.links.open.values().filter(|it| !it.dialled && it.pull.want == Want::All);
         beyond.for_each(|link| watched.merge(&link.watched));
-        let is_ingest = call.is_ingest(cx);
-        let cameras = call.sources.iter_mut().filter(|_| is_ingest);
+        watched.is_stranded = self.needs_tiles_from_camera(call, cx);
+        let is_source = call.is_ingest(cx) || watched.is_stranded;
+        let cameras = call.sources.iter_mut().filter(|(_, it)| is_source || it.watched.is_stranded);
         let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
         let source = self.parents.tile_source();
         let pulls =
