@@ -228,6 +228,9 @@ pub struct Terms {
     /// Until when the last of those is known to have lasted, in milliseconds on the call's clock.
     #[serde(skip_serializing_if = "is_default")]
     pub stayed_ms: u64,
+    /// The relay that the bearer first asked, if that sent it to another region.
+    #[serde(skip_serializing_if = "is_default")]
+    pub referrer: Option<crate::member::RelayId>,
     /// The run in which it was issued, and [some of its decisions](Decisions::for_ticket).
     #[serde(skip_serializing_if = "is_default")]
     pub decisions: Decisions,

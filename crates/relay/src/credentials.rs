@@ -7,6 +7,7 @@ use panorelay_proto::access::{Pass, Right, Secret, Terms, Ticket, ViewerId, With
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::{Decisions, Entry, Run};
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{ParticipantId, Role};
 use panorelay_proto::stays::Stays;
 use panorelay_proto::take::Take;
@@ -234,6 +235,18 @@ impl Credentials {
         if !std::mem::replace(&mut self.terms.has_arrived, true) {
             (self.viewer, self.renew_at) = (self.viewer.in_seat(seat), now);
         }
+    }
+
+    /// Notes that this relay sends a newcomer on to another region, from which it should later return.
+    pub fn refer(&mut self, cx: &Context<'_>) {
+        if self.terms.referrer.is_none() {
+            (self.terms.referrer, self.renew_at) = (Some(cx.shard.id()), cx.now);
+        }
+    }
+
+    /// The first relay that sent its bearer on to another region.
+    pub fn referrer(&self) -> Option<RelayId> {
+        self.terms.referrer
     }
 
     /// Checks a newcomer's token again, since it may have waited for long. `take` is the live one.

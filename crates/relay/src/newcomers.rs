@@ -208,6 +208,9 @@ impl ViewerSession {
             }
             AssignOutcome::Nobody(seat) => {
                 seat.into_iter().for_each(|seat| self.credentials.wait_in(cx.now, seat));
+                if !unreached.is_empty() {
+                    self.credentials.refer(cx);
+                }
                 self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
                 if decisions.is_locked() {
                     cx.net.send(conn, Message::Marks(CallMarks { locked: true, recorded: false }));

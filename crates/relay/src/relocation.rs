@@ -34,7 +34,7 @@ impl ViewerSession {
     }
 
     fn better_edge(&self, shard: &ShardState) -> Option<Constraints> {
-        let first = shard.member(self.first_edge?)?;
+        let first = shard.member(self.credentials.referrer().or(self.first_edge)?)?;
         let constraints = Constraints { only_near: Some(first.id), ..Constraints::default() };
         (!first.shares_region_with(&shard.config.member)).then_some(constraints)
     }

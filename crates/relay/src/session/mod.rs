@@ -105,6 +105,7 @@ pub(super) struct ViewerSession {
 
 impl ViewerSession {
     pub fn new(now: Time, call: CallName, credentials: Credentials, admitted: bool) -> Self {
+        let is_away = admitted && credentials.referrer().is_some();
         Self {
             call,
             credentials,
@@ -120,7 +121,7 @@ impl ViewerSession {
             beside: None,
             fallbacks: None,
             first_edge: None,
-            review_placement_at: Time::NEVER,
+            review_placement_at: if is_away { now + params().migration_rest } else { Time::NEVER },
             relocation: None,
             alarm: Alarm::OFF,
             turn: None,

@@ -205,3 +205,23 @@ fn newcomers_who_wait_for_a_camera_stay_in_their_region_once_a_cut_is_mended() {
         assert_eq!(Vec::from_iter(edges.map(|(edge, _)| NEAR.contains(&edge))), [true]);
     }
 }
+
+#[test]
+fn a_newcomer_that_was_sent_across_a_cut_returns_to_its_region_once_that_is_mended() {
+    let mut world = with_region(6, &NEAR);
+    world.add_camera(3, take(1));
+    world.run(3000);
+    world.is_cut = Box::new(|from, to| NEAR.contains(&from) != NEAR.contains(&to));
+    let entries = vec![world.members[0].endpoint(0).address];
+    world.add_viewer_with(0, |it| panorelay_client::viewer::Config { entries, ..it });
+    let are_near = |world: &World| {
+        let edges = world.hall().into_iter().filter(|(_, call)| call.viewers > 0);
+        Vec::from_iter(edges.map(|(edge, _)| NEAR.contains(&edge)))
+    };
+    world.run(15_000);
+    assert_eq!(are_near(&world), [false]);
+    world.is_cut = Box::new(|_, _| false);
+    world.run(30_000);
+    assert_eq!(are_near(&world), [true]);
+    world.assert_all_well(500);
+}

@@ -110,6 +110,7 @@ mod tests {
         // Only a guide has the rulings, which take more room than the stays that it lacks.
         let stays = Default::default();
         let terms = Terms {
+            referrer: Some(panorelay_proto::member::RelayId(u32::MAX)),
             stayed_ms: 1 << 43,
             role,
             named,
