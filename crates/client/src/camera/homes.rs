@@ -240,6 +240,21 @@ impl Camera {
         conns.for_each(|conn| net.send(conn, Message::Homes(homes.clone())));
     }
 
+    /// Takes the report of the home at `index`. That of a second home counts only if it `is_stranded`.
+    fn on_audience(&mut self, index: usize, audience: Audience, is_stranded: bool) {
+        if index == 0 && !is_stranded {
+            (self.audience, self.homes[index].stranded) = (audience, None);
+        } else {
+            self.homes[index].stranded = is_stranded.then_some(audience);
+        }
+        let mut all = self.audience.clone();
+        self.homes.iter().filter_map(|home| home.stranded.as_ref()).for_each(|it| all.merge(it));
+        self.tracks.demand.of_viewers = all.wanted;
+        self.tracks.popularity.viewers = all.viewers;
+        self.watched = all.watched;
+        self.homes.iter_mut().for_each(|home| home.filter.watch(self.watched));
+    }
+
     pub(super) fn on_home_event(
         &mut self,
         now: Time,
