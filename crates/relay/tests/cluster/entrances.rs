@@ -95,3 +95,21 @@ fn one_who_is_let_in_can_go_back_only_to_frames_whose_chains_begin_after_that() 
     let stay = pass.unwrap().terms.stays.in_take(take(1).id).next().unwrap();
     assert!(stay.start >= keyframe + RENEWAL_FRAMES, "{stay:?}");
 }
+
+#[test]
+#[should_panic(expected = "it may go back to tiles whose chains began before it was let in")]
+fn known_issue_a_camera_that_renews_no_chains_lets_a_newcomer_go_back_too_far() {
+    let (token, seat) = ("good for eve", ViewerId::named("eve").into());
+    let mut world = World::new(2, 1000.0);
+    world.add_camera_of("hall", 0, take(1), RecordMode::Fit);
+    world.run(3000);
+    begin_chain(&mut world);
+    world.wires.are_tiles_still = true;
+    order(&mut world, 0, Some(Order::Rule(seat, Ruling::Admitted)));
+    let (ticket, address) = (admitted(&mut world, token), shards(&world)[0]);
+    let eve = Puppet::join(&mut world, address, token, ticket);
+    eve.watch(&mut world, 3000);
+    let pass = eve.ticket(&world).unwrap().open(&*world.keys, &"hall".parse().unwrap(), token);
+    let stay = pass.unwrap().terms.stays.in_take(take(1).id).next();
+    assert!(stay.is_none(), "it may go back to tiles whose chains began before it was let in");
+}

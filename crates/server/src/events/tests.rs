@@ -144,6 +144,16 @@ fn a_call_that_is_closed_while_its_homes_are_cut_off_ends_once_and_is_billed_in_
 }
 
 #[test]
+#[should_panic(expected = "one clock has dated the start")]
+fn known_issue_a_home_with_a_fast_clock_misdates_a_calls_events() {
+    let mut story = Story::default();
+    story.says(2, &[]).says(3, &[]).waits(1);
+    story.ledger.apply(report(1, 3_601_000, &[LIVE]));
+    story.waits(2);
+    assert!(story.events[0].time_ms < 60_000, "one clock has dated the start");
+}
+
+#[test]
 fn nor_is_a_shorter_pause_such_as_before_the_last_frames_of_a_camera_that_hangs() {
     let mut story = Story::default();
     story.says(1, &[LIVE]).waits(7).says(1, &[Row::Silent]).waits(2).says(1, &[LIVE]).waits(1);
