@@ -88,11 +88,13 @@ fn a_cut_between_the_homes_lets_no_more_in_before_it_is_noticed() {
         admitted.extend(crowd(&mut world, first, cap, 100));
         // They watch beyond the cut, so that the ingest never sees them arrive.
         let tickets = Vec::from_iter(admitted.iter().map(|it| it.ticket(&world)));
-        world.run(1000);
-        let mut count = admitted.len() + crowd(&mut world, second, cap, 300).len();
+        world.run(700);
+        let beyond = crowd(&mut world, second, cap, 600).len();
+        assert!(before > 0 || beyond as u32 == cap / 2, "the second home gives {beyond} of {cap}");
+        let mut count = admitted.len() + beyond;
         let inside = Vec::from_iter(tickets.into_iter().map(|it| show(&mut world, second.0, it)));
         stay(&mut world, &inside, 3000);
-        count += [first, second].map(|it| crowd(&mut world, it, cap, 300)).concat().len();
+        count += [first, second].map(|it| crowd(&mut world, it, cap, 600)).concat().len();
         assert!((cap.div_ceil(2)..=cap).contains(&(count as u32)), "{count} of {cap} are in");
         world.is_cut = Box::new(|_, _| false);
         stay(&mut world, &inside, 5000);
