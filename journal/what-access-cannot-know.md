@@ -17,5 +17,6 @@ Two limits are of size. A lock on 100,000 seats takes up to 400 kB, and a ticket
 shuts out some whose viewers are away. It counts only when no folder and no catalog is left. And a run's 4,096 rulings are a stated limit, beyond which the API answers 409 and the guide's page says so.
 Locking the call by itself at that point would not put anyone out.
 
-**What a second reader found.** Four fixes remain untried. A take could carry the digest of its SRT salt, so that its homes refuse a copy without any catalog. The player could prefer a removed ticket to its tab's own, which stops an
-ordinary second tab at its reload. A catalog could keep a run's end for longer than a day, against an old lock. And a lease on admitting by shared links would let a lock be confirmed without a dead home.
+**What a second reader found.** The pairs show only that nothing which was then stored or sent tells the histories apart. Three of the faults had partial fixes: [relays now remember SRT handshakes](bugs/an-srt-handshake-was-repeated-without-the-catalog.md),
+[a second tab goes by the removed ticket](bugs/a-removed-viewers-other-tab-came-back.md), and [the catalog keeps a run's end](bugs/an-old-lock-came-back-after-a-day.md).
+A lease on admitting by shared links would let a lock be confirmed without a dead home. We have not built it: to a home, a cut from the catalog looks like an outage of etcd, in which newcomers must still get in. The present answer, 503, is true.

@@ -13,3 +13,4 @@ Our first version failed an older test, in which the camera swaps its homes whil
 **Test.** `a_cut_between_the_homes_lets_no_more_in_before_it_is_noticed` and the test after it, in `crates/relay/tests/cluster/caps.rs`.
 
 **Cost.** A crowd that takes all free places at once waits one round trip between the homes for each halving of them. A viewer who comes and goes during a cut frees its place only when the cut ends.
+Those who joined in the second before a cut count against both halves, so a few places can stay unused until it ends.

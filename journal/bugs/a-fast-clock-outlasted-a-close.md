@@ -15,3 +15,5 @@ Clusters without keys are left as they were, since anyone may open their calls a
 **Test.** `a_camera_with_a_fast_clock_does_not_outlast_a_close` and the tests after it, in `crates/relay/tests/cluster/confirmations.rs`.
 
 **Cost.** One more read of the catalog and one more ticket for each home of a take, and about 40 bytes in a camera's ticket.
+
+**A second attempt without keys.** With that limit removed, the expected failure passed, and so did 285 other tests of the relay and the simulator before we stopped the run. But `viewers_of_a_small_full_relay_do_not_freeze_just_after_their_camera_returns` froze a viewer in its run at 730 ms, after 146 sound ones. No call is closed in it, so the further ticket only shifts the packets, and clusters with keys can presumably have that freeze. It was not traced, and the limit stays. `known_issue_without_keys_a_camera_with_a_fast_clock_does_not_outlast_a_close` shows what remains.
