@@ -2,7 +2,7 @@
 //! any track that begins part way through it, and would keep no log.
 
 use std::fs::File;
-use std::io::{Cursor, Read};
+use std::io::{self, Cursor, Read, Seek};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -64,8 +64,46 @@ impl Local {
         Ok(Some(Self { container, supply, bytes: Box::new(Cursor::new(start).chain(bytes)) }))
     }
 
+    /// A file of MPEG-TS that goes on from its start so many `more` times. ffmpeg would seek there, and with
+    /// B-frames land after the first keyframe.
+    pub fn repeated(name: &str, more: u64) -> io::Result<Self> {
+        let bytes = Box::new(Repeated { file: File::open(name)?, more });
+        Ok(Self { container: Container::MpegTs, supply: Supply::File, bytes })
+    }
+
     /// The longest gap that is kept. In MPEG-TS, ffmpeg too takes one of over 10 s for a jump of the clock.
     pub fn longest_gap_s(&self) -> f64 {
         if self.container == Container::MpegTs { 10.0 } else { f64::MAX }
+    }
+}
+
+struct Repeated {
+    file: File,
+    more: u64,
+}
+
+impl Read for Repeated {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read(buffer)?;
+        if count > 0 || buffer.is_empty() || self.more == 0 {
+            return Ok(count);
+        }
+        self.more -= 1;
+        self.file.rewind()?;
+        self.file.read(buffer)
+    }
+}
+
+/// How many more times ffmpeg's `options` ask for an input to be played, if they ask nothing else.
+pub fn repeats(options: &[String]) -> Option<u64> {
+    match options {
+        [option, count] if option == "-stream_loop" => {
+            if count == "-1" {
+                Some(u64::MAX)
+            } else {
+                count.parse().ok()
+            }
+        }
+        _ => None,
     }
 }

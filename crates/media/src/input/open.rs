@@ -10,7 +10,7 @@ use super::clock::MAX_DRIFT;
 use super::decode::{Decoder, Pipe, Probe, Process, Pushed, is_live, stall_or};
 use super::demux::Container;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
-use super::local::{Local, Supply};
+use super::local::{Local, Supply, repeats};
 use super::playback::Playback;
 use super::pull::Pull;
 use super::push::{
@@ -73,11 +73,15 @@ impl Input {
         let names_format = options.windows(2).any(|it| it[0] == "-f" && it[1] != "mpegts");
         let local = if names_format { None } else { Local::open(name, pipe.clone(), timeout)? };
         let is_mpegts = local.as_ref().is_some_and(|it| it.container == Container::MpegTs);
-        if let Some(local) = local.filter(|_| options.is_empty())
+        let more = repeats(options).filter(|_| is_mpegts && pipe.is_none());
+        if let Some(local) = local.filter(|_| options.is_empty() || more.is_some())
             && let Ok(push) = Push::resume(Sequel::of_local(local, log.clone()))
         {
             pipe.inspect(|pipe| pipe.limit_keeping());
-            return decode(push);
+            // One pass is probed first, since an endless stream without pictures would be probed for ever.
+            let Some(more) = more else { return decode(push) };
+            drop(push);
+            return decode(Push::resume(Sequel::of_local(Local::repeated(name, more)?, None))?);
         }
         let decoder = match Pull::start(name, options, timeout)? {
             None if is_mpegts => {
@@ -165,10 +169,11 @@ impl Sequel {
         let (longest_gap_s, Local { container, supply, bytes }) = (local.longest_gap_s(), local);
         let pieces =
             TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(longest_gap_s);
-        Self {
-            supply,
-            ..Self::of_pieces(container, pieces, log.filter(|_| supply == Supply::Pipe), None)
-        }
+        let mut whole =
+            Self::of_pieces(container, pieces, log.filter(|_| supply == Supply::Pipe), None);
+        // A file's sound is played from its start, however late its pictures begin.
+        whole.remainder.window.owed = (supply == Supply::File).then_some(i64::MIN);
+        Self { supply, ..whole }
     }
 
     fn of_pieces(

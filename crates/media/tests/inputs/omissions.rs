@@ -73,13 +73,42 @@ fn known_issue_ffmpeg_misplaces_the_last_picture_before_a_change_of_pids() {
 /// What ffmpeg plays, so many times over, of a file that has the clip twice.
 fn repeated_with_other_pids(times: usize) -> Played {
     let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 6 -f mpegts";
+    let twice = [clip(30, "-an -f mpegts"), clip(30, switched)].concat();
+    played_with(&twice, &format!("-f mpegts -stream_loop {}", times - 1))
+}
+
+fn played_with(bytes: &[u8], options: &str) -> Played {
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, [clip(30, "-an -f mpegts"), clip(30, switched)].concat()).unwrap();
-    let (options, mut played) =
-        (["-stream_loop".into(), (times - 1).to_string()], Played::default());
+    std::fs::write(&file, bytes).unwrap();
+    let options = Vec::from_iter(options.split_whitespace().map(String::from));
+    let mut played = Played::default();
     played
         .add(&mut Input::open(file.path().to_str().unwrap(), &options, None, TIMEOUT).unwrap(), 30);
     played
+}
+
+#[test]
+fn each_pass_of_a_repeated_mpegts_file_with_b_frames_is_whole_and_in_step() {
+    let played = played_with(&clip(30, &format!("-bf 2 {AAC} -f mpegts")), "-stream_loop 5");
+    played.shows_clip(6);
+    let in_step = played.beeps.iter().filter(|(number, lag_ms)| *number == 5 && lag_ms.abs() <= 40);
+    assert_eq!(in_step.count(), 6, "{played:?}");
+}
+
+#[test]
+fn sound_before_a_files_first_picture_is_played() {
+    for format in ["mpegts", "flv"] {
+        let late = format!("-vf trim=start=4 -fps_mode passthrough {AAC} -f {format}");
+        let beeps = played(&clip(30, &late)).beeps;
+        assert!((1..12).all(|number| beeps.iter().any(|it| it.0 == number)), "{format}: {beeps:?}");
+    }
+}
+
+#[test]
+fn a_slow_camera_with_b_frames_is_played_in_order() {
+    let sent = clip(2, &format!("-bf 3 -b_strategy 0 -g 10 {AAC} -f flv"));
+    let pictures = Played::pushed(Container::Flv, sent, 2).pictures;
+    assert!(pictures.is_sorted(), "out of order: {pictures:?}");
 }
 
 #[test]

@@ -11,6 +11,9 @@ use crate::input::demux::{Kind, SECOND};
 const STUDY: i64 = SECOND / 2;
 /// How long after a keyframe sound is awaited, if it has been announced. Later sound needs a new take.
 const SOUND_WAIT: i64 = SECOND;
+/// It is also awaited for this many pictures, or for this long, since B-frames put the first few ahead of it.
+const SOUND_WAIT_PICTURES: usize = 5;
+const LONGEST_SOUND_WAIT: i64 = 5 * SECOND;
 /// After how many seconds a stream is studied though no keyframe has been recognised in it.
 const BLIND_STUDIES_S: [i64; 4] = [2, 5, 10, 60];
 /// How much ffmpeg studies where a keyframe is all that it needs.
@@ -82,7 +85,11 @@ fn gather(window: &mut Window, limit: i64) -> Option<()> {
             // A keyframe in which nothing was found is not studied again at once.
             Some(key) if limit > BLIND_STUDIES_S[0] * SECOND && Some(key) <= first => is_overdue,
             Some(key) if !is_picture => time - key >= limit,
-            Some(key) => time - key >= if window.awaits_sound() { SOUND_WAIT } else { STUDY },
+            Some(key) if !window.awaits_sound() => time - key >= STUDY,
+            Some(key) if window.times(Kind::Picture).count() < SOUND_WAIT_PICTURES => {
+                time - key >= LONGEST_SOUND_WAIT
+            }
+            Some(key) => time - key >= SOUND_WAIT,
             None => is_overdue,
         };
         if has_enough {
