@@ -17,7 +17,7 @@ An import [could delete our own recording, or bring back a deleted one](bugs/imp
 | **Withhold the take, unless the dates show that the deletion came later** | None erases anything. With a wrong clock, 2 needs a command |
 
 The first guess was that the cluster's id would be enough. But 2 and 3 bring the same files in the same order, and no message passes between the clusters. Only dates tell them apart.
-So a tombstone has its cluster's id and its date, and a record has the date of its import, as has the take's manifest once it has been listed. Story 1 needs no clock, since a take that was recorded here has no such date.
+So a tombstone has its cluster's id and its date, and a record has the date of its import, as has the take's manifest. Story 1 needs no clock, since a take that was recorded here has no such date.
 
 A tombstone of 979a6056 has neither. Rewriting up to 131,072 of them would take as many syncs, so a folder lists those that it has at its first start. One that comes later is foreign, and is dated by its file.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The take named another cluster, and only a copy on a disk excused that.
 
-**Fix.** A listing that meets such a take has its call surveyed. If the record did not come from the archive, the import is noted in the manifest, which disks and the archive get too. Changing the take's tag would not last, since tags merge by their order.
+**Fix.** A scan or a listing that meets such a take has its call surveyed. If the record did not come from the archive, the import is noted in the manifest, which disks and the archive get too. Changing the take's tag would not last, since tags merge by their order.
 
 A cluster that has lost every disk cannot be told from a second one on the same archive. The error now names the `catalog join` command that makes those takes its own.
 

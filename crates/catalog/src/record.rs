@@ -181,6 +181,11 @@ impl Record {
         self.belonging.visit?.maker()
     }
 
+    /// Whether it seems to have been imported with its visit, and its manifest has yet to say so.
+    pub fn has_unnoted_import(&self) -> bool {
+        self.imported_ms.and(self.maker()).is_some() && self.imports.is_empty() && !self.deleted
+    }
+
     /// The relays that it lists for frames.
     pub fn relays(&self) -> BTreeSet<RelayId> {
         self.progress.copies.iter().map(|(holder, _)| holder.relay).collect()

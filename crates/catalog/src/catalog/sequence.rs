@@ -291,6 +291,7 @@ impl Catalog {
         let lacks_place =
             record.belonging.span_ms.is_some() && record.rank.and(record.belonging.visit).is_none();
         if is_deletion && record.belonging.extent == Some(Extent::Visit)
+            || record.has_unnoted_import()
             || lacks_place && is_overdue(&record.manifest(key))
         {
             self.placer.review(&key.call);

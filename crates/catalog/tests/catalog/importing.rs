@@ -153,3 +153,11 @@ fn the_date_of_an_import_that_has_been_listed_outlasts_the_catalog() {
         );
     }
 }
+
+#[test]
+fn the_date_of_a_tagged_takes_import_outlasts_the_catalog_without_any_listing() {
+    let (mut cluster, take) = with_import(Some(2));
+    cluster.store = Default::default();
+    cluster.run(10.0);
+    assert_eq!(fate(&mut cluster, &take, 15_000), Ok(Kept));
+}

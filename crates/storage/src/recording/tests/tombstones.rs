@@ -64,3 +64,12 @@ fn a_first_pass_doubts_a_tombstone_that_names_another_cluster() {
     assert!(load(&folder, Some(1)).1.is_empty());
     assert_eq!(doubted(folder.path()).unwrap().len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "our take is erased")]
+fn known_issue_a_first_pass_that_no_catalog_has_vetted_obeys_an_unsigned_tombstone() {
+    let (folder, other) = (TempDir::new().unwrap(), with_tombstone(None));
+    written(&folder);
+    fs::copy(path_of(other.path(), &key(), 0), path_of(folder.path(), &key(), 1)).unwrap();
+    assert_eq!(load(&folder, Some(1)).1, [false], "our take is erased");
+}
