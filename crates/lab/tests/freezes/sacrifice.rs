@@ -80,3 +80,38 @@ fn known_issue_a_storm_in_a_small_call_can_raise_its_egress_by_over_a_half() {
         assert!(!failed.contains(&"storm"), "the storm raised egress by over a half");
     }
 }
+
+const FINE_GRID: &str = "name = 'fine-grid'
+    duration_s = 24
+    warmup_s = 4
+    cluster = { relays = 2, threads = 1, egress_mbps = 2000 }
+    [[calls]]
+    viewers = 24
+    camera = { grid = [12, 6], top_mbps = 60, uplink = { mbps = 150, rtt_ms = 20 } }
+    [[calls.audience]]
+    head = { model = 'wander' }
+    link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 60], jitter_ms = 3, loss = 0.002 }";
+
+/// The share of the time for which over a tenth of the viewport showed the base.
+fn uncovered(report: &Report) -> f64 {
+    let mut measures = report.guards.0.iter().flat_map(|(_, guard)| &guard.measures);
+    1.0 - measures.find(|it| it.name == "viewport_above_base").unwrap().value.unwrap()
+}
+
+/// These heads move more than recorded ones. With 06bdbae they were uncovered for 12.4% of the time.
+#[test]
+fn on_a_fine_grid_the_base_shows_beside_the_focus_no_more_than_it_used_to() {
+    let mean = run_on(&[1, 2, 3, 4], FINE_GRID).iter().map(uncovered).sum::<f64>() / 4.0;
+    assert!(mean < 0.124, "uncovered for {mean} of the time");
+}
+
+#[test]
+#[should_panic(expected = "the base showed beside the focus")]
+fn known_issue_the_base_shows_beside_a_focus_that_takes_nearly_all_of_the_link() {
+    for seed in 1..=20 {
+        assert!(
+            uncovered(&run_on(&[seed], FINE_GRID)[0]) <= 0.1,
+            "the base showed beside the focus"
+        );
+    }
+}

@@ -56,6 +56,10 @@ panorelay_proto::params! {
         /// What it is worth that a tile in the viewport does not show the base. A tile that is as likely as
         /// not to be looked at is worth 0.5, and must go first.
         cover_worth: f32 = 0.25,
+        /// `cover_worth` on a grid of at least `fine_tiles`, where the focus's own tiles cover less of the viewport.
+        fine_cover_worth: f32 = 0.33,
+        /// From this many tiles on, a grid counts as fine.
+        fine_tiles: usize = 60,
         /// The least `cover_worth` in a narrow view, where each tile beside the focus is a larger part of it.
         narrow_cover_worth: f32 = 0.42,
         /// `cover_worth` where the camera measures errors: real footage has a far smaller base.

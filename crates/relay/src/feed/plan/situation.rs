@@ -83,11 +83,12 @@ impl Situation<'_> {
                 later: params.later_weight,
             }
         } else {
+            let is_fine = self.cache.take().layout.tile_count() >= params.fine_tiles;
             Weights {
                 focus_fill: params.focus_fill,
                 highest_focus: Level::Top,
                 spare_fill: params.spare_fill,
-                cover: params.cover_worth,
+                cover: if is_fine { params.fine_cover_worth } else { params.cover_worth },
                 later: 0.0,
             }
         }
