@@ -20,3 +20,4 @@ It costs up to 1 MB for each stream, for the moments at which its pieces arrived
 
 **Still open.** A tiler that dies before it hears of the deletion tells nobody. The front could name that tiler's take, so that the next one continues it and gets its tombstone.
 But the next tiler could not date the deletion, and would have to drop all that it is given again or none. In doubt, footage is kept.
+For the same reason, the end of a burst that came just before the deletion stays: 1.6 s of 34 in one run on a loaded machine.

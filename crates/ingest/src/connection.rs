@@ -18,6 +18,8 @@ use crate::key::Admission;
 pub const DRAINING: &str = "the server is shutting down";
 /// Why one is closed that needs its [full width](Fit::Full).
 pub const NO_ROOM: &str = "too few cores are free for its full width, so another ingest is tried";
+/// Why one is closed whose call a guide or the owner has ended.
+pub const ENDED: &str = "the call has been ended";
 /// Why one is closed whose admission no longer holds.
 pub const WITHDRAWN: &str = "the stream key has been withdrawn";
 /// Why an ingest without the calls refuses a key. One of the API cannot be told from a wrong one.

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use panorelay_proto::access::Authority;
+
 use super::link;
 use super::tail::Tail;
 use crate::connection::{self, Closer, DRAINING, Fit, NO_ROOM, Offer, REPLACED, Reader, Writer};
@@ -34,7 +36,7 @@ pub fn admit(
     };
     let (writer, camera) = connection::pipe();
     let (closer, tail) = (writer.closer.clone(), Tail::new(protocol.container()));
-    registry.add_route(closer.clone());
+    registry.add_route(admission.key.call.clone(), closer.clone());
     let registry = registry.clone();
     tokio::spawn(
         Route { registry, admission, protocol, address, camera, closer, tail, hold: None }.run(),
@@ -96,12 +98,18 @@ impl Route {
                 self.tail.trim(0, self.tail.settled());
                 self.read().await;
             }
-            let config = &self.registry.config;
+            let (config, was_tiled) = (&self.registry.config, taken.is_some());
+            if self.registry.is_route_ended(&self.closer) {
+                return self.give_up(was_tiled, connection::ENDED.into()).await;
+            }
             let Some(key) = self.admission.renew(&*config.keys, &config.terms) else {
-                return connection::WITHDRAWN.into();
+                return self.give_up(was_tiled, connection::WITHDRAWN.into()).await;
             };
             let Some((peer, fit)) = offers.pop_front() else {
-                return self.give_up(taken.is_some());
+                self.registry.refuse(self.protocol, self.address, Refusal::Busy);
+                self.registry
+                    .note_outcome(&self.admission.key.call, Some(Refusal::Busy.to_string()));
+                return self.give_up(was_tiled, Refusal::Busy.to_string()).await;
             };
             let offer =
                 Offer { fit, moved_ms, misdated_take, provenance: Some(self.tail.provenance()) };
@@ -221,13 +229,24 @@ impl Route {
         }
     }
 
-    fn give_up(&self, was_tiled: bool) -> String {
-        if was_tiled {
-            let why = "its tiler has gone, and no other has room: the end of its stream is lost";
-            self.registry.note_dropped(&self.admission.key.call, 0, why);
+    /// Cuts the camera off for a reason, which it returns. The rest of a stream that `was_tiled` is recorded from
+    /// this ingest's own spool.
+    async fn give_up(&mut self, was_tiled: bool, reason: String) -> String {
+        self.closer.close(&reason);
+        let call = self.admission.key.call.clone();
+        if !was_tiled || !self.admission.records() || self.registry.config.keys.is_deleted(&call) {
+            return reason;
         }
-        self.registry.refuse(self.protocol, self.address, Refusal::Busy);
-        self.registry.note_outcome(&self.admission.key.call, Some(Refusal::Busy.to_string()));
-        Refusal::Busy.to_string()
+        let offer = Offer { provenance: Some(self.tail.provenance()), ..Fit::Any.into() };
+        let (writer, rest) =
+            connection::pair(self.protocol.container(), self.admission.clone(), offer);
+        if self.registry.spool_unplayed(rest) {
+            writer.closer.close(&reason);
+            self.feed(writer, None).await;
+        } else {
+            let why = "its tiler has gone, and no other takes it: the end of its stream is lost";
+            self.registry.note_dropped(&call, 0, why);
+        }
+        reason
     }
 }

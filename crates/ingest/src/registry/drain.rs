@@ -5,9 +5,16 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 
 use super::{Refusal, Registry, State, Stop};
-use crate::connection::{Closer, REPLACED};
+use crate::connection::{Closer, ENDED, REPLACED};
 use crate::peers::Peer;
 use crate::status::CallState;
+
+/// A camera's connection that is offered around the pool.
+pub(super) struct Routed {
+    call: CallName,
+    closer: Closer,
+    is_ended: bool,
+}
 
 impl State {
     /// Whether it passes a camera's stream on, or may get one back.
@@ -62,7 +69,7 @@ impl Registry {
                 running.closer.close(&Refusal::Draining.to_string());
             }
         }
-        state.routes.iter().for_each(|route| route.close(&Refusal::Draining.to_string()));
+        state.routes.iter().for_each(|route| route.closer.close(&Refusal::Draining.to_string()));
         self.changed.notify_all();
     }
 
@@ -83,8 +90,21 @@ impl Registry {
     }
 
     /// Notes a camera's connection that a drain must wait for, wherever it is tiled.
-    pub fn add_route(&self, route: Closer) {
-        self.state.lock().routes.push(route);
+    pub fn add_route(&self, call: CallName, closer: Closer) {
+        self.state.lock().routes.push(Routed { call, closer, is_ended: false });
+    }
+
+    /// Cuts off those of a call, which may have no tiler at present that would.
+    pub(super) fn end_routes(&self, call: &CallName) {
+        for route in self.state.lock().routes.iter_mut().filter(|it| it.call == *call) {
+            route.is_ended = true;
+            route.closer.close(ENDED);
+        }
+    }
+
+    /// Whether that has happened to one.
+    pub fn is_route_ended(&self, route: &Closer) -> bool {
+        self.state.lock().routes.iter().any(|it| it.closer == *route && it.is_ended)
     }
 
     /// Has a drain wait, and take the call's stream back, for as long as the result lives.
@@ -96,7 +116,7 @@ impl Registry {
     }
 
     pub fn remove_route(&self, route: &Closer) {
-        self.state.lock().routes.retain(|it| it != route);
+        self.state.lock().routes.retain(|it| it.closer != *route);
     }
 
     pub fn has_camera(&self) -> bool {

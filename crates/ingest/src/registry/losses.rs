@@ -57,6 +57,13 @@ impl Registry {
         }
     }
 
+    /// Has a connection that no tiler will play recorded from the spool. False if that cannot take it.
+    pub fn spool_unplayed(self: &Arc<Self>, connection: Connection) -> bool {
+        let call = connection.admission.key.call.clone();
+        let logged = self.log(&call, connection).ok().filter(Connection::is_logged);
+        logged.map(|it| self.skip(it)).is_some()
+    }
+
     /// Has a thread read a closed connection that will never be played, into its account and its log.
     pub(super) fn skip(self: &Arc<Self>, connection: Connection) {
         let (registry, call) = (self.clone(), connection.admission.key.call.clone());

@@ -19,6 +19,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_publisher::{Destination, Report};
 use parking_lot::{Condvar, Mutex};
 
+use self::drain::Routed;
 use crate::capacity::{self, Grant};
 use crate::config::Config;
 use crate::connection::{self, Closer, Connection, Offer, Writer};
@@ -114,7 +115,7 @@ struct State {
     /// The other ingests of its pool.
     peers: Vec<Peer>,
     /// The cameras' connections that are offered around the pool.
-    routes: Vec<Closer>,
+    routes: Vec<Routed>,
     /// The calls that it has let go, and takes back if no other tiler has room.
     holds: Vec<Weak<CallName>>,
     /// What has been lost during the drain.
@@ -463,6 +464,7 @@ impl Registry {
     }
 
     pub fn end(self: &Arc<Self>, call: &CallName) {
+        self.end_routes(call);
         if let Some(running) = self.state.lock().running.get_mut(call) {
             running.stop = Some(Stop::End);
             if let Some(spool) = &self.config.saving.spool {
@@ -471,7 +473,7 @@ impl Registry {
             for connection in running.pending.drain(..).filter(|it| it.admission.records()) {
                 self.skip(connection);
             }
-            running.closer.close("the call has been ended");
+            running.closer.close(connection::ENDED);
         }
         self.changed.notify_all();
     }

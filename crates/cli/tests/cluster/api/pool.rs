@@ -1,5 +1,6 @@
 //! Cameras that are tiled by another ingest than the one they dial.
 
+use std::io::Write;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -366,10 +367,7 @@ fn a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next() {
     let clip = ffmpeg(&format!(
         "-f lavfi -i {PATTERN} -t 9 -c:v libx264 -preset ultrafast {padded} -g 60 -f flv -"
     ));
-    let arguments = format!("-v error -f data -i - -map 0 -c copy -flush_packets 1 -f data {url}");
-    let mut command = Command::new("ffmpeg");
-    command.args(arguments.split(' ')).stdin(std::process::Stdio::piped());
-    let mut pushing = panorelay_node::local::Process(command.spawn().unwrap());
+    let mut pushing = raw_camera(&url);
     let mut send =
         |bytes| std::io::Write::write_all(pushing.0.stdin.as_mut().unwrap(), bytes).unwrap();
     let (start, rest) = clip.split_at(clip.len() * 58 / 90);
@@ -396,4 +394,76 @@ fn a_tiler_that_has_paused_before_its_first_take_does_not_put_out_the_next() {
     eventually("it lets go", || paused.status()["calls"]["site"]["state"] == "ended");
     assert!(pushing.is_running());
     second.saves_more("site");
+}
+
+/// The recordings of a call that gets this `order` while its only tiler hangs. Its camera has sent 6 s, and the
+/// front alone has the last 2 s of that.
+fn after_an_order_between_tilers(order: &str) -> Value {
+    let service = Service::new();
+    let [front, tiler] = service.pool_with([0, 8], 600);
+    let encoding = "-c:v libx264 -preset ultrafast -g 10 -f flv -";
+    let clip = |frames| {
+        ffmpeg(&format!("-f lavfi -i {} -frames {frames} {encoding}", shaded("30+190*gte(N\\,50)")))
+    };
+    let (whole, mut pushing) =
+        (clip(60), raw_camera(&front.url("rtmp", &service.recorded_key("site"))));
+    let (start, rest) = whole.split_at(clip(40).len());
+    pushing.0.stdin.as_mut().unwrap().write_all(start).unwrap();
+    eventually("it is recorded", || tiler.status()["calls"]["site"]["saved"].as_u64() > Some(10));
+    // While the front is stopped, it cannot notice that its tiler has gone before the order is given.
+    front.process.signal(Signal::STOP);
+    tiler.process.signal(Signal::STOP);
+    pushing.0.stdin.take().unwrap().write_all(rest).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    service.ask(0, &format!("POST calls/site/{order}"), NONE);
+    front.process.signal(Signal::CONT);
+    let movie = service.etcd.folder.path().join("site.mp4").display().to_string();
+    eventually("the rest is recorded", || {
+        std::fs::remove_file(&movie).ok();
+        service.start(&format!("recording export site -o {movie}"), &service.token).succeeds()
+            && shades_of(&movie).iter().filter(|&&it| it > 100).count() >= 8
+    });
+    service.ask(0, "GET recordings", NONE)["recordings"].clone()
+}
+
+#[test]
+fn a_front_records_what_it_holds_when_the_key_is_replaced_between_two_tilers() {
+    after_an_order_between_tilers("replace-key");
+}
+
+#[test]
+#[should_panic(expected = "the recording is split")]
+fn known_issue_an_end_between_two_tilers_splits_the_recording() {
+    assert_eq!(
+        each(&after_an_order_between_tilers("end"), "id").len(),
+        1,
+        "the recording is split"
+    );
+}
+
+#[test]
+fn an_end_cuts_off_a_camera_that_is_between_two_tilers() {
+    let service = Service::new();
+    let [front, first, second] = service.pool_with([0, 8, 2], 600);
+    let mut pushing = camera(PATTERN, &front.url("rtmp", &service.recorded_key("site")));
+    let pid = rustix::process::Pid::from_child(&pushing.0);
+    first.saves_more("site");
+    // A front seeks no other tiler until its camera sends more.
+    rustix::process::kill_process(pid, Signal::STOP).unwrap();
+    eventually("it stalls", || first.status()["calls"]["site"]["state"] == "reconnecting");
+    drop(first);
+    service.ask(0, "POST calls/site/end", NONE);
+    // An ingest that has yet to hear of the end would see to it.
+    std::thread::sleep(Duration::from_secs(3));
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    eventually("the camera is cut off", || !pushing.is_running());
+    drop(second);
+}
+
+/// A camera that sends the bytes of FLV that it is given.
+fn raw_camera(url: &str) -> panorelay_node::local::Process {
+    let arguments = format!("-v error -f data -i - -map 0 -c copy -flush_packets 1 -f data {url}");
+    let mut command = Command::new("ffmpeg");
+    command.args(arguments.split(' ')).stdin(std::process::Stdio::piped());
+    panorelay_node::local::Process(command.spawn().unwrap())
 }
