@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::encode::Content;
 use crate::lineage::Name;
-use crate::{Origin, Source};
+use crate::{Lineage, Origin, Source};
 
 /// Up to this much is always on its way through a decoder. Viewers would freeze if that were left out.
 pub(crate) const USUAL_DELAY: Duration = Duration::from_secs(1);
@@ -42,6 +42,9 @@ impl Deletion {
 pub(crate) struct DeletedInput {
     /// The last deletion that a stream was told of.
     noted: Option<(Name, Deletion)>,
+    /// Up to when that covers the take, and how much of it has been marked in the stream.
+    until_s: Option<f64>,
+    marked_s: Option<f64>,
     position: Option<Position>,
 }
 
@@ -60,15 +63,29 @@ impl DeletedInput {
     /// Marks in a source's present stream what the latest deletion covers.
     pub fn note(&mut self, source: &dyn Source, deletion: Deletion) -> Option<()> {
         let Origin { stream, time_s, .. } = source.origin()?;
-        let news = Some((stream.name(), deletion));
-        (std::mem::replace(&mut self.noted, news) != news).then_some(())?;
+        let (news, half_frame_s) = ((stream.name(), deletion), 0.5 / source.fps());
+        if self.noted.replace(news) != Some(news) {
+            let filmed_s = deletion.filmed_s(|at| source.arrived_by(at));
+            (self.until_s, self.marked_s) = (filmed_s.map(|it| it + half_frame_s), None);
+        }
         let own = self.position.filter(|it| it.stream == stream.name());
-        let half_frame_s = 0.5 / source.fps();
-        let first_s = own.map_or(*time_s, |it| it.first_s) - half_frame_s;
-        let from_s = if deletion.is_of_visit { f64::MIN } else { first_s };
-        let until_s = deletion.filmed_s(|at| source.arrived_by(at))? + half_frame_s;
-        let times_s = stream.delete(from_s..until_s);
+        let first_s = own.map_or(*time_s, |it| it.first_s);
+        let times_s = match deletion.is_of_visit {
+            true => f64::MIN..self.until_s?,
+            // What this take has yet to reach may be another's.
+            false => first_s - half_frame_s..self.until_s?.min(time_s + half_frame_s),
+        };
+        (self.marked_s < Some(times_s.end) && !times_s.is_empty()).then_some(())?;
+        self.marked_s = Some(times_s.end);
+        let times_s = stream.delete(times_s);
         source.log().map(|log| log.note_deleted(times_s))
+    }
+
+    /// If a deletion covers one of the take's times in a stream: how many more seconds it does.
+    fn deleted_after(&self, stream: &Lineage, time_s: f64) -> Option<f64> {
+        let is_own = self.noted.is_some_and(|it| it.0 == stream.name());
+        let own_s = self.until_s.filter(|&it| is_own && time_s < it).map(|it| it - time_s);
+        own_s.or_else(|| stream.deleted_after(time_s))
     }
 
     /// What may be encoded of a source's new frame, if anything. To be asked of each.
@@ -77,31 +94,29 @@ impl DeletedInput {
         let (stream, time_s) = (origin.stream.name(), origin.time_s + origin.picture_offset_s);
         self.position.take_if(|it| it.stream != stream);
         let first = Position { stream, first_s: time_s, picture_s: time_s, is_shown: false };
-        let position = self.position.get_or_insert(first);
+        let mut position = self.position.unwrap_or(first);
         if !origin.is_still {
             position.picture_s = time_s;
         }
-        position.is_shown = !position.is_deleted(source);
-        match position.is_shown {
+        position.is_shown = !self.is_deleted(position, source);
+        match self.position.insert(position).is_shown {
             true => Some(Content::Picture),
-            false => origin.stream.deleted_after(time_s).is_none().then_some(Content::Sound),
+            false => self.deleted_after(&origin.stream, time_s).is_none().then_some(Content::Sound),
         }
     }
 
     /// Whether the picture that the source has at present may not be shown again.
     pub fn covers_picture(&self, source: &dyn Source) -> bool {
-        self.position.is_some_and(|it| Position { is_shown: false, ..it }.is_deleted(source))
+        self.position.is_some_and(|it| self.is_deleted(Position { is_shown: false, ..it }, source))
     }
-}
 
-impl Position {
-    fn is_deleted(&self, source: &dyn Source) -> bool {
-        let stream = source.origin().map(|it| &it.stream).filter(|it| it.name() == self.stream);
-        stream.and_then(|it| it.deleted_after(self.picture_s)).is_some_and(|rest_s| {
+    fn is_deleted(&self, at: Position, source: &dyn Source) -> bool {
+        let stream = source.origin().map(|it| &it.stream).filter(|it| it.name() == at.stream);
+        stream.and_then(|it| self.deleted_after(it, at.picture_s)).is_some_and(|rest_s| {
             let old_s =
                 Instant::now().checked_sub(USUAL_DELAY).and_then(|at| source.arrived_by(at));
-            let is_fresh = old_s < Some(self.picture_s - 0.5 / source.fps());
-            !(self.is_shown && is_fresh && rest_s < USUAL_DELAY.as_secs_f64())
+            let is_fresh = old_s < Some(at.picture_s - 0.5 / source.fps());
+            !(at.is_shown && is_fresh && rest_s < USUAL_DELAY.as_secs_f64())
         })
     }
 }

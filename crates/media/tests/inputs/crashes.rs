@@ -471,3 +471,19 @@ fn a_crash_brings_no_deleted_picture_back_for_voices_or_as_a_backlog() {
         assert!(played.pictures.iter().all(|it| !(1..180).contains(it)), "{:?}", played.pictures);
     }
 }
+
+#[test]
+fn the_deletion_of_one_take_leaves_the_rest_of_its_stream_to_the_next() {
+    for is_of_visit in [false, true] {
+        let bytes = Cursor::new(flv(tags(30, "-an")));
+        let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, None);
+        eventually(|| stream.account().balance().received == 180);
+        let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
+        input.hurry(240.0);
+        let (mut live, after) = (encoder(input, 10, || Time(0)), Instant::now());
+        live.follow_deletions(move || Some(Deletion { after, heard_at: after, is_of_visit }));
+        assert!(recorded(&mut live, |live, _, _| _ = live.cut()).1.is_empty());
+        let (_, frames) = recorded(live.successor(TakeId(11)).unwrap(), |_, _, _| ());
+        assert_eq!(frames.len(), if is_of_visit { 0 } else { 179 });
+    }
+}
