@@ -4,17 +4,10 @@ use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 
-use super::{Refusal, Registry, State, Stop};
+use super::{Refusal, Registry, Routed, State, Stop};
 use crate::connection::{Closer, ENDED, REPLACED};
 use crate::peers::Peer;
 use crate::status::CallState;
-
-/// A camera's connection that is offered around the pool.
-pub(super) struct Routed {
-    call: CallName,
-    closer: Closer,
-    is_ended: bool,
-}
 
 impl State {
     /// Whether it passes a camera's stream on, or may get one back.

@@ -19,7 +19,6 @@ use panorelay_proto::unit::TakeId;
 use panorelay_publisher::{Destination, Report};
 use parking_lot::{Condvar, Mutex};
 
-use self::drain::Routed;
 use crate::capacity::{self, Grant};
 use crate::config::Config;
 use crate::connection::{self, Closer, Connection, Offer, Writer};
@@ -131,6 +130,13 @@ impl State {
             running.troubles.granted_width = grant.width;
         }
     }
+}
+
+/// A camera's connection that is offered around the pool.
+struct Routed {
+    call: CallName,
+    closer: Closer,
+    is_ended: bool,
 }
 
 /// A call that has a thread.
