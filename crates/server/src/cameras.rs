@@ -19,6 +19,7 @@ use panorelay_proto::call::CallName;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::call::Call;
 use crate::cluster::Cluster;
 use crate::directory::Directory;
 use crate::filming::FilmingReporter;
@@ -99,8 +100,9 @@ impl IngestLink {
     /// Has the ingest cut off the camera of any call that is ended, closed or deleted from now on.
     pub fn new(directory: Arc<Directory>, ingest: &Arc<Ingest>, address: IngestAddress) -> Self {
         let weak = Arc::downgrade(ingest);
+        let (keys, started_ms) = (directory.keys.clone(), clock::calendar_ms());
         directory.listen(Box::new(move |name, before, call| {
-            if call.closure.is_some() || call.rules.deleted || call.ends_ms != before.ends_ms {
+            if cuts_off(before, call, (!keys.has_calls()).then_some(started_ms)) {
                 weak.upgrade().inspect(|ingest| ingest.end(name));
             }
         }));
@@ -218,6 +220,14 @@ impl IngestLink {
     }
 }
 
+/// Whether a change of a call's record cuts its camera off. In an ingest's first copy of the calls all
+/// ends are new, so only those count that came since it `started_ms`.
+fn cuts_off(before: &Call, call: &Call, started_ms: Option<u64>) -> bool {
+    let has_ended =
+        call.ends_ms != before.ends_ms && call.ends_ms.iter().max().copied() >= started_ms;
+    call.closure.is_some() || call.rules.deleted || has_ended
+}
+
 fn key(name: &CallName) -> String {
     format!("cameras/{name}")
 }
@@ -256,4 +266,16 @@ pub(crate) async fn statuses(
         Some(ended.or_else(asked).unwrap_or_else(|| lost(&ingest)))
     };
     Ok(names.iter().zip(holders).map(status).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_end_from_before_a_new_ingest_started_cuts_off_no_camera() {
+        let ended = Call { ends_ms: vec![1000], ..Call::default() };
+        let cuts = [Some(2000), Some(500), None].map(|it| cuts_off(&Call::default(), &ended, it));
+        assert_eq!(cuts, [false, true, true]);
+    }
 }

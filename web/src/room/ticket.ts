@@ -14,6 +14,7 @@ export class TicketStore {
   private prefix: string;
   private latest: { key: string; ticket: string } | undefined;
   private isRestricted = false;
+  private isRemoved = false;
 
   constructor(call: string, life: AbortSignal) {
     this.prefix = `panorelay:ticket:${call}:`;
@@ -26,10 +27,12 @@ export class TicketStore {
   credentials(token: string): Credentials {
     const key = this.keyOf(token);
     const shared = kept("localStorage", key);
-    const own = kept("sessionStorage", key);
-    const ticket = kept("localStorage", `${key}:removed`) ? (shared ?? own) : (own ?? shared);
-    if (ticket && !this.latest)
-      [this.latest, this.isRestricted] = [{ key, ticket }, ticket === shared];
+    const removed = kept("localStorage", `${key}:removed`);
+    const ticket = removed ?? kept("sessionStorage", key) ?? shared;
+    if (ticket && !this.latest) {
+      [this.latest, this.isRemoved] = [{ key, ticket }, ticket === removed];
+      this.isRestricted = this.isRemoved || ticket === shared;
+    }
     return { token, ticket };
   }
 
@@ -46,7 +49,7 @@ export class TicketStore {
     const { key, ticket } = this.latest;
     keep("sessionStorage", key, ticket);
     if (this.isRestricted) keep("localStorage", key, ticket);
-    else if (wasRestricted) for (const it of [key, `${key}:removed`]) forget("localStorage", it);
+    else if (wasRestricted) forget("localStorage", key);
   }
 
   /** Relays call a declined knock a removal. This tells the two apart after a reload, and in another tab. */
@@ -54,10 +57,14 @@ export class TicketStore {
     if (event.type !== "status" || !this.latest) return event;
     const key = `${this.latest.key}:declined`;
     if (event.status === "declined") keep("localStorage", key, "yes");
-    if (event.status === "live" || event.status === "waiting") forget("localStorage", key);
+    if (event.status === "live" || event.status === "waiting") {
+      forget("localStorage", key);
+      if (this.isRemoved) forget("localStorage", `${this.latest.key}:removed`);
+      this.isRemoved = false;
+    }
     if (event.status !== "removed") return event;
     if (kept("localStorage", key)) return { ...event, status: "declined" };
-    keep("localStorage", `${this.latest.key}:removed`, "yes");
+    this.isRemoved = keep("localStorage", `${this.latest.key}:removed`, this.latest.ticket);
     return event;
   }
 

@@ -211,8 +211,12 @@ test("a removed viewer's other tab, with a seat of its own, does not come back",
   await pressOn(guide, "Ann", "Remove");
   await guide.getByText("Remove and lock the call").click();
   await ann.getByText("The guide has removed you").waitFor();
-  await tab.reload();
-  await tab.getByText("The guide has removed you").waitFor();
+  await pressOn(guide, "Eve", "Mute");
+  await tab.getByTitle("Ask to speak").waitFor();
+  for (const page of [ann, tab]) {
+    await page.reload();
+    await page.getByText("The guide has removed you").waitFor();
+  }
   await pressOn(guide, "Ann", "Let back in");
   await Promise.all([settled(ann), settled(tab)]);
 });

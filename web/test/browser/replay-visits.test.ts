@@ -150,10 +150,11 @@ test("once the running recording is deleted, Go back plays the next, and its lin
   const listed = async () => (await ask(cluster, "GET", "recordings")).recordings[0];
   const { id } = await listed();
   const { link } = await ask(cluster, "POST", `recordings/hall/${id}/shares`);
+  await goBack(page);
   cluster.run("recording", "delete", "hall");
   await expect.poll(async () => (await listed())?.id ?? id, { timeout: PATIENCE_MS }).not.toBe(id);
   await recordedFor(cluster, "hall", 3);
-  await goBack(page);
+  await goBack(await join());
   expect((await listed()).shares).toEqual([]);
   const { search, hash } = new URL(link);
   const shared = await openPage(browser, `${cluster.relays[0]?.url}${search}${hash}`);

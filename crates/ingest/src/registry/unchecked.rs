@@ -54,7 +54,7 @@ impl Registry {
 #[cfg(test)]
 mod tests {
     use std::process::Command;
-    use std::sync::atomic::{AtomicU64, Ordering};
+    use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
     use std::time::{Duration, Instant};
 
     use panorelay_proto::recording::RecordMode;
@@ -70,6 +70,7 @@ mod tests {
         registry: Arc<Registry>,
         call: CallName,
         salt: Arc<AtomicU64>,
+        is_closed: Arc<AtomicBool>,
         spool: Spool,
         _folder: tempfile::TempDir,
     }
@@ -84,14 +85,17 @@ mod tests {
             key.record = true;
             let config = &mut Arc::get_mut(&mut registry).unwrap().config;
             config.saving.spool = Some(spool.clone());
+            let is_closed = Arc::new(AtomicBool::new(false));
+            let closure = is_closed.clone();
             config.terms = Box::new(move |_| CallTerms {
+                is_open: !closure.load(Ordering::SeqCst),
                 salts: vec![known.load(Ordering::SeqCst)],
                 ..CallTerms::default()
             });
             config.keys.set_has_calls(false);
             let (text, peer) = (key.sign(&*config.keys), ([127, 0, 0, 1], 1).into());
             let camera = registry.admit(&text, Protocol::Rtmp, peer, Fit::Narrowed.into()).unwrap();
-            (Self { registry, call: key.call, salt, spool, _folder: folder }, camera)
+            (Self { registry, call: key.call, salt, is_closed, spool, _folder: folder }, camera)
         }
 
         fn learn(&self, is_replaced: bool) {
@@ -121,8 +125,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_drain_leaves_the_stream_in_the_spool_and_it_is_recorded_only_with_a_good_key() {
+    async fn drained_with_a_stream() -> Case {
         let (case, camera) = Case::new();
         let clip = "-v error -f lavfi -i testsrc2=s=768x384:r=10:d=1 -c:v libx264 -f flv -";
         camera
@@ -140,6 +143,21 @@ mod tests {
             assert!(began.elapsed().as_secs() < 60, "the stream is not left in the spool");
             thread::sleep(LOOK_EVERY);
         }
+        case
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it stays in the spool")]
+    async fn known_issue_a_later_close_keeps_an_unchecked_stream_in_the_spool() {
+        let case = drained_with_a_stream().await;
+        case.is_closed.store(true, Ordering::SeqCst);
+        case.learn(false);
+        assert!(case.records_backlog(), "it stays in the spool");
+    }
+
+    #[tokio::test]
+    async fn a_drain_leaves_the_stream_in_the_spool_and_it_is_recorded_only_with_a_good_key() {
+        let case = drained_with_a_stream().await;
         assert!(!case.records_backlog());
         case.learn(true);
         assert!(!case.records_backlog() && case.spool.describe_unchecked(&case.call).is_some());

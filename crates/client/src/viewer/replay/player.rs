@@ -149,7 +149,9 @@ impl Player {
         };
         let count = known.takes.len();
         known.takes.retain(|it| !outline.deleted.contains(&it.take.id));
-        if progress(known) < progress(&outline) {
+        if follows(&outline, known)
+            || (progress(known) < progress(&outline) && !follows(known, &outline))
+        {
             *known = outline;
         } else if known.takes.len() == count {
             return None;
@@ -191,6 +193,10 @@ impl Player {
             self.seek(now, cue.take, 0);
             return None;
         };
+        if saved.first().is_some_and(|first| playing.clock.frame() < first) {
+            self.seek(now, cue.take, 0);
+            return None;
+        }
         let mut clock = playing.clock;
         let is_whole = |frame| has_come(frame) && !playing.awaits_sound(now, frame);
         let mut timed = clock.poll(now, playing.take.frame_interval(), is_whole);
@@ -263,6 +269,13 @@ impl Player {
     }
 }
 
+/// Whether an outline is of the recording in which the last take of an `earlier`, deleted one has gone on.
+fn follows(outline: &Outline, earlier: &Outline) -> bool {
+    outline.takes.first().zip(earlier.takes.last()).is_some_and(|(first, last)| {
+        first.take.id == last.take.id && first.saved.first() >= Some(last.saved.end())
+    })
+}
+
 /// A take of an outline, and those that follow it.
 fn takes_from(outline: &Option<Outline>, take: TakeId) -> &[SavedTake] {
     let takes = outline.as_ref().map_or(&[][..], |it| &it.takes);
@@ -311,6 +324,21 @@ mod tests {
             player.obey(Time(0), Command::Sound(frame, Pace { hold_ms: 1000, lasts_ms: 0 }));
         }
         assert_eq!([0, 900, 1100].map(|ms| shown(&mut player, ms)), [Some(0), None, Some(1)]);
+    }
+
+    #[test]
+    fn a_take_that_outlives_a_deletion_is_played_from_what_is_left() {
+        let [before, after] = [0..1000, 1010..1020].map(|frames| {
+            let mut outline = outline(&[1], Vec::new());
+            outline.takes[0].saved = frames.into();
+            outline
+        });
+        let mut player = Player::default();
+        player.on_outline(before.clone());
+        player.obey(Time(0), Command::Seek(TakeId(1), 900));
+        assert!(player.on_outline(after).is_some() && player.on_outline(before).is_none());
+        player.poll(Time(0), |_| false);
+        assert_eq!(player.position().unwrap().frame, 1010);
     }
 
     #[test]
