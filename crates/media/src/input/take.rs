@@ -270,7 +270,13 @@ impl Source for Input {
     }
 
     fn arrived_by(&self, at: Instant) -> Option<f64> {
-        self.account.books.arrived_by(at).filter(|_| self.supply != Supply::File).map(decoded_s)
+        let books = &self.account.books;
+        match self.supply {
+            Supply::Live => books.arrived_by(at).map(decoded_s),
+            // It may be a file, whose later pictures have only been read ahead.
+            Supply::Pipe => books.arrived_by(at).min(books.due_by(at)).map(decoded_s),
+            Supply::File => None,
+        }
     }
 
     fn due(&self) -> Option<Instant> {

@@ -383,3 +383,23 @@ fn known_issue_the_picture_stands_while_the_decoder_of_a_jump_opens() {
     ingest.saves_more("hall");
     assert!(after > before, "the picture stands");
 }
+
+#[test]
+fn a_piped_file_goes_on_after_its_recording_has_been_deleted() {
+    let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let pipe = folder.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let clip = ffmpeg(
+        "-f lavfi -i color=s=384x192:r=10 -t 300 -c:v libx264 -preset ultrafast -g 10 -f flv -",
+    );
+    let mut publisher =
+        publish(&cluster, &spool, &format!("{} --record --keep-size", pipe.display()));
+    fs::write(pipe, clip).unwrap();
+    let token = cluster.relays.token(&[Right::Administer]).unwrap();
+    let run =
+        |command| cluster.run(&format!("recording {command} hall --token {token}")).succeeds();
+    while !publisher.line().contains("Recording") {}
+    assert!(run("delete"));
+    eventually("a new recording begins", || run("verify"));
+    assert!(publisher.child.try_wait().unwrap().is_none());
+}

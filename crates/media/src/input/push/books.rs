@@ -51,6 +51,7 @@ struct Entries {
     waiting: BTreeSet<i64>,
     /// When each of the latest pieces arrived, if it was the newest then.
     arrivals: VecDeque<(Instant, i64)>,
+    first_arrival: Option<(Instant, i64)>,
     newest_picture: i64,
     /// Where each part begins that is played beside the others, and its newest picture that a frame has.
     parts: BTreeMap<i64, i64>,
@@ -90,6 +91,7 @@ impl Books {
             times,
             waiting,
             arrivals,
+            first_arrival: None,
             newest_picture: 0,
             parts,
             balance,
@@ -118,6 +120,7 @@ impl Books {
                 entries.arrivals.pop_front();
             }
             entries.arrivals.push_back((Instant::now(), time));
+            entries.first_arrival.get_or_insert((Instant::now(), time));
         }
     }
 
@@ -125,6 +128,12 @@ impl Books {
     pub fn arrived_by(&self, at: Instant) -> Option<i64> {
         let arrivals = &self.lock().arrivals;
         Some(arrivals[arrivals.partition_point(|it| it.0 <= at).checked_sub(1)?].1)
+    }
+
+    /// How far the stream would have come by a moment, if it had arrived in real time.
+    pub fn due_by(&self, at: Instant) -> Option<i64> {
+        let (began, time) = self.lock().first_arrival?;
+        Some(time + (at.checked_duration_since(began)?.as_secs_f64() * SECOND as f64) as i64)
     }
 
     /// Notes the fate of a picture that has not come out of its decoder.
