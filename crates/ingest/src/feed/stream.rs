@@ -176,9 +176,7 @@ impl Stream {
             // That peer may yet have its stream tiled elsewhere, and only a new take outranks that.
             false if earlier.closer.is_from_peer() => false,
             // What that one has left is recorded from the spool, in a take which must come between.
-            false if earlier.is_recorded() && earlier.input.account().balance().waiting > 0 => {
-                false
-            }
+            false if earlier.is_recorded() && earlier.input.account().has_live_rest() => false,
             false => {
                 self.input.size() == earlier.input.size() && self.grant.width >= earlier.grant.width
             }

@@ -27,6 +27,11 @@ impl Account {
         self.books.balance()
     }
 
+    /// Whether pictures wait that are the live take's, and not those of an earlier take's backlog.
+    pub fn has_live_rest(&self) -> bool {
+        self.books.has_live_rest()
+    }
+
     /// Says that every picture is needed. Those that wait when it closes are then left to be recorded from the
     /// log, as after a crash, or else are lost. Only the first `on_close` counts. It is given the balance, and
     /// how many of the lost pictures were never among an input's [losses](crate::Source::take_losses).

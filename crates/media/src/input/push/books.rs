@@ -162,6 +162,12 @@ impl Books {
         self.lock().parts.insert(time - ROUNDING, time - ROUNDING);
     }
 
+    /// Whether any picture waits that is not in a backlog which viewers have jumped over.
+    pub fn has_live_rest(&self) -> bool {
+        let entries = self.lock();
+        entries.waiting.last() >= entries.parts.keys().next_back()
+    }
+
     /// Has no picture count that is yet to come, or is later than `time`. Returns the time of the last that waits.
     pub fn end_after(&self, time: Option<i64>) -> Option<i64> {
         let entries = &mut *self.lock();
@@ -229,7 +235,9 @@ mod tests {
         let books = books(i64::MIN..i64::MAX);
         publish(&books, 0..10);
         books.divide(60 * SECOND);
+        assert!(books.has_live_rest());
         publish(&books, (60..100).chain(10..20));
+        assert!(!books.has_live_rest());
         books.close(true);
         assert_eq!((books.balance().waiting, books.take_lost()), (40, 0));
         books.close(false);
