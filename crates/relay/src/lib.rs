@@ -493,7 +493,7 @@ impl Shard {
                     .with(now, &call, |it| it.on_room_state(now, Origin::Shard(shard), state));
             }
             ShardMessage::RoomDown(call, state) => {
-                by_call.entry(call).and_modify(|subscribers| subscribers.on_room(&state, cx));
+                by_call.entry(call).and_modify(|subscribers| subscribers.room.on_state(&state));
             }
             ShardMessage::SignalUp(call, signal) => {
                 self.calls.with(now, &call, |router| router.on_signal(None, signal, cx));

@@ -327,8 +327,7 @@ impl Room {
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
-        self.known =
-            RoomState { watchers: Vec::new(), without_camera: Vec::new(), ..state.clone() };
+        self.known = RoomState { watchers: Vec::new(), ..state.clone() };
     }
 
     pub fn forget(&mut self, conn: ConnId) {

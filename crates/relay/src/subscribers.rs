@@ -10,9 +10,9 @@ use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::room::{CallMarks, RoomState};
+use panorelay_proto::room::CallMarks;
 use panorelay_proto::sound;
-use panorelay_proto::unit::{TakeId, Unit};
+use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
@@ -73,8 +73,6 @@ pub(super) struct Subscribers {
     has_only_old: bool,
     notice: Notice,
     marks: CallMarks,
-    /// The room's [`RoomState::without_camera`].
-    without_camera: Vec<(TakeId, RelayId)>,
     /// The last relay that ceased to be the ingest or a home, and when.
     dropped: Option<(RelayId, Time)>,
     inter_region_delay_ms: u16,
@@ -107,7 +105,6 @@ impl Subscribers {
             has_only_old: false,
             notice: Notice::Live,
             marks: CallMarks::default(),
-            without_camera: Vec::new(),
             dropped: None,
             inter_region_delay_ms: 0,
             uplink: None,
@@ -169,10 +166,8 @@ impl Subscribers {
 
     /// Tells everyone whether the call is recorded and whether it is locked, if that has changed.
     pub fn send_marks(&mut self, cx: &mut Context<'_>) {
-        let recorded = self.homes.as_ref().is_some_and(|homes| {
-            let has_camera = |home| !self.without_camera.contains(&(homes.take.id, home));
-            homes.record.is_on() && !homes.ended && homes.relays().any(has_camera)
-        });
+        let recorded =
+            self.homes.as_ref().is_some_and(|homes| homes.record.is_on() && !homes.ended);
         let marks = CallMarks { recorded, locked: self.room.decided.decisions.is_locked() };
         if std::mem::replace(&mut self.marks, marks) != marks {
             self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Marks(self.marks)));
@@ -220,14 +215,6 @@ impl Subscribers {
         }
     }
 
-    pub fn on_room(&mut self, state: &RoomState, cx: &mut Context<'_>) {
-        self.room.on_state(state);
-        if self.notice == Notice::Waiting {
-            self.without_camera.clone_from(&state.without_camera);
-            self.send_marks(cx);
-        }
-    }
-
     /// Viewers stay with a partitioned ingest until the camera has left it, but voices have stopped.
     pub fn on_partitioned(&mut self, partitioned: bool, cx: &mut Context<'_>) {
         if std::mem::replace(&mut self.is_cut_off, partitioned) != partitioned {
@@ -257,9 +244,6 @@ impl Subscribers {
         if cache.newest() > before {
             (self.advanced, self.has_only_old) = (cx.now, false);
             if self.notice == Notice::Waiting {
-                // The mark comes before the picture.
-                self.without_camera.clear();
-                self.send_marks(cx);
                 self.announce(Notice::Live, cx);
             }
         }

@@ -15,7 +15,7 @@ use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody, Want};
 
 use self::floor::Floor;
-use self::recorded_voices::{RecordedVoices, unreached_take};
+use self::recorded_voices::RecordedVoices;
 use super::call::Call;
 use super::links::Link;
 use super::tree::Parents;
@@ -146,11 +146,7 @@ impl RoomRouter {
         if self.accounts.is_empty() && !self.everyone.is_in_use() && self.floor.is_silent() {
             return;
         }
-        let [own, gathered, mut passed_down, mut everyone] = self.merge_accounts(parents);
-        if let Some(take) = unreached_take(call, cx).filter(|_| passed_down.is_in_use()) {
-            passed_down.add_without_camera((take, cx.shard.id()));
-            everyone.add_without_camera((take, cx.shard.id()));
-        }
+        let [own, gathered, passed_down, mut everyone] = self.merge_accounts(parents);
         self.floor.list_heard(cx.now, &self.everyone, &mut everyone, decisions);
         let is_due = self.refresh_at.is_none_or(|at| cx.now >= at) && everyone.is_in_use();
         if is_due {

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::machine::ConnId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Signal};
@@ -15,9 +14,6 @@ use crate::router::call::Call;
 const LONGEST_MOVE: TimeDelta = TimeDelta::ms(2000);
 /// A frame that arrives has the voices that were sent to its camera at least this long before.
 const CARRIED_AFTER: TimeDelta = TimeDelta::ms(250);
-/// A camera that has been silent for this long is sent no voices, and viewers hear that none are recorded.
-/// One that is only paused would otherwise record what was said while the mark was down.
-const GONE_AFTER: TimeDelta = TimeDelta::ms(3000);
 
 /// The latest voices that frames may not have carried, for the next take. An export leaves out any repeats.
 #[derive(Default)]
@@ -32,7 +28,8 @@ pub(super) struct RecordedVoices {
 impl RecordedVoices {
     /// Sends the camera of a new take what it has missed, and then the `voice`, if there is one.
     pub fn pass_on(&mut self, voice: Option<&Signal>, call: &Call, cx: &mut Context<'_>) {
-        let Some(take) = recorded_take(call) else {
+        let homes = call.homes.as_ref().filter(|it| it.record.is_on() && !it.ended);
+        let Some(take) = homes.map(|it| it.take.id) else {
             *self = Self::default();
             return;
         };
@@ -47,7 +44,9 @@ impl RecordedVoices {
         }
         let mut first_unsent = self.recent.len();
         self.recent.extend(voice.map(|it| (cx.now, it.clone())));
-        let Some(camera) = heard_camera(cx.now, take, call) else { return };
+        // A camera that reconnects leaves a silent connection behind.
+        let cameras = call.sources.iter().filter(|(_, it)| it.take == Some(take));
+        let Some((&camera, _)) = cameras.max_by_key(|(_, it)| it.heard) else { return };
         if self.told.replace(take).is_some_and(|earlier| earlier != take) {
             first_unsent = 0;
         }
@@ -55,21 +54,4 @@ impl RecordedVoices {
             cx.net.send_datagram(camera, Datagram::Signal(signal.clone()));
         }
     }
-}
-
-/// The recorded take whose camera this home sends no voices to, if there is one.
-pub(super) fn unreached_take(call: &Call, cx: &Context<'_>) -> Option<TakeId> {
-    recorded_take(call)
-        .filter(|&take| call.is_home(cx) && heard_camera(cx.now, take, call).is_none())
-}
-
-fn recorded_take(call: &Call) -> Option<TakeId> {
-    call.homes.as_ref().filter(|it| it.record.is_on() && !it.ended).map(|it| it.take.id)
-}
-
-fn heard_camera(now: Time, take: TakeId, call: &Call) -> Option<ConnId> {
-    // A camera that reconnects leaves a silent connection behind.
-    let cameras = call.sources.iter().filter(|(_, it)| it.take == Some(take));
-    let (&conn, camera) = cameras.max_by_key(|(_, it)| it.heard)?;
-    (now - camera.heard <= GONE_AFTER).then_some(conn)
 }
