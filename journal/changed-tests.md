@@ -70,3 +70,34 @@ A second reader, who wrote none of these changes, judged them by reading.
 | The test of the pointer (47c84196) | It first waits for the room, and then asserts at once in place of polling. | It is as strict. The wait is a precondition, and the assertion is again the original one. Pointing before the room is known is not tested. |
 
 The tests of an old take in the archive and of the killed pipe are as they were again. That of the slow wall clock is still eased, and the camera's further ticket has not been tried again without keys.
+
+## A second reading of 6aa01e03 to 70575902
+
+The reader ran nothing. Each case that it found missing has been added since, as a test or an expected failure, except the open stream that never has another picture.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_relay_that_stood_still_lists_a_take_whose_homes_have_died_meanwhile` | After the pause of 30 s it gives one home up if the listing is in doubt, and only then asks for a listing without doubt. | **It has been eased.** It still asks for every frame, and the cost is recorded. But the only expected failure has a restart, and no pause. The case of 30 s should also be kept as an expected failure with `lists_all_that_is_saved`. |
+| `a_take_is_listed_though_the_only_third_relay_that_heard_of_it_never_synced_it` | It may give one home up likewise, in all 20 cases. | **It has been eased.** A fourth relay runs throughout, so this is neither the power cut that the journal names nor the known issue's "while every other is down". The same loop with `lists_all_that_is_saved` should be an expected failure, and the known issue should name this history. If that loop passes, the old call should simply come back. |
+| `known_issue_a_backlog_loses_the_sound_before_its_first_picture` (9bcf1aba) | It became `a_backlog_has_the_sound_before_its_first_picture_even_if_none_comes`, with a second case in which no picture returns. In both the stream now ends before the crash, and beeps are found by the power of two frames. | **Its workload and its limit have been eased.** The old case crashed with the stream open, and only the new one was given a reason for the end. A beep may now be nearly 67 ms late in place of 40. The case of 3,990 ms should use `process.receive(tags)` again, and `hears(8..12)` for the beeps that have pictures. The open stream without pictures should be an expected failure. |
+| `a_file_whose_pids_change_is_played_to_its_end_if_ffmpeg_is_given_options` and `known_issue_ffmpeg_misplaces_the_last_picture_before_a_change_of_pids` | Their fixture adds `-f mpegts`, since `-stream_loop` alone now goes to our own demuxer. | They are as strict for ffmpeg, but **a case has been lost.** Nothing tests a file whose PIDs change and that is only repeated, which was the original bug. `a_file_whose_pids_change_is_played_whole` should also call `played_with(&twice, "-stream_loop 1").shows_clip(4)`. |
+| `an_old_take_in_the_archive_is_kept_if_it_cannot_be_the_clusters_own` | It is `an_old_take_in_the_archive_expires_only_if_something_shows_it_to_be_the_clusters_own` again. The case of a new catalog, a new id and new disks has gone. | It is stricter after a rebuild, and the cost has an expected failure. But **it is slightly eased**, since no passing test there keeps an untagged take from a cluster that is founded anew. One should give `cluster(2)` the archive of `just_upgraded()`, and assert that `left_by_expiry` is 1. |
+| `a_tiler_that_is_lost_with_its_spool_costs_no_picture` | It is an expected failure again, with the same steps and assertion. | It rightly follows a fix that was undone for causing two new bugs. The loss is open again, and is recorded as such. |
+| `known_issue_homes_that_have_restarted_confirm_frames_without_their_chains` and the other users of `with_a_broken_take` | The first passes, and also compares the saved frames. The camera commits twice. A new expected failure, and the test of frames that are lost aloud, commit at a relay that lacks the frames. | The first is stricter. The test of the loss rightly follows a changed behaviour with the same assertions, since restarted homes no longer confirm such frames. |
+| `an_old_take_in_the_archive_alone_is_read_and_does_not_expire_by_its_cameras_date` | The take now expires only with `--unclaimed`. A plain `expire` must name that flag, and the take must outlast it. | It rightly follows a changed behaviour, whose cost is a known issue with an expected failure. The test of a take on the relays is unchanged. |
+| `a_deletion_holds_only_for_what_came_after_it_and_is_then_kept_on_disks` and `a_rebuild_does_not_pass_for_the_import` | They expect one of several fates in place of a boolean. The imported take is first withheld, and is erased once the operator discards it. | The first rightly follows a changed behaviour, and still checks every disk. The second is as strict. |
+| `known_issue_a_take_stays_if_the_catalog_is_lost_between_its_import_and_its_tombstones` | It was renamed, and would now accept a withheld take as well as an erased one. A take that names its source has a passing test. | It rightly follows a changed behaviour, and keeps its history. |
+| `known_issue_a_clock_that_is_behind_dates_a_deletion_before_the_import` | It was renamed, and still asks that the take be kept. A new test asks that no frame be erased. | The pair is stricter. |
+| `known_issue_an_imported_folder_of_an_earlier_release_founds_a_cluster` | Its folder now has no epoch. Its former folder is in a new test that must pass. | The pair is stricter. |
+| `a_run_ends_after_ten_idle_minutes_and_its_keys_go_a_day_later` | It was renamed, and expects exactly `rooms/state/hall` to remain. A new test asks that a call without decisions leave no key. | It rightly follows a changed behaviour, with the same timing. The cost of about 150 bytes for each such call is recorded. |
+| `a_tombstone_does_not_wait_for_a_relay_whose_release_cannot_report_it` (613bee36) | This new test asks for three replicas in place of the default. | It rightly corrects the fixture, since a tombstone is spread only if replicas are wanted. Its assertion is the same. |
+| `an_unended_take_does_not_expire_while_its_camera_may_have_moved_to_two_silent_relays` (04b449e9) | This new test sets the clock of the restarted relay alone, and no longer that of a dead one. | It rightly corrects the test, with the same waits and assertions. |
+| `a_cut_between_the_homes_lets_no_more_in_before_it_is_noticed` (758d01db) | In this new test newcomers ask 300 ms earlier, and are counted after 600 ms in place of 300. The second home must give its half. | It is stricter, since it now counts admissions that it used to miss. |
+| `a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next` (ce8ac7c4) | This new test asks for over 20 saved frames in all, in place of over 10 more than at its first look. | It rightly corrects a race, and is as strict. Only 30 frames follow the keyframe, and they could be saved before that look. |
+| `known_issue_ending_a_call_that_never_existed_says_so` | It passes beside a live call, which must get no such note. | It is stricter in its assertions. A cluster with no call at all is no longer tried. |
+| The expected failures for a lone empty relay, a copy of the catalog from when the survivor stopped, a catalog that is restored without a rebuild, and what a release without a catalog has archived | They were renamed, and must pass. The last two have more cases. | They are stricter. |
+| `a_publish_of_a_pipe_that_is_killed_has_what_it_had_read_recorded_by_the_next` | The kill comes at the first line that says "saved" again. Only the Matroska case waits for a frame. | It is stricter, and undoes an earlier easing. |
+| `a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name`, `a_deletion_erases_every_version_or_fails`, `a_recording_stays_deleted_although_a_folder_that_missed_that_is_imported_first` and `only_a_runs_own_recording_is_announced_and_only_once_all_of_it_is_known` | They gained cases or assertions, and keep the old ones. | They are stricter. |
+| `known_issue_an_overheard_handshake_admits_nobody_while_the_catalog_is_silent` | Its name now says that the relays are silent too. | It is as strict. |
+| `crates/lab/src/judge` | Nothing in it has changed. The simulator gained the fault `CutFromOtherZones`. | It is as strict. |
+| Other tests, their fixtures and the fuzz target for containers | They follow changed signatures, or had steps moved into shared functions. | They are as strict. |

@@ -380,6 +380,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A backlog in which the rate rose was thinned](a-backlog-was-thinned.md)
 - [A backlog kept all newer frames out of the archive](backlog-held-up-the-archive.md)
 - [A backlog lost sound that began within it](a-backlog-lost-its-sound.md)
+- [A backlog made a reconnection a new take](a-backlog-made-a-reconnection-a-new-take.md)
 - [A backlog that filled the spool was set aside](a-large-backlog-was-set-aside.md)
 - [A backlog that was recorded after `end` became another recording](a-backlog-became-a-second-recording.md)
 - [A backlog went to another cluster](backlog-went-to-another-cluster.md)
@@ -392,20 +393,26 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A camera could not end a sealed take](a-camera-could-not-end-a-sealed-take.md)
 - [A camera returned to a region that could not save](a-camera-returned-to-a-region-that-could-not-save.md)
 - [A camera sent again only the frames of its last sixteen levels](camera-resent-only-sixteen-runs.md)
+- [A camera that dialled just after an end was cut off](a-camera-after-an-end-was-cut-off.md)
 - [A camera was offered only dead homes](camera-was-offered-only-dead-homes.md)
+- [A camera whose clock was set back was refused if it began offline](a-set-back-camera-that-began-offline-was-refused.md)
 - [A camera whose clock was set back was refused](a-set-back-camera-was-refused.md)
 - [A camera with a fast clock outlasted a close](a-fast-clock-outlasted-a-close.md)
 - [A camera without relays was called live](a-camera-without-relays-was-live.md)
 - [A camera's own outage moved its call to another region](a-cameras-outage-moved-its-call.md)
 - [A camera's thin link went unnoticed](a-thin-camera-link-went-unnoticed.md)
+- [A change of colours outgrew its cores](a-change-of-colours-outgrew-its-cores.md)
 - [A change to an old copy of the catalog undid revocations](old-catalog-undid-revocations.md)
 - [A close and an opening crossed](a-close-and-an-opening-crossed.md)
+- [A close during a cut ended a call twice](a-close-during-a-cut-ended-a-call-twice.md)
 - [A closed call waited for its lost camera](a-closed-call-waited-for-its-lost-camera.md)
 - [A cluster's own folders were set aside after a move](own-folders-were-set-aside.md)
 - [A confirmed lock was never written](a-confirmed-lock-was-never-written.md)
 - [A confirmed order was called pending](a-confirmed-order-was-called-pending.md)
+- [A copy of an SRT handshake was admitted while the catalog was down or lost](an-srt-handshake-was-repeated-without-the-catalog.md)
 - [A copy of etcd passed for the same one](copy-of-etcd-passed-for-the-same.md)
 - [A crash misplaced the talk of a dropout](a-crash-misplaced-the-talk-of-a-dropout.md)
+- [A cut between the homes let more in than `max_viewers`](a-cut-between-the-homes-exceeded-the-limit.md)
 - [A cut between the two homes ended all tiles below the second](a-cut-between-homes-ended-tiles.md)
 - [A dead connection put out the live camera](a-dead-connection-put-out-the-camera.md)
 - [A dead decoder's backlog came after the rest of the call](a-dead-decoders-backlog-came-last.md)
@@ -416,22 +423,28 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A deleted recording's backlog was saved again](a-deleted-backlog-was-saved-again.md)
 - [A deleted recording's speech and last picture came back](deleted-speech-came-back.md)
 - [A deleted take returned once its tombstone was forgotten](forgotten-tombstones.md)
+- [A deleted take stalled a rolling upgrade](a-deleted-take-stalled-an-upgrade.md)
 - [A deletion did not hold](a-deletion-did-not-hold.md)
+- [A deletion dropped the rest of a piped file](a-deletion-dropped-the-rest-of-a-piped-file.md)
 - [A deletion erased a call whose name differed only in case](a-deletion-erased-a-call-of-another-case.md)
+- [A deletion in mid-upgrade stopped all saving](a-deletion-in-mid-upgrade-stopped-all-saving.md)
 - [A deletion left an empty recording](a-deletion-left-an-empty-recording.md)
 - [A deletion stopped at the first take of a given-up archive](a-deletion-stopped-at-a-given-up-archive.md)
 - [A deletion succeeded with its tombstone on one disk](a-deletion-succeeded-on-one-disk.md)
 - [A drain could wait for ever](a-drain-could-wait-for-ever.md)
+- [A drain cut off the camera of a call that a wrong clock had numbered](a-drain-cut-off-a-renumbered-call.md)
 - [A drain ignored its spool](a-drain-ignored-its-spool.md)
 - [A drain lost billed bytes](a-drain-lost-billed-bytes.md)
 - [A drain lost early or late sound](a-drain-lost-early-or-late-sound.md)
 - [A draining tiler gave its front up before the cut](a-draining-tiler-gave-up-its-front.md)
 - [A dropped input erased its log](a-dropped-input-erased-its-log.md)
 - [A failed input hid waiting frames](a-failed-input-hid-waiting-frames.md)
+- [A failure just after a flood of cameras freezes a viewer or two](a-failure-after-a-flood-of-cameras-freezes-viewers.md)
 - [A far region admitted nobody](far-region-admitted-nobody.md)
 - [A file's first tracks were taken for its default ones](first-tracks-were-taken-for-the-default.md)
 - [A folder's first start obeyed another cluster's tombstones](a-first-pass-obeyed-foreign-tombstones.md)
 - [A forward step of every clock split calls and stays](a-clock-step-split-calls.md)
+- [A front threw away what no tiler would take](a-front-threw-away-what-no-tiler-would-take.md)
 - [A front with a slow clock swapped the halves of an export](a-slow-front-swapped-takes.md)
 - [A full etcd hid cameras and spools](full-etcd-hid-cameras.md)
 - [A full relay reported more room than egress](full-relay-reported-room.md)
@@ -441,12 +454,16 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A hung archive stopped replays that did not need it](a-hung-archive-stopped-other-replays.md)
 - [A killed publish lost what it had read of a pipe](a-killed-publish-lost-its-pipe.md)
 - [A larger take took the base from admitted viewers](larger-take-took-the-base.md)
+- [A later close keeps an unchecked stream in the spool](a-close-keeps-an-unchecked-stream-waiting.md)
 - [A later take's number named no recording](a-later-takes-number-named-no-recording.md)
 - [A link that was copied from *Watch* could not be revoked](a-link-from-watch-could-not-be-revoked.md)
 - [A link to a moment opened at another](a-link-to-a-moment-moved.md)
+- [A lone relay with an empty disk listed nothing, and succeeded](a-lone-empty-relay-listed-nothing.md)
 - [A long group lost its keyframe](a-long-group-lost-its-keyframe.md)
 - [A lost tiler took with it all that it had not saved](a-lost-tiler-took-its-unsaved-frames.md)
+- [A microphone stayed on into the next visit](a-microphone-stayed-on-into-the-next-visit.md)
 - [A misspelt cluster was rebuilt](rebuild-of-a-misspelt-cluster.md)
+- [A mistyped call was ended without a word](a-mistyped-call-was-ended-without-a-word.md)
 - [A muted guide was heard](a-muted-guide-was-heard.md)
 - [A new ACME directory on the same host was ignored](a-new-acme-directory-was-ignored.md)
 - [A new call was born closed](a-new-call-was-born-closed.md)
@@ -457,10 +474,14 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A page of large calls was never read](large-page-of-calls-was-never-read.md)
 - [A pause of all relays unlocked a call](a-pause-of-all-relays-unlocked-a-call.md)
 - [A paused replay was called broken or full, or stayed black or soft](a-paused-replay-went-wrong.md)
+- [A pipe is slow to catch up after a stall](a-pipe-is-slow-to-catch-up.md)
 - [A pool needed the catalog to drain a tiler or to restart a front](a-pool-needed-the-catalog.md)
 - [A read from an old copy of the catalog was short, and succeeded](old-catalog-gave-a-short-read.md)
 - [A rebuild forgot remembered relays](rebuild-forgot-relays.md)
+- [A rebuild passed for an import](a-rebuild-passed-for-an-import.md)
 - [A rebuilt catalog lacked the owner's locks and ends](a-rebuilt-catalog-lacked-the-owners-locks-and-ends.md)
+- [A recording was announced as empty](a-recording-was-announced-as-empty.md)
+- [A recording's seconds count a repeat twice](seconds-count-a-repeat-twice.md)
 - [A region without etcd hid its calls](region-without-etcd-hid-its-calls.md)
 - [A region's cut split the stays of those who moved into it](a-cut-off-region-split-stays.md)
 - [A region's last relay kept the only copy](a-regions-last-relay-kept-the-only-copy.md)
@@ -468,12 +489,15 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A relay that had just started listed too few participants](a-new-relay-listed-too-few-participants.md)
 - [A relay that knew nothing opened a locked call](a-relay-that-knew-nothing-opened-a-locked-call.md)
 - [A relay that was rolled back was said to count for an hour](a-rolled-back-relay-counted-for-an-hour.md)
+- [A relay with a slow clock took expired tokens](a-slow-relay-took-expired-tokens.md)
 - [A relay without a catalog was `starting` for ever](relay-without-a-catalog-was-starting.md)
+- [A removed viewer's other tab came back](a-removed-viewers-other-tab-came-back.md)
 - [A renewed certificate's old pin was handed out](old-pin-was-handed-out.md)
 - [A renewed take had the wrong frames and date](a-renewed-take-had-the-wrong-frames-and-date.md)
 - [A renumbered folder stopped all reads](renumbered-folder-stopped-reads.md)
 - [A renumbered relay told of a loss that never was](renumbered-relay-told-of-a-loss.md)
 - [A repeated file ended where its PIDs changed](a-repeated-file-ended-where-its-pids-changed.md)
+- [A repeated file of MPEG-TS lost its first pictures in each later pass](a-repeated-file-lost-its-first-pictures.md)
 - [A replaced link got into later visits](a-replaced-link-got-into-later-visits.md)
 - [A replay did not say why it stood at its last frame](a-replay-did-not-say-why-it-stood.md)
 - [A replay never played on a link thinner than its base](a-replay-never-played-on-a-thin-link.md)
@@ -489,7 +513,9 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A restored folder billed a call twice](a-restored-folder-billed-twice.md)
 - [A reused ingest joined two clusters](reused-ingest-joined-two-clusters.md)
 - [A revoked share link was still listed](a-revoked-share-link-was-listed.md)
+- [A revoked stream key went on in a pool](a-revoked-stream-key-went-on-in-a-pool.md)
 - [A revoked viewer watched on](a-revoked-viewer-watched-on.md)
+- [A rise of the rate cost an export a picture](a-rise-of-the-rate-cost-an-export-a-picture.md)
 - [A scan gave records to takes without frames](scan-entered-empty-takes.md)
 - [A second catalog hid takes](second-catalog-hid-takes.md)
 - [A second log of a take was ignored](second-log-ignored.md)
@@ -499,26 +525,36 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A share link read its call's title](a-share-link-read-its-calls-title.md)
 - [A shared link was not listed](a-shared-link-was-not-listed.md)
 - [A short pause made an ingest give a starting stream up](a-pause-gave-a-starting-stream-up.md)
+- [A silent bucket went unreported](a-silent-bucket-went-unreported.md)
 - [A silent viewer was billed too long](a-silent-viewer-was-billed-too-long.md)
+- [A slow camera with B-frames began out of order](a-slow-camera-began-out-of-order.md)
+- [A slow clock gave a call earlier recordings](a-slow-clock-gave-a-call-earlier-recordings.md)
 - [A slow wall clock shut a relay out of its cluster](a-slow-wall-clock-shut-a-relay-out.md)
 - [A small relay froze its viewers just after their camera returned](a-small-relay-freezes-after-its-camera-returns.md)
 - [A snapshot of a replay always failed](a-replay-had-no-snapshot.md)
+- [A source's slow clock erased an imported recording](a-sources-slow-clock-erased-an-import.md)
+- [A split of the relays left the second home's side without tiles](a-split-left-one-side-without-tiles.md)
+- [A spool took its own cluster for another](a-spool-took-its-own-cluster-for-another.md)
 - [A spooled take was read after its camera's next one](a-spooled-take-was-read-after-the-next.md)
 - [A stale fallback left viewers dark](stale-fallback-left-viewers-dark.md)
 - [A stopped publish went on recording](a-stopped-publish-went-on-recording.md)
 - [A stopped relay, or a mirror, kept a lost archive counted](a-stopped-relay-kept-a-lost-archive-counted.md)
 - [A stream key could not be withdrawn alone](a-stream-key-could-not-be-withdrawn.md)
 - [A stream key worked after its expiry](a-stream-key-worked-after-its-expiry.md)
+- [A take expired while new homes recorded it behind a cut](a-take-expired-at-new-homes-behind-a-cut.md)
 - [A take stayed unended after `publish` had exited with status 3](an-unconfirmed-take-was-never-ended.md)
 - [A take that had moved was judged by its first region](takes-were-judged-by-their-first-region.md)
 - [A take that had outrun a backup never ended](a-take-that-outran-a-backup-never-ended.md)
 - [A take that was deleted during a read was called lost](a-deleted-take-was-called-lost.md)
 - [A ticket forgot removals](a-ticket-forgot-removals.md)
+- [A tiler that woke put out its successor](a-tiler-that-woke-put-out-its-successor.md)
 - [A tiler's pause cut off a camera with long groups of pictures](a-long-group-cut-a-camera-off.md)
 - [A title could hold control characters](a-title-could-hold-control-characters.md)
+- [A viewer that was sent across a cut never returned to its region](a-referred-viewer-never-returned.md)
 - [A viewer was billed while serve was down](a-viewer-was-billed-while-serve-was-down.md)
 - [A viewer who entered by a draining relay was placed in the camera's region](a-draining-entry-placed-viewers-far.md)
 - [A visit after a deletion began in mid-chain](a-visit-after-a-deletion-began-in-mid-chain.md)
+- [A visit that comes only from a spool has no event](a-spooled-visit-has-no-event.md)
 - [A waiting ticket outlasted its run](a-waiting-ticket-outlasted-its-run.md)
 - [A waiting viewer was called timed out](a-waiting-viewer-was-called-timed-out.md)
 - [A whole input was said to break off](a-whole-input-was-said-to-break-off.md)
@@ -529,12 +565,15 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Admission ignored memory](admission-ignored-memory.md)
 - [After a camera's power cut, saved frames were named as lost](a-power-cut-named-saved-frames-as-lost.md)
 - [After a long outage of the catalog, a read was short and succeeded](long-catalog-outage-shortened-a-take.md)
+- [After a restore of etcd, relays called a running relay gone](a-restored-etcd-hid-a-member.md)
 - [An MP4 could not be downloaded](an-mp4-could-not-be-had.md)
 - [An MP4 lost its URL when its recording grew, and had no date](an-mp4-lost-its-url-and-had-no-date.md)
 - [An SRT stream that sent its parameter sets once could not move](an-srt-stream-without-repeated-headers-could-not-move.md)
 - [An altered copy of an SRT handshake passed as new](an-altered-srt-handshake-was-new.md)
 - [An early guide was kept apart from the running take](an-early-guide-was-kept-apart-from-the-running-take.md)
+- [An end between two tilers splits a recording](an-end-between-tilers-splits-a-recording.md)
 - [An end did not part two visits](an-end-did-not-part-two-visits.md)
+- [An end missed a camera between two tilers](an-end-missed-a-camera-between-tilers.md)
 - [An end was confirmed before it was kept](an-end-was-confirmed-before-it-was-kept.md)
 - [An end was ignored after an idle day](an-end-was-ignored-after-an-idle-day.md)
 - [An export dropped a picture at each move](a-move-dropped-a-picture.md)
@@ -546,19 +585,26 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An idle cluster kept old events](an-idle-cluster-kept-old-events.md)
 - [An idle ingest kept stale pins](idle-ingest-kept-stale-pins.md)
 - [An import brought another cluster's deletions, and then undid them](import-brought-deletions.md)
+- [An import into a new catalog erased an archived take](an-import-into-a-new-catalog-erased-an-archived-take.md)
 - [An import replaced the cluster's calls and members](import-replaced-calls.md)
+- [An import revived a deleted recording](an-import-revived-a-deleted-recording.md)
 - [An imported folder founded a cluster](an-import-founded-a-cluster.md)
 - [An imported log that could not be read was not missed](unreadable-import-was-not-missed.md)
 - [An imported log was read short](imported-log-read-short.md)
+- [An ingest that waited for the calls still used a replaced key](a-waiting-ingest-used-a-replaced-key.md)
 - [An ingest's scan of its spool died unnoticed](spool-scanner-died-unnoticed.md)
 - [An offline camera outlasted a close](an-offline-camera-outlasted-a-close.md)
+- [An old end cut off a new ingest's camera](an-old-end-cut-off-a-new-ingests-camera.md)
+- [An old lock came back after a day, despite the catalog](an-old-lock-came-back-after-a-day.md)
 - [An old node's copy dropped the owner's lock](an-old-nodes-copy-dropped-the-lock.md)
 - [An older RTMP sender was cut off after 4 h 39 min](an-older-sender-was-cut-off.md)
 - [An opened call refused its camera](an-opened-call-refused-its-camera.md)
 - [An opened call was still called ended](an-opened-call-was-still-called-ended.md)
 - [An order was confirmed before anyone had it](an-order-was-confirmed-before-anyone-had-it.md)
+- [An order was confirmed that the camera's region never heard](an-order-was-confirmed-without-the-cameras-region.md)
 - [An outage of the catalog split a visit](an-outage-splits-a-visit.md)
 - [An overheard SRT handshake worked at another ingest](an-overheard-handshake-worked-at-another-ingest.md)
+- [An unended take was read short after the catalog was put back or lost](unended-takes-were-read-short.md)
 - [An unfinished recording was called whole](an-unfinished-recording-was-called-whole.md)
 - [An upgrade made a guide's close the owner's](upgrade-made-a-guides-close-the-owners.md)
 - [An upgrade started and billed a call again](an-upgrade-billed-a-call-again.md)
@@ -567,18 +613,23 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Background work could die unnoticed](background-work-died-unnoticed.md)
 - [Calls of one second were listed oldest first](calls-of-one-second-were-listed-oldest-first.md)
 - [Copies that could not be read counted as copies](unreadable-copies-counted.md)
+- [Deleted pictures came back from other copies of their stream](deleted-pictures-came-back-from-other-copies.md)
 - [Deleting a call shut its owner out](deleting-a-call-shut-its-owner-out.md)
+- [Deleting one take dropped the next one's footage](deleting-one-take-dropped-the-next.md)
 - [Draining a tiler lost speech](a-drain-lost-speech.md)
 - [Drains dropped frames that had once been uploaded](drains-dropped-frames-of-a-former-archive.md)
 - [Dual-stack relays could not link](dual-stack-relays-could-not-link.md)
 - [Ending a call erased a young take](ending-a-call-erased-a-young-take.md)
 - [Failed syncs of a stream's log were not named](failed-syncs-of-a-log-were-not-named.md)
+- [Faults of access that stay open](open-faults-of-access.md)
 - [Foreign calls spread while etcd was down](foreign-calls-spread-in-an-outage.md)
 - [Frames that had been archived and dropped filled the disk](archived-frames-filled-the-disk.md)
 - [Frames were confirmed in one zone while two were up](confirmed-in-one-zone.md)
 - [Frames without their chains were confirmed](frames-without-chains-were-confirmed.md)
 - [Full disks admitted recorded calls](full-disks-admitted-recorded-calls.md)
+- [Go back failed once the running recording had been deleted](go-back-failed-after-a-deletion.md)
 - [Going back was billed short](going-back-was-billed-short.md)
+- [Imported recordings never expired](imported-recordings-never-expired.md)
 - [In a rolling upgrade, an old relay held up all events](an-old-relay-held-the-new-ledger.md)
 - [Keyframes of over 2 MB were cut in MPEG-TS](keyframes-of-over-2-mb-were-cut.md)
 - [Lasting states had only passing signs](lasting-states-had-only-passing-signs.md)
@@ -588,7 +639,9 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [New tokens were not valid yet](new-tokens-were-not-valid-yet.md)
 - [Newcomers waited for a live camera in a region that was cut off](newcomers-waited-in-a-region-that-was-cut-off.md)
 - [Nothing could be deleted from a full disk or bucket](nothing-could-be-deleted-when-full.md)
+- [Nothing missed a take that the archive lost along with the catalog](a-retired-take-was-lost-in-silence.md)
 - [Notices that an ordinary script set were ignored](early-notices-were-ignored.md)
+- [Objects from before a bucket kept versions were only hidden](objects-from-before-versioning-were-only-hidden.md)
 - [One call's loss ended a drain for all calls](one-loss-ended-a-drain-for-all-calls.md)
 - [One close acted twice](one-close-acted-twice.md)
 - [One customer's prefix covered another's](one-customers-prefix-covered-anothers.md)
@@ -600,6 +653,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [One stray file in an archive folder failed listings and expiry](a-stray-file-failed-the-archive.md)
 - [One wrong clock erased all events](one-wrong-clock-erased-all-events.md)
 - [One wrong clock expired everything](one-wrong-clock-expired-everything.md)
+- [One wrong clock misdates recordings and events](one-wrong-clock-misdates-recordings-and-events.md)
 - [Part of an input was left out in silence](part-of-an-input-was-left-out-in-silence.md)
 - [RTMP's aggregate messages were dropped](aggregate-messages-were-dropped.md)
 - [RTSP with B-frames gave no picture](rtsp-with-b-frames-gave-no-picture.md)
@@ -620,19 +674,25 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Slices in messages of their own were garbled](slices-of-their-own-were-garbled.md)
 - [Small slips of the API](small-slips-of-the-api.md)
 - [Snapshots failed in WebKitGTK](snapshots-failed-in-webkit.md)
+- [Speech that was held up is lost](speech-that-was-held-up-is-lost.md)
 - [Takes were read out of order](takes-were-out-of-order.md)
 - [The OpenAPI document was not valid](the-openapi-document-was-not-valid.md)
+- [The base showed beside the focus for over a tenth of the time](the-base-showed-beside-the-focus.md)
 - [The gap after a crash was as long as the call](the-gap-after-a-crash-was-too-long.md)
 - [The gaps of a camera without sound were not named](a-silent-cameras-gaps-were-not-named.md)
 - [The judge took right refusals for wrong ones](the-judge-took-right-refusals-for-wrong.md)
 - [The last good copy was dropped on another relay's receipt](last-copy-dropped-on-a-receipt.md)
 - [The lock went while a viewer waited](the-lock-went-while-a-viewer-waited.md)
+- [The mark said Recording while nothing recorded voices](the-mark-stayed-without-a-camera.md)
 - [The next visit's guide played the closed visit](the-next-visits-guide-played-the-closed-visit.md)
 - [The oldest of 17 waiting connections was dropped](a-seventeenth-connection-was-dropped.md)
 - [The owner could not revoke](the-owner-could-not-revoke.md)
 - [The owner's page made things twice, and asked vague questions](the-owners-page-made-things-twice.md)
+- [The picture stands at a jump over a backlog](the-picture-stands-at-a-jump.md)
 - [The rest of the player did not know of the replay's bar](the-replays-bar-was-unknown-to-the-page.md)
+- [The sound before a file's first picture was dropped](a-files-first-sound-was-dropped.md)
 - [The units could stop for good](units-gave-up.md)
+- [The windows of one named viewer put each other out](windows-of-one-viewer-put-each-other-out.md)
 - [Those who knocked were not listed](those-who-knocked-were-not-listed.md)
 - [Two backlogs had one number](two-backlogs-had-one-number.md)
 - [Two drains cut a camera off](two-drains-cut-a-camera-off.md)
@@ -642,6 +702,8 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Undelivered events went in silence](undelivered-events-went-in-silence.md)
 - [Unreadable tombstones of 979a6056 failed reads](old-tombstones-had-no-records.md)
 - [Usage and events were lost in silence](usage-and-events-were-lost-in-silence.md)
+- [Voices are lost while no ingest runs](voices-are-lost-while-no-ingest-runs.md)
+- [With a camera of an earlier release, a newcomer can go back too far](an-old-camera-lets-a-newcomer-go-back-too-far.md)
 - [With an archive, saving never resumed after two minutes away](saving-never-resumed-with-an-archive.md)
 - [With two copies, a drained relay held up a rebuild](drained-relay-held-up-a-rebuild.md)
 - [`camera.returned` came for a camera that had stopped](a-stopped-camera-returned.md)
@@ -653,6 +715,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [`publish` panicked when its terminal closed](publish-panicked-without-a-terminal.md)
 - [`recording.finished` was short, missing or about another visit](recording-finished-was-wrong.md)
 - [`serve` erased a folder that was not its own](serve-erased-a-folder-of-exports.md)
+- [`serve` kept the certificate of its former authority](serve-kept-its-former-authoritys-certificate.md)
 - [`serve` lost its rounds of retention to its relays](serve-lost-its-rounds-of-retention.md)
 - [`status` said safe after the archive had lost frames](safe-after-the-archive-lost-frames.md)
 - [`status` said safe with a dead member of etcd](safe-with-a-dead-member-of-etcd.md)

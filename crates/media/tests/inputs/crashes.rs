@@ -441,6 +441,15 @@ fn a_backlog_has_the_sound_before_its_first_picture_even_if_none_comes() {
 }
 
 #[test]
+fn a_backlog_of_an_open_stream_has_the_sound_before_its_first_picture() {
+    let mut tags = tags(30, &format!("{AAC} -bf 0"));
+    tags.retain(|tag| tag.kind == SOUND || !(1990..3990).contains(&tag.ms));
+    let played = after_a_crash(tags, 68);
+    played.hears(8..12);
+    assert!((5..8).all(|beep| played.powers[15 * beep + 1] > 0.05), "{played:?}");
+}
+
+#[test]
 fn a_crash_brings_no_deleted_picture_back_for_voices_or_as_a_backlog() {
     for has_backlog in [true, false] {
         let process = Process::new();

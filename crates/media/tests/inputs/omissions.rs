@@ -50,7 +50,9 @@ fn played(bytes: &[u8]) -> Played {
 #[test]
 fn a_file_whose_pids_change_is_played_whole() {
     let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 6 -f mpegts";
-    played(&[clip(30, "-an -f mpegts"), clip(30, switched)].concat()).shows_clip(2);
+    let twice = [clip(30, "-an -f mpegts"), clip(30, switched)].concat();
+    played(&twice).shows_clip(2);
+    played_with(&twice, "-stream_loop 1").shows_clip(4);
 }
 
 #[test]

@@ -259,7 +259,28 @@ fn a_take_is_listed_whichever_one_relay_its_homes_could_reach() {
 }
 
 #[test]
+#[should_panic(expected = "the listing is in doubt")]
+fn known_issue_a_relay_that_stood_still_for_long_doubts_its_listing() {
+    let mut site = after_one_call(3);
+    site.pause(2, |site| {
+        site.run(1.0);
+        record_and_die(site, 30.0);
+    });
+    assert!(lists_all_that_is_saved(&mut site), "the listing is in doubt");
+}
+
+#[test]
 fn a_take_is_listed_though_the_only_third_relay_that_heard_of_it_never_synced_it() {
+    lose_the_third_relays_manifest(lists_all_and_asks_for_a_witness);
+}
+
+#[test]
+#[should_panic(expected = "the listing fails")]
+fn known_issue_a_listing_is_in_doubt_if_the_relay_that_heard_of_a_take_has_restarted() {
+    lose_the_third_relays_manifest(lists_all_that_is_saved);
+}
+
+fn lose_the_third_relays_manifest(lists: fn(&mut Site) -> bool) {
     for (third, tenths) in (2..4).flat_map(|it| (2..30).step_by(3).map(move |at| (it, at))) {
         let (mut site, unaware) = (after_one_call(4), 5 - third);
         site.outputs.clear();
@@ -270,7 +291,7 @@ fn a_take_is_listed_though_the_only_third_relay_that_heard_of_it_never_synced_it
         // The power fails before its disk has got to the manifest.
         site.start(third);
         site.relays[third].disk_stuck = false;
-        assert!(lists_all_and_asks_for_a_witness(&mut site), "relay {third}, {tenths}");
+        assert!(lists(&mut site), "the listing fails: relay {third}, {tenths}");
         assert!(tenths < 20 || !site.saved().is_empty(), "saving pauses for over 2 s");
     }
 }

@@ -484,3 +484,17 @@ fn known_issue_the_mark_stays_while_no_camera_is_there_to_record_voices() {
         assert_eq!(marks(&world), [true; 4], "{is_same_camera}");
     }
 }
+
+#[test]
+#[should_panic(expected = "speech is lost")]
+fn known_issue_speech_that_was_held_up_is_lost() {
+    let mut world = running(3, 1000.0, 0);
+    let [ann, lea] =
+        [("speaker", "ann"), ("listener", "lea")].map(|it| join(&mut world, it.0, it.1));
+    world.run(2500);
+    act(&mut world, ann, |viewer, _, net| {
+        (0..75).for_each(|index| viewer.speak(index, vec![7; 80].into(), net));
+    });
+    world.run(2000);
+    assert_eq!(voices(&world, lea).len(), 75, "speech is lost");
+}

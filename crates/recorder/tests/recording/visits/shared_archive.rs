@@ -105,6 +105,13 @@ fn a_clusters_own_old_take_expires_after_an_upgrade_and_any_later_rebuild() {
 }
 
 #[test]
+fn a_cluster_that_is_founded_anew_keeps_an_old_take_that_names_no_cluster() {
+    let mut founded = cluster(2);
+    founded.site.archive = just_upgraded().site.archive;
+    assert_eq!(left_by_expiry(&mut founded), 1);
+}
+
+#[test]
 fn an_upgrade_tells_the_archive_whose_an_old_take_is() {
     let mut upgraded = just_upgraded();
     upgraded.site.run(4000.0);
