@@ -290,15 +290,6 @@ impl Keys {
             time.map(|it| (it, Instant::now()));
     }
 
-    /// The time by which tokens expire: this node's, unless most of the cluster is ahead of it.
-    fn token_time_s(&self) -> u64 {
-        let majority = *self.majority_time.read().unwrap_or_else(PoisonError::into_inner);
-        let majority = majority.and_then(|(time, at)| {
-            (time + at.elapsed()).duration_since(SystemTime::UNIX_EPOCH).ok()
-        });
-        self.calendar_s().max(majority.unwrap_or_default().as_secs())
-    }
-
     /// A token for this node's own use, with rights in one call or in every call. It has this `life` by
     /// the clock of any relay.
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
@@ -546,6 +537,14 @@ impl Authority for Keys {
 
     fn calendar_s(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
+
+    fn token_time_s(&self) -> u64 {
+        let majority = *self.majority_time.read().unwrap_or_else(PoisonError::into_inner);
+        let majority = majority.and_then(|(time, at)| {
+            (time + at.elapsed()).duration_since(SystemTime::UNIX_EPOCH).ok()
+        });
+        self.calendar_s().max(majority.unwrap_or_default().as_secs())
     }
 
     fn calendar_ms(&self) -> u64 {

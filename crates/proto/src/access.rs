@@ -136,6 +136,10 @@ pub trait Authority: Send + Sync {
     fn calendar_ms(&self) -> u64 {
         self.calendar_s().saturating_mul(1000)
     }
+    /// The time by which tokens and stream keys expire: this node's, unless most of the cluster is ahead of it.
+    fn token_time_s(&self) -> u64 {
+        self.calendar_s()
+    }
 }
 
 /// Lets anyone do anything: for a cluster on loopback, and for the simulator.
