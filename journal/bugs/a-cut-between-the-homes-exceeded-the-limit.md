@@ -12,5 +12,5 @@ Our first version failed an older test, in which the camera swaps its homes whil
 
 **Test.** `a_cut_between_the_homes_lets_no_more_in_before_it_is_noticed` and the test after it, in `crates/relay/tests/cluster/caps.rs`.
 
-**Cost.** A crowd that takes all free places at once waits one round trip between the homes for each halving of them. A viewer who comes and goes during a cut frees its place only when the cut ends.
+**Cost.** A crowd that takes all free places at once waits one round trip between the homes for each halving of them. A viewer who comes and goes during a cut frees its place only when the cut ends, [unless it is seen to leave](an-empty-call-was-full-during-a-cut.md).
 Those who joined in the second before a cut count against both halves, so a few places can stay unused until it ends.

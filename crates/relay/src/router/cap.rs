@@ -81,8 +81,8 @@ impl CallRouter {
         !is_counted && self.cap(cx).is_some_and(|cap| self.share(cap, cx) == 0)
     }
 
-    /// How many more places this home may give before the other answers. One that it has given does not come
-    /// back meanwhile, since its viewer may be watching beyond a cut.
+    /// How many more places this home may give before the other answers. One that it has given comes back
+    /// meanwhile only if its viewer is seen to leave, since any other may be watching beyond a cut.
     pub(super) fn share(&self, cap: usize, cx: &Context<'_>) -> usize {
         if self.counts_with(cx).is_none() {
             return cap;
@@ -126,6 +126,7 @@ impl CallRouter {
             self.seats.count = Count::default();
         }
         self.seats.count.asked_at = Some(cx.now);
+        self.seats.count.given.retain(|&seat| !self.seats.ledger.has_left(seat));
         self.seats.count.taken = self.taken_otherwise();
         self.tell_count(cx);
     }

@@ -21,7 +21,7 @@ pub(super) struct Count {
     pub asked_at: Option<Time>,
     /// The most places that have been taken since the other last answered, but for those that were `given`.
     pub taken: usize,
-    /// The seats that this home has given since then.
+    /// The seats that this home has given since then, but for those whose viewers have left.
     pub given: BTreeSet<ParticipantId>,
     /// Since when the other has owed an answer.
     pub awaited_since: Option<Time>,

@@ -42,6 +42,10 @@ struct Record {
     vouched_until: Time,
     /// Until when its viewer may be on the way to its first edge.
     arrives_until: Time,
+    /// When a shard last stopped feeding it.
+    fed_until: Option<Time>,
+    /// Whether its viewer was seen to watch and then to leave for good.
+    has_left: bool,
     /// Since when two shards that are heard have both been feeding it.
     doubled_since: Option<Time>,
     passes_lock: bool,
@@ -61,6 +65,8 @@ impl Record {
             leased_until,
             vouched_until: now,
             arrives_until: now,
+            fed_until: None,
+            has_left: false,
             doubled_since: None,
             passes_lock: false,
             is_admitted: false,
@@ -117,7 +123,7 @@ impl Ledger {
             [params().arrival_time, admission_params().assignment_timeout].map(|it| now + it);
         record.held_until = record.held_until.max(times[0]);
         record.leased_until = record.leased_until.max(times[1]);
-        record.arrives_until = times[1];
+        (record.arrives_until, record.fed_until, record.has_left) = (times[1], None, false);
         (record.passes_lock, record.is_admitted) = (passes_lock, true);
         self.places.insert(id);
         self.due.extend(times.map(|at| (at, id)));
@@ -143,6 +149,7 @@ impl Ledger {
         }
         self.reporters.extend(reporter.map(|conn| (conn, None)));
         let record = self.records.entry(id).or_insert_with(|| Record::new(now));
+        let was_fed = record.has(&[SeatUse::Fed]);
         if usage != SeatUse::Unused {
             record.holders.retain(|it| (it.reporter, it.shard) != (reporter, shard));
         } else if record.holders.is_empty() {
@@ -155,6 +162,12 @@ impl Ledger {
                 (record.is_admitted, record.arrives_until) = (true, now);
             }
         }
+        if was_fed && !record.has(&[SeatUse::Fed]) {
+            record.fed_until = Some(now);
+        }
+        // An edge keeps the seat of one who goes without a word for the whole of `seat_time`.
+        let is_early = record.fed_until.is_some_and(|at| now - at < params().seat_time * 0.5);
+        record.has_left = record.holders.is_empty() && is_early;
         if !change.name.is_empty() {
             record.name = change.name.as_str().into();
         }
@@ -264,6 +277,11 @@ impl Ledger {
     /// Whether a seat has a lease, or is in the call without one.
     pub fn has_place(&self, seat: ParticipantId) -> bool {
         self.places.contains(&seat)
+    }
+
+    /// Whether a seat's viewer has left for good, and so is not watching at a relay that is not heard.
+    pub fn has_left(&self, seat: ParticipantId) -> bool {
+        !self.has_place(seat) && self.records.get(&seat).is_some_and(|it| it.has_left)
     }
 
     /// The seats with a place whose viewers are at relays that it hears, or on their way.

@@ -1,5 +1,6 @@
 //! The owner's limit on viewers, while links are cut and homes change.
 
+use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::wire::{Message, Reason};
 
@@ -100,6 +101,39 @@ fn a_cut_between_the_homes_lets_no_more_in_before_it_is_noticed() {
         stay(&mut world, &inside, 5000);
         assert!(inside.iter().all(|it| it.was_fed(&world) && it.refusal(&world).is_none()));
     }
+}
+
+/// Has a viewer take a home's only place during a cut and go. Returns whether the next is admitted.
+fn is_place_given_again(home: u32, farewell: Option<Message>) -> bool {
+    let mut world = running(2, 1000.0, 0);
+    *world.keys.max_viewers.lock().unwrap() = Some(2);
+    world.run(3000);
+    world.is_cut = Box::new(|_, _| true);
+    world.run(3000);
+    let mut inside = Vec::new();
+    assert_eq!([(); 2].map(|()| enter(&mut world, RelayId(home), &mut inside)), [true, false]);
+    let conn = inside.pop().unwrap().conn;
+    farewell.into_iter().for_each(|it| world.wires.send(conn, it));
+    world.run(20);
+    world.wires.close(conn);
+    world.run(45_000);
+    let is_admitted = enter(&mut world, RelayId(home), &mut inside);
+    assert!(!enter(&mut world, RelayId(home), &mut inside));
+    is_admitted
+}
+
+#[test]
+fn a_viewer_who_comes_and_leaves_during_a_cut_frees_its_place() {
+    for home in 0..2 {
+        assert!(is_place_given_again(home, Some(Message::Leave)));
+        assert!(is_place_given_again(home, Some(Message::StepOut)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the empty call is full")]
+fn known_issue_a_viewer_who_vanishes_during_a_cut_keeps_its_place() {
+    assert!(is_place_given_again(0, None), "the empty call is full");
 }
 
 #[test]
