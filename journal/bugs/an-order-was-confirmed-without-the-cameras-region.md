@@ -12,4 +12,4 @@ Relays that are forgotten, after 60 leases, are no longer waited for. Nor are tw
 
 **Test.** `an_order_is_pending_while_etcd_has_lost_a_region_that_may_have_the_call`. The rest is `known_issue_an_order_is_confirmed_although_both_homes_are_cut_off_within_a_region`.
 
-**Cost.** When a whole region dies or is shut down, orders for calls without a camera are stored and act, but are answered with 503 until it is back or forgotten.
+**Cost.** When a whole region dies ([but not when it drains](admit-did-nothing-while-a-region-was-down.md)), orders for calls without a camera are stored and act, but are answered with 503 until it is back or forgotten.

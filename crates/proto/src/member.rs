@@ -46,6 +46,9 @@ pub struct Member {
     /// Whether the relay is sending its cameras and viewers away, before it stops.
     #[serde(default)]
     pub draining: bool,
+    /// Whether it is gone because it drained and stopped. That is this node's own finding, and is not passed on.
+    #[serde(skip)]
+    pub has_drained: bool,
     /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default)]
     pub web: Option<Web>,
@@ -90,6 +93,7 @@ impl Member {
             zone,
             region,
             draining: false,
+            has_drained: false,
             web: None,
             proxy_port: None,
         }

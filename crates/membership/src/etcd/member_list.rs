@@ -27,6 +27,8 @@ pub(super) struct MemberList {
     entries: BTreeMap<RelayId, Entry>,
     /// Ticks since a member came back in time. While they keep coming, the rest are waited for.
     quiet_ticks: u32,
+    /// Whether a relay that had drained has answered a ping since the last tick.
+    has_revived: bool,
 }
 
 #[derive(Debug)]
@@ -77,7 +79,8 @@ impl MemberList {
 
     /// Notes that an absent relay has answered, so that its time to be forgotten begins anew.
     pub fn mark_running(&mut self, relay: RelayId) {
-        if let Some(Entry { absent: Some(ticks), .. }) = self.entries.get_mut(&relay) {
+        if let Some(Entry { absent: Some(ticks), member, .. }) = self.entries.get_mut(&relay) {
+            self.has_revived |= std::mem::take(&mut member.has_drained);
             *ticks = (*ticks).min(GRACE_TICKS + 1);
         }
     }
@@ -95,12 +98,13 @@ impl MemberList {
             *ticks += 1;
             let given_up = member.draining || (*ticks > GRACE_TICKS && settled);
             if given_up && !member.is_gone() {
+                member.has_drained = member.draining;
                 (member.draining, member.capacity, changed) = (true, Rate::ZERO, true);
             }
             changed |= *ticks > FORGET_TICKS;
             *ticks <= FORGET_TICKS
         });
-        changed
+        changed | std::mem::take(&mut self.has_revived)
     }
 
     pub fn members(&self) -> Vec<Member> {
@@ -112,6 +116,7 @@ impl MemberList {
     pub fn to_remember(&self) -> Vec<Member> {
         let working = |Entry { member, capacity, .. }: &Entry| Member {
             draining: *capacity == Rate::ZERO,
+            has_drained: false,
             capacity: *capacity,
             ..member.clone()
         };
@@ -168,6 +173,18 @@ mod tests {
         list.mark_absent(RelayId(2));
         assert_eq!(pass(&mut list, 1), (1, vec![false, false, true, false]));
         assert_eq!(list.to_remember(), Vec::from_iter((0..4).map(member)));
+    }
+
+    #[test]
+    fn a_relay_that_drained_is_told_from_a_lost_one_until_it_answers() {
+        let mut list = list_missing(&[1]);
+        list.insert(Member { draining: true, ..member(2) });
+        list.mark_absent(RelayId(2));
+        assert_eq!(pass(&mut list, GRACE_TICKS + 1).1, [false, true, true, false]);
+        let drained = Vec::from_iter(list.members().iter().map(|it| it.has_drained));
+        assert_eq!(drained, [false, false, true, false]);
+        list.mark_running(RelayId(2));
+        assert!(list.tick() && !list.members()[2].has_drained);
     }
 
     #[test]

@@ -148,6 +148,26 @@ fn known_issue_an_order_is_confirmed_although_both_homes_are_cut_off_within_a_re
     assert!(is_pending || holds, "the lock is confirmed, and does not hold");
 }
 
+#[test]
+fn an_order_does_not_wait_for_a_region_that_has_drained() {
+    for (drained, is_pending) in [(2, false), (1, true)] {
+        let mut world =
+            World::with(5, 1000.0, |it| it.region = (it.id.0 < 2).to_string()).with_catalog();
+        let mut list = world.members.clone();
+        for member in &mut list[..2] {
+            world.kill(member.id);
+            (member.draining, member.capacity) = (true, Default::default());
+            member.has_drained = member.id.0 < drained;
+        }
+        for member in &list[2..] {
+            world
+                .each_shard(member.id, |now, shard, _| shard.set_members(now, list.clone().into()));
+        }
+        world.run(20_000);
+        assert_eq!(order(&mut world, 2, Some(Order::Lock)).pending, is_pending);
+    }
+}
+
 /// Cuts relays off from the catalog, and has the others list them as gone for a while.
 fn lose_in_etcd(world: &mut World, lost: &[RelayId]) {
     world.catalog.as_mut().unwrap().cut_off = lost.into();

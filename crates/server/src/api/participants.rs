@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::Query;
+use axum::http::StatusCode;
 use panorelay_node::keys::{claimed_call, signed_part};
 use panorelay_proto::access::{Right, ViewerId, Withdrawal};
 use panorelay_proto::room::{Occupant, Order, ParticipantId, Role, Ruling, SeatState};
@@ -183,10 +184,23 @@ async fn remove(target: Target, Json(who): Json<Who>) -> Answer {
 #[utoipa::path(post, path = "/api/calls/{name}/admit", params(Named, IdempotencyKey),
     request_body = Who, responses((status = NO_CONTENT), Failure))]
 async fn admit(target: Target, Json(who): Json<Who>) -> Answer {
-    target.order(Order::Rule(who.seat()?, Ruling::Admitted)).await?;
-    target
-        .commit(|call| call.rules.revoked_viewers.retain(|it| Some(it) != who.viewer.as_ref()))
-        .await
+    let lift =
+        |call: &mut Call| call.rules.revoked_viewers.retain(|it| Some(it) != who.viewer.as_ref());
+    let ordered = target.order(Order::Rule(who.seat()?, Ruling::Admitted)).await;
+    let is_revoked =
+        who.viewer.as_ref().is_some_and(|it| target.call.rules.revoked_viewers.contains(it));
+    if is_revoked && matches!(ordered, Err(Failure(StatusCode::SERVICE_UNAVAILABLE, _))) {
+        // An order that is pending acts. The request is not noted as done, so that a retry orders again.
+        let change = |call: &mut Call| -> Answer<()> {
+            if !target.has_changed(call) {
+                lift(call);
+            }
+            Ok(())
+        };
+        target.site.directory.update(&target.name, change).await?;
+    }
+    ordered?;
+    target.commit(lift).await
 }
 
 /// Puts out the bearers of a token or of a name, and keeps them out of later runs too.

@@ -1,5 +1,7 @@
 //! What a back end can do about the people in a call.
 
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::units::Rate;
 use panorelay_proto::wire::{Hello, Reason};
 
 use super::*;
@@ -70,4 +72,28 @@ fn a_call_admits_no_more_than_its_cap_but_for_its_guide() {
     let _guide = service.enter("gus", "guide");
     service.ask(1, "PATCH calls/site", json!({ "max_viewers": 4 }));
     eventually("there is room", || knock().is_ok());
+}
+
+#[test]
+fn an_admission_lifts_a_revocation_while_its_order_is_pending() {
+    let service = Service::new();
+    let bob = json!({ "viewer": "bob" });
+    service.ask(0, "POST calls", json!({ "title": "Site" }));
+    let token = service.token_for("bob", "watch");
+    service.ask(0, "POST calls/site/revoke", bob.clone());
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let at = silent.local_addr().unwrap();
+    let lost = Member::new(RelayId(9), at.ip(), vec![at.port()], Rate::ZERO);
+    let lost = Member { region: "far".into(), draining: true, recorder_port: at.port(), ..lost };
+    service.etcd.etcdctl(&format!("put /panorelay/members/9 {}", json!(lost)));
+    eventually("orders are pending", || {
+        service.request(0, "POST calls/site/mute", &json!({ "viewer": "ann" })).0 == 503
+            || service.request(0, "POST calls/site/unmute", &json!({ "viewer": "ann" })).0 == 503
+    });
+    for _ in 0..2 {
+        assert_eq!(service.request(0, "POST calls/site/admit key", &bob).0, 503);
+    }
+    let _camera = service.publish("site", "");
+    service.enter("ann", "watch");
+    service.watch(&token).sees_more(&NONE);
 }
