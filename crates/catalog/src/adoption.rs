@@ -51,6 +51,9 @@ pub struct Adoption {
     asked_in: Option<u64>,
     /// Whether 979a6056 has gone through the archive in this epoch, which left out only tombstones.
     pub is_upgrade: bool,
+    /// Whether it seeks only tombstones whose records an auditor of 979a6056 has removed since the adoption.
+    is_repeat: bool,
+    has_seen_all: bool,
     unmarked_until: Option<Revision>,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
@@ -60,15 +63,24 @@ pub struct Adoption {
 }
 
 impl Adoption {
-    /// Asks for the next page, unless `results` show that this epoch has had them all.
-    pub fn ask(&mut self, now: Time, epoch: u64, results: &Results) -> Option<Event> {
+    /// Asks for the next page, unless `results` show that this epoch has had them all. While the tally
+    /// `misses_takes`, each auditor goes through the archive once all the same.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        epoch: u64,
+        results: &Results,
+        misses_takes: bool,
+    ) -> Option<Event> {
         let adopted = results.value::<Adopted>(keys::ADOPTED).ok().flatten();
         let adopted = adopted.filter(|it| it.epoch == epoch);
-        let is_done = adopted.as_ref().is_some_and(|it| it.has_tombstones);
+        let is_repeat = adopted.as_ref().is_some_and(|it| it.has_tombstones);
+        let is_done = is_repeat && (self.has_seen_all || !misses_takes);
         if is_done || self.asked_in.is_some() || !self.writes.is_empty() || now < self.due {
             return None;
         }
-        (self.asked_in, self.is_upgrade) = (Some(epoch), adopted.is_some());
+        (self.asked_in, self.is_upgrade) = (Some(epoch), adopted.is_some() && !is_repeat);
+        self.is_repeat = is_repeat;
         if self.after.is_none() {
             self.unmarked_until = Some(unmarked_until(results));
         }
@@ -88,13 +100,15 @@ impl Adoption {
             self.due = now + params().patience;
             return;
         };
-        let is_wanted = |it: &&Manifest| it.deleted || is_finished(it) && !self.is_upgrade;
+        let is_first = !self.is_upgrade && !self.is_repeat;
+        let is_wanted = |it: &&Manifest| it.deleted || is_finished(it) && is_first;
         self.finished = manifests.iter().filter(is_wanted).cloned().collect();
-        let ops = self.finished.iter().filter_map(|it| adopt(it, region)).collect();
+        let ops = self.finished.iter().filter_map(|it| adopt(it, region, self.is_repeat)).collect();
         self.writes = update::batches(ops).into();
         let adopted = Adopted { epoch, has_tombstones: true, unmarked_until: self.unmarked_until };
         let last = || (vec![Op::Put(keys::ADOPTED.into(), encode(&adopted))], 1);
         self.writes.extend(next.is_none().then(last));
+        self.has_seen_all = next.is_none();
         self.after = next;
     }
 
@@ -169,12 +183,13 @@ fn merged(mut record: Record, manifest: &Manifest) -> Record {
 }
 
 /// Enters a finished take, or its tombstone. If it has a record that is not retired, that is read instead.
-fn adopt(manifest: &Manifest, region: &str) -> Option<Op> {
+fn adopt(manifest: &Manifest, region: &str, is_repeat: bool) -> Option<Op> {
     let key = manifest.key();
     let [audited, retired] = [keys::TAKES, keys::RETIRED].map(|it| keys::take(it, &key));
     let otherwise = vec![Op::Get(audited.clone())];
+    let may_replace = manifest.deleted && !is_repeat;
     let unchanged =
-        if manifest.deleted { vec![(audited, Revision::ABSENT)] } else { update::no_record(&key) };
+        if may_replace { vec![(audited, Revision::ABSENT)] } else { update::no_record(&key) };
     let mut record = merged(Record::new(&manifest.take, region), manifest);
     record.is_adopted = true;
     let value = encode(&record);

@@ -193,7 +193,8 @@ impl Auditor {
                 self.mark_down(now, results, context);
                 self.counter.review(now, results);
                 if context.config.has_archive {
-                    events.extend(self.adoption.ask(now, epoch, results));
+                    let misses_takes = self.counter.misses_takes;
+                    events.extend(self.adoption.ask(now, epoch, results, misses_takes));
                 }
                 Ok(())
             }

@@ -73,6 +73,8 @@ impl Tally {
 pub struct Counter {
     count: Option<Count>,
     due: Time,
+    /// The revision of [`keys::ADOPTED`] when the last count began.
+    adopted: Revision,
     /// Whether the store's tally misses takes.
     pub misses_takes: bool,
 }
@@ -90,7 +92,12 @@ struct Count {
 
 impl Counter {
     pub fn new(now: Time) -> Self {
-        Self { count: None, due: Self::next_after(now), misses_takes: false }
+        Self {
+            count: None,
+            due: Self::next_after(now),
+            adopted: Revision::ABSENT,
+            misses_takes: false,
+        }
     }
 
     fn next_after(now: Time) -> Time {
@@ -108,13 +115,16 @@ impl Counter {
         self.misses_takes = old.misses(&Scope::All, &epoch);
         // That value begins with its epoch.
         let adopted_in: u64 = results.value(keys::ADOPTED).ok()??;
-        let is_due = now >= self.due || old.epoch != epoch.number && !old.groups.is_empty();
+        let adopted = results.revision_of(keys::ADOPTED);
+        let is_due = now >= self.due
+            || self.misses_takes && adopted != self.adopted
+            || old.epoch != epoch.number && !old.groups.is_empty();
         if self.count.is_none() && is_due && adopted_in == epoch.number {
             let (lookup, old_revision) =
                 (Lookup::new(&Scope::All, None, usize::MAX), results.revision_of(keys::TALLY));
             let (found, retired) = Default::default();
             self.count = Some(Count { lookup, epoch, old, old_revision, found, retired });
-            self.due = now;
+            (self.due, self.adopted) = (now, adopted);
         }
         Some(())
     }

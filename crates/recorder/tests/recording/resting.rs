@@ -3,6 +3,7 @@
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Task;
 use panorelay_recorder::MemoryArchive;
+use panorelay_store::Op;
 
 use crate::ages::order_of_read;
 use crate::checks::{assert_whole, is_call_whole};
@@ -177,4 +178,18 @@ fn known_issue_a_take_that_is_lost_with_the_catalog_before_it_is_counted_is_not_
     (site.store, site.archive) = Default::default();
     site.run(20.0);
     assert!(site.listing().may_hide_takes(), "a take is missed in silence");
+}
+
+#[test]
+fn a_counted_take_is_not_missed_after_an_earlier_release_has_removed_its_tombstones_record() {
+    let mut site = site_with_a_counted_take();
+    site.operate(Task::Delete, "").unwrap();
+    site.run(RETIRED_AFTER_S + 200.0);
+    let retired = site.store.entries().filter(|it| it.key.starts_with("retired/"));
+    let removal = Vec::from_iter(retired.map(|it| Op::Delete(it.key.clone())));
+    assert_eq!(removal.len(), 1);
+    site.store.transact(&removal).unwrap();
+    site.start_all();
+    site.run(RETIRED_AFTER_S / 2.0);
+    assert!(!site.listing().may_hide_takes() && site.is_status_clean());
 }
