@@ -40,7 +40,7 @@ fn lacking_copy(site: &Site) -> usize {
 }
 
 /// Each exits as soon as it may, which must be `within_s`. Returns those that leave something stranded.
-fn drain(site: &mut Site, relays: &[usize], within_s: f64) -> Vec<usize> {
+pub fn drain(site: &mut Site, relays: &[usize], within_s: f64) -> Vec<usize> {
     let (mut left, mut failed) = (relays.to_vec(), Vec::new());
     let deadline = site.now + TimeDelta::secs(within_s);
     while !left.is_empty() {

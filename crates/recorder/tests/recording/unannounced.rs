@@ -210,3 +210,19 @@ fn known_issue_a_third_failure_outruns_repair() {
     site.run(30.0);
     assert!(site.verify().present.covers(&saved), "saved frames are lost");
 }
+
+#[test]
+#[should_panic(expected = "a running take is doubted")]
+fn known_issue_a_running_take_is_not_read_after_two_holders_die_in_an_outage_of_the_catalog() {
+    let mut site = Site::new(4);
+    site.run(5.0);
+    site.catalog_down = true;
+    (0..2).for_each(|home| site.kill(home));
+    site.set_homes(&[2, 3]);
+    site.run(12.0);
+    site.catalog_down = false;
+    let before = site.saved().len();
+    site.run(20.0);
+    assert!(site.saved().len() > before);
+    assert!(!site.listing().may_hide_takes(), "a running take is doubted");
+}

@@ -360,3 +360,19 @@ fn an_unended_take_does_not_expire_while_its_camera_may_have_moved_to_two_silent
     calendar.expire(60_000);
     assert_eq!(calendar.visits().len(), 0);
 }
+
+#[test]
+#[should_panic(expected = "the take is kept")]
+fn known_issue_an_unended_take_does_not_expire_after_two_of_its_holders_have_drained() {
+    let mut calendar = Calendar::new(Site::new(5));
+    calendar.begin(0);
+    calendar.site.run(2.0);
+    calendar.site.kill_camera();
+    calendar.site.run(130.0);
+    for relay in 0..2 {
+        assert!(crate::drains::drain(&mut calendar.site, &[relay], 30.0).is_empty());
+        calendar.site.run(10.0);
+    }
+    calendar.expire(60_000);
+    assert!(calendar.visits().is_empty(), "the take is kept");
+}
