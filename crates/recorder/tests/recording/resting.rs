@@ -184,7 +184,8 @@ fn known_issue_a_take_that_is_lost_with_the_catalog_before_it_is_counted_is_not_
 fn a_counted_take_is_not_missed_after_an_earlier_release_has_removed_its_tombstones_record() {
     let mut site = site_with_a_counted_take();
     site.operate(Task::Delete, "").unwrap();
-    site.run(RETIRED_AFTER_S + 200.0);
+    // The tombstone retires, and is then counted.
+    site.run(RETIRED_AFTER_S * 1.5 + 200.0);
     let retired = site.store.entries().filter(|it| it.key.starts_with("retired/"));
     let removal = Vec::from_iter(retired.map(|it| Op::Delete(it.key.clone())));
     assert_eq!(removal.len(), 1);
