@@ -175,3 +175,6 @@ and those of `tour-light` 92 to 96% with 71%. So the CPU really is gone, and adm
 
 Commits 979a6056 and 6873045f were built by `make plain`, and ran `capacity` alternately with `duration_s=16 warmup_s=7 join_over_s=4`. The first served 323, 303 and 328 viewers a core, and the second 304, 358 and 324.
 Both had 98.1 to 98.4% of turns in time. That spread could hide a small cost.
+
+8d05d402 ran the same way five times, in turn with 979a6056. It served a median of 327 viewers a core (321 to 340), against 329 (323 to 349). Both had 98.2 to 98.4% of turns in time.
+A relay's peak memory rose from 124 to 131 MiB.

@@ -441,6 +441,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A failed input hid waiting frames](a-failed-input-hid-waiting-frames.md)
 - [A failure just after a flood of cameras freezes a viewer or two](a-failure-after-a-flood-of-cameras-freezes-viewers.md)
 - [A far region admitted nobody](far-region-admitted-nobody.md)
+- [A few viewers froze in random trials](freezes-of-random-trials.md)
 - [A file's first tracks were taken for its default ones](first-tracks-were-taken-for-the-default.md)
 - [A folder's first start obeyed another cluster's tombstones](a-first-pass-obeyed-foreign-tombstones.md)
 - [A forward step of every clock split calls and stays](a-clock-step-split-calls.md)
@@ -571,6 +572,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An SRT stream that sent its parameter sets once could not move](an-srt-stream-without-repeated-headers-could-not-move.md)
 - [An altered copy of an SRT handshake passed as new](an-altered-srt-handshake-was-new.md)
 - [An early guide was kept apart from the running take](an-early-guide-was-kept-apart-from-the-running-take.md)
+- [An empty call was full while its homes were apart](an-empty-call-was-full-during-a-cut.md)
 - [An end between two tilers splits a recording](an-end-between-tilers-splits-a-recording.md)
 - [An end did not part two visits](an-end-did-not-part-two-visits.md)
 - [An end missed a camera between two tilers](an-end-missed-a-camera-between-tilers.md)
@@ -592,6 +594,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An imported log that could not be read was not missed](unreadable-import-was-not-missed.md)
 - [An imported log was read short](imported-log-read-short.md)
 - [An ingest that waited for the calls still used a replaced key](a-waiting-ingest-used-a-replaced-key.md)
+- [An ingest with a slow clock took expired stream keys](a-slow-ingest-took-expired-stream-keys.md)
 - [An ingest's scan of its spool died unnoticed](spool-scanner-died-unnoticed.md)
 - [An offline camera outlasted a close](an-offline-camera-outlasted-a-close.md)
 - [An old end cut off a new ingest's camera](an-old-end-cut-off-a-new-ingests-camera.md)
@@ -657,6 +660,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Part of an input was left out in silence](part-of-an-input-was-left-out-in-silence.md)
 - [RTMP's aggregate messages were dropped](aggregate-messages-were-dropped.md)
 - [RTSP with B-frames gave no picture](rtsp-with-b-frames-gave-no-picture.md)
+- [Reads of running takes fail after a zone is lost during an outage of the catalog](an-outage-and-a-zone-failed-reads-of-running-takes.md)
 - [Recordings were called safe while the archive was missing](a-missing-archive-was-called-safe.md)
 - [Recordings were copied out of their region](copies-left-their-region.md)
 - [Relays started on a bucket from which they could not delete](relays-started-without-the-right-to-delete.md)
@@ -680,6 +684,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [The base showed beside the focus for over a tenth of the time](the-base-showed-beside-the-focus.md)
 - [The gap after a crash was as long as the call](the-gap-after-a-crash-was-too-long.md)
 - [The gaps of a camera without sound were not named](a-silent-cameras-gaps-were-not-named.md)
+- [The judge missed a wiped relay's return](the-judge-missed-a-wiped-relays-return.md)
 - [The judge took right refusals for wrong ones](the-judge-took-right-refusals-for-wrong.md)
 - [The last good copy was dropped on another relay's receipt](last-copy-dropped-on-a-receipt.md)
 - [The lock went while a viewer waited](the-lock-went-while-a-viewer-waited.md)
@@ -691,10 +696,12 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [The picture stands at a jump over a backlog](the-picture-stands-at-a-jump.md)
 - [The rest of the player did not know of the replay's bar](the-replays-bar-was-unknown-to-the-page.md)
 - [The sound before a file's first picture was dropped](a-files-first-sound-was-dropped.md)
+- [The tally missed takes that had only been deleted](the-tally-missed-deleted-takes.md)
 - [The units could stop for good](units-gave-up.md)
 - [The windows of one named viewer put each other out](windows-of-one-viewer-put-each-other-out.md)
 - [Those who knocked were not listed](those-who-knocked-were-not-listed.md)
 - [Two backlogs had one number](two-backlogs-had-one-number.md)
+- [Two drained relays keep an unended take from expiring](drained-relays-kept-a-take-from-expiring.md)
 - [Two drains cut a camera off](two-drains-cut-a-camera-off.md)
 - [Two homes exceeded the limit on viewers, or left newcomers waiting](two-homes-exceeded-the-limit.md)
 - [Two locks at once dropped the seats of those who were away](two-locks-at-once-dropped-seats.md)
@@ -706,6 +713,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [With a camera of an earlier release, a newcomer can go back too far](an-old-camera-lets-a-newcomer-go-back-too-far.md)
 - [With an archive, saving never resumed after two minutes away](saving-never-resumed-with-an-archive.md)
 - [With two copies, a drained relay held up a rebuild](drained-relay-held-up-a-rebuild.md)
+- [`admit` did nothing while another region was down](admit-did-nothing-while-a-region-was-down.md)
 - [`camera.returned` came for a camera that had stopped](a-stopped-camera-returned.md)
 - [`expire` did not wait for spools](expire-did-not-wait-for-spools.md)
 - [`keep_s` erased earlier takes that were placed late](keep-s-erased-takes-that-were-placed-late.md)

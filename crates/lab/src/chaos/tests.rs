@@ -337,6 +337,29 @@ fn known_issue_a_far_viewer_on_a_thin_link_takes_over_half_a_second_to_return_fr
     assert!(report.violations.freeze == 0, "a viewer froze");
 }
 
+#[test]
+fn a_relay_that_returns_from_its_second_wipe_has_a_new_disk() {
+    let violations = Trial::new(5_270_109_569, None).run(None).unwrap().report.violations;
+    assert_eq!((violations.saved_early, violations.saved_lost), (0, 0));
+}
+
+fn assert_nobody_freezes_in_trial(seed: u64) {
+    let violations = Trial::new(seed, None).run(None).unwrap().report.violations;
+    assert!(violations.freeze == 0, "a viewer froze");
+}
+
+#[test]
+#[should_panic(expected = "a viewer froze")]
+fn known_issue_a_viewer_of_a_tour_freezes_when_a_relay_that_forwards_it_loses_packets() {
+    assert_nobody_freezes_in_trial(16_270_109_308);
+}
+
+#[test]
+#[should_panic(expected = "a viewer froze")]
+fn known_issue_a_viewer_of_a_full_cluster_now_and_then_freezes() {
+    assert_nobody_freezes_in_trial(6_270_109_589);
+}
+
 /// The new feed takes the queue that a handshake left for the length of the path.
 #[test]
 #[should_panic(expected = "a viewer froze")]

@@ -158,9 +158,14 @@ impl Disk {
         let next_wipe = |relay: usize, synced: Time| {
             let wipes =
                 run.faults.iter().filter(|it| it.kind == FaultKind::Wipe && it.relay == relay);
+            // A relay that is wiped for good starts again at the end of a later wipe.
+            let back = |wipe: &Struck| {
+                let later = wipes.clone().filter(|it| it.at > wipe.at);
+                wipe.until.or(later.filter_map(|it| it.until).min())
+            };
             let is_next =
-                |wipe: &&Struck| wipe.until.is_none_or(|until| synced - wipe.at <= until - synced);
-            wipes.filter(is_next).map(|wipe| wipe.at).min().unwrap_or(Time::NEVER)
+                |wipe: &&Struck| back(wipe).is_none_or(|until| synced - wipe.at <= until - synced);
+            wipes.clone().filter(is_next).map(|wipe| wipe.at).min().unwrap_or(Time::NEVER)
         };
         let mut units = BTreeMap::<_, Vec<_>>::new();
         for &(at, relay, unit) in &camera.synced {
