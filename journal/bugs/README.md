@@ -705,6 +705,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Two drains cut a camera off](two-drains-cut-a-camera-off.md)
 - [Two homes exceeded the limit on viewers, or left newcomers waiting](two-homes-exceeded-the-limit.md)
 - [Two locks at once dropped the seats of those who were away](two-locks-at-once-dropped-seats.md)
+- [Two trials ended with a catalog that was not clean](a-trial-ended-unrepaired.md)
 - [Two uses of a call had one end](two-uses-of-a-call-had-one-end.md)
 - [Undelivered events went in silence](undelivered-events-went-in-silence.md)
 - [Unreadable tombstones of 979a6056 failed reads](old-tombstones-had-no-records.md)

@@ -91,6 +91,8 @@ test("a microphone outlasts a new take, but not one that began while the browser
   const page = await join("name=Ann");
   await Promise.all([settled(page), guide.close()]);
   const tracks = await spyOnMicrophone(page);
+  // The button is shown only once the page knows its place in the room, and a key does not wait for that.
+  await page.getByTitle("Microphone").waitFor();
   await page.getByTitle("Microphone").press("Enter");
   await expect.poll(tracks, { timeout: PATIENCE_MS }).toEqual(["live"]);
   const replaceCamera = () => cluster.publish("hall", ...SMALL).printed(/Live through/);

@@ -343,6 +343,13 @@ fn a_relay_that_returns_from_its_second_wipe_has_a_new_disk() {
     assert_eq!((violations.saved_early, violations.saved_lost), (0, 0));
 }
 
+#[test]
+#[should_panic(expected = "unrepaired")]
+fn known_issue_the_catalog_is_now_and_then_not_clean_after_a_drain_and_its_own_fault() {
+    let sweep = Sweep::run(11_270_109_931..11_270_109_932, None, || {});
+    assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
+}
+
 fn assert_nobody_freezes_in_trial(seed: u64) {
     let violations = Trial::new(seed, None).run(None).unwrap().report.violations;
     assert!(violations.freeze == 0, "a viewer froze");
