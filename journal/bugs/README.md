@@ -476,6 +476,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A pause of all relays unlocked a call](a-pause-of-all-relays-unlocked-a-call.md)
 - [A paused replay was called broken or full, or stayed black or soft](a-paused-replay-went-wrong.md)
 - [A pipe is slow to catch up after a stall](a-pipe-is-slow-to-catch-up.md)
+- [A pipe's deleted backlog returns](a-pipes-deleted-backlog-returns.md)
 - [A pool needed the catalog to drain a tiler or to restart a front](a-pool-needed-the-catalog.md)
 - [A read from an old copy of the catalog was short, and succeeded](old-catalog-gave-a-short-read.md)
 - [A rebuild forgot remembered relays](rebuild-forgot-relays.md)
@@ -526,6 +527,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A share link read its call's title](a-share-link-read-its-calls-title.md)
 - [A shared link was not listed](a-shared-link-was-not-listed.md)
 - [A short pause made an ingest give a starting stream up](a-pause-gave-a-starting-stream-up.md)
+- [A short repeated file of MPEG-TS gets out of step](a-short-repeated-file-is-out-of-step.md)
 - [A silent bucket went unreported](a-silent-bucket-went-unreported.md)
 - [A silent viewer was billed too long](a-silent-viewer-was-billed-too-long.md)
 - [A slow camera with B-frames began out of order](a-slow-camera-began-out-of-order.md)
@@ -575,6 +577,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An empty call was full while its homes were apart](an-empty-call-was-full-during-a-cut.md)
 - [An end between two tilers splits a recording](an-end-between-tilers-splits-a-recording.md)
 - [An end did not part two visits](an-end-did-not-part-two-visits.md)
+- [An end dropped a stream that awaited its first tiler](an-end-dropped-a-stream-without-a-tiler.md)
 - [An end missed a camera between two tilers](an-end-missed-a-camera-between-tilers.md)
 - [An end was confirmed before it was kept](an-end-was-confirmed-before-it-was-kept.md)
 - [An end was ignored after an idle day](an-end-was-ignored-after-an-idle-day.md)

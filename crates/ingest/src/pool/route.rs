@@ -100,7 +100,8 @@ impl Route {
             }
             let (config, was_tiled) = (&self.registry.config, taken.is_some());
             if self.registry.is_route_ended(&self.closer) {
-                return self.give_up(was_tiled, connection::ENDED.into()).await;
+                // The camera was accepted, so what it has sent is recorded even if no tiler has had any.
+                return self.give_up(true, connection::ENDED.into()).await;
             }
             let Some(key) = self.admission.renew(&*config.keys, &config.terms) else {
                 return self.give_up(was_tiled, connection::WITHDRAWN.into()).await;
