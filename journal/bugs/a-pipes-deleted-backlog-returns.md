@@ -4,6 +4,6 @@
 
 **How it showed.** A live pipe began with 12 s at once, and its recording was deleted during a later backlog. About 12 s from before the deletion were in the next recording.
 
-**Cause.** `Books::due_by` counts from the first arrival, so it stays short by the first backlog.
+**Cause.** Probably that `Books::due_by` counts from the first arrival. That is not all, since one stall with no backlog at the start brought back 6 s too.
 
 **Fix.** None. It comes from 2b549732, which stays, since without it a deletion drops all the rest of a piped file.
