@@ -95,7 +95,7 @@ pub async fn swap(
     then: Vec<Op>,
 ) -> io::Result<Option<Revision>> {
     let op = Op::If { unchanged: vec![unchanged], then, otherwise: Vec::new() };
-    let Applied { revision, outcomes } = transact(store, vec![op]).await?;
+    let Applied { revision, outcomes, .. } = transact(store, vec![op]).await?;
     Ok(matches!(outcomes[..], [Outcome::Then(_)]).then_some(revision))
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::transaction::{Applied, Entry, List, Op, Outcome, Page, Revision};
+use crate::transaction::{Applied, Entry, List, Op, Outcome, Page, Revision, Term};
 
 /// An ordered map that nobody else uses while a transaction runs on it.
 pub trait Table {
@@ -21,9 +21,10 @@ pub trait Table {
     fn delete(&mut self, key: &str) -> Result<bool, Self::Error>;
 }
 
-/// Runs a transaction on a table that is at `revision`.
+/// Runs a transaction on a table that is at `revision`, in the store's `term`.
 pub fn evaluate<T: Table>(
     table: &mut T,
+    term: Term,
     revision: Revision,
     ops: &[Op],
 ) -> Result<Applied, T::Error> {
@@ -31,7 +32,7 @@ pub fn evaluate<T: Table>(
     compare(table, ops, &mut verdicts)?;
     let mut run = Run { table, verdicts, revision, next: Revision(revision.0 + 1) };
     let outcomes = run.all(ops)?;
-    Ok(Applied { revision: run.revision, outcomes })
+    Ok(Applied { revision: run.revision, term, outcomes })
 }
 
 /// Decides every branch before anything is written, as etcd does.

@@ -18,5 +18,5 @@ pub use evaluate::{Table, evaluate};
 pub use limits::{MAX_LIST, MAX_OPS, MAX_REQUEST_BYTES, check_limits};
 pub use memory::MemoryStore;
 pub use transaction::{
-    Applied, Entry, List, Op, Outcome, Page, Reply, Request, RequestId, Revision, StoreError,
+    Applied, Entry, List, Op, Outcome, Page, Reply, Request, RequestId, Revision, StoreError, Term,
 };

@@ -6,20 +6,36 @@ use std::ops::Bound;
 
 use crate::evaluate::{Table, evaluate};
 use crate::limits::check_limits;
-use crate::transaction::{Applied, Entry, Op, Reply, Request, Revision, StoreError};
+use crate::transaction::{Applied, Entry, Op, Reply, Request, Revision, StoreError, Term};
 
-/// A store that answers at once. A clone is a backup, and a new one is a store that was lost.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// A store that answers at once. A new one is a store that was lost.
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct MemoryStore {
+    /// Its present term.
+    pub term: Term,
     revision: Revision,
     entries: BTreeMap<String, Entry>,
 }
 
+/// A clone is a copy of the store's files, which begins the next term when it is put to use.
+impl Clone for MemoryStore {
+    fn clone(&self) -> Self {
+        let mut copy = Self { entries: self.entries.clone(), ..*self };
+        copy.restart();
+        copy
+    }
+}
+
 impl MemoryStore {
+    /// Begins the next term, as etcd does at a restart or an election.
+    pub fn restart(&mut self) {
+        self.term.0 += 1;
+    }
+
     /// Runs a transaction.
     pub fn transact(&mut self, ops: &[Op]) -> Result<Applied, StoreError> {
         check_limits(ops)?;
-        let Ok(applied) = evaluate(&mut self.entries, self.revision, ops);
+        let Ok(applied) = evaluate(&mut self.entries, self.term, self.revision, ops);
         self.revision = applied.revision;
         Ok(applied)
     }

@@ -14,6 +14,13 @@ impl Revision {
     pub const ABSENT: Self = Self(0);
 }
 
+/// One unbroken run of the store, as from one election of etcd's leader to the next.
+///
+/// Its files can be put back only while it is stopped, and it then begins a term that those files do not
+/// name. So within a term it has lost nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
 /// A key and its value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -113,6 +120,8 @@ pub enum Outcome {
 pub struct Applied {
     /// The store's revision afterwards, which is also that of every key that it wrote.
     pub revision: Revision,
+    /// The store's term.
+    pub term: Term,
     /// One for each of its operations, in their order.
     pub outcomes: Vec<Outcome>,
 }

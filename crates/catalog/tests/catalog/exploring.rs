@@ -78,6 +78,13 @@ impl Trial {
         }
     }
 
+    /// A copy whose store goes on without a restart.
+    fn fork(&self) -> Self {
+        let mut fork = self.clone();
+        fork.cluster.store.term = self.cluster.store.term;
+        fork
+    }
+
     /// Runs the take with each fault at the request that its number names.
     fn run(mut self, faults: &[(usize, Fault)]) -> Result<(), &'static str> {
         let mut calm_at = Time::NEVER;
@@ -257,7 +264,7 @@ fn first_failure(
     mut trials: impl Iterator<Item = Vec<(usize, Fault)>>,
 ) -> Option<(&'static str, Vec<(usize, Fault)>)> {
     let start = Trial::new(mutate);
-    trials.find_map(|faults| Some((start.clone().run(&faults).err()?, faults)))
+    trials.find_map(|faults| Some((start.fork().run(&faults).err()?, faults)))
 }
 
 #[test]
@@ -323,7 +330,7 @@ fn transactions_that_are_broken_on_purpose_give_short_reads() {
     for (number, mutant) in [blind_records, blind_progress, empty_progress].into_iter().enumerate()
     {
         let start = Trial::new(mutant);
-        let is_short = |seed| start.clone().run(&random_faults(seed)) == Err("short");
+        let is_short = |seed| start.fork().run(&random_faults(seed)) == Err("short");
         assert!((0..1000).any(is_short), "mutant {number} survives");
     }
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 use panorelay_node::ports;
 use panorelay_node::relay::{ClusterStatus, write_members};
 use panorelay_node::store::{StoreClient, StoreServer};
-use panorelay_store::{List, MAX_OPS, MemoryStore, Op, Outcome, Revision, StoreError};
+use panorelay_store::{List, MAX_OPS, MemoryStore, Op, Outcome, Revision, StoreError, Term};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -58,6 +58,7 @@ fn compare(store: &StoreClient, mut model: MemoryStore) -> Result<(), StoreError
             Err(silence @ StoreError::Unavailable(_)) => return Err(silence),
             result => {
                 assert!(step < 300 || result.is_ok() == (step == 300));
+                model.term = result.as_ref().map_or(model.term, |applied| applied.term);
                 assert_eq!(result, model.transact(&ops), "{ops:?}");
             }
         }
@@ -75,6 +76,28 @@ fn value(store: &StoreClient, key: &str) -> Option<Vec<u8>> {
 fn put(store: &StoreClient, key: &str, value: &[u8]) {
     let ops = || vec![Op::Put(key.into(), value.into())];
     eventually("the store takes a write", || store.transact_blocking(ops()).is_ok());
+}
+
+fn term(store: &StoreClient) -> Term {
+    let mut term = None;
+    eventually("the store answers", || {
+        term = store.transact_blocking(vec![Op::Get("a".into())]).ok().map(|it| it.term);
+        term.is_some()
+    });
+    term.unwrap()
+}
+
+#[test]
+fn etcd_begins_a_later_term_at_each_start() {
+    let mut etcd = Etcd::new();
+    let store = StoreClient::etcd(&etcd.config());
+    put(&store, "a", b"1");
+    let first = term(&store);
+    put(&store, "a", b"2");
+    assert_eq!(term(&store), first);
+    etcd.start("data");
+    assert!(term(&store).0 > first.0);
+    assert_eq!(value(&store, "a"), Some(b"2".into()));
 }
 
 #[test]
@@ -125,11 +148,13 @@ fn the_embedded_store_has_one_server_and_outlasts_it_in_a_folder_with_a_long_nam
     assert_eq!(StoreServer::start(&folder).err().unwrap().kind(), ErrorKind::WouldBlock);
     let store = StoreClient::local(&folder, || ()).unwrap();
     put(&store, "a", b"1");
+    let first = term(&store);
     drop(server);
     assert_eq!(value(&store, "a"), None);
     let mut next = None;
     eventually("another server starts", || next.insert(StoreServer::start(&folder)).is_ok());
     eventually("it reads again", || value(&store, "a") == Some(b"1".into()));
+    assert_ne!(term(&store), first);
 }
 
 #[test]

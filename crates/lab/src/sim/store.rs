@@ -181,6 +181,8 @@ impl Store {
         tracing::debug!("{now} the store is back from {fault:?}");
         if matches!(fault.kind, CatalogFaultKind::Lose | CatalogFaultKind::Restore) {
             self.contents = self.backups.remove(&number).unwrap_or_default();
+        } else if fault.kind != CatalogFaultKind::Flaky {
+            self.contents.restart();
         }
         if fault.rebuild {
             let ops = self.overview().rebuild(self.rng.u64(..));
@@ -197,7 +199,7 @@ fn unavailable(request: &Request) -> Reply {
     Reply { id: request.id, result: Err(StoreError::Unavailable("it gave no answer".into())) }
 }
 
-fn hide_recent_entries(Applied { revision, outcomes }: &mut Applied) {
+fn hide_recent_entries(Applied { revision, outcomes, .. }: &mut Applied) {
     for outcome in outcomes {
         if let Outcome::Listed(page) = outcome {
             page.entries.retain(|entry| entry.revision.0 + 20 < revision.0);

@@ -71,6 +71,8 @@ pub struct WatchRequest {
 pub struct Header {
     #[prost(int64, tag = "3")]
     pub revision: i64,
+    #[prost(uint64, tag = "4")]
+    pub raft_term: u64,
 }
 
 /// Any response of which only the header is read.

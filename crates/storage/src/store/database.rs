@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use panorelay_store::{Applied, Entry, Op, Revision, Table, evaluate};
+use panorelay_store::{Applied, Entry, Op, Revision, Table, Term, evaluate};
 use redb::{ReadableTable, StorageError, TableDefinition};
 
 /// Each key's revision and value.
@@ -16,11 +16,13 @@ pub(super) struct Database {
     path: PathBuf,
     /// None after an error, since redb then refuses all work until its file is opened again.
     open: Option<redb::Database>,
+    /// A random number that is drawn whenever the file is opened.
+    term: Term,
 }
 
 impl Database {
     pub fn open(path: PathBuf) -> Result<Self, redb::Error> {
-        let mut database = Self { path, open: None };
+        let mut database = Self { path, open: None, term: Term::default() };
         database.commit([])?;
         Ok(database)
     }
@@ -32,7 +34,10 @@ impl Database {
     ) -> Result<Vec<Applied>, redb::Error> {
         let database = match self.open.take() {
             Some(database) => database,
-            None => redb::Builder::new().set_cache_size(CACHE_BYTES).create(&self.path)?,
+            None => {
+                self.term = Term(fastrand::u64(..));
+                redb::Builder::new().set_cache_size(CACHE_BYTES).create(&self.path)?
+            }
         };
         let write = database.begin_write()?;
         let mut counter = write.open_table(REVISION)?;
@@ -40,7 +45,7 @@ impl Database {
         let before = Revision(counter.get(())?.map_or(0, |row| row.value()));
         let (mut revision, mut results) = (before, Vec::new());
         for ops in transactions {
-            let applied = evaluate(&mut entries, revision, ops)?;
+            let applied = evaluate(&mut entries, self.term, revision, ops)?;
             revision = applied.revision;
             results.push(applied);
         }

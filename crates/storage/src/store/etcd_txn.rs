@@ -1,6 +1,6 @@
 //! A transaction of the store's interface as etcd's `Txn`, and its answer back.
 
-use panorelay_store::{Applied, Entry, Op, Outcome, Page, Revision};
+use panorelay_store::{Applied, Entry, Op, Outcome, Page, Revision, Term};
 use prost::{Message, Oneof};
 
 use panorelay_membership::etcd::proto::{Done, Header, Put, Record, Unchanged, prefix_end};
@@ -10,10 +10,13 @@ use panorelay_membership::etcd::{Client, EtcdError};
 pub(super) async fn run(client: &Client, prefix: &str, ops: &[Op]) -> Result<Applied, EtcdError> {
     let request = TxnRequest { success: encode(prefix, ops), ..TxnRequest::default() };
     let response: TxnResponse = client.clone().ask("/etcdserverpb.KV/Txn", request).await?;
-    let revision = response.header.map(|header| Revision(header.revision as u64));
-    let applied = revision.zip(decode(prefix, ops, response.responses));
-    let (revision, outcomes) = applied.ok_or(EtcdError("its answer does not fit".into()))?;
-    Ok(Applied { revision, outcomes })
+    let applied = response.header.zip(decode(prefix, ops, response.responses));
+    let (header, outcomes) = applied.ok_or(EtcdError("its answer does not fit".into()))?;
+    Ok(Applied {
+        revision: Revision(header.revision as u64),
+        term: Term(header.raft_term),
+        outcomes,
+    })
 }
 
 fn encode(prefix: &str, ops: &[Op]) -> Vec<RequestOp> {

@@ -77,7 +77,7 @@ impl DecisionKeeper {
         let Some((_, Exchange { writes, marks })) = under_way else { return };
         (self.stored.has_answered, self.stored.answers) =
             (Some(applied.is_some()), self.stored.asked_at);
-        let Some(Applied { revision, outcomes }) = applied else { return };
+        let Some(Applied { revision, outcomes, .. }) = applied else { return };
         self.stored.is_informed = true;
         if let [Outcome::Otherwise(room)] = &outcomes[..] {
             let (decisions, revision) = room_store::read(room);
