@@ -202,6 +202,7 @@ impl World {
             take: take(),
             secret: Default::default(),
             record: RecordMode::Fit,
+            stream: None,
         };
         let camera::Config { entries, call, token, .. } = camera.clone();
         let viewer = Viewer::new(now, viewer::Config::new(entries, call, token, 1));

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    Archived, DiskId, Extent, Found, FrameSet, Holding, Import, Key, Manifest, Mirrored, VisitTag,
+    Archived, DiskId, Extent, Found, FrameSet, Holding, Import, Key, Manifest, Mirrored, StreamId,
+    VisitTag,
 };
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
@@ -54,6 +55,10 @@ pub struct Record {
     pub dispute: Option<Dispute>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub imports: BTreeSet<Import>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub stream: Option<StreamId>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    stream_ms: Option<u64>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -130,6 +135,8 @@ impl Record {
             is_adopted: false,
             dispute: None,
             imports: BTreeSet::new(),
+            stream: None,
+            stream_ms: None,
             is_retired: false,
         }
     }
@@ -216,6 +223,8 @@ impl Record {
             rank: self.rank,
             visit,
             imports: self.imports.clone(),
+            stream: self.stream,
+            stream_ms: self.stream_ms,
             continues,
             first_of_stream: self.first_of_stream,
             follows,
@@ -272,6 +281,8 @@ impl Record {
         let Manifest { visit, continues, follows, span_ms, .. } = merged;
         self.belonging = Belonging { visit, continues, follows, span_ms, ..self.belonging };
         self.first_of_stream = merged.first_of_stream;
+        self.stream = merged.stream;
+        self.stream_ms = merged.stream_ms;
         self.imports.extend(&manifest.imports);
         if self.progress.saved.covers(&manifest.saved) {
             self.ends = Ends::of(&merged);

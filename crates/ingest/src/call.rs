@@ -14,7 +14,8 @@ use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{
-    Config, Publisher, RENUMBER_STEP, Refused, Report, Unfinished, combine, new_take_id,
+    Config, Publisher, RENUMBER_STEP, Refused, Report, Unfinished, combine, new_stream_id,
+    new_take_id,
 };
 
 use crate::feed::{Feed, Stream};
@@ -128,7 +129,9 @@ fn publish_streams(
             let mut live = LiveEncoder::new(Box::new(feed), format, id, settings, clock::now)?;
             let take = live.encoder().take().clone();
             let publisher = match publisher {
-                Some(publisher) => publisher.begin(take, record).map(|()| publisher)?,
+                Some(publisher) => {
+                    publisher.begin(take, record, publisher.stream()).map(|()| publisher)?
+                }
                 None => {
                     let age = TimeDelta::ms(new_take_id().0.saturating_sub(id.0) as i64);
                     publisher.insert(Publisher::start(
@@ -183,6 +186,7 @@ pub fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> 
         token: renew_token().unwrap_or_default(),
         renew_token: Box::new(renew_token),
         record,
+        stream: new_stream_id(),
         saving: registry.config.saving.clone(),
         has_successor: Box::new(move || returning.0.has_connection(&returning.1)),
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
@@ -197,7 +201,10 @@ fn report(registry: &Registry, call: &CallName, report: Report) {
         Report::Notice(text) => tracing::info!(%call, "{text}"),
         Report::Warning(text) => tracing::warn!(%call, "{text}"),
         Report::Carried(false) => tracing::warn!(%call, "no relay answers"),
-        Report::Carried(true) | Report::Renumbered(_) | Report::Progress(_) => {}
+        Report::Carried(true)
+        | Report::Renumbered(_)
+        | Report::StreamDeleted(_)
+        | Report::Progress(_) => {}
     }
     registry.report(call, report);
 }

@@ -85,6 +85,8 @@ pub struct Ingredients {
     pub claim: Option<Claim>,
     /// How many packets it carries of the voices in the inbox.
     pub voices: usize,
+    /// Its [time in its stream](Source::stream_time_s), if it has one of its own.
+    pub stream_time_s: Option<f64>,
 }
 
 /// Something to tell the user.
@@ -175,8 +177,8 @@ pub struct LiveEncoder {
     fisheye: Option<Fisheye>,
     /// None unless voices are recorded.
     voices: Option<VoiceQueue>,
-    /// The claim of each frame that is being encoded, oldest first.
-    claims: VecDeque<Option<Claim>>,
+    /// What has gone into each frame that is being encoded, oldest first.
+    pending: VecDeque<Ingredients>,
     ingredients: Ingredients,
     /// How the source ended, once it has. The frames that are pending still go out.
     ending: Option<Result<(), Error>>,
@@ -218,7 +220,7 @@ impl LiveEncoder {
             jumps: JumpLog::default(),
             fisheye: None,
             voices: None,
-            claims: VecDeque::new(),
+            pending: VecDeque::new(),
             ingredients: Ingredients::default(),
             ending: None,
             slip_check: clock() + SLIP_WINDOW,
@@ -283,7 +285,8 @@ impl LiveEncoder {
             let timeout = may_submit.then(|| Duration::from_secs_f64(until_due));
             if let Some(mut units) = self.encoder.finish(timeout)? {
                 let voices = self.voices.as_mut().map_or(0, |voices| voices.add_to(&mut units));
-                self.ingredients = Ingredients { claim: self.claims.pop_front().flatten(), voices };
+                self.ingredients =
+                    Ingredients { voices, ..self.pending.pop_front().unwrap_or_default() };
                 return Ok(Step::Frame(units));
             }
             match &mut self.ending {
@@ -354,7 +357,7 @@ impl LiveEncoder {
 
     fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
         self.encoder.ask_restart();
-        self.claims.push_back(None);
+        self.pending.push_back(Ingredients::default());
         self.captured = captured;
         let is_deleted =
             self.erasures != self.count_erasures() || self.deleted.covers_picture(&*self.source);
@@ -392,7 +395,8 @@ impl LiveEncoder {
         let began = clock();
         self.encoder.submit(&*self.source, captured, content)?;
         (self.captured, self.erasures) = (captured, self.count_erasures());
-        self.claims.push_back(self.claim());
+        let stream_time_s = self.source.stream_time_s();
+        self.pending.push_back(Ingredients { claim: self.claim(), voices: 0, stream_time_s });
         // A backlog keeps its size, however long it takes.
         if !self.is_overtaken {
             self.review(clock() - began);

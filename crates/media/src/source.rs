@@ -119,6 +119,12 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// The present frame's time in its stream, which is one time line across reconnections and tilers. A
+    /// recording counts each such time once, however many takes have it.
+    fn stream_time_s(&self) -> Option<f64> {
+        None
+    }
+
     /// The log that has the present frame's input, if there is one.
     fn log(&self) -> Option<&Arc<crate::StreamLog>> {
         None

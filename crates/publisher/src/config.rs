@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use panorelay_node::tls::Trust;
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::RecordMode;
+use panorelay_proto::recording::{RecordMode, StreamId};
 use panorelay_proto::units::TimeDelta;
 
 use crate::report::Report;
@@ -24,6 +24,8 @@ pub struct Config {
     pub renew_token: Box<dyn FnMut() -> Option<String> + Send>,
     /// Whether the cluster is to record it, and at which level.
     pub record: RecordMode,
+    /// The stream that the first take is made of.
+    pub stream: StreamId,
     /// Where frames wait until two relays hold them, and for how long they are awaited at the end.
     pub saving: Saving,
     /// Asked between frames: whether to stop.

@@ -3,8 +3,19 @@
 use std::path::PathBuf;
 
 use panorelay_client::camera::Unsaved;
+use panorelay_proto::recording::StreamId;
 
 use crate::spool::Spool;
+
+/// The recording of the newest take's stream has been deleted, so nothing more of that stream can be saved.
+///
+/// Whoever keeps the stream's log erases it. What the camera sends from then on is a new stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the recording has been deleted")]
+pub struct StreamDeleted {
+    /// The stream.
+    pub stream: StreamId,
+}
 
 /// A publisher has ended without having saved every frame. The worst of these is reported.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,10 +12,12 @@ mod tally;
 
 use std::time::SystemTime;
 
+use panorelay_node::keys::Keys;
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
 
 pub use self::config::{Config, Saving};
-pub use self::ending::{Unfinished, combine, is_lossy};
+pub use self::ending::{StreamDeleted, Unfinished, combine, is_lossy};
 pub use self::publisher::{Publisher, RENUMBER_STEP};
 pub use self::report::{Progress, Report};
 pub use self::spool::{Destination, Spool, encode_backlogs};
@@ -24,4 +26,9 @@ pub use self::tally::Refused;
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.
 pub fn new_take_id() -> TakeId {
     TakeId(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+}
+
+/// A name for a stream that has just been accepted.
+pub fn new_stream_id() -> StreamId {
+    StreamId::new(Keys::generate().as_bytes())
 }

@@ -10,7 +10,7 @@ use panorelay_client::camera::{Camera, Output, Unsaved};
 use panorelay_media::{Deletion, Ingredients, VoiceInbox};
 use panorelay_node::runner::{Handle, Runner, Running, Stopped};
 use panorelay_proto::unit::{Frame, TakeId, Unit};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use parking_lot::Mutex;
 
 use crate::config::Config;
@@ -74,6 +74,9 @@ impl Inlet {
         _ = self.news.send(News::pushed(&units));
         let claims = self.claims.clone();
         self.camera.act(move |now, camera, _| {
+            if let Some((unit, time_s)) = units.first().zip(ingredients.stream_time_s) {
+                camera.note_stream_time(unit.header.take, TimeDelta::secs(time_s));
+            }
             claims.lock().add_frame(&units, ingredients);
             camera.push(now, units.into_iter().map(Arc::new));
         })

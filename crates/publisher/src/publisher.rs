@@ -10,7 +10,7 @@ use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_node::runner::Stopped;
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::recording::{RecordMode, TakeSecret};
+use panorelay_proto::recording::{RecordMode, StreamId, TakeSecret};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -137,7 +137,11 @@ impl Publisher {
                 Step::End if is_cut => {
                     let mut live =
                         live.successor(self.take_due_number().expect("it was cut for that"))?;
-                    self.begin(live.encoder().take().clone(), self.config.record)?;
+                    self.begin(
+                        live.encoder().take().clone(),
+                        self.config.record,
+                        self.config.stream,
+                    )?;
                     return self.run(live);
                 }
                 Step::End if is_stopped => return Ok(()),
@@ -153,6 +157,11 @@ impl Publisher {
     /// this take's. [`Self::run`] sees to that itself.
     pub fn take_due_number(&mut self) -> Option<TakeId> {
         self.due_number.take()
+    }
+
+    /// The stream that the newest take is made of.
+    pub fn stream(&self) -> StreamId {
+        self.config.stream
     }
 
     /// The newest take's number, if there has been such a one. The next must be above it.
@@ -175,8 +184,13 @@ impl Publisher {
         Ok(())
     }
 
-    /// Goes on with a later take. What is not saved of the last goes behind it.
-    pub fn begin(&mut self, take: Take, record: RecordMode) -> anyhow::Result<()> {
+    /// Goes on with a later take, which is made of `stream`. What is not saved of the last goes behind it.
+    pub fn begin(
+        &mut self,
+        take: Take,
+        record: RecordMode,
+        stream: StreamId,
+    ) -> anyhow::Result<()> {
         if !std::mem::take(&mut self.is_overtaken) {
             self.link.camera.act(|now, camera, _| camera.hand_over(now))?;
             let until = clock::now() + TAKE_WAIT;
@@ -189,6 +203,7 @@ impl Publisher {
         self.review()?;
         self.check_refusal()?;
         self.config.record = record;
+        self.config.stream = stream;
         self.renumbered = self.renumbered.map(|it| it.max(take.id));
         self.due_number.take_if(|it| *it <= take.id);
         announce(&self.config, &take, &mut self.tally);
@@ -389,5 +404,6 @@ fn camera_config(config: &Config, mut take: Take) -> camera::Config {
         take,
         secret: TakeSecret::new(Keys::generate().as_bytes()),
         record: config.record,
+        stream: Some(config.stream),
     }
 }

@@ -1,6 +1,7 @@
 //! What a publisher reports, and what its threads tell it.
 
 use panorelay_client::camera::Output;
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::{TakeId, Track, Unit};
 
 /// Something that the user should hear of.
@@ -14,6 +15,8 @@ pub enum Report {
     Carried(bool),
     /// The take goes on under this number, which is in the future, since a wrong clock has numbered the call's last.
     Renumbered(TakeId),
+    /// The recording of this stream has been deleted. It may be one that an earlier publisher left in the spool.
+    StreamDeleted(StreamId),
     /// The totals, every second.
     Progress(Progress),
 }

@@ -157,7 +157,7 @@ impl Args {
         let report = move |report| match report {
             Report::Notice(text) => say!("{text}"),
             Report::Warning(text) => complain!("WARNING: {text}"),
-            Report::Carried(true) | Report::Renumbered(_) => {}
+            Report::Carried(true) | Report::Renumbered(_) | Report::StreamDeleted(_) => {}
             Report::Carried(false) => complain!("WARNING: no relay answers"),
             Report::Progress(progress) => {
                 if reports.fetch_add(1, Ordering::Relaxed).is_multiple_of(PROGRESS_EVERY_S) {
@@ -172,6 +172,7 @@ impl Args {
             token: self.cluster.token.clone(),
             renew_token: Box::new(|| None),
             record: self.record.unwrap_or_default(),
+            stream: panorelay_publisher::new_stream_id(),
             age: TimeDelta::ZERO,
             on_superseded: None,
             saving: self.spool.saving(None)?,

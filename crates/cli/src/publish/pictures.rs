@@ -110,9 +110,9 @@ fn take(
         LiveEncoder::new(source, format, new_take_id().max(TakeId(least)), settings, clock::now)?;
     let take = live.encoder().take().clone();
     let publisher = match publisher {
-        Some(publisher) => {
-            publisher.begin(take, args.record.unwrap_or_default()).map(|()| publisher)?
-        }
+        Some(publisher) => publisher
+            .begin(take, args.record.unwrap_or_default(), publisher.stream())
+            .map(|()| publisher)?,
         None => publisher.insert(args.start(take)?),
     };
     publisher.run(live)
@@ -134,7 +134,11 @@ pub fn pre_encoded(args: &Args, path: &Path) -> anyhow::Result<()> {
     while publisher.wait_until(clock::now())? {
         if let Some(due) = publisher.take_due_number() {
             (id, frame) = (due, 0);
-            publisher.begin(stored.take(id), args.record.unwrap_or_default())?;
+            publisher.begin(
+                stored.take(id),
+                args.record.unwrap_or_default(),
+                publisher.stream(),
+            )?;
             publisher.describe(stored.catalog(id))?;
         }
         publisher.push(stored.replay(id, frame, pace.wait()))?;

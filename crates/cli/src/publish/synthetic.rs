@@ -22,7 +22,11 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
     loop {
         if let Some(id) = publisher.take_due_number() {
             source = new_source(id);
-            publisher.begin(source.take().clone(), args.record.unwrap_or_default())?;
+            publisher.begin(
+                source.take().clone(),
+                args.record.unwrap_or_default(),
+                publisher.stream(),
+            )?;
             started = clock::now();
         }
         let captured = started + TimeDelta::secs(f64::from(source.next_frame()) / fps);

@@ -29,6 +29,7 @@ fn publish_after(cluster: &LocalCluster, call: &str, id: TakeId, wait: impl FnOn
         token: cluster.token(&[Right::Publish]).unwrap(),
         renew_token: Box::new(|| None),
         record: Default::default(),
+        stream: panorelay_publisher::new_stream_id(),
         saving: Saving { spool: None, patience: TimeDelta::secs(5.0) },
         should_stop: Box::new(|| false),
         age: TimeDelta::ZERO,
@@ -41,7 +42,7 @@ fn publish_after(cluster: &LocalCluster, call: &str, id: TakeId, wait: impl FnOn
     for _ in 0..60 {
         if let Some(id) = publisher.take_due_number() {
             source = Source::new(id, footage, Structure::default(), Payload::Random, 1);
-            publisher.begin(source.take().clone(), Default::default()).unwrap();
+            publisher.begin(source.take().clone(), Default::default(), publisher.stream()).unwrap();
         }
         assert!(publisher.wait_until(clock::now() + source.take().frame_interval()).unwrap());
         publisher.push(source.capture(clock::now())).unwrap();

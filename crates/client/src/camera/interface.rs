@@ -6,7 +6,7 @@ use std::ops::Range;
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, RecordMode, TakeSecret};
+use panorelay_proto::recording::{FrameSet, RecordMode, StreamId, TakeSecret};
 use panorelay_proto::room::Voice;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId};
@@ -28,6 +28,8 @@ pub struct Config {
     pub secret: TakeSecret,
     /// Whether the take is to be recorded, and at which level.
     pub record: RecordMode,
+    /// The stream that the take is made of, if that has a name.
+    pub stream: Option<StreamId>,
 }
 
 /// What a camera tells the program around it.

@@ -4,7 +4,7 @@ use panorelay_proto::machine::{Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::{Frame, TakeId};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::interface::Unsaved;
 use super::params::params;
@@ -23,6 +23,13 @@ impl Camera {
             let last = spooled.filter(|&take| take < live.take()).max();
             last.into_iter().for_each(|take| live.follow_take(take));
         }
+    }
+
+    /// Notes the time in its stream of the frame of a take that it is about to be given.
+    pub fn note_stream_time(&mut self, take: TakeId, time: TimeDelta) {
+        self.uploaders_mut()
+            .filter(|it| it.take() == take)
+            .for_each(|it| it.note_stream_time(time));
     }
 
     /// What the spool is to do next. Without a spool, this is never called.
@@ -126,7 +133,8 @@ mod tests {
     fn checkpoint(id: u64, spooled: Vec<TakeState>) -> TakeState {
         let (take, call) = (Take { id: TakeId(id), ..sample::take() }, "hall".parse().unwrap());
         let (entries, token, secret) = Default::default();
-        let config = Config { entries, call, token, take, secret, record: RecordMode::Top };
+        let config =
+            Config { entries, call, token, take, secret, record: RecordMode::Top, stream: None };
         let mut camera = Camera::new(Time(0), config);
         for state in spooled {
             camera.resume(Time(0), SpooledTake { state, frames: Vec::new() });

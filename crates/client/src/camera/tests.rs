@@ -13,6 +13,7 @@ fn a_refusal_drops_the_frames_only_of_a_first_take_whose_token_is_wrong() {
             take: panorelay_proto::take::Take { id, ..sample::take() },
             secret: Default::default(),
             record: RecordMode::Fit,
+            stream: None,
         };
         let (now, net, id) = (Time(0), &mut sample::Wire(0), sample::take().id);
         let mut camera = Camera::new(now, config(panorelay_proto::unit::TakeId(id.0 + 1 - takes)));

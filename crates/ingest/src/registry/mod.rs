@@ -400,7 +400,7 @@ impl Registry {
         let Some(running) = state.running.get_mut(call) else { return };
         let status = state.status.calls.entry(call.clone()).or_default();
         match report {
-            Report::Notice(_) => {}
+            Report::Notice(_) | Report::StreamDeleted(_) => {}
             Report::Warning(text) => running.troubles.warning = Some(text),
             Report::Carried(is_carried) => running.troubles.is_carried = Some(is_carried),
             Report::Renumbered(take) => running.take = running.take.and(Some(take)),

@@ -90,6 +90,7 @@ impl CameraActor {
             call: call_name(call),
             token: String::new(),
             take: source.take().clone(),
+            stream: None,
             record: match population.spec(call).record {
                 Record::Off => RecordMode::Off,
                 Record::Top => RecordMode::Top,

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Archived, CameraId, Extent, FrameSet, Import, Key, VisitTag};
+use super::{Archived, CameraId, Extent, FrameSet, Import, Key, StreamId, VisitTag};
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::sphere::{Layout, Projection};
@@ -57,6 +57,12 @@ pub struct Manifest {
     /// The clusters that have imported it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub imports: BTreeSet<Import>,
+    /// The stream that it was made of. Earlier releases named none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<StreamId>,
+    /// The time of its first frame in that stream, if its source has a time line.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream_ms: Option<u64>,
     /// The take whose stream it goes on with, if its camera knows of one. It belongs to that one's visit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continues: Option<TakeId>,
@@ -166,6 +172,8 @@ impl Manifest {
             rank: None,
             visit: None,
             imports: BTreeSet::new(),
+            stream: None,
+            stream_ms: None,
             continues: None,
             first_of_stream: None,
             follows: None,
@@ -327,6 +335,8 @@ impl Manifest {
         self.rank = self.rank.max(other.rank);
         self.visit = self.visit.max(other.visit);
         self.imports.extend(&other.imports);
+        self.stream = self.stream.max(other.stream);
+        self.stream_ms = self.stream_ms.max(other.stream_ms);
         self.continues = self.continues.max(other.continues);
         self.first_of_stream = self.first_of_stream.max(other.first_of_stream);
         self.follows = self.follows.max(other.follows);

@@ -12,6 +12,7 @@ mod manifest;
 mod message;
 mod receipt;
 mod set;
+mod stream;
 mod visit;
 
 pub use archived::{Archived, Mirrored};
@@ -25,6 +26,7 @@ pub use manifest::{Manifest, Pair};
 pub use message::{Deleted, Incarnation, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
 pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use set::FrameSet;
+pub use stream::StreamId;
 pub use visit::{Extent, Import, PendingInput, SpooledInput, VisitTag};
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.

@@ -57,7 +57,7 @@ impl Claims {
     }
 
     /// Notes a frame that the camera has been given.
-    pub fn add_frame(&mut self, units: &[Unit], Ingredients { claim, voices }: Ingredients) {
+    pub fn add_frame(&mut self, units: &[Unit], Ingredients { claim, voices, .. }: Ingredients) {
         let Some(header) = units.first().map(|unit| unit.header) else { return };
         if let Some(claim) = &claim {
             self.problem = claim.log().problem().or(self.problem.take());

@@ -22,7 +22,7 @@ use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::call::CallSpool;
@@ -286,6 +286,7 @@ fn spool_take(
         take: Take { sound: true, ..live.encoder().take().clone() },
         secret: TakeSecret::new(Keys::generate().as_bytes()),
         record: RecordMode::Fit,
+        stream: None,
     };
     let mut uploader = Uploader::new(clock::now(), &camera);
     continues.into_iter().for_each(|take| uploader.continue_take(take));
@@ -297,7 +298,11 @@ fn spool_take(
                 if let Err(why) = spool.check_room(earlier_bytes, bytes) {
                     break Err(Full(why).into());
                 }
-                claims.add_frame(&units, live.take_ingredients());
+                let ingredients = live.take_ingredients();
+                if let Some(time_s) = ingredients.stream_time_s {
+                    uploader.note_stream_time(TimeDelta::secs(time_s));
+                }
+                claims.add_frame(&units, ingredients);
                 units.into_iter().for_each(|unit| uploader.push(clock::now(), &Arc::new(unit)));
                 uploader.decide_all();
                 write(clock::now(), &mut uploader, &mut spool)?;

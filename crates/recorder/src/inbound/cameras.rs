@@ -49,6 +49,8 @@ impl Camera<'_> {
         let mut manifest = Manifest {
             camera: self.key.camera,
             renewals: said.renewals,
+            stream: said.stream,
+            stream_ms: said.stream_ms,
             continues: said.continues,
             first_of_stream: said.first_of_stream,
             follows: said.follows,

@@ -435,6 +435,7 @@ impl World {
             take: take.clone(),
             secret: Default::default(),
             record,
+            stream: None,
         };
         self.add(Node::Camera(Box::new(Camera::new(self.now(), config)), take, 0, Vec::new()))
     }

@@ -98,7 +98,8 @@ mod tests {
     fn what_is_filmed_after_a_deletion_waits_while_a_home_is_of_an_earlier_release() {
         let (take, call) = (sample::take(), "hall".parse().unwrap());
         let (entries, token, secret) = Default::default();
-        let config = Config { entries, call, token, take, secret, record: RecordMode::Fit };
+        let config =
+            Config { entries, call, token, take, secret, record: RecordMode::Fit, stream: None };
         let (now, net) = (Time(0), &mut sample::Wire(0));
         let mut uploader = Uploader::new(now, &config);
         let home =

@@ -103,17 +103,28 @@ pub struct Uploader {
 impl Uploader {
     /// An uploader without homes.
     pub fn new(now: Time, config: &Config) -> Self {
-        let Config { call, token, take, secret, record, .. } = config.clone();
+        let Config { call, token, take, secret, record, stream, .. } = config.clone();
         let take = take.for_recording();
         let (buffer, camera) = (Buffer::new(&take, record), CameraId::of(Some(secret), &token));
-        let manifest =
-            Manifest { camera: Some(camera), span_ms: Some(0), ..Manifest::new(call, take) };
+        let manifest = Manifest {
+            camera: Some(camera),
+            span_ms: Some(0),
+            stream,
+            ..Manifest::new(call, take)
+        };
         Self { began: Some(now), ..Self::with(now, token, secret, manifest, buffer) }
     }
 
     /// Notes that its take began so much earlier.
     pub fn backdate(&mut self, age: TimeDelta) {
         self.began = self.began.map(|it| it - age);
+    }
+
+    /// Notes the time in its stream of the frame that it is about to be given.
+    pub fn note_stream_time(&mut self, time: TimeDelta) {
+        if self.first_pushed.is_none() {
+            self.manifest.stream_ms = Some(time.as_ms() as u64);
+        }
     }
 
     /// Notes that its take goes on with the stream of an earlier one, and so belongs to that one's visit.

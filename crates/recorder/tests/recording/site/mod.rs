@@ -241,7 +241,8 @@ impl Site {
         self.kill_camera();
         self.outputs.clear();
         let (token, secret, record) = ("publish".into(), self.secret, RecordMode::Top);
-        let config = Config { entries: Vec::new(), call, token, take, secret, record };
+        let config =
+            Config { entries: Vec::new(), call, token, take, secret, record, stream: None };
         let uploader = self.uploader.insert(Uploader::new(self.now, &config));
         (self.key, self.frames, self.filming) = (uploader.key(), 0, true);
         self.set_homes(homes);
