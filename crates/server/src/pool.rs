@@ -60,11 +60,13 @@ impl Membership {
     /// Says how this ingest stands, and learns how the others do.
     pub async fn exchange(&mut self, store: &StoreClient, own: Peer) -> io::Result<()> {
         let key = format!("{}{}", self.prefix, own.address);
+        // After a failure the peers' silence counts anew, since they may have been unable to write too.
+        let before = std::mem::take(&mut self.seen);
         if self.written.as_ref().is_none_or(|(peer, at)| *peer != own || at.elapsed() > LIFE / 4) {
             stored::write(store, stored::put(&key, &own)).await?;
             self.written = Some((own, Instant::now()));
         }
-        let (before, mut peers) = (std::mem::take(&mut self.seen), Vec::new());
+        let mut peers = Vec::new();
         for entry in self.successors(store, &key).await? {
             let seen = before.get(&entry.key).filter(|(revision, _)| *revision == entry.revision);
             let seen_at = seen.map_or(Instant::now(), |(_, at)| *at);

@@ -99,11 +99,9 @@ pub async fn swap(
     Ok(matches!(outcomes[..], [Outcome::Then(_)]).then_some(revision))
 }
 
-/// Writes a node's own entry. It is made conditional, as commits are, since etcd 3.4 takes only such writes
-/// once it is full. Saving goes on then, so what is said of cameras and spools must too.
+/// Writes an entry, whatever it was before.
 pub async fn write(store: &StoreClient, put: Op) -> io::Result<()> {
-    let always = Op::If { unchanged: Vec::new(), then: vec![put], otherwise: Vec::new() };
-    transact(store, vec![always]).await.map(drop)
+    transact(store, vec![put]).await.map(drop)
 }
 
 pub fn put(key: impl Into<String>, value: &impl Serialize) -> Op {

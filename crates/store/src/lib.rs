@@ -10,11 +10,13 @@
 //! The operations, their limits and their order of evaluation are those of etcd's `Txn`.
 
 mod evaluate;
+mod flat;
 mod limits;
 mod memory;
 mod transaction;
 
 pub use evaluate::{Table, evaluate};
+pub use flat::FlatRead;
 pub use limits::{MAX_LIST, MAX_OPS, MAX_REQUEST_BYTES, check_limits};
 pub use memory::MemoryStore;
 pub use transaction::{

@@ -13,6 +13,9 @@ use crate::transaction::{Applied, Entry, Op, Reply, Request, Revision, StoreErro
 pub struct MemoryStore {
     /// Its present term.
     pub term: Term,
+    /// Whether it is at its quota, as etcd is from 3.5.33, 3.6.14 and 3.7.1 on. It then still reads and
+    /// deletes, and refuses a transaction with a put in any branch.
+    pub is_full: bool,
     revision: Revision,
     entries: BTreeMap<String, Entry>,
 }
@@ -35,6 +38,9 @@ impl MemoryStore {
     /// Runs a transaction.
     pub fn transact(&mut self, ops: &[Op]) -> Result<Applied, StoreError> {
         check_limits(ops)?;
+        if self.is_full && ops.iter().any(Op::may_put) {
+            return Err(StoreError::Unavailable("it is full".into()));
+        }
         let Ok(applied) = evaluate(&mut self.entries, self.term, self.revision, ops);
         self.revision = applied.revision;
         Ok(applied)

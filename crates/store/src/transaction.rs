@@ -98,6 +98,15 @@ impl Op {
             Self::If { then, otherwise, .. } => then.iter().chain(otherwise).any(Self::may_write),
         }
     }
+
+    /// Whether either of its branches needs room in the store.
+    pub fn may_put(&self) -> bool {
+        match self {
+            Self::Get(_) | Self::List(_) | Self::Delete(_) => false,
+            Self::Put(..) => true,
+            Self::If { then, otherwise, .. } => then.iter().chain(otherwise).any(Self::may_put),
+        }
+    }
 }
 
 /// What one [`Op`] did.

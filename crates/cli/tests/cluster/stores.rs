@@ -7,8 +7,11 @@ use std::process::Command;
 use panorelay_node::ports;
 use panorelay_node::relay::{ClusterStatus, write_members};
 use panorelay_node::store::{StoreClient, StoreServer};
-use panorelay_store::{List, MAX_OPS, MemoryStore, Op, Outcome, Revision, StoreError, Term};
+use panorelay_store::{
+    FlatRead, List, MAX_OPS, MemoryStore, Op, Outcome, Revision, StoreError, Term,
+};
 use rustix::process::Signal;
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::etcd::Etcd;
@@ -40,6 +43,38 @@ fn random_op(rng: &mut fastrand::Rng, model: &MemoryStore, depth: u32) -> Op {
             otherwise: random_ops(rng, model, depth + 1),
         },
     }
+}
+
+fn without_writes(ops: Vec<Op>) -> Vec<Op> {
+    let read = |op| match op {
+        Op::Put(key, _) | Op::Delete(key) => Op::Get(key),
+        Op::If { unchanged, then, otherwise } => {
+            Op::If { unchanged, then: without_writes(then), otherwise: without_writes(otherwise) }
+        }
+        read => read,
+    };
+    ops.into_iter().map(read).collect()
+}
+
+#[test]
+fn flat_reads_give_what_their_transaction_would_though_the_store_changes_between_tries() {
+    let (mut rng, mut model, mut retries) =
+        (fastrand::Rng::with_seed(1), MemoryStore::default(), 0);
+    for _ in 0..20_000 {
+        let ops = without_writes(random_ops(&mut rng, &model, 0));
+        let mut flat = FlatRead::new(&ops).unwrap();
+        let outcomes = loop {
+            let change = random_ops(&mut rng, &model, 2);
+            model.transact(&change).ok();
+            let answers = model.transact(flat.reads().unwrap()).unwrap().outcomes;
+            match flat.outcomes(&answers) {
+                Some(outcomes) => break outcomes,
+                None => retries += 1,
+            }
+        };
+        assert_eq!(outcomes, model.transact(&ops).unwrap().outcomes, "{ops:?}");
+    }
+    assert!(retries > 1000, "few guesses were wrong");
 }
 
 /// The largest batch of conditional writes that the limits allow, if `inner` is 28.
@@ -112,6 +147,50 @@ fn etcd_answers_random_transactions_as_the_model_does() {
         (0..2).for_each(|_| drop(model.transact(&first)));
         store.transact_blocking(first.into()).is_ok() && compare(&store, model).is_ok()
     });
+}
+
+#[test]
+fn a_guarded_read_adds_nothing_to_etcds_log_whichever_branch_it_takes() {
+    let etcd = Etcd::new();
+    let store = StoreClient::etcd(&etcd.config());
+    put(&store, "a", b"1");
+    let log_length = || etcd.request("maintenance/status", &json!({}))["raftIndex"].clone();
+    let read = |guard: &str| {
+        let unchanged = vec![(guard.into(), Revision::ABSENT)];
+        let (then, otherwise) = (vec![Op::Get("b".into())], vec![Op::Get("a".into())]);
+        let ops = vec![Op::Get("c".into()), Op::If { unchanged, then, otherwise }];
+        store.transact_blocking(ops).ok()?.outcomes.pop()
+    };
+    // The client also writes by itself, twice a minute.
+    eventually("two reads leave the log as it was", || {
+        let before = log_length();
+        let is_right = matches!(read("a"), Some(Outcome::Otherwise(_)))
+            && read("absent") == Some(Outcome::Then(vec![Outcome::Got(None)]));
+        is_right && before.is_string() && log_length() == before
+    });
+}
+
+#[test]
+fn a_full_etcd_takes_a_plain_put_if_it_takes_a_conditional_one() {
+    let etcd = Etcd::new();
+    let store = StoreClient::etcd(&etcd.config());
+    put(&store, "a", b"1");
+    etcd.request("maintenance/alarm", &json!({ "action": "ACTIVATE", "alarm": "NOSPACE" }));
+    let write = |key: &str| Op::Put(key.into(), b"2".into());
+    let commit = Op::If { unchanged: Vec::new(), then: vec![write("b")], otherwise: Vec::new() };
+    eventually("both are taken or both refused", || {
+        let results = [commit.clone(), write("c")].map(|op| store.transact_blocking(vec![op]));
+        results.iter().all(Result::is_ok) || results.iter().all(names_the_quota)
+    });
+    let most = || (0..MAX_OPS).map(|nth| write(&nth.to_string())).collect();
+    eventually("the refusal names the way out", || {
+        names_the_quota(&store.transact_blocking(most()))
+    });
+    eventually("reads go on", || value(&store, "a") == Some(b"1".into()));
+}
+
+fn names_the_quota<T>(result: &Result<T, StoreError>) -> bool {
+    result.as_ref().is_err_and(|error| error.to_string().contains("alarm disarm"))
 }
 
 #[test]

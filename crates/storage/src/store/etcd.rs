@@ -22,6 +22,10 @@ const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
 /// Commits add about 1 MB of history a second, and etcd stops at 2 GiB.
 const COMPACT_EVERY: Duration = Duration::from_secs(30);
+/// Why a write is refused once etcd is at its quota, and the way out.
+pub(super) const FULL: &str = "etcd is at its quota, so nothing is saved until it has room: run \
+    `etcdctl defrag --cluster`, raise ETCD_QUOTA_BACKEND_BYTES if that frees too little, and then run \
+    `etcdctl alarm disarm`";
 
 pub(super) struct EtcdStore {
     session: Arc<Session>,
@@ -79,6 +83,10 @@ impl Session {
         let member = members.borrow().clone()?;
         let sent = Instant::now();
         let result = match timeout_at(sent + timeout, self.run(&member, prefix, ops)).await {
+            // The member is well, and reads through it go on.
+            Ok(Err(error)) if error.0.contains("database space exceeded") => {
+                return Err(FULL.into());
+            }
             Ok(result) => result.map_err(|error| error.to_string()),
             Err(_) => Err(format!("etcd gave no answer within {timeout:.1?}")),
         };
@@ -121,7 +129,7 @@ impl Session {
             let reach = |url| Box::pin(self.reach(url, &config.tls));
             let (client, ..) = select_all(urls.into_iter().map(reach)).await;
             self.member.send_modify(|member| *member = Ok(Arc::new(client)));
-            // An etcd that reads but refuses to write, as a full one does, is not dialled in a loop.
+            // An etcd that reads but fails other requests is not dialled in a loop.
             sleep(MIN_TIMEOUT / 2).await;
         }
     }
@@ -150,20 +158,33 @@ impl Session {
             sleep(COMPACT_EVERY).await;
             let (then, otherwise) = (vec![Op::Put(key(), Vec::new())], vec![Op::Get(key())]);
             let claim = [Op::If { unchanged: vec![(key(), seen)], then, otherwise }];
-            let Ok(applied) = self.transact(&root, &claim).await else { continue };
+            let applied = match self.transact(&root, &claim).await {
+                Ok(applied) => applied,
+                // A full etcd refuses the claim, and a defragmentation frees only what is compacted.
+                Err(why) if why == FULL => {
+                    if let Ok(read) = self.transact(&root, &[Op::Get(key())]).await {
+                        self.compact(read.revision).await;
+                    }
+                    continue;
+                }
+                Err(_) => continue,
+            };
             if let [Outcome::Otherwise(read)] = &applied.outcomes[..]
                 && let [Outcome::Got(entry)] = &read[..]
             {
                 seen = entry.as_ref().map_or(Revision::ABSENT, |it| it.revision);
                 continue;
             }
-            let (old, member) = (seen, self.member.borrow().clone());
-            seen = applied.revision;
-            if let Some(member) = member.ok().filter(|_| old != Revision::ABSENT)
-                && let Err(error) = Client::clone(&member).compact(old.0 as i64).await
-            {
-                tracing::debug!(%error, "cannot compact etcd");
-            }
+            self.compact(std::mem::replace(&mut seen, applied.revision)).await;
+        }
+    }
+
+    async fn compact(&self, before: Revision) {
+        let member = self.member.borrow().clone();
+        if let Some(member) = member.ok().filter(|_| before != Revision::ABSENT)
+            && let Err(error) = Client::clone(&member).compact(before.0 as i64).await
+        {
+            tracing::debug!(%error, "cannot compact etcd");
         }
     }
 }

@@ -1,13 +1,51 @@
 //! A transaction of the store's interface as etcd's `Txn`, and its answer back.
 
-use panorelay_store::{Applied, Entry, Op, Outcome, Page, Revision, Term};
+use panorelay_store::{Applied, Entry, FlatRead, MAX_OPS, Op, Outcome, Page, Revision, Term};
 use prost::{Message, Oneof};
 
 use panorelay_membership::etcd::proto::{Done, Header, Put, Record, Unchanged, prefix_end};
 use panorelay_membership::etcd::{Client, EtcdError};
 
+/// After so many wrong guesses at a read's branches, etcd is left to choose them.
+const GUESSES: usize = 3;
+
 /// Runs a transaction on the keys under `prefix`.
 pub(super) async fn run(client: &Client, prefix: &str, ops: &[Op]) -> Result<Applied, EtcdError> {
+    let has_branches = ops.iter().any(|op| matches!(op, Op::If { .. }));
+    if let Some(mut flat) = FlatRead::new(ops).filter(|_| has_branches) {
+        for _ in 0..GUESSES {
+            let Some(reads) = flat.reads() else { break };
+            let applied = ask(client, prefix, reads).await?;
+            if let Some(outcomes) = flat.outcomes(&applied.outcomes) {
+                return Ok(Applied { outcomes, ..applied });
+            }
+        }
+    }
+    // A nested list needs one of the operations that the limit allows.
+    if ops.len() == MAX_OPS || !ops.iter().any(|op| matches!(op, Op::Put(..))) {
+        return ask(client, prefix, ops).await;
+    }
+    let mut applied = ask(client, prefix, &Vec::from_iter(ops.iter().map(nest_put))).await?;
+    for (op, outcome) in ops.iter().zip(&mut applied.outcomes) {
+        if matches!(op, Op::Put(..)) {
+            *outcome = Outcome::Written;
+        }
+    }
+    Ok(applied)
+}
+
+/// At its quota, etcd before 3.5.33, 3.6.14 and 3.7.1 still takes a nested put, as commits and tombstones
+/// are. With all puts nested it takes all or none, so nothing is erased for want of a mark that it refused.
+fn nest_put(op: &Op) -> Op {
+    match op {
+        Op::Put(..) => {
+            Op::If { unchanged: Vec::new(), then: vec![op.clone()], otherwise: Vec::new() }
+        }
+        other => other.clone(),
+    }
+}
+
+async fn ask(client: &Client, prefix: &str, ops: &[Op]) -> Result<Applied, EtcdError> {
     let request = TxnRequest { success: encode(prefix, ops), ..TxnRequest::default() };
     let response: TxnResponse = client.clone().ask("/etcdserverpb.KV/Txn", request).await?;
     let applied = response.header.zip(decode(prefix, ops, response.responses));
