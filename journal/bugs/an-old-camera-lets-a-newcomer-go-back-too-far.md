@@ -6,6 +6,6 @@
 
 **Cause.** Its stay begins 16 frames after the base's next keyframe, by when a camera has renewed every tile. One of 979a6056 ignores that request.
 
-**Fix.** None yet, and none was tried. An edge does not have all tiles, so it cannot see whether they were renewed, and a camera does not say that it obeys. Waiting 15 s with every camera would keep all newcomers from going back to what they have seen. Upgrading the camera ends the fault.
+**Fix.** The protocol's version was 4 both before and after cameras learnt to renew their chains, so a relay could not tell them apart. It is now 5, and older cameras are refused. An edge does not have all tiles, so it cannot see whether they were renewed. Waiting 15 s with every camera would have kept all newcomers from going back to what they have seen.
 
-**Test.** `known_issue_a_camera_that_renews_no_chains_lets_a_newcomer_go_back_too_far`.
+**Test.** `a_camera_that_may_renew_no_chains_is_refused`.

@@ -76,7 +76,7 @@ fn metrics_count_viewers_turns_and_are_all_that_the_dashboard_and_alerts_name() 
 #[test]
 fn a_peer_of_another_version_is_told_so() {
     let answer = LiveCall::new(1).first_answer(&json!({"type": "greet", "version": 99}));
-    assert!(answer.contains("speaks version 4 of the protocol, not 99"), "{answer}");
+    assert!(answer.contains("speaks version 5 of the protocol, not 99"), "{answer}");
 }
 
 fn relay(file: &str, variables: &[(&str, &str)]) -> (Command, NamedTempFile) {

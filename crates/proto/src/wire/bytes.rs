@@ -126,4 +126,4 @@ pub(super) fn parent_of(frame: Frame, back: Frame) -> Result<Option<Frame>, Malf
 }
 
 /// The protocol's version. The first message of every connection states it.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;

@@ -630,7 +630,7 @@ mod tests {
     #[test]
     fn a_join_is_flat_json_and_needs_no_ticket() {
         let hello = Hello::new(&"hall".parse().unwrap(), "t");
-        let json = r#"{"type":"join","version":4,"call":"hall","token":"t"}"#;
+        let json = r#"{"type":"join","version":5,"call":"hall","token":"t"}"#;
         assert_eq!(read(json), Ok(Message::Join { hello, ticket: None }));
     }
 
@@ -638,6 +638,6 @@ mod tests {
     fn another_version_is_recognised_whatever_its_shape() {
         let json = r#"{"type":"greet","version":7,"rooms":[1]}"#;
         assert_eq!(read(json), Ok(Message::OtherVersion { version: 7 }));
-        assert_eq!(read(r#"{"type":"greet","version":4}"#), Err(Malformed("message")));
+        assert_eq!(read(r#"{"type":"greet","version":5}"#), Err(Malformed("message")));
     }
 }

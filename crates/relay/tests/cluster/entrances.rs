@@ -3,12 +3,13 @@
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::catalog::RENEWAL_FRAMES;
 use panorelay_proto::machine::Net;
-use panorelay_proto::recording::RecordMode;
+use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::room::{Order, Ruling};
 use panorelay_proto::unit::Frame;
-use panorelay_proto::wire::{Message, SnapshotRequest};
+use panorelay_proto::wire::{Hello, Message, Reason, SnapshotRequest};
 
 use crate::calls::running;
+use crate::hostile::{address, assert_refused, hello};
 use crate::runs::order;
 use crate::tickets::{LINK, Puppet, admitted, shards};
 use crate::world::{Node, World, take};
@@ -96,20 +97,12 @@ fn one_who_is_let_in_can_go_back_only_to_frames_whose_chains_begin_after_that() 
     assert!(stay.start >= keyframe + RENEWAL_FRAMES, "{stay:?}");
 }
 
+/// Some cameras of version 4 ignore requests for keyframes, on which all of the above relies.
 #[test]
-#[should_panic(expected = "it may go back to tiles whose chains began before it was let in")]
-fn known_issue_a_camera_that_renews_no_chains_lets_a_newcomer_go_back_too_far() {
-    let (token, seat) = ("good for eve", ViewerId::named("eve").into());
-    let mut world = World::new(2, 1000.0);
-    world.add_camera_of("hall", 0, take(1), RecordMode::Fit);
-    world.run(3000);
-    begin_chain(&mut world);
-    world.wires.are_tiles_still = true;
-    order(&mut world, 0, Some(Order::Rule(seat, Ruling::Admitted)));
-    let (ticket, address) = (admitted(&mut world, token), shards(&world)[0]);
-    let eve = Puppet::join(&mut world, address, token, ticket);
-    eve.watch(&mut world, 3000);
-    let pass = eve.ticket(&world).unwrap().open(&*world.keys, &"hall".parse().unwrap(), token);
-    let stay = pass.unwrap().terms.stays.in_take(take(1).id).next();
-    assert!(stay.is_none(), "it may go back to tiles whose chains began before it was let in");
+fn a_camera_that_may_renew_no_chains_is_refused() {
+    let mut world = running(2, 1000.0, 2);
+    let hello = Hello { version: 4, secret: Some(TakeSecret::new(b"old")), ..hello("yard") };
+    let first = Message::Publish { hello, insist: true, records: true, ticket: None };
+    let puppet = world.add_puppet(address(&world, "yard"), first);
+    assert_refused(&mut world, puppet, Reason::Version);
 }

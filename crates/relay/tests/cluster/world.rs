@@ -48,19 +48,8 @@ pub fn take(id: u64) -> Take {
 }
 
 pub fn unit(take: &Take, track: Track, frame: Frame, captured: Time) -> Arc<Unit> {
-    unit_of_chain(take, track, frame, captured, false)
-}
-
-fn unit_of_chain(
-    take: &Take,
-    track: Track,
-    frame: Frame,
-    captured: Time,
-    is_still: bool,
-) -> Arc<Unit> {
     let rate = track.tile().map_or(take.base_rate, |(_, level)| take.tile_rate(level));
-    let parent = (is_still || !frame.is_multiple_of(16))
-        .then(|| frame - (1 << frame.trailing_zeros().min(2)));
+    let parent = (!frame.is_multiple_of(16)).then(|| frame - (1 << frame.trailing_zeros().min(2)));
     let bytes = vec![frame as u8; rate.bytes_in(FRAME)].into();
     Arc::new(Unit::seal(take.id, UnitId { track, frame }, parent, captured, bytes))
 }
@@ -119,8 +108,6 @@ pub struct Wires {
     pub far: Far,
     /// Whether cameras get their frames from the test alone.
     pub test_films: bool,
-    /// Whether cameras give their tiles no more keyframes.
-    pub are_tiles_still: bool,
     /// Whether a dial to a dead relay fails at once, as one by TCP does.
     pub resets: bool,
     /// The node that made each dial that failed so.
@@ -603,7 +590,7 @@ impl World {
             Node::Shard(id, _) => time_at(id, now, self.lost_time),
             _ => now,
         };
-        let (test_films, are_tiles_still) = (net.test_films, net.are_tiles_still);
+        let test_films = net.test_films;
         let mut wake = |machine: &mut dyn Machine| {
             if machine.deadline() <= now {
                 machine.wake(now, net);
@@ -644,15 +631,7 @@ impl World {
             }
             Node::Camera(camera, take, frame, outputs) => {
                 if now.0 % FRAME.0 == 0 && !test_films {
-                    let film = |track: Track| {
-                        unit_of_chain(
-                            take,
-                            track,
-                            *frame,
-                            now,
-                            are_tiles_still && track.tile().is_some(),
-                        )
-                    };
+                    let film = |track| unit(take, track, *frame, now);
                     camera.push(now, take.tracks().map(film));
                     *frame += 1;
                 }
