@@ -10,7 +10,7 @@ use std::time::Instant;
 use panorelay_ingest::{Config, Ingest, Ports, Saving, Tiling};
 use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Fingerprint, Identity};
-use panorelay_node::{clock, clock_lag, pins, vital};
+use panorelay_node::{clock, clock_poll, pins, vital};
 use panorelay_proto::units::TimeDelta;
 use panorelay_server::{Directory, IngestAddress, IngestLink, StatusAddress, host};
 use tokio::runtime::Builder;
@@ -161,7 +161,6 @@ impl Args {
         directory: Arc<Directory>,
         ingest: &Arc<Ingest>,
         identity: Identity,
-        keys: Arc<Keys>,
         trust: panorelay_node::tls::Trust,
     ) -> std::io::Result<impl FnOnce() + use<>> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
@@ -175,11 +174,6 @@ impl Args {
         let entered = runtime.enter();
         tokio::spawn(directory.clone().ask_entries(self.relay.clone(), trust.clone()));
         vital::task("relay list", directory.clone().learn_relays());
-        let listed = directory.clone();
-        vital::task(
-            "clock lag",
-            clock_lag::watch(keys, trust.clone(), move || Some(listed.relays())),
-        );
         vital::task("peers' calls", directory.clone().follow_relays(trust));
         vital::task("calls", directory.follow());
         let (link, (stop, stopped)) =
@@ -207,6 +201,7 @@ pub fn run(args: Args) -> Outcome {
     if !args.pin.is_empty() {
         pins::follow(args.relay.clone(), keys.clone(), trust.clone())?;
     }
+    clock_poll::follow_entries(args.address(), args.relay.clone(), keys.clone(), trust.clone())?;
     let ingest = Arc::new(Ingest::start(Config {
         listen: args.listen,
         ports: args.cameras.ports(Some(args.http_port)),
@@ -220,9 +215,8 @@ pub fn run(args: Args) -> Outcome {
         tiling: args.cameras.tiling(),
         saving,
     })?);
-    let leave_api = directory
-        .map(|it| args.join_api(it, &ingest, identity.clone(), keys, trust))
-        .transpose()?;
+    let leave_api =
+        directory.map(|it| args.join_api(it, &ingest, identity.clone(), trust)).transpose()?;
     println!("{}", serde_json::to_string(&ingest.ports())?);
 
     let mut read = Instant::now();

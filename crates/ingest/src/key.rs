@@ -78,7 +78,7 @@ impl Admission {
         }
         let CallTerms { is_open, expires_s, .. } = terms(&key.call);
         let is_its_expiry = |at: &u64| at.div_ceil(DAY_S) == u64::from(key.expiry_day);
-        if expires_s.filter(is_its_expiry).is_some_and(|at| at < keys.token_time_s()) {
+        if expires_s.filter(is_its_expiry).is_some_and(|at| at < keys.calendar_s()) {
             return Err("the stream key has expired");
         }
         match is_open {
@@ -107,7 +107,7 @@ impl Admission {
 
     /// If it still holds, a key that admits its stream at any ingest now, although its own may have expired.
     pub fn renew(&mut self, keys: &dyn Authority, terms: &TermsOf) -> Option<String> {
-        let tomorrow = Duration::from_secs(keys.token_time_s() + DAY_S);
+        let tomorrow = Duration::from_secs(keys.calendar_s() + DAY_S);
         let key = StreamKey::new(self.key.call.clone(), self.key.record, tomorrow);
         self.holds(keys, terms).then(|| key.salted(self.key.salt).sign(keys))
     }
@@ -188,7 +188,7 @@ impl StreamKey {
     /// SRT's access control syntax, `#!::r=KEY,m=publish`. The error is for its bearer to read.
     pub fn verify(text: &str, keys: &dyn Authority, terms: &TermsOf) -> Result<Self, &'static str> {
         let key = Self::genuine(text, keys, terms)?;
-        let is_in_time = keys.token_time_s() < u64::from(key.expiry_day) * DAY_S;
+        let is_in_time = keys.calendar_s() < u64::from(key.expiry_day) * DAY_S;
         is_in_time.then_some(key).ok_or("the stream key has expired")
     }
 
@@ -324,11 +324,16 @@ mod tests {
 
     #[test]
     fn an_ingest_whose_clock_is_behind_judges_and_renews_keys_by_the_majority() {
-        let keys = Keys::parse(&Keys::generate()).unwrap();
+        use panorelay_node::wall_clock::{WallClock, since_boot};
+        use panorelay_proto::units::TimeDelta;
+        use panorelay_proto::wall_clock::Estimate;
+
+        let clock = &*Box::leak(Box::<WallClock>::default());
+        let keys = Keys::parse(&Keys::generate()).unwrap().with_clock(clock);
         let old = key(&keys, 60).sign(&keys);
         let mut admission = Admission::new(&old, &keys, UNKNOWN).unwrap();
         let noon_s = (keys.calendar_s() / DAY_S + 4) * DAY_S + DAY_S / 2;
-        keys.set_majority_time(Some(std::time::UNIX_EPOCH + Duration::from_secs(noon_s)));
+        clock.set(Some(Estimate::of(TimeDelta::secs(noon_s as f64) - since_boot())));
         assert_eq!(Admission::new(&old, &keys, UNKNOWN).err(), Some("the stream key has expired"));
         let renewed = admission.renew(&keys, UNKNOWN).unwrap();
         assert!(Admission::new(&renewed, &keys, UNKNOWN).is_ok());

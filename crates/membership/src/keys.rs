@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 use std::{fmt, thread};
 
 use jsonwebtoken::errors::ErrorKind;
@@ -20,6 +20,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::room::Role;
 use panorelay_proto::unit::TakeId;
+use panorelay_transport::wall_clock::{WALL_CLOCK, WallClock};
 use serde::{Deserialize, Serialize};
 
 pub use crate::call_rules::CallRules;
@@ -56,10 +57,7 @@ pub struct Keys {
     lacks_calls: AtomicBool,
     /// Counts the changes of the file and of the rules.
     generation: AtomicU64,
-    /// How far this node's wall clock is behind the latest of the relays'.
-    clock_lag_s: AtomicU64,
-    /// What most of the cluster's wall clocks had passed, and when.
-    majority_time: RwLock<Option<(SystemTime, Instant)>>,
+    clock: &'static WallClock,
 }
 
 struct KeyFile {
@@ -107,6 +105,8 @@ struct Claims {
     right: Rights,
     /// Some libraries write a fraction.
     exp: serde_json::Number,
+    #[serde(default, skip_serializing)]
+    nbf: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     viewer: Option<String>,
     /// The id of the one recording that it may play.
@@ -129,10 +129,20 @@ impl Claims {
         self.call.parse().map_err(|why| format!("the token names no call: {why}"))
     }
 
+    fn current_at(self, now_s: u64) -> Result<Self, &'static str> {
+        if self.exp.as_f64().is_none_or(|exp| exp < now_s as f64) {
+            return Err(EXPIRED);
+        }
+        if self.nbf.is_some_and(|nbf| nbf.round() > (now_s + NBF_LEEWAY_S) as f64) {
+            return Err("the token is not valid yet");
+        }
+        Ok(self)
+    }
+
     fn of_link(call: &CallName, right: Right, expires_s: u64) -> Self {
         let (call, jti) = (call.as_str().into(), Some(new_jti()));
         let (right, exp) = (Rights::One(right), expires_s.into());
-        Self { call, right, exp, viewer: None, recording: None, ranks: None, jti }
+        Self { call, right, exp, nbf: None, viewer: None, recording: None, ranks: None, jti }
     }
 }
 
@@ -197,8 +207,7 @@ impl Keys {
                 rooms: RwLock::default(),
                 lacks_calls: false.into(),
                 generation: 0.into(),
-                clock_lag_s: 0.into(),
-                majority_time: RwLock::default(),
+                clock: &WALL_CLOCK,
             }),
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
         }
@@ -279,22 +288,16 @@ impl Keys {
         !self.lacks_calls.load(Ordering::SeqCst)
     }
 
-    /// Notes how far this node's wall clock is behind the latest of the relays'.
-    pub fn set_clock_lag(&self, lag: Duration) {
-        self.clock_lag_s.store(lag.as_secs(), Ordering::Relaxed);
-    }
-
-    /// Notes the time that most of the cluster's wall clocks have passed, if that is known.
-    pub fn set_majority_time(&self, time: Option<SystemTime>) {
-        *self.majority_time.write().unwrap_or_else(PoisonError::into_inner) =
-            time.map(|it| (it, Instant::now()));
+    /// These keys, going by another clock than that of the process.
+    pub fn with_clock(self, clock: &'static WallClock) -> Self {
+        Self { clock, ..self }
     }
 
     /// A token for this node's own use, with rights in one call or in every call. It has this `life` by
     /// the clock of any relay.
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
-        let life =
-            life.saturating_add(Duration::from_secs(self.clock_lag_s.load(Ordering::Relaxed)));
+        let life = life
+            .saturating_add(Duration::from_secs(self.latest_s().saturating_sub(self.calendar_s())));
         self.issue_to(None, &call.cloned().map_or(Scope::Every, Scope::Call), rights, life)
     }
 
@@ -311,10 +314,11 @@ impl Keys {
             _ => (Rights::Several(rights.into()), Right::Watch),
         };
         let call = scope.to_string();
-        let exp = self.token_time_s().saturating_add(life.as_secs()).into();
+        let exp = self.calendar_s().saturating_add(life.as_secs()).into();
         // A viewer's new token must differ from one that has just been revoked.
         let jti = viewer.as_ref().map(|_| new_jti());
-        let claims = Claims { call, right, exp, viewer, recording: None, ranks: None, jti };
+        let claims =
+            Claims { call, right, exp, nbf: None, viewer, recording: None, ranks: None, jti };
         self.sign(&claims, signed_as)
     }
 
@@ -415,33 +419,19 @@ impl Keys {
             return Err("this cluster asks for a token");
         }
         let mut validation = Validation::new(Algorithm::HS256);
-        (validation.leeway, validation.validate_nbf, validation.validate_aud) =
-            (NBF_LEEWAY_S, must_be_current, false);
-        // This cancels the leeway for `exp`.
-        validation.reject_tokens_expiring_in_less_than = NBF_LEEWAY_S;
-        validation.validate_exp = must_be_current;
+        // The library would judge the dates by this machine's clock.
+        (validation.validate_exp, validation.validate_aud) = (false, false);
         for key in &self.file().keys {
             let key = DecodingKey::from_secret(key.signing(right));
             let error = match key
                 .and_then(|key| jsonwebtoken::decode::<Claims>(token, &key, &validation))
             {
-                Ok(token)
-                    if must_be_current
-                        && token
-                            .claims
-                            .exp
-                            .as_f64()
-                            .is_some_and(|exp| exp < self.token_time_s() as f64) =>
-                {
-                    return Err(EXPIRED);
-                }
+                Ok(token) if must_be_current => return token.claims.current_at(self.calendar_s()),
                 Ok(token) => return Ok(token.claims),
                 Err(error) => error,
             };
             return Err(match error.kind() {
                 ErrorKind::InvalidSignature => continue,
-                ErrorKind::ExpiredSignature => EXPIRED,
-                ErrorKind::ImmatureSignature => "the token is not valid yet",
                 _ => {
                     "the token is not a JWT signed with HS256 that has call, right and exp, or a claim has the wrong type"
                 }
@@ -536,19 +526,15 @@ impl Authority for Keys {
     }
 
     fn calendar_s(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+        self.calendar_ms() / 1000
     }
 
-    fn token_time_s(&self) -> u64 {
-        let majority = *self.majority_time.read().unwrap_or_else(PoisonError::into_inner);
-        let majority = majority.and_then(|(time, at)| {
-            (time + at.elapsed()).duration_since(SystemTime::UNIX_EPOCH).ok()
-        });
-        self.calendar_s().max(majority.unwrap_or_default().as_secs())
+    fn latest_s(&self) -> u64 {
+        self.clock.latest_ms() / 1000
     }
 
     fn calendar_ms(&self) -> u64 {
-        panorelay_transport::clock::calendar_ms()
+        self.clock.now_ms()
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`relay`] is one [`runner`] for each shard, a recorder and an [`http`] server.
 
-pub mod clock_lag;
+pub mod clock_poll;
 pub mod http;
 pub mod local;
 pub mod pins;
@@ -12,4 +12,6 @@ use panorelay_membership::members;
 pub use panorelay_membership::{etcd, keys, typed_file};
 pub use panorelay_storage::{private, recording, store, vital};
 use panorelay_transport::websocket;
-pub use panorelay_transport::{clock, origin, ports, runner, socket, thread_stats, tls, transport};
+pub use panorelay_transport::{
+    clock, origin, ports, runner, socket, thread_stats, tls, transport, wall_clock,
+};

@@ -31,19 +31,29 @@ pub fn members(entries: Vec<SocketAddr>, keys: &Keys, trust: Trust) -> io::Resul
     find_members(entries, (call, token), trust)
 }
 
+/// Replaces a list of `members` with the present one, if the `entries` or some of those members answer.
+pub(crate) fn refresh(
+    members: &mut Vec<Member>,
+    entries: &[SocketAddr],
+    keys: &Keys,
+    trust: &Trust,
+) {
+    let others = members.iter().filter(|it| !it.draining && !it.ports.is_empty());
+    let others = others.map(|it| it.endpoint(0).address).filter(|it| !entries.contains(it));
+    let asked = [entries, &fastrand::choose_multiple(others, OTHERS)].concat();
+    match self::members(asked, keys, trust.clone()) {
+        Ok(found) if !found.is_empty() => *members = found,
+        // Calls report relays that are out of reach.
+        _ => {}
+    }
+}
+
 /// Has `trust` learn the members' certificates for ever, on a thread of its own.
 pub fn follow(entries: Vec<SocketAddr>, keys: Arc<Keys>, trust: Trust) -> io::Result<()> {
     vital::thread("pins", move || {
         let mut members = Vec::<Member>::new();
         loop {
-            let others = members.iter().filter(|it| !it.draining && !it.ports.is_empty());
-            let others = others.map(|it| it.endpoint(0).address).filter(|it| !entries.contains(it));
-            let asked = [entries.clone(), fastrand::choose_multiple(others, OTHERS)].concat();
-            match self::members(asked, &keys, trust.clone()) {
-                Ok(found) if !found.is_empty() => members = found,
-                // Calls report relays that are out of reach.
-                _ => {}
-            }
+            refresh(&mut members, &entries, &keys, &trust);
             thread::sleep(ASK_EVERY);
         }
     })?;

@@ -130,14 +130,14 @@ pub trait Authority: Send + Sync {
     fn peer_token(&self) -> String;
     /// The secrets under which tickets are good. The first seals new ones. Never empty.
     fn secrets(&self) -> Vec<Secret>;
-    /// Seconds since 1970. The relays' clocks need agree only to within minutes.
+    /// Seconds since 1970, by the [cluster's wall clock](crate::wall_clock).
     fn calendar_s(&self) -> u64;
     /// The same in milliseconds, for what relays can do better if their clocks agree better.
     fn calendar_ms(&self) -> u64 {
         self.calendar_s().saturating_mul(1000)
     }
-    /// The time by which tokens and stream keys expire: this node's, unless most of the cluster is ahead of it.
-    fn token_time_s(&self) -> u64 {
+    /// The latest that another node's [`Self::calendar_s`] may be. What others will judge is dated by this.
+    fn latest_s(&self) -> u64 {
         self.calendar_s()
     }
 }

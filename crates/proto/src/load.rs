@@ -36,9 +36,6 @@ pub struct Load {
     /// How many viewers of this call it has ever begun to feed, modulo 2^32.
     #[serde(default)]
     pub arrivals: u32,
-    /// The sender's calendar, in seconds since 1970.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub calendar_s: Option<u64>,
 }
 
 /// How much more work that cannot be shed a relay's cores would carry, in nominal cores.
@@ -98,7 +95,6 @@ mod tests {
             work: vec![u32::MAX],
             viewers: vec![u32::MAX],
             arrivals: 0,
-            calendar_s: None,
         };
         assert!(!load.is_valid() && load.clamped().is_valid());
     }

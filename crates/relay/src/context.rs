@@ -15,7 +15,6 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use super::Counters;
-use super::calendars::Calendars;
 use super::config::Config;
 use super::egress::{Feeds, Summary};
 use super::events::{EventKind, Events, RelayEvent};
@@ -46,7 +45,6 @@ pub(super) struct ShardState {
     pub catalog: Option<Requests>,
     /// Whether the calls' decisions are saved in a folder.
     pub has_folder: bool,
-    pub calendars: Calendars,
     pub pacer: Pacer,
     /// Its viewers' feeds at the last tick, and those that have started since.
     pub feeds: Feeds,
@@ -112,10 +110,9 @@ impl ShardState {
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             key_generation: config.authority.generation(),
             secrets: config.authority.secrets(),
-            ticket_expiry_s: config.authority.calendar_s() + Ticket::LIFE_S,
+            ticket_expiry_s: config.authority.latest_s() + Ticket::LIFE_S,
             catalog: None,
             has_folder: false,
-            calendars: Calendars::default(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             feeds: Feeds::default(),
@@ -163,19 +160,11 @@ impl ShardState {
         self.config.member.draining
     }
 
-    /// Tells every shard of another relay's calendar, if that is news.
-    pub fn note_calendar(&mut self, now: Time, relay: RelayId, calendar_s: u64) {
-        if self.calendars.note(now, relay, calendar_s) {
-            (0..self.config.member.ports.len())
-                .for_each(|it| self.post(it, ShardMessage::Calendar(relay, calendar_s)));
-        }
-    }
-
     /// Reads the keys and the wall clock, which is too dear to do for each viewer.
-    pub fn read_authority(&mut self, now: Time) {
+    pub fn read_authority(&mut self) {
         let authority = &self.config.authority;
         (self.key_generation, self.secrets) = (authority.generation(), authority.secrets());
-        self.ticket_expiry_s = self.calendars.read(now, authority.calendar_s()) + Ticket::LIFE_S;
+        self.ticket_expiry_s = authority.latest_s() + Ticket::LIFE_S;
     }
 
     /// The most that a call may send, if it is greedy and has the relay not to itself.

@@ -15,7 +15,6 @@ use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Newcomer, Reason, Refusal};
 
-use super::calendars::TOLERANCE_S;
 use super::context::Context;
 use crate::params::session::params;
 
@@ -25,6 +24,8 @@ const SLOW_RENEWAL: TimeDelta = TimeDelta::secs(Ticket::LIFE_S as f64 / 10.0);
 const QUICK_RENEWAL: TimeDelta = TimeDelta::ms(500);
 /// A viewer whose ticket is no older than this has not been away. No lock keeps out one who has left so lately.
 const MAX_ABSENCE: TimeDelta = TimeDelta::ms(5000);
+/// A ticket is not renewed for a step of the wall clock that is no larger than this.
+const TOLERANCE_S: u64 = 60;
 /// The most by which the wall clocks of relays that work together differ: the life of their tokens.
 const MAX_SKEW_MS: u64 = 600_000;
 

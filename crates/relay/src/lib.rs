@@ -8,7 +8,6 @@
 pub mod admission;
 mod bucket;
 mod bundle;
-mod calendars;
 mod calls;
 mod clock;
 mod config;
@@ -358,7 +357,7 @@ impl Shard {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.tick_at = now + TICK;
-        self.state.read_authority(now);
+        self.state.read_authority();
         self.state.refused_cameras.retain(|_, &mut until| now < until);
         self.state.new_cameras = [0, self.state.new_cameras[0]];
         if let Some(requests) = &mut self.state.catalog {
@@ -437,9 +436,6 @@ impl Shard {
                 cx.shard.summary = summary;
                 cx.shard.kept_newcomers /= 2;
                 self.review_draining(now, net);
-            }
-            ShardMessage::Calendar(relay, calendar_s) => {
-                _ = cx.shard.calendars.note(now, relay, calendar_s)
             }
             ShardMessage::Interest(call, shard, interest) => {
                 let interest = interest.map(|interest| *interest);

@@ -6,7 +6,7 @@ use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::decisions::{Decisions, Entry};
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::member::Endpoint;
 use panorelay_proto::room::{ParticipantId, Presence, RoomState};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::Time;
@@ -28,8 +28,6 @@ pub(super) enum ShardMessage {
     Usage(usize, Box<Usage>),
     /// From the first shard: each shard's share of the egress.
     Summary(Arc<Summary>),
-    /// To every shard: what another relay's calendar reads, in seconds.
-    Calendar(RelayId, u64),
     /// To a call's router: what a shard's subscribers watch; none once the last has gone.
     Interest(CallName, usize, Option<Box<Interest>>),
     /// To a call's router: a viewer needs an edge or a standby.

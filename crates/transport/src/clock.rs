@@ -1,7 +1,7 @@
 //! This process's monotonic clock, in the core's units.
 
 use std::sync::LazyLock;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use panorelay_proto::units::{Time, TimeDelta};
 use rustix::time::{ClockId, Timespec, clock_gettime};
@@ -13,9 +13,9 @@ pub fn now() -> Time {
     Time(START.elapsed().as_micros() as i64)
 }
 
-/// Milliseconds since 1970, by this machine's calendar, which may be wrong and may jump.
+/// Milliseconds since 1970, by the [cluster's wall clock](crate::wall_clock).
 pub fn calendar_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    crate::wall_clock::WALL_CLOCK.now_ms()
 }
 
 /// How long the machine has been suspended since it booted. [`now`] stands still meanwhile.

@@ -12,4 +12,5 @@ pub mod socket;
 pub mod thread_stats;
 pub mod tls;
 pub mod transport;
+pub mod wall_clock;
 pub mod websocket;

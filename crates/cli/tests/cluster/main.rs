@@ -31,3 +31,4 @@ mod signals;
 mod spool;
 mod stores;
 mod takes;
+mod wall_clock;

@@ -1,3 +1,7 @@
+use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wall_clock::Estimate;
+use panorelay_transport::wall_clock::machine_setting;
+
 use super::*;
 
 const KEY: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
@@ -136,14 +140,35 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
     assert_eq!(keys.withdrawal(&here, &hall(), Right::Watch), Some(Withdrawal::Revoked));
 }
 
+/// Keys whose clock is so many hours ahead of this machine's, at a node that knows of one which is later still.
+fn keys_ahead_by(hours: i64, latest_hours: i64) -> Keys {
+    let ahead = |hours| machine_setting() + TimeDelta::ms(hours * 3_600_000);
+    let clock = Box::leak(Box::<WallClock>::default());
+    clock.set(Some(Estimate { setting: ahead(hours), latest: ahead(latest_hours) }));
+    Keys::parse(KEY).unwrap().with_clock(clock)
+}
+
 #[test]
 fn a_relay_that_has_found_its_wall_clock_to_be_behind_is_believed_by_the_others() {
-    let keys = Keys::parse(KEY).unwrap();
-    keys.set_clock_lag(Duration::from_secs(15 * 60));
-    let token = keys.peer_token();
-    let exp = (unverified(&token).unwrap().exp.as_u64().unwrap() - 15 * 60).into();
-    let dated_early = keys.sign(&Claims { exp, ..unverified(&token).unwrap() }, Right::Peer);
-    keys.check(&dated_early, &hall(), Right::Peer).unwrap();
+    let check = |by: Keys| keys_ahead_by(0, 0).check(&by.peer_token(), &hall(), Right::Peer);
+    assert_eq!(check(keys_ahead_by(-1, 0)), Ok(()));
+    assert_eq!(check(keys_ahead_by(-1, -1)), Err(EXPIRED.into()));
+}
+
+#[test]
+fn a_token_is_judged_by_the_clusters_clock_whatever_the_machines_reads() {
+    for hours in [-2, 2] {
+        let keys = keys_ahead_by(hours, hours);
+        let check = |nbf_s: i64, exp_s: i64| {
+            let [nbf, exp] = [nbf_s, exp_s].map(|it| keys.calendar_s().saturating_add_signed(it));
+            let claims =
+                serde_json::json!({"call": "hall", "right": "watch", "nbf": nbf, "exp": exp});
+            keys.check(&signed(Algorithm::HS256, claims), &hall(), Right::Watch)
+        };
+        assert_eq!(check(-60, 60), Ok(()));
+        assert_eq!(check(-120, -60), Err(EXPIRED.into()));
+        assert_eq!(check(60, 120), Err("the token is not valid yet".into()));
+    }
 }
 
 #[test]

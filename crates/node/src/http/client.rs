@@ -3,12 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
-use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HOST, IF_RANGE, RANGE, UPGRADE};
+use hyper::header::{AUTHORIZATION, CONNECTION, HOST, IF_RANGE, RANGE, UPGRADE};
 use hyper::http::request::{Builder, Parts};
 use hyper::upgrade::Upgraded;
 use hyper::{Method, Request, Response};
@@ -67,14 +67,6 @@ impl Client {
     /// The body of a relay's answer. If that is not a success, it is the text of the error.
     pub async fn get(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
         self.request(relay, Method::GET, path).await
-    }
-
-    /// What a relay's wall clock reads. It tells that even if it takes the token to have expired.
-    pub async fn date(&self, relay: SocketAddr) -> io::Result<SystemTime> {
-        let answer =
-            tokio::time::timeout(self.timeout, self.send(relay, Request::get("/health"))).await??;
-        let date = answer.headers().get(DATE).and_then(|value| value.to_str().ok());
-        Ok(httpdate::parse_http_date(date.unwrap_or_default())?)
     }
 
     /// Has a relay carry out an order about a call, if there is one, and returns how the call then stands.

@@ -36,6 +36,7 @@ pub use self::websocket::WebSocketRoom;
 use crate::origin::require_local;
 use crate::relay::Control;
 use crate::tls::Trust;
+use crate::wall_clock::machine_date;
 
 /// Enough that a browser can still get in when some relays are dead.
 const MAX_ENTRIES: usize = 4;
@@ -64,6 +65,7 @@ pub(crate) fn spawn(
     let exposed = probes.clone().fallback(to_https).with_state(control.clone());
     let (has_keys, websockets) = (control.keys().is_some(), WebSocketRoom::new(1));
     let mut private = probes
+        .route(crate::clock_poll::PATH, get(async || format!("{}\n", machine_date().0)))
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
         .merge(operator::routes(&control, sync_log))

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::event_log::EventCounts;
 use crate::clock;
+use crate::clock_poll::ClockPoll;
 use crate::etcd::Listed;
 use crate::keys::Keys;
 use crate::members::read_members;
@@ -37,6 +38,8 @@ pub struct Control {
     pub(super) recorder: Handle<RecorderThreads>,
     pub(super) tap: Tap,
     pub(super) is_too_slow: Arc<AtomicBool>,
+    /// Whether it has asked the other members for the time, or has found that there are none.
+    pub(super) has_polled_clocks: AtomicBool,
     pub(super) catalog: Option<StoreClient>,
     pub(super) identity: Identity,
     pub(super) trust: Trust,
@@ -58,27 +61,70 @@ impl Control {
 
     /// Replaces the member list. The relay counts itself in, as it really is, whatever that says.
     pub fn set_members(&self, listed: Vec<Member>) {
+        self.members.send_modify(|members| {
+            *members = listed.into();
+            self.apply_members(members);
+        });
+    }
+
+    /// Hands the `listed` members to the shards and the recorder, which wait for them. So nothing is admitted or
+    /// dated before the other members have been asked for the time.
+    fn apply_members(&self, listed: &[Member]) {
         let this = self.member();
         let others = listed.iter().filter(|other| other.id != this.id && !other.ports.is_empty());
         let mut all: Vec<_> = others.chain([&this]).cloned().collect();
         all.sort_by_key(|member| member.id);
         let hashes = all.iter().filter_map(|member| member.web.as_ref()?.certificate_hash.as_ref());
         self.trust.pin(hashes.filter_map(|hash| hash.parse().ok()));
+        // An empty list says that the members are unknown, not that this relay is the whole cluster.
+        if listed.is_empty() {
+            return;
+        }
+        self.has_polled_clocks.fetch_or(all.len() == 1, Ordering::Relaxed);
+        if !self.has_polled_clocks.load(Ordering::Relaxed) {
+            return;
+        }
         let all: Arc<[Member]> = all.into();
         let mut relays = Vec::new();
         for member in all.iter() {
             relays.extend(member.ports.iter().map(|&port| SocketAddr::new(member.host, port)));
         }
-        // An empty list says that the members are unknown, not that this relay is the whole cluster.
-        if !listed.is_empty() {
-            for shard in &self.shards {
-                let (all, relays) = (all.clone(), relays.clone());
-                shard.command(move |_, host, _| host.set_relays(relays)).ok();
-                shard.act(|now, shard, _| shard.set_members(now, all)).ok();
-            }
-            self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
+        for shard in &self.shards {
+            let (all, relays) = (all.clone(), relays.clone());
+            shard.command(move |_, host, _| host.set_relays(relays)).ok();
+            shard.act(|now, shard, _| shard.set_members(now, all)).ok();
         }
-        self.members.send_replace(listed.into());
+        self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
+    }
+
+    /// Polls the other members' clocks for as long as the relay runs.
+    pub(super) fn keep_time(self: &Arc<Self>) -> impl Future<Output = Option<()>> + use<> {
+        let (control, mut members) = (Arc::downgrade(self), self.members.subscribe());
+        let (this, mut clocks) =
+            (self.member().id, ClockPoll::new(self.member().host, self.trust.clone()));
+        async move {
+            loop {
+                let mut others = members.wait_for(|it| !it.is_empty()).await.ok()?.to_vec();
+                others.retain(|it| it.id != this);
+                clocks.poll(&others).await;
+                control.upgrade()?.note_polled_clocks();
+                clocks.pause().await;
+            }
+        }
+    }
+
+    fn note_polled_clocks(&self) {
+        self.members.send_if_modified(|members| {
+            if !self.has_polled_clocks.swap(true, Ordering::Relaxed) {
+                self.apply_members(members);
+            }
+            false
+        });
+    }
+
+    /// Whether the wall clock has been compared with the other members'. Until then it is this machine's.
+    pub fn has_polled_clocks(&self) -> bool {
+        self.has_polled_clocks.load(Ordering::Relaxed)
     }
 
     /// Has clients told the pin of the certificate that it now shows, if that has been renewed.
@@ -101,10 +147,11 @@ impl Control {
         }
     }
 
-    /// Whether newcomers should be sent here: it has heard who the members are, is staying, is
-    /// not too slow, and has all its threads.
+    /// Whether newcomers should be sent here: it has heard who the members are and has asked them for the time,
+    /// is staying, is not too slow, and has all its threads.
     pub fn is_ready(&self) -> bool {
         !self.members.borrow().is_empty()
+            && self.has_polled_clocks()
             && !self.member.borrow().draining
             && !self.is_too_slow.load(Ordering::Relaxed)
             && !self.has_stopped_thread(clock::now())

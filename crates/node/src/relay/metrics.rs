@@ -16,6 +16,7 @@ use prometheus_client::registry::Registry;
 
 use super::{Control, RelayStatus};
 use crate::runner::Stopped;
+use crate::wall_clock::{WALL_CLOCK, machine_setting};
 
 /// Finest around the 150 ms that a turn should take at most.
 const TURN_BUCKETS_S: [f64; 11] = [0.0, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.0, 4.0, 8.0];
@@ -41,6 +42,9 @@ impl Control {
         let help = "Failovers, refusals, migrations, changes of home and partitions, by cause";
         metrics.0.register("events", help, self.event_counts.clone());
         metrics.gauge("ready", "Whether it takes new work", self.is_ready().into());
+        let ahead = machine_setting() - WALL_CLOCK.estimate().setting;
+        let help = "How far this machine's clock is ahead of the cluster's, which is used";
+        metrics.gauge("clock_ahead_seconds", help, (ahead.as_ms() / 1000.0).round());
         metrics.load(&status);
         metrics.uplinks(&status);
         metrics.totals(&status);

@@ -175,6 +175,7 @@ impl Relay {
             recorder: Handle::clone(&recorder),
             tap: outputs.tap.clone(),
             is_too_slow: outputs.is_too_slow.clone(),
+            has_polled_clocks: false.into(),
             catalog: settings.catalog.clone(),
             identity,
             trust,
@@ -187,15 +188,7 @@ impl Relay {
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("other catalogs", other_catalogs::watch(Arc::downgrade(&control)));
-        if let Some(keys) = control.keys.clone() {
-            let (relay, this) = (Arc::downgrade(&control), control.member().id);
-            let others = move || {
-                Some(
-                    relay.upgrade()?.members().iter().filter(|it| it.id != this).cloned().collect(),
-                )
-            };
-            vital::task("clock lag", crate::clock_lag::watch(keys, control.trust.clone(), others));
-        }
+        vital::task("wall clock", control.keep_time());
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
         drop(entered);
         Ok(Self { control, threads, recorder, runtime, _event_log })

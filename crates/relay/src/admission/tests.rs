@@ -29,7 +29,6 @@ impl Home {
             demand: Rate::ZERO,
             cpu: None,
             arrivals: 0,
-            calendar_s: None,
             work: vec![0; 3],
             viewers: vec![0; 3],
         };

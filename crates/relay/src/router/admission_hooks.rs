@@ -74,9 +74,6 @@ impl CallRouter {
 
     /// Takes in the load of a relay that it is linked with.
     pub(super) fn on_load(&mut self, load: Load, cx: &mut Context<'_>) {
-        if let Some(calendar_s) = load.calendar_s {
-            cx.shard.note_calendar(cx.now, load.member.id, calendar_s);
-        }
         if load.cpu.is_none_or(|cpu| cpu.seeks_calls) {
             cx.shard.room_elsewhere_at = Some(cx.now);
         }
@@ -119,7 +116,6 @@ impl CallRouter {
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
             arrivals: self.seats.arrivals,
-            calendar_s: Some(cx.shard.config.authority.calendar_s()).filter(|&it| it > 0),
         }
         .clamped()
     }

@@ -33,6 +33,8 @@ pub struct Keys {
     pub file: Mutex<Vec<u8>>,
     /// By how many seconds the calendars of some relays are behind.
     pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
+    /// Whether those relays have never been able to ask another for the time.
+    pub are_clocks_unread: AtomicBool,
     pub deleted: AtomicBool,
     pub max_viewers: Mutex<Option<u32>>,
     /// What the relays' copies of the calls say, unless they have lost those.
@@ -83,6 +85,13 @@ impl Authority for KeysOf {
     }
     fn calendar_ms(&self) -> u64 {
         self.1.calendar_ms() - self.1.behind_s.lock().unwrap().get(&self.0).unwrap_or(&0) * 1000
+    }
+    /// No majority has put the clocks right, but each relay has read the others'.
+    fn latest_s(&self) -> u64 {
+        match self.1.are_clocks_unread.load(Ordering::Relaxed) {
+            true => self.calendar_s(),
+            false => self.1.calendar_s(),
+        }
     }
 }
 

@@ -64,6 +64,7 @@ fn a_newcomers_ticket_is_good_though_a_relay_that_had_heard_no_other_dated_it_ea
     let slow = ranked(&world.members)[0];
     world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
     world.keys.behind_s.lock().unwrap().insert(slow, 660);
+    world.keys.are_clocks_unread.store(true, Ordering::Relaxed);
     world.is_cut = Box::new(move |from, to| from == slow || to == slow);
     world.add_camera(slow.0 as usize, take(1));
     world.run(8000);

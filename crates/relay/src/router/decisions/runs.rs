@@ -189,7 +189,7 @@ impl DecisionKeeper {
         let (run, limit) = (self.decisions.run(), params().next_take_time);
         let timed = self.runs.finished.filter(|&(_, at)| cx.now - at >= limit);
         let dated = run.recent_finish().filter(|finish| {
-            let now_s = cx.shard.calendars.read(cx.now, cx.shard.config.authority.calendar_s());
+            let now_s = cx.shard.config.authority.calendar_s();
             latest.is_some_and(|take| take != finish.take)
                 && self.runs.seen_finishing != Some(finish.take)
                 && run.finish_age(now_s) >= limit
