@@ -11,13 +11,10 @@ pub struct RecorderStatus {
     /// Takes with frames that no other relay is known to hold, and how many frames.
     pub lacking_copy: Vec<(Key, usize)>,
     /// The state of the whole cluster's catalog, as this relay last saw it.
-    #[serde(default)]
     pub catalog: Option<panorelay_catalog::Status>,
     /// Whether the catalog has this relay's present disk, and so counts on no earlier one.
-    #[serde(default)]
     pub is_registered: bool,
     /// Whether it is still reading its disk after a start, and so answers nobody.
-    #[serde(default)]
     pub is_loading: bool,
     /// Why it takes no frames at present, if it takes none.
     pub refusal: Option<String>,
@@ -28,16 +25,12 @@ pub struct RecorderStatus {
     /// Frames found damaged since it started.
     pub damaged_frames: u64,
     /// About how much is on its disk that the archive lacks; 0 without an archive.
-    #[serde(default)]
     pub archive_backlog_bytes: u64,
     /// The archive's latest error, until it next succeeds.
-    #[serde(default)]
     pub archive_trouble: Option<String>,
     /// Why it keeps its replicas of what the archive has, if it does.
-    #[serde(default)]
     pub archive_doubt: Option<String>,
     /// Whether it has just found the archive that it knows. None if it does not rely on any.
-    #[serde(default)]
     pub finds_archive: Option<bool>,
 }
 

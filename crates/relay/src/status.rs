@@ -20,12 +20,10 @@ pub struct Status {
     /// How much more bitrate the whole relay would reserve for newcomers. The same on every shard.
     pub room: Rate,
     /// The CPU that the whole relay has committed, as a share of the most that admission allows.
-    #[serde(default)]
     pub cpu_fullness: f64,
     /// The bitrate to which a shortage of egress or CPU caps each viewer; none if neither is short.
     pub cap: Option<Rate>,
     /// How many viewers it is sending a recording.
-    #[serde(default)]
     pub replays: usize,
     /// Whether the relay is sending everyone away.
     pub draining: bool,
@@ -45,7 +43,6 @@ pub struct CallStatus {
     /// The other home.
     pub second: Option<RelayId>,
     /// The paths by which the call reaches this shard from other relays, each from a home to a parent.
-    #[serde(default)]
     pub paths: Vec<Vec<RelayId>>,
     /// Whether it is recorded.
     pub record: bool,

@@ -22,11 +22,6 @@ impl Viewer {
     pub(super) fn on_word(&mut self, now: Time, index: usize, word: Word) {
         let candidate = &mut self.pool.candidates[index];
         candidate.on_camera(now, matches!(word, Word::Take(_)));
-        let word = match (word, &candidate.word) {
-            (Word::Ended(None), Some(Word::Take(take))) => Word::Ended(Some(take.id)),
-            (Word::Ended(None), Some(earlier @ Word::Ended(_))) => earlier.clone(),
-            (word, _) => word,
-        };
         candidate.word = Some(word.clone());
         match word {
             Word::Take(take) => {

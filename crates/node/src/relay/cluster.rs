@@ -41,10 +41,8 @@ pub struct ClusterStatus {
     /// What the catalog says of all recordings, if the relay that was asked has one.
     pub catalog: Option<catalog::Status>,
     /// The members of etcd that do not answer the relay that was asked.
-    #[serde(default)]
     pub silent_etcd: Vec<String>,
     /// Whether no relay finds the archive, which may have the only copies of some frames.
-    #[serde(default)]
     pub is_archive_missing: bool,
     /// Whether every saved frame is known to have all its copies, in as many zones as it should, and
     /// etcd all its members.
@@ -77,7 +75,6 @@ pub struct RelayLine {
     /// Its zone.
     pub zone: String,
     /// Its region.
-    #[serde(default)]
     pub region: String,
     /// How it is.
     pub health: Health,
@@ -88,7 +85,6 @@ pub struct RelayLine {
     /// The viewers whose standby it is.
     pub standbys: usize,
     /// The viewers that it is sending a recording.
-    #[serde(default)]
     pub replays: usize,
     /// How much more in bases it would admit.
     pub room_mbps: f64,
@@ -118,7 +114,6 @@ pub struct CallLine {
     /// The relays that send to them.
     pub edges: Vec<RelayId>,
     /// The relays other than its homes that pass it on to further relays.
-    #[serde(default)]
     pub forwarders: BTreeSet<RelayId>,
 }
 

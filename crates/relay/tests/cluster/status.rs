@@ -42,20 +42,18 @@ fn notice(world: &World, node: usize) -> Option<&Output> {
 
 #[test]
 fn a_late_word_that_the_last_take_has_ended_does_not_end_the_next() {
-    // A relay of an earlier release names no take.
-    for ended in [Some(TakeId(1)), None] {
-        let mut world = running(3, 1000.0, 0);
-        let node = world.add_viewer(0);
-        world.run(2000);
-        for path in [0, 1] {
-            tell(&mut world, node, path, [Message::Ended { take: ended }, Message::Take(take(2))]);
-        }
-        world.add_camera(0, take(2));
-        world.run(2000);
-        assert_eq!(watched(&world, node).last_picture.unwrap().1, TakeId(2));
-        assert_eq!(notice(&world, node), None);
-        assert_eq!(watched(&world, node).takes.len(), 2);
+    let ended = Some(TakeId(1));
+    let mut world = running(3, 1000.0, 0);
+    let node = world.add_viewer(0);
+    world.run(2000);
+    for path in [0, 1] {
+        tell(&mut world, node, path, [Message::Ended { take: ended }, Message::Take(take(2))]);
     }
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert_eq!(watched(&world, node).last_picture.unwrap().1, TakeId(2));
+    assert_eq!(notice(&world, node), None);
+    assert_eq!(watched(&world, node).takes.len(), 2);
 }
 
 #[test]
