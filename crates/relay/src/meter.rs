@@ -136,6 +136,8 @@ pub(crate) struct Meter {
     due_at: Option<Time>,
     /// When its call was last seen to be live.
     live_at: Option<Time>,
+    /// How often its call had ended at the last look.
+    ends: Option<u32>,
     /// Up to when its time has been reported, if the last reading said that it is watching.
     counted_to: Option<Time>,
 }
@@ -150,6 +152,11 @@ impl Meter {
     pub fn has_call(&mut self, now: Time, is_live: bool) -> Option<bool> {
         self.live_at = is_live.then_some(now).or(self.live_at);
         self.live_at.map(|at| now - at < TimeDelta::ms(MAX_CAMERA_WAIT_MS as i64))
+    }
+
+    /// Notes how often the call has ended, and says whether it has since the last look. It may have begun again.
+    pub fn has_seen_end(&mut self, ends: u32) -> bool {
+        self.ends.replace(ends).is_some_and(|before| before < ends)
     }
 
     /// For how long a viewer that was last `heard` then has watched since the reading before this one.

@@ -78,7 +78,9 @@ impl Shard {
             let is_present = !is_last && pauses.is_recent(now, session.heard);
             let is_here = conn.is_some() && session.is_in && is_present && is_edge;
             let has_call = session.meter.has_call(now, subscribers.is_some_and(|it| it.is_live()));
-            let is_over = has_call == Some(false) || subscribers.is_some_and(|it| it.has_ended());
+            let has_ended =
+                subscribers.is_some_and(|it| session.meter.has_seen_end(it.ends) || it.has_ended());
+            let is_over = has_call == Some(false) || has_ended;
             let left = session.meter.has_left || is_over;
             let next_s = (is_here && has_call.is_some() && !left).then_some(interval_s);
             let interval = next_s.map(|seconds| TimeDelta::secs(seconds as f64));

@@ -72,6 +72,8 @@ pub(super) struct Subscribers {
     /// Whether all the cached frames were already old when the router handed them over.
     has_only_old: bool,
     notice: Notice,
+    /// How often viewers have been told that the camera has finished.
+    pub ends: u32,
     marks: CallMarks,
     /// The last relay that ceased to be the ingest or a home, and when.
     dropped: Option<(RelayId, Time)>,
@@ -104,6 +106,7 @@ impl Subscribers {
             advanced: now,
             has_only_old: false,
             notice: Notice::Live,
+            ends: 0,
             marks: CallMarks::default(),
             dropped: None,
             inter_region_delay_ms: 0,
@@ -286,6 +289,7 @@ impl Subscribers {
     }
 
     fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
+        self.ends += u32::from(notice == Notice::Ended && !self.has_ended());
         self.notice = notice;
         self.conns.iter().for_each(|&(_, conn)| self.send_notice(conn, cx));
     }

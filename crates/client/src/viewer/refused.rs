@@ -99,6 +99,10 @@ impl Viewer {
             Reason::Locked if self.signaling.ticket.is_some() => Some(0),
             _ => refusal.retry_ms.or(is_removed_page.then(rest_ms)),
         };
+        // A standby may put it out first, and its edge would then take it to have fallen silent.
+        if refusal.reason == Reason::Removed {
+            self.say_farewell(Message::Leave, net);
+        }
         if matches!(refusal.reason, Reason::Locked | Reason::Ended | Reason::Removed) {
             self.pool.close_where(|_| true, net);
             self.signaling.become_newcomer();

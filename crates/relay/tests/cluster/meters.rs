@@ -1,10 +1,13 @@
 //! What relays read off their viewers and cameras for the bill.
 
+use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::{Message, Reason, Refusal};
 use panorelay_relay::{CameraReading, Reading};
 
 use crate::calls::running;
-use crate::world::{Node, World};
+use crate::runs::finish_take;
+use crate::world::{Node, World, take};
 
 const RELAY: RelayId = RelayId(0);
 
@@ -88,4 +91,32 @@ fn a_viewer_who_outwaits_a_lost_camera_has_left_with_the_call() {
     kill(&mut world, |it| matches!(it, Node::Camera(..)));
     assert!(read_for(&mut world, 115).iter().all(|it| it.next_s > 0));
     assert!(read_for(&mut world, 15).last().unwrap().left);
+}
+
+#[test]
+fn a_viewer_has_left_with_the_call_though_that_begins_again_before_the_next_reading() {
+    let mut world = watched();
+    let viewer = world.nodes.len() - 1;
+    finish_take(&mut world, viewer);
+    world.add_camera(0, take(2));
+    world.run(500);
+    assert!(!cameras(&mut world).last().unwrap().ended, "the call has not begun again");
+    assert!(read(&mut world, false)[0].left);
+    assert!(read_for(&mut world, 1)[0].next_s > 0);
+}
+
+#[test]
+fn a_viewer_whom_its_standby_puts_out_has_left_at_its_edge() {
+    let mut world = running(2, 1000.0, 1);
+    let Some(Node::Viewer(viewer, _)) = world.nodes.last() else { panic!("it has no viewer") };
+    let [(_, edge), (standby, _)] = viewer.relays().map(Option::unwrap);
+    let read_edge = |world: &mut World| {
+        let mut readings = Vec::new();
+        world.each_shard(edge, |now, it, net| readings.extend(it.take_readings(now, net, false)));
+        readings.pop().unwrap().1
+    };
+    assert!(!read_edge(&mut world).left);
+    world.wires.send(ConnId(standby.0 ^ 1), Message::Refused(Refusal::new(Reason::Removed, "")));
+    world.run(500);
+    assert!(read_edge(&mut world).left);
 }
