@@ -58,6 +58,8 @@ pub struct Placer {
     waits_until: Time,
     /// When each take that has yet to be placed began, by its camera's word.
     began: BTreeMap<Key, Time>,
+    /// The takes that are being written into a visit which has others.
+    joining: BTreeSet<Key>,
     /// Whether disks forget archived takes, so that a rebuilt catalog lacks those at first.
     pub relies_on_archive: bool,
     /// Until then, a store that was lost may still be getting the calls' records back.
@@ -121,6 +123,10 @@ impl Placer {
     /// Notes that a take's record has its place.
     pub fn note_placed(&mut self, key: &Key) {
         self.began.remove(key);
+        // Its visit may have been deleted since the survey, by a relay that could not see this take yet.
+        if self.joining.remove(key) {
+            self.review(&key.call);
+        }
     }
 
     /// Notes that the store has been lost or restored.
@@ -244,6 +250,9 @@ impl Placer {
                 self.put_off(now, &call);
             } else if !is_first {
                 self.began.remove(&new.key());
+                if old.visit.is_none() && old.stream.is_some() && !new.deleted {
+                    self.joining.insert(new.key());
+                }
             }
             new.imports.extend(imports.get(&new.key()));
             if new != *old {

@@ -97,7 +97,7 @@ impl<'a> Call<'a> {
         ordered
     }
 
-    /// The take of a number. A camera that outlives a deletion keeps its number, so a kept take goes first.
+    /// The take of a number. A camera that outlives an expiry keeps its number, so a kept take goes first.
     fn numbered(&self, number: TakeId) -> Option<usize> {
         let all = self.by_number.range((number, 0)..=(number, usize::MAX));
         all.map(|&(_, it)| it).min_by_key(|&it| self.takes[it].deleted)
@@ -202,13 +202,27 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// A take of the same stream whose fate this one shares. What outlasts an expiry begins anew.
-    fn kin(&self, take: usize) -> Option<usize> {
-        let is_bond = |&it: &usize| match self.takes[it].extent {
+    /// Whether a take has a fate that the rest of its stream shares. What outlasts an expiry begins anew.
+    fn is_bond(&self, take: usize) -> bool {
+        match self.takes[take].extent {
             Some(Extent::Visit) => true,
             Some(Extent::Known { .. }) => false,
-            Some(Extent::Take) | None => self.takes[it].visit.is_some(),
-        };
+            Some(Extent::Take) | None => self.takes[take].visit.is_some(),
+        }
+    }
+
+    /// A take of the same stream whose fate this one shares. One that shows the stream to be deleted goes first.
+    fn kin(&self, take: usize) -> Option<usize> {
+        let Some(stream) = self.takes[take].stream else { return self.kin_by_links(take) };
+        let of_stream = (0..self.takes.len()).filter(|&it| self.takes[it].stream == Some(stream));
+        let weight =
+            |&it: &usize| (self.takes[it].extent == Some(Extent::Visit), !self.takes[it].deleted);
+        of_stream.filter(|&it| it != take && self.is_bond(it)).max_by_key(weight)
+    }
+
+    /// The same for a take of an earlier release, which names other takes in place of a stream.
+    fn kin_by_links(&self, take: usize) -> Option<usize> {
+        let is_bond = |&it: &usize| self.is_bond(it);
         let own = &self.takes[take];
         let names = |it: usize, number| self.takes[it].earlier_in_stream().any(|it| it == number);
         let has_begun_anew = || self.takes.iter().any(|it| it.deleted && it.take.id == own.take.id);

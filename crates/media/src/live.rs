@@ -163,8 +163,6 @@ pub struct LiveEncoder {
     next_due: Time,
     /// When the last frame was captured.
     captured: Time,
-    /// How often the recording had been deleted by the last picture. A later deletion covers that picture.
-    erasures: u32,
     notices: VecDeque<Notice>,
     measured: bool,
     stalled: bool,
@@ -208,7 +206,6 @@ impl LiveEncoder {
             pace: Pace::new(clock, TimeDelta::secs(1.0 / format.fps)),
             next_due: clock(),
             captured: clock(),
-            erasures: 0,
             notices: VecDeque::new(),
             measured: false,
             stalled: false,
@@ -314,8 +311,6 @@ impl LiveEncoder {
             Ok(Advance::Ended)
         };
         let advance = *outcome.as_ref().unwrap_or(&Advance::Ended);
-        // In this order, no picture begins the new recording's chains before it has been judged.
-        self.encoder.ask_restart();
         (self.last_deletion)().and_then(|it| self.deleted.note(&*self.source, it));
         if matches!(advance, Advance::Stalled | Advance::Ended)
             && self.encoder.holds_sound(&*self.source)
@@ -356,17 +351,11 @@ impl LiveEncoder {
     }
 
     fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
-        self.encoder.ask_restart();
         self.pending.push_back(Ingredients::default());
         self.captured = captured;
-        let is_deleted =
-            self.erasures != self.count_erasures() || self.deleted.covers_picture(&*self.source);
+        let is_deleted = self.deleted.covers_picture(&*self.source);
         let content = if is_deleted { Content::Blank } else { Content::Still };
         self.encoder.submit(&*self.source, captured, content)
-    }
-
-    fn count_erasures(&self) -> u32 {
-        self.voices.as_ref().map_or(0, VoiceQueue::erasures)
     }
 
     /// Starts to encode the source's present frame, once it is due.
@@ -394,7 +383,7 @@ impl LiveEncoder {
         }
         let began = clock();
         self.encoder.submit(&*self.source, captured, content)?;
-        (self.captured, self.erasures) = (captured, self.count_erasures());
+        self.captured = captured;
         let stream_time_s = self.source.stream_time_s();
         self.pending.push_back(Ingredients { claim: self.claim(), voices: 0, stream_time_s });
         // A backlog keeps its size, however long it takes.

@@ -2,7 +2,6 @@
 //! `panorelay ingest` share.
 
 mod config;
-mod deletions;
 mod ending;
 mod link;
 mod publisher;

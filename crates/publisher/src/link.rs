@@ -1,20 +1,20 @@
 //! A camera on its network thread, joined to its spool on another.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use panorelay_client::camera::{Camera, Output, Unsaved};
-use panorelay_media::{Deletion, Ingredients, VoiceInbox};
+use panorelay_media::{Ingredients, VoiceInbox};
 use panorelay_node::runner::{Handle, Runner, Running, Stopped};
-use panorelay_proto::unit::{Frame, TakeId, Unit};
+use panorelay_proto::recording::StreamId;
+use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 use parking_lot::Mutex;
 
 use crate::config::Config;
-use crate::deletions::Deletions;
 use crate::report::News;
 use crate::spool::{self, CallSpool, Claims, Job};
 
@@ -26,9 +26,8 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 struct Outlets {
     voices: VoiceInbox,
     claims: Arc<Mutex<Claims>>,
-    /// The latest [`Camera::erasures`].
-    erasures: Arc<Mutex<BTreeMap<TakeId, Frame>>>,
-    deletions: Arc<Mutex<Deletions>>,
+    /// The streams that it has heard to be deleted.
+    deleted: Arc<Mutex<BTreeSet<StreamId>>>,
     news: Sender<News>,
     /// None without a spool. The camera limits how much waits here.
     jobs: Option<Sender<Job>>,
@@ -37,7 +36,9 @@ struct Outlets {
 impl Outlets {
     fn drain(&self, now: Time, camera: &mut Camera) {
         for output in camera.outputs() {
-            self.deletions.lock().on_output(Instant::now(), &output);
+            if let Output::Deleted { stream: Some(stream), .. } = output {
+                self.deleted.lock().insert(stream);
+            }
             match output {
                 Output::Voice(at, voice) => {
                     self.claims.lock().add_voice(at, &voice);
@@ -45,12 +46,6 @@ impl Outlets {
                 }
                 output => _ = self.news.send(News::Camera(output)),
             }
-        }
-        let erasures = BTreeMap::from_iter(camera.erasures());
-        let known = std::mem::replace(&mut *self.erasures.lock(), erasures.clone());
-        if erasures.iter().any(|(take, frame)| known.get(take) != Some(frame)) {
-            self.voices.erase();
-            self.claims.lock().erase_voices();
         }
         self.claims.lock().release(|take| camera.first_in_memory(take));
         if let Some(jobs) = &self.jobs {
@@ -66,9 +61,15 @@ pub(crate) struct Inlet {
     pub camera: Handle<Camera>,
     pub news: Sender<News>,
     claims: Arc<Mutex<Claims>>,
+    deleted: Arc<Mutex<BTreeSet<StreamId>>>,
 }
 
 impl Inlet {
+    /// Whether the camera has heard that a stream is deleted, and drops its frames.
+    pub fn is_deleted(&self, stream: StreamId) -> bool {
+        self.deleted.lock().contains(&stream)
+    }
+
     /// Gives it all units of one frame.
     pub fn push(&self, units: Vec<Unit>, ingredients: Ingredients) -> Result<(), Stopped> {
         _ = self.news.send(News::pushed(&units));
@@ -100,8 +101,7 @@ impl Link {
         let outlets = Outlets {
             voices: VoiceInbox::default(),
             claims: Arc::default(),
-            erasures: Arc::default(),
-            deletions: Arc::default(),
+            deleted: Arc::default(),
             news: news.clone(),
             jobs: spool.is_some().then_some(sender),
         };
@@ -121,23 +121,19 @@ impl Link {
         self.outlets.voices.clone()
     }
 
-    /// What tells, without waiting for the camera's thread, before which frame a take has been erased.
-    pub fn erased_before(&self, take: TakeId) -> impl Fn() -> Frame + Send + use<> {
-        let erasures = self.outlets.erasures.clone();
-        move || erasures.lock().get(&take).copied().unwrap_or(0)
-    }
-
-    /// What tells of the last deletion that covers the input of a new take.
-    pub fn last_deletion(&self, take: TakeId) -> impl Fn() -> Option<Deletion> + Send + use<> {
-        let deletions = self.outlets.deletions.clone();
-        deletions.lock().begin(take);
-        move || deletions.lock().last(take)
+    /// Drops the voices that no frame carries yet, since the recording that they were said in is deleted.
+    pub fn erase_voices(&self) -> Result<(), Stopped> {
+        let Outlets { voices, claims, .. } = self.outlets.clone();
+        self.camera.ask(move |_, _, _| {
+            voices.erase();
+            claims.lock().erase_voices();
+        })
     }
 
     /// The way in for frames.
     pub fn inlet(&self) -> Inlet {
-        let Outlets { news, claims, .. } = self.outlets.clone();
-        Inlet { camera: self.camera.clone(), news, claims }
+        let Outlets { news, claims, deleted, .. } = self.outlets.clone();
+        Inlet { camera: self.camera.clone(), news, claims, deleted }
     }
 
     /// Why a crash would have lost input that had arrived, if it would have since this was last asked.

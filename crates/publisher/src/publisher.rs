@@ -16,7 +16,7 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::config::Config;
-use crate::ending::Unfinished;
+use crate::ending::{StreamDeleted, Unfinished};
 use crate::link::{Inlet, Link};
 use crate::new_take_id;
 use crate::report::{News, Report};
@@ -46,6 +46,9 @@ pub struct Publisher {
     /// Whether one of those has the newest take.
     is_overtaken: bool,
     review_at: Time,
+    /// The newest take, and whether the caller has been told that its stream is deleted.
+    take: TakeId,
+    has_told_deletion: bool,
     /// The number under which the take must begin again.
     due_number: Option<TakeId>,
     renumbered: Option<TakeId>,
@@ -87,6 +90,7 @@ impl Publisher {
         tally: Tally,
     ) -> anyhow::Result<Self> {
         let (sender, news) = mpsc::channel();
+        let take = camera.take();
         let link = Link::start(&config, camera, spool, sender)?;
         let (backlogs, review_at) = (Vec::new(), tally.started);
         Ok(Self {
@@ -97,20 +101,19 @@ impl Publisher {
             backlogs,
             is_overtaken: false,
             review_at,
+            take,
+            has_told_deletion: false,
             due_number: None,
             renumbered: None,
         })
     }
 
     /// Publishes what `live` makes, until its source ends or is overtaken, or the publisher is to stop.
+    /// It fails with [`StreamDeleted`] as soon as it hears of that.
     pub fn run(&mut self, mut live: LiveEncoder) -> anyhow::Result<()> {
         if self.config.record.is_on() {
             live.encoder().record_origins();
             live.record_voices(self.link.voices());
-            let erased_before = self.link.erased_before(live.encoder().take().id);
-            live.encoder().restart_chains(erased_before);
-            let last_deletion = self.link.last_deletion(live.encoder().take().id);
-            live.follow_deletions(last_deletion);
         }
         let (mut last_notice, mut is_stopped, mut is_cut) = (None, false, false);
         loop {
@@ -118,6 +121,7 @@ impl Publisher {
                 is_stopped = true;
                 live.stop();
             }
+            self.check_deletion()?;
             is_cut = is_cut || self.due_number.is_some() && live.cut();
             match live.step()? {
                 Step::Frame(units) => {
@@ -154,7 +158,7 @@ impl Publisher {
     }
 
     /// The number with which to [`Self::begin`] again, if a wrong clock has left the call with a higher one than
-    /// this take's. [`Self::run`] sees to that itself.
+    /// this take's, or this take alone has been deleted. [`Self::run`] sees to that itself.
     pub fn take_due_number(&mut self) -> Option<TakeId> {
         self.due_number.take()
     }
@@ -173,9 +177,9 @@ impl Publisher {
     fn record_backlog(&mut self, mut live: LiveEncoder) -> anyhow::Result<()> {
         self.is_overtaken = true;
         if self.config.record.is_on() {
-            let inlet = self.link.inlet();
+            let (inlet, stream) = (self.link.inlet(), self.config.stream);
             let encode = move || {
-                let (take, outcome) = (live.encoder().take().id, encode_rest(live, &inlet));
+                let (take, outcome) = (live.encoder().take().id, encode_rest(live, stream, &inlet));
                 inlet.camera.act(move |now, camera, _| camera.finish_earlier(now, take))?;
                 outcome
             };
@@ -202,8 +206,14 @@ impl Publisher {
         }
         self.review()?;
         self.check_refusal()?;
+        if self.is_stream_deleted() {
+            self.link.erase_voices()?;
+        }
         self.config.record = record;
         self.config.stream = stream;
+        self.check_deletion()?;
+        self.has_told_deletion = false;
+        self.take = take.id;
         self.renumbered = self.renumbered.map(|it| it.max(take.id));
         self.due_number.take_if(|it| *it <= take.id);
         announce(&self.config, &take, &mut self.tally);
@@ -221,7 +231,9 @@ impl Publisher {
                 self.has_purpose() || now < self.tally.started + RELAY_TIMEOUT,
                 "no relay answers"
             );
-            let is_over = (self.config.should_stop)() || self.tally.refused.is_some();
+            let is_over = (self.config.should_stop)()
+                || self.tally.refused.is_some()
+                || self.is_stream_deleted();
             if is_over || now >= time {
                 return Ok(!is_over);
             }
@@ -240,7 +252,8 @@ impl Publisher {
     }
 
     /// Ends the call, and waits for as long as frames are being saved. It fails with [`Unfinished`] if
-    /// any is not, and with [`Refused`](crate::Refused) if the cluster has stopped the call.
+    /// any is not, with [`Refused`](crate::Refused) if the cluster has stopped the call, and with [`StreamDeleted`]
+    /// unless it has said that before.
     pub fn finish(self) -> anyhow::Result<()> {
         self.conclude(Camera::finish)
     }
@@ -263,6 +276,9 @@ impl Publisher {
             )));
         }
         saved.and(self.check_refusal()).and(encoded)?;
+        if !self.has_told_deletion {
+            self.check_deletion()?;
+        }
         ensure!(self.has_purpose(), "no relay answered");
         Ok(())
     }
@@ -321,6 +337,18 @@ impl Publisher {
         self.tally.live_since.is_some() || self.config.record.is_on()
     }
 
+    fn is_stream_deleted(&self) -> bool {
+        self.tally.deleted_streams.contains(&self.config.stream)
+    }
+
+    fn check_deletion(&mut self) -> Result<(), StreamDeleted> {
+        if !self.is_stream_deleted() {
+            return Ok(());
+        }
+        self.has_told_deletion = true;
+        Err(StreamDeleted { stream: self.config.stream })
+    }
+
     fn check_refusal(&self) -> anyhow::Result<()> {
         self.tally.refused.clone().map_or(Ok(()), |refused| Err(refused.into()))
     }
@@ -354,6 +382,14 @@ impl Publisher {
             self.tally
                 .warn("the call's last take is dated in the future, so a clock is or was wrong");
         }
+        // The rest of its stream is still to be recorded.
+        if std::mem::take(&mut self.tally.deleted_takes).contains(&self.take)
+            && !self.tally.has_ended
+        {
+            self.due_number = Some(TakeId(self.take.0 + 1));
+            self.renumbered = self.due_number;
+            self.tally.reports.extend(self.due_number.map(Report::Renumbered));
+        }
         if let Some(make_way) = &self.config.on_superseded
             && self.tally.refused.take_if(|it| it.is_superseded()).is_some()
         {
@@ -363,18 +399,19 @@ impl Publisher {
     }
 }
 
-/// Gives the camera all that an overtaken encoder has left.
-fn encode_rest(mut live: LiveEncoder, inlet: &Inlet) -> anyhow::Result<()> {
-    loop {
+/// Gives the camera all that an overtaken encoder has left, unless its stream is deleted first.
+fn encode_rest(mut live: LiveEncoder, stream: StreamId, inlet: &Inlet) -> anyhow::Result<()> {
+    while !inlet.is_deleted(stream) {
         match live.step()? {
             Step::Frame(units) => inlet.push(units, live.take_ingredients())?,
             Step::Notice(notice) => {
                 _ = inlet.news.send(News::Report(Report::Notice(notice.to_string())))
             }
             Step::Overtaken => {}
-            Step::End => return Ok(()),
+            Step::End => break,
         }
     }
+    Ok(())
 }
 
 fn open_spool(config: &Config) -> Option<CallSpool> {

@@ -13,7 +13,7 @@ pub enum Report {
     Warning(String),
     /// Whether any relay has the call: said when the first has, and whenever that changes.
     Carried(bool),
-    /// The take goes on under this number, which is in the future, since a wrong clock has numbered the call's last.
+    /// The stream goes on as this take, since a wrong clock has numbered the call's last, or its own was deleted.
     Renumbered(TakeId),
     /// The recording of this stream has been deleted. It may be one that an earlier publisher left in the spool.
     StreamDeleted(StreamId),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use panorelay_client::camera::{Output, Unsaved};
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::{Frame, Level, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Reason, Refusal};
@@ -48,6 +49,9 @@ pub(crate) struct Tally {
     /// When it first had a home.
     pub live_since: Option<Time>,
     pub refused: Option<Refused>,
+    /// The streams that have been deleted, and the takes that have been so alone since these were last taken.
+    pub deleted_streams: BTreeSet<StreamId>,
+    pub deleted_takes: Vec<TakeId>,
     frames: u64,
     bytes: usize,
     saved: u64,
@@ -130,7 +134,20 @@ impl Tally {
                 let was_live = self.live_since.is_some_and(|since| now - since > SECOND);
                 self.refused.get_or_insert(Refused { refusal, was_live });
             }
-            Output::Deleted { .. } => self.unconfirmed_since = None,
+            Output::Deleted { take, stream, unsaved } => {
+                self.unconfirmed_since = None;
+                self.warn(format!(
+                    "take {} has been deleted, with {unsaved} frames that were not saved yet",
+                    take.0
+                ));
+                match stream {
+                    Some(stream) if self.deleted_streams.insert(stream) => {
+                        self.reports.push(Report::StreamDeleted(stream));
+                    }
+                    Some(_) => {}
+                    None => self.deleted_takes.push(take),
+                }
+            }
             Output::Voice(..) => {}
         }
     }

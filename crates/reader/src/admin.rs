@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Key, RecorderMessage};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 use panorelay_recorder::Arrival;
 
@@ -16,12 +16,19 @@ use crate::lookup::Lookup;
 use crate::reading::{Progress, Reading};
 use crate::request::{AdminError, Finding, Request, Task};
 
+/// How long a deletion waits for a camera to end its take, or for relays to find that it has gone.
+const CAMERA_PATIENCE: TimeDelta = TimeDelta::secs(4.0);
+/// How often it looks again meanwhile.
+const RETRY_INTERVAL: TimeDelta = TimeDelta::ms(500);
+
 enum Stage {
     /// Looking up a page, and whether for the second time.
     Listing(Box<Lookup>, bool),
     Reading(Box<Reading>),
     /// A saved frame was not where the listing said, so its take is looked up again.
     Seeking(Box<Reading>, Box<Lookup>),
+    /// A take that is to be deleted has its camera, so the page is looked up again at this time.
+    AwaitingCamera(Time),
     Deleting(Box<Deletion>),
     Done,
 }
@@ -40,6 +47,8 @@ pub struct AdminClient {
     findings: VecDeque<Result<Finding, AdminError>>,
     /// An error that need not stop the deletion of other takes, and so comes last.
     last_word: Option<AdminError>,
+    /// When a deletion first found a take that is being recorded.
+    running_since: Option<Time>,
     next_tick: Time,
 }
 
@@ -58,6 +67,7 @@ impl AdminClient {
             arrivals,
             findings,
             last_word,
+            running_since: None,
             next_tick: now,
         }
     }
@@ -116,7 +126,11 @@ impl AdminClient {
                 }
                 self.begin_next(now, net);
             }
-            Stage::Listing(..) | Stage::Done => return None,
+            Stage::AwaitingCamera(until) if now >= *until => {
+                let lookup = Lookup::new(now, self.request.clone(), &mut self.links);
+                self.stage = Stage::Listing(Box::new(lookup), false);
+            }
+            Stage::Listing(..) | Stage::AwaitingCamera(_) | Stage::Done => return None,
         }
         Some(Ok(()))
     }
@@ -132,6 +146,17 @@ impl AdminClient {
         {
             let lookup = Lookup::second(now, self.request.clone(), &mut self.links);
             self.stage = Stage::Listing(Box::new(lookup), true);
+            return;
+        }
+        if task == Task::Delete
+            && self.request.extent.is_none()
+            && let Some(running) = listing.kept().find(|it| is_being_recorded(it))
+        {
+            if now - *self.running_since.get_or_insert(now) < CAMERA_PATIENCE {
+                self.stage = Stage::AwaitingCamera(now + RETRY_INTERVAL);
+            } else {
+                self.finish(Some(AdminError::StillRecorded(running.manifest.key())), net);
+            }
             return;
         }
         if task == Task::Delete {
@@ -242,6 +267,11 @@ impl AdminClient {
         }
         true
     }
+}
+
+/// Whether a holder hears from a take's camera, which has not ended it.
+fn is_being_recorded(Copies { manifest, has_camera, .. }: &Copies) -> bool {
+    *has_camera && (!manifest.is_closed() || manifest.is_end_presumed())
 }
 
 impl Machine for AdminClient {

@@ -64,7 +64,8 @@ pub struct Request {
     /// Whether a listing waits for a date that two machines agree has come, without which no take is old.
     /// That of one call then has all else that an expiry needs too.
     pub needs_date: bool,
-    /// What each deletion covers. By default that is a take which is named, and otherwise whole visits.
+    /// What each deletion covers. By default that is a take which is named, and otherwise whole visits,
+    /// and nothing is deleted while one of those is being recorded. Whoever sets this has seen to that.
     pub extent: Option<Extent>,
     /// Only the takes of this number.
     pub take: Option<TakeId>,
@@ -151,6 +152,12 @@ pub enum AdminError {
     /// No relay could read the catalog.
     #[error("cannot read the catalog: {0} (`fetch` and `export` do without it, with --partial)")]
     NoCatalog(String),
+    /// A camera is still saving to a take, so nothing was deleted.
+    #[error(
+        "nothing is deleted, since {0} is still being recorded: stop its camera or end the call first, \
+         or name the other takes with --take"
+    )]
+    StillRecorded(Key),
     /// No relay could put a tombstone into the catalog.
     #[error("the catalog did not confirm the deletion of {0}: {1}")]
     NotDeleted(Key, String),

@@ -1,12 +1,12 @@
 //! A visit as a listing shows it, and the one judge of whether it is over.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use panorelay_catalog::{Circumstances, MAX_PAUSE_MS, Terms, place};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput};
+use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput, StreamId};
 use panorelay_proto::unit::TakeId;
 
 use crate::age::Age;
@@ -37,7 +37,10 @@ pub struct Part {
     pub age: Age,
     /// How many of its frames are settled.
     pub settled: u64,
-    seconds: f64,
+    /// The stream in whose time `times_s` are, or none if they are the take's own.
+    stream: Option<StreamId>,
+    /// The stretches of it that can be read.
+    times_s: Vec<Range<f64>>,
     saved: usize,
     is_readable: bool,
     /// Whether only relays that do not answer have some of its saved frames.
@@ -132,6 +135,17 @@ pub fn expect_spooled(visits: &mut [Visit], SpooledInput { began_ms, term_ms }: 
     visits.iter_mut().filter(is_own).for_each(Visit::expect_spool);
 }
 
+/// How much time is in any of these stretches.
+fn covered_s(mut times_s: Vec<Range<f64>>) -> f64 {
+    times_s.sort_by(|one, other| one.start.total_cmp(&other.start));
+    let (mut total_s, mut until_s) = (0.0, f64::MIN);
+    for Range { start, end } in times_s {
+        total_s += (end - start.max(until_s)).max(0.0);
+        until_s = until_s.max(end);
+    }
+    total_s
+}
+
 impl Visit {
     fn new(listing: &Listing, first: &Manifest, id: u64) -> Self {
         let tag = first.visit.unwrap_or_default();
@@ -160,8 +174,10 @@ impl Visit {
         self.call_made_s = self.call_made_s.min(placed.visit.unwrap_or_default().call_made_s);
         self.is_foreign |= !is_on_disks && placed.is_foreign_to(&listing.cluster);
         let (account, captured_ms) = (listing.expected(copies), placed.captured_ms());
-        // A take that goes on after a deletion or an expiry lacks its start.
+        // A take that goes on after an expiry lacks its start.
         let lead_ms = 1000.0 * f64::from(manifest.saved.first().unwrap_or(0)) / manifest.take.fps;
+        let first_s = manifest.stream_ms.unwrap_or(0) as f64 / 1000.0;
+        let time_s = |frame| first_s + f64::from(frame) / manifest.take.fps;
         let part = Part {
             rank: copies.rank(),
             name,
@@ -171,7 +187,8 @@ impl Visit {
                 ..listing.age(copies, own_ms)
             },
             settled: manifest.settled.into(),
-            seconds: account.present.len() as f64 / manifest.take.fps,
+            stream: manifest.stream.filter(|_| manifest.stream_ms.is_some()),
+            times_s: account.present.runs().map(|run| time_s(run.start)..time_s(run.end)).collect(),
             saved: manifest.saved.len(),
             is_out_of_reach: !account.unreachable.is_empty() && !account.silent.is_empty(),
             is_readable: account.is_whole(),
@@ -284,9 +301,15 @@ impl Visit {
         self.ages().map(|it| it.end_ms).max().unwrap_or_default()
     }
 
-    /// How long it plays for.
+    /// How long it plays for. A time of a stream that several takes have counts once.
     pub fn seconds(&self) -> f64 {
-        self.parts.iter().map(|it| it.seconds).sum()
+        let mut time_lines = BTreeMap::<_, Vec<Range<f64>>>::new();
+        for part in &self.parts {
+            let time_line = part.stream.ok_or(part.name);
+            time_lines.entry(time_line).or_default().extend_from_slice(&part.times_s);
+        }
+        let seconds: f64 = time_lines.into_values().map(covered_s).sum();
+        (seconds * 1000.0).round() / 1000.0
     }
 
     /// Its takes by their full names, in order.

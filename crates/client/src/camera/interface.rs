@@ -72,12 +72,14 @@ pub enum Output {
         /// The frames.
         frames: Range<Frame>,
     },
-    /// It has heard that a take has been deleted.
+    /// A take has been deleted, and nothing more of it is saved.
     Deleted {
         /// The take.
         take: TakeId,
-        /// Whether the deletion is known to cover the take's whole visit.
-        is_of_visit: bool,
+        /// Its stream, if that has been deleted whole. The catalog then refuses every later take of it.
+        stream: Option<StreamId>,
+        /// How many frames were dropped that had not been saved yet.
+        unsaved: usize,
     },
     /// A home will not save frames at present. The call goes on, and they are kept for later.
     NotSaving {

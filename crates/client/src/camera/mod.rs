@@ -39,8 +39,8 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::{Budget, Catalog};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::RecordMode;
-use panorelay_proto::unit::{Tracks, Unit};
+use panorelay_proto::recording::{RecordMode, StreamId};
+use panorelay_proto::unit::{TakeId, Tracks, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
@@ -55,7 +55,6 @@ use self::search::Search;
 use self::selector::TrackSelector;
 use self::sharing::Precedence;
 pub use self::spool::{FrameInfo, MemorySpool, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
-use self::uploader::Stream;
 pub use self::uploader::Uploader;
 
 /// How far a camera's newest take has come.
@@ -84,8 +83,8 @@ pub struct Camera {
     stage: Stage,
     /// When its publisher's first take began. None in any later take.
     began: Option<Time>,
-    /// What a next take is to name.
-    stream: Stream,
+    /// The stream that the newest take is made of.
+    stream: Option<StreamId>,
     record: RecordMode,
     /// None unless the take is live and recorded.
     recording: Option<Recording>,
@@ -132,7 +131,7 @@ impl Camera {
         Self {
             stage: Stage::Live,
             began: Some(now),
-            stream: Stream { last: Some(config.take.id), first: None },
+            stream: config.stream,
             record: config.record.for_relays(&config.take),
             recording: config.record.is_on().then(recording),
             earlier: EarlierTakes::default(),
@@ -169,9 +168,15 @@ impl Camera {
     pub fn begin(&mut self, now: Time, config: Config, net: &mut dyn Net) {
         self.leave_call(now, false, net);
         self.hang_up(net);
-        let Self { earlier, outputs, stream, voices, .. } =
+        let Self { earlier, outputs, stream, cache, voices, .. } =
             std::mem::replace(self, Self::new(now, config));
-        self.recording.iter_mut().for_each(|it| it.uploader.continue_stream(stream));
+        if let Some(Recording { uploader, .. }) = &mut self.recording {
+            if uploader.stream() == stream {
+                uploader.continue_take(cache.take().id);
+            } else {
+                uploader.follow_take(cache.take().id);
+            }
+        }
         (self.earlier, self.outputs, self.began) = (earlier, outputs, None);
         // Homes send a new take the latest voices again.
         self.voices = voices;
@@ -228,6 +233,11 @@ impl Camera {
         if encoded.is_valid_for(self.cache.take()) {
             self.tracks.catalog.describe(encoded);
         }
+    }
+
+    /// The number of its newest take.
+    pub fn take(&self) -> TakeId {
+        self.cache.take().id
     }
 
     /// What the encoder should make, so that it encodes nothing that cannot be sent.
@@ -303,7 +313,6 @@ impl Camera {
         self.direct_tracks(now, None);
         self.homes.iter_mut().for_each(|home| home.filter.trunk.is_backlog_urgent = false);
         if let Some(Recording { uploader, .. }) = self.recording.take() {
-            self.stream = uploader.stream();
             self.earlier.add(now, uploader, net);
         }
     }
@@ -384,8 +393,8 @@ impl Camera {
 
 impl Machine for Camera {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        if let Some(uploader) = self.uploaders_mut().find(|uploader| uploader.owns(conn)) {
-            return uploader.handle(now, conn, event, net);
+        if self.uploaders().any(|uploader| uploader.owns(conn)) {
+            return self.on_recorder_event(now, conn, event, net);
         }
         if let Some(old) = self.predecessor.as_mut().filter(|it| it.home.conn == conn) {
             if let Event::Datagram(Datagram::Feedback(feedback)) = event {

@@ -1,6 +1,6 @@
 //! A camera's recordings: that of its live take, and those of earlier takes.
 
-use panorelay_proto::machine::{Machine, Net};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::{Frame, TakeId};
@@ -90,10 +90,22 @@ impl Camera {
         }
     }
 
-    /// Each take whose frames before this one a deletion has erased. Saving goes on only when every track has had
-    /// a keyframe since.
-    pub fn erasures(&self) -> impl Iterator<Item = (TakeId, Frame)> {
-        self.uploaders().map(|it| (it.take(), it.erased_before())).filter(|&(_, frame)| frame > 0)
+    /// Hands an event to the uploader whose connection it is on. Only the take that is being saved hears of a
+    /// stream's deletion, so the stream's other takes are dropped here.
+    pub(super) fn on_recorder_event(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        event: Event<'_>,
+        net: &mut dyn Net,
+    ) {
+        let Some(uploader) = self.uploaders_mut().find(|it| it.owns(conn)) else { return };
+        uploader.handle(now, conn, event, net);
+        if let Some(stream) = uploader.stream().filter(|_| uploader.is_stream_deleted) {
+            self.uploaders_mut()
+                .filter(|it| it.stream() == Some(stream))
+                .for_each(|it| it.erase(true));
+        }
     }
 
     /// Returns a home that should make way for another relay.
@@ -105,8 +117,6 @@ impl Camera {
         }
         recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
         recording.uploader.wake(now, net);
-        self.tracks.keyframes_from =
-            self.tracks.keyframes_from.max(recording.uploader.erased_before());
         let choked = recording.audition(now, &mut self.homes, self.cache.take());
         let congested = recording.congested_home(now, &self.homes);
         let stuck = recording.uploader.stuck_home(now).or(choked);

@@ -115,8 +115,6 @@ pub struct SphereEncoder {
     spares: Vec<RawFrame>,
     next: Frame,
     keyframes_from: Frame,
-    restart_from: Frame,
-    restarts: Box<dyn Fn() -> Frame + Send + Sync>,
 }
 
 impl SphereEncoder {
@@ -183,8 +181,6 @@ impl SphereEncoder {
             spares: Vec::new(),
             next: 0,
             keyframes_from: 0,
-            restart_from: 0,
-            restarts: Box::new(|| 0),
             take,
         })
     }
@@ -214,17 +210,6 @@ impl SphereEncoder {
         self.keyframes_from = from;
     }
 
-    /// Like [`Self::renew_chains`], but all in the next frame, as when a take begins. `from` is asked
-    /// once a frame's picture has come, since the wait for that can be long.
-    pub fn restart_chains(&mut self, from: impl Fn() -> Frame + Send + Sync + 'static) {
-        self.restarts = Box::new(from);
-    }
-
-    /// Asks what [`Self::restart_chains`] was given. The next frame goes by this very answer.
-    pub(crate) fn ask_restart(&mut self) {
-        self.restart_from = (self.restarts)();
-    }
-
     /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
     /// recording needs. A frame without that unit is given one, so the take must be declared with sound.
     pub fn record_origins(&mut self) {
@@ -241,7 +226,6 @@ impl SphereEncoder {
     /// Encodes the source's present frame, and returns its units in the order of their tracks. The
     /// same frames always give the same units.
     pub fn encode(&mut self, source: &dyn Source, captured: Time) -> Result<Vec<Unit>, Error> {
-        self.ask_restart();
         self.submit(source, captured, Content::Picture)?;
         Ok(self.finish(None)?.expect("a frame is pending"))
     }
@@ -268,7 +252,7 @@ impl SphereEncoder {
     ) -> Result<(), Error> {
         let (raw, frame) = (Arc::new(self.paint(source, captured, content)), self.next);
         let (done, results) = mpsc::channel();
-        let (mut orders, restart_from) = ([None; 4], self.restart_from);
+        let mut orders = [None; 4];
         for (rung, controller) in self.controllers.iter_mut().enumerate() {
             let bytes = frame_bytes(self.ladder[rung], &self.take);
             let frames =
@@ -283,7 +267,6 @@ impl SphereEncoder {
                     plain_qp,
                     max_keyframe_bytes,
                     keyframes_from: self.keyframes_from,
-                    restart_from,
                 });
             }
         }

@@ -37,21 +37,3 @@ fn every_track_soon_has_one_keyframe_when_its_chain_is_to_be_renewed() {
     }
     assert_eq!(renewed.len(), 7);
 }
-
-#[test]
-fn every_track_has_a_keyframe_in_the_one_frame_at_which_chains_restart() {
-    let layout = Layout::grid(Projection::Erp, 2, 1);
-    let format = Format { layout, width: 384, fps: 30.0, top_rate: None };
-    let mut scene = Scene::new(format.fps);
-    let mut encoder =
-        SphereEncoder::new(TakeId(1), &format, &mut scene, Settings::default()).unwrap();
-    static ERASED_BEFORE: std::sync::Mutex<Frame> = std::sync::Mutex::new(0);
-    encoder.restart_chains(|| *ERASED_BEFORE.lock().unwrap());
-    for frame in 0..6 {
-        scene.advance().unwrap();
-        // The news comes during the wait for the picture.
-        *ERASED_BEFORE.lock().unwrap() = frame / 3 * 3;
-        let units = encoder.encode(&scene, Time(0)).unwrap();
-        assert_eq!(units.iter().all(|it| it.header.parent.is_none()), frame % 3 == 0, "{frame}");
-    }
-}

@@ -1,7 +1,6 @@
 //! Gives each voice that a camera hears its place in the recording, and a frame to carry it.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{BufMut, Bytes};
@@ -32,7 +31,6 @@ const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
 #[derive(Clone, Debug, Default)]
 pub struct VoiceInbox {
     packets: Arc<Mutex<VecDeque<(Time, Voice)>>>,
-    erasures: Arc<AtomicU32>,
     /// Whether the time before its take's first frame is in an earlier take of the same stream.
     has_past: bool,
 }
@@ -45,11 +43,9 @@ impl VoiceInbox {
         inbox
     }
 
-    /// Drops all that no frame carries yet, here and in its takes, since their recording has been deleted.
+    /// Drops all that no take has taken, since the recording that it was said in has been deleted.
     pub fn erase(&self) {
-        let mut packets = self.packets();
-        packets.clear();
-        self.erasures.fetch_add(1, Ordering::Relaxed);
+        self.packets().clear();
     }
 
     /// Keeps a packet that arrived at `at`, on the clock of the frames' capture times.
@@ -87,15 +83,12 @@ pub struct VoiceQueue {
     closed_at: Option<Time>,
     /// The time in the last frame's header, which the stills that end a take repeat.
     last_stamp: Option<Time>,
-    /// How many of the inbox's erasures it has followed.
-    erasures: u32,
 }
 
 impl VoiceQueue {
     /// One for a take whose frames are `interval` apart, and for the voices in an inbox that outlasts it.
     pub fn new(inbox: VoiceInbox, interval: TimeDelta) -> Self {
         Self {
-            erasures: inbox.erasures.load(Ordering::Relaxed),
             inbox,
             placed: VecDeque::new(),
             interval,
@@ -114,22 +107,9 @@ impl VoiceQueue {
         (self.inbox.packets, self.closed_at) = (Arc::new(Mutex::new(self.take_heard())), Some(now));
     }
 
-    /// How often its recording has been deleted.
-    pub(crate) fn erasures(&self) -> u32 {
-        self.inbox.erasures.load(Ordering::Relaxed)
-    }
-
-    /// Empties the inbox, and drops whatever has been erased.
-    fn take_heard(&mut self) -> VecDeque<(Time, Voice)> {
-        let mut packets = self.inbox.packets();
-        let erasures = self.erasures();
-        if std::mem::replace(&mut self.erasures, erasures) != erasures {
-            (self.placed, self.last_frame, self.lag) = (VecDeque::new(), None, TimeDelta::ZERO);
-            if self.closed_at.is_some() {
-                packets.clear();
-            }
-        }
-        std::mem::take(&mut *packets)
+    /// Empties the inbox.
+    fn take_heard(&self) -> VecDeque<(Time, Voice)> {
+        std::mem::take(&mut *self.inbox.packets())
     }
 
     /// Whether any voice still needs a frame.

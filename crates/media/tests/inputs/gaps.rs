@@ -39,8 +39,6 @@ struct Camera {
     format: Option<Format>,
     returns: usize,
     voices: Option<VoiceInbox>,
-    /// The recording is deleted before this one of the 20 things that are said.
-    deletes_before: Option<usize>,
 }
 
 impl Source for Camera {
@@ -68,11 +66,7 @@ impl Source for Camera {
             NOW_MS.set(NOW_MS.get() + 100 * i64::from(advance == Advance::Frame));
             return Ok(advance);
         }
-        for nth in 0..20 {
-            self.voices
-                .iter()
-                .filter(|_| self.deletes_before == Some(nth))
-                .for_each(VoiceInbox::erase);
+        for _ in 0..20 {
             NOW_MS.set(NOW_MS.get() + 1000);
             self.voices.iter().for_each(|inbox| speak(inbox, now()));
             NOW_MS.set(NOW_MS.get() + 1000);
@@ -96,13 +90,7 @@ impl Source for Camera {
 }
 
 fn take(returns: usize, voices: Option<VoiceInbox>) -> (Take, Vec<Vec<Unit>>) {
-    let camera = Camera {
-        input: connection(),
-        format: None,
-        returns,
-        voices: voices.clone(),
-        deletes_before: None,
-    };
+    let camera = Camera { input: connection(), format: None, returns, voices: voices.clone() };
     let mut live = encoder(camera, NOW_MS.get() as u64, now);
     live.record_voices(voices.unwrap_or_default());
     recorded(live, |_, _, _| ())
@@ -158,26 +146,6 @@ fn a_gap_between_takes_in_which_people_spoke_is_not_said_to_be_left_out() {
     let stood_s = (played.pictures.len() - 120) as f64 / 10.0;
     assert!(stood_s > 38.0 && (still_s - stood_s).abs() < 0.3, "{:?}", written.remarks);
     assert!((still_s + left_out_s - 40.0).abs() < 0.3, "{:?}", written.remarks);
-}
-
-#[test]
-fn a_deletion_takes_the_waiting_voices_and_the_last_picture_out_of_the_stills() {
-    let inbox = VoiceInbox::default();
-    let camera = Camera {
-        input: connection(),
-        format: None,
-        returns: 0,
-        voices: Some(inbox.clone()),
-        deletes_before: Some(18),
-    };
-    let mut live = encoder(camera, 0, now);
-    live.record_voices(inbox);
-    let (take, frames) = recorded(live, |_, _, _| ());
-    assert_eq!(frames[60][0].header.captured, frames[59][0].header.captured);
-    let (played, _) = Played::exported(&vec![(take, frames)], 10);
-    let is_loud = |frame: usize| played.powers[frame] > 0.05;
-    assert_eq!((1..played.powers.len()).filter(|&it| is_loud(it) && !is_loud(it - 1)).count(), 2);
-    assert_ne!(played.pictures.last(), Some(&59));
 }
 
 #[test]

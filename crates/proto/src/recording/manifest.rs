@@ -41,7 +41,7 @@ pub struct Manifest {
     /// The camera that recorded it, and that alone may add to it. A take of an early release has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub camera: Option<CameraId>,
-    /// How often its camera has gone on under a [new key](CameraId::renewed), after a deletion or an expiry.
+    /// How often its camera has gone on under a [new key](CameraId::renewed), after an expiry. Earlier releases did so after a deletion too.
     #[serde(default, skip_serializing_if = "crate::room::is_default")]
     pub renewals: u32,
     /// When it began, in milliseconds since 1970 by the wall clocks of its first homes. The latest
@@ -63,10 +63,10 @@ pub struct Manifest {
     /// The time of its first frame in that stream, if its source has a time line.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream_ms: Option<u64>,
-    /// The take whose stream it goes on with, if its camera knows of one. It belongs to that one's visit.
+    /// The take before it in that stream, if its camera knows of one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continues: Option<TakeId>,
-    /// The first take of that stream, if it is a still earlier one. Those between may reach the catalog late.
+    /// The first take of a stream without a name, if it is a still earlier one. Only earlier releases said so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_of_stream: Option<TakeId>,
     /// The take that its camera made last, if it knows that. This gives only their order.

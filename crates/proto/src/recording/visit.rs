@@ -53,7 +53,7 @@ pub enum Extent {
     /// One take, with whatever of it is not saved yet.
     #[default]
     Take,
-    /// Every take of its visit, and any that turns up later and continues one of those.
+    /// Every take of its visit, and any that turns up later of one of their streams.
     Visit,
 }
 

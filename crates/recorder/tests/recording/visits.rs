@@ -3,13 +3,14 @@
 mod calendar;
 mod renewals;
 mod shared_archive;
+mod streams;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
 use panorelay_client::camera::Uploader;
-use panorelay_proto::recording::Extent;
+use panorelay_proto::recording::{Extent, StreamId};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_reader::{Finding, Request, State, TakeName, Task, Visit};
@@ -35,6 +36,7 @@ struct Story {
     model: Model,
     random: Rng,
     camera_error_ms: i64,
+    names_streams: bool,
     /// The rests of takes that wait in spools, each with its visit and the date at which it was filmed.
     spools: Vec<(Uploader, u64, u64)>,
 }
@@ -52,6 +54,9 @@ impl Story {
         if is_long {
             (model.current, self.camera_error_ms) = (None, random.i64(-600_000..600_000));
         }
+        // Half the stories are of cameras of an earlier release, which named no streams.
+        calendar.site.stream =
+            self.names_streams.then(|| StreamId::new(&calendar.now_ms().to_be_bytes()));
         let number = calendar.begin(self.camera_error_ms);
         calendar.site.run(1.0);
         // An ingest waits for its camera before it ends the take.
@@ -119,13 +124,6 @@ impl Story {
         }
     }
 
-    fn lose_catalog(&mut self) {
-        self.calendar.site.store = Default::default();
-        self.calendar.site.run(3.0);
-        self.calendar.store_call();
-        self.calendar.site.run(7.0);
-    }
-
     fn check(&mut self, context: &str) {
         let numbers = |visit: &Visit| Vec::from_iter(visit.names().map(|it| it.take.0));
         let visits = self.calendar.visits();
@@ -138,11 +136,12 @@ impl Story {
 
 #[test]
 fn weeks_of_visits_are_listed_kept_and_erased_as_a_plain_model_says() {
-    for seed in 0..24 {
+    for (seed, names_streams) in (0..24).flat_map(|seed| [(seed, false), (seed, true)]) {
         let site = if seed % 2 == 0 { Site::new(3) } else { Site::with_archive(3) };
         let (calendar, random) = (Calendar::new(site), Rng::with_seed(seed));
         let (model, spools) = Default::default();
-        let mut story = Story { calendar, model, random, camera_error_ms: 0, spools };
+        let mut story =
+            Story { calendar, model, random, camera_error_ms: 0, names_streams, spools };
         for step in 0..80 {
             let action = story.random.u8(..12);
             match action {
@@ -151,7 +150,7 @@ fn weeks_of_visits_are_listed_kept_and_erased_as_a_plain_model_says() {
                 7 | 8 => story.end(),
                 9 => story.delete(),
                 10 => story.expire(),
-                _ => story.lose_catalog(),
+                _ => story.calendar.lose_catalog(),
             }
             story.check(&format!("seed {seed}, step {step}, action {action}"));
         }
@@ -251,39 +250,6 @@ fn an_expiry_erases_no_frame_that_was_saved_after_its_listing() {
     let saved = calendar.site.record(2.0);
     assert!(!calendar.erase(due[0]));
     assert_eq!(calendar.site.on_disk(0), saved);
-}
-
-#[test]
-fn a_camera_that_films_on_after_a_deletion_begins_a_new_visit_without_the_deleted_frames() {
-    let mut calendar = Calendar::new(Site::new(3));
-    let id = calendar.begin(0);
-    calendar.site.run(2.0);
-    let (deletion, deleted) = (calendar.visits()[0].deletion()[0], calendar.site.frames);
-    assert!(calendar.erase(deletion));
-    calendar.site.record(4.0);
-    let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
-    assert!(visit.id != id && visit.is_whole() && visit.seconds() >= 3.0);
-    assert!(calendar.site.takes_on(0).iter().all(|(_, frames)| frames.before(deleted).is_empty()));
-}
-
-#[test]
-fn a_visit_after_a_deletion_lists_no_frame_whose_chain_was_erased() {
-    let mut calendar = Calendar::new(Site::new(3));
-    let erased = calendar.delete_trial_shot();
-    assert_eq!(calendar.site.uploader().erased_before(), erased);
-    calendar.site.filming = true;
-    let saved = calendar.site.record(4.0).since(erased);
-    assert!(saved.first() > Some(erased), "this camera goes on in mid-chain");
-    let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
-    assert_eq!(visit.seconds(), saved.len() as f64 / FPS as f64);
-}
-
-#[test]
-fn a_camera_that_films_nothing_after_a_deletion_leaves_no_visit() {
-    let mut calendar = Calendar::new(Site::new(3));
-    calendar.delete_trial_shot();
-    calendar.site.record(1.0);
-    assert_eq!(calendar.visits(), []);
 }
 
 #[test]

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use panorelay_ingest::Spool;
 use panorelay_node::store::{StoreClient, StoreServer};
-use panorelay_proto::recording::{Manifest, VisitTag};
+use panorelay_proto::recording::{Manifest, StreamId, VisitTag};
 use panorelay_proto::sample;
 use panorelay_proto::take::Take;
 use panorelay_reader::read_archive_alone;
@@ -149,17 +149,22 @@ fn only_a_runs_own_recording_is_announced_and_only_once_all_of_it_is_known() {
 }
 
 #[test]
-#[should_panic(expected = "a repeat is counted twice")]
-fn known_issue_seconds_count_twice_what_a_new_tiler_has_repeated() {
+fn seconds_count_once_what_a_new_tiler_has_repeated() {
     let of_stream = |from_s: u64, to_s: u64| {
         let mut take = take(1 + 1000 * from_s, 1, false);
         let frames = ((to_s - from_s) as f64 * take.take.fps) as u32;
         (take.saved, take.archived.frames) = ((0..frames).into(), (0..frames).into());
-        take
+        Manifest { stream: Some(StreamId::new(b"one")), stream_ms: Some(1000 * from_s), ..take }
     };
-    let second = Manifest { continues: Some(TakeId(1)), ..of_stream(10, 24) };
-    let visit = visits(&[of_stream(0, 18), second], 0).remove(0);
-    assert_eq!(visit.seconds().round(), 24.0, "a repeat is counted twice");
+    let seconds = |second| visits(&[of_stream(0, 18), second], 0)[0].seconds();
+    assert_eq!(seconds(of_stream(10, 24)), 24.0, "a repeat is counted twice");
+    assert_eq!(seconds(of_stream(10, 12)), 18.0);
+    assert_eq!(seconds(of_stream(20, 24)), 22.0);
+    assert_eq!(
+        seconds(Manifest { stream: Some(StreamId::new(b"two")), ..of_stream(10, 24) }),
+        32.0
+    );
+    assert_eq!(seconds(Manifest { stream_ms: None, ..of_stream(10, 24) }), 32.0);
 }
 
 #[test]

@@ -339,8 +339,9 @@ fn after_a_deletion(deletion: impl FnOnce(&Service, Ingest, &Ingest)) -> Vec<u8>
 #[test]
 fn a_new_tiler_does_not_record_the_deleted_pictures_that_it_needs_to_decode() {
     let shades = after_a_deletion(|service, tiler, _| {
+        tiler.process.signal(Signal::STOP);
         assert!(service.start("recording delete site", &service.token).succeeds());
-        (0..3).for_each(|_| _ = tiler.saves_more("site"));
+        tiler.process.signal(Signal::CONT);
     });
     assert!(shades.iter().all(|&it| it > 100), "deleted pictures are back: {shades:?}");
 }

@@ -328,6 +328,15 @@ fn what_a_dead_decoder_has_left_is_recorded_before_the_next_connection() {
     has_the_ramp(&cluster);
 }
 
+/// Deletes the call's recording while the process that makes it is paused.
+fn delete_behind(cluster: &Cluster, process: &Process) {
+    let token = cluster.relays.token(&[Right::Administer]).unwrap();
+    let delete = || cluster.run(&format!("recording delete hall --token {token}")).succeeds();
+    process.signal(Signal::STOP);
+    assert!(delete());
+    process.signal(Signal::CONT);
+}
+
 #[test]
 fn a_backlog_goes_with_its_deleted_recording() {
     let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
@@ -335,7 +344,7 @@ fn a_backlog_goes_with_its_deleted_recording() {
     let token = cluster.relays.token(&[Right::Administer]).unwrap();
     let run =
         |command| cluster.run(&format!("recording {command} hall --token {token}")).succeeds();
-    assert!(run("delete"));
+    delete_behind(&cluster, &publisher);
     eventually("the publisher ends", || publisher.child.try_wait().unwrap().is_some());
     assert!(!run("verify") && is_empty(&spool));
 }
@@ -353,7 +362,7 @@ fn so_does_what_later_connections_had_brought() {
     let token = cluster.relays.token(&[Right::Administer]).unwrap();
     let run =
         |command| cluster.run(&format!("recording {command} hall --token {token}")).succeeds();
-    assert!(run("delete"));
+    delete_behind(&cluster, &ingest.process);
     eventually("the call ends", || ingest.status()["calls"]["hall"]["state"] == "ended");
     eventually("the spool is empty", || is_empty(&spool));
     assert!(!run("verify"));
@@ -385,7 +394,7 @@ fn known_issue_the_picture_stands_while_the_decoder_of_a_jump_opens() {
 }
 
 #[test]
-fn a_piped_file_goes_on_after_its_recording_has_been_deleted() {
+fn a_pipes_recording_is_not_deleted_while_it_runs_and_its_backlog_goes_with_it_otherwise() {
     let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
     let pipe = folder.path().join("pipe");
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
@@ -399,7 +408,24 @@ fn a_piped_file_goes_on_after_its_recording_has_been_deleted() {
     let run =
         |command| cluster.run(&format!("recording {command} hall --token {token}")).succeeds();
     while !publisher.line().contains("Recording") {}
-    assert!(run("delete"));
-    eventually("a new recording begins", || run("verify"));
+    assert!(!run("delete") && run("verify"));
+    delete_behind(&cluster, &publisher);
+    assert!(!publisher.succeeds());
+    assert!(!run("verify") && is_empty(&spool));
+}
+
+#[test]
+fn a_stream_goes_on_as_another_take_when_its_take_alone_has_been_deleted() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let mut publisher = publish(&cluster, &spool, "--width 384 --fps 10 --record");
+    let take = publisher.line().split_whitespace().find_map(|it| it.parse::<u64>().ok()).unwrap();
+    while !publisher.line().contains("Recording") {}
+    let token = cluster.relays.token(&[Right::Administer]).unwrap();
+    let run =
+        |command: &str| cluster.run(&format!("recording {command} --token {token}")).succeeds();
+    publisher.signal(Signal::STOP);
+    assert!(run(&format!("delete hall --take {take}")));
+    publisher.signal(Signal::CONT);
+    eventually("the rest is saved", || run(&format!("verify hall --take {}", take + 1)));
     assert!(publisher.child.try_wait().unwrap().is_none());
 }

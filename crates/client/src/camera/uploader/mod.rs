@@ -21,7 +21,7 @@ use panorelay_proto::access::{Right, Ticket};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::recording::{
-    CameraId, FrameSet, Key, Manifest, Pair, RecorderHello, RecorderMessage, TakeSecret,
+    CameraId, FrameSet, Key, Manifest, Pair, RecorderHello, RecorderMessage, StreamId, TakeSecret,
 };
 use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -42,14 +42,6 @@ const MAX_REFUSALS: usize = 8;
 /// About what a decision, a confirmation, a commit and a quarter of a manifest take to both
 /// recorders, with acknowledgements.
 const ROUND_BYTES: usize = 1500;
-
-/// The earlier takes whose visit a new one belongs to.
-#[derive(Clone, Copy)]
-pub(super) struct Stream {
-    pub last: Option<TakeId>,
-    /// None if it is the last too.
-    pub first: Option<TakeId>,
-}
 
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
@@ -91,9 +83,10 @@ pub struct Uploader {
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
-    /// Whether it has had no frame to save since a deletion or an expiry. Recorders are then told nothing.
+    /// Whether that is because its whole stream has been deleted.
+    pub(super) is_stream_deleted: bool,
+    /// Whether it has had no frame to save since an expiry. Recorders are then told nothing.
     is_dormant: bool,
-    erased_before: Frame,
     holdup: Holdup,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
@@ -127,20 +120,14 @@ impl Uploader {
         }
     }
 
-    /// Notes that its take goes on with the stream of an earlier one, and so belongs to that one's visit.
+    /// Notes the take just before its own in their stream. A stream without a name is known only by that.
     pub fn continue_take(&mut self, earlier: TakeId) {
         self.manifest.continues = Some(earlier);
     }
 
-    /// What the next take is to name. After a deletion that is nothing, lest the deletion cover it too.
-    pub(super) fn stream(&self) -> Stream {
-        let last = (self.erased_before == 0).then(|| self.take());
-        Stream { last, first: self.manifest.earlier_in_stream().next_back() }
-    }
-
-    /// Takes in the [`Self::stream`] of the take before its own.
-    pub(super) fn continue_stream(&mut self, Stream { last, first }: Stream) {
-        (self.manifest.continues, self.manifest.first_of_stream) = (last, first);
+    /// The stream that its take is made of.
+    pub fn stream(&self) -> Option<StreamId> {
+        self.manifest.stream
     }
 
     /// Notes the take that its camera made last, which comes first whatever their numbers.
@@ -180,8 +167,8 @@ impl Uploader {
             is_pair_untold: false,
             stays_until: None,
             abandoned: false,
+            is_stream_deleted: false,
             is_dormant: false,
-            erased_before: 0,
             holdup: Holdup::default(),
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
@@ -360,14 +347,6 @@ impl Uploader {
 
 impl Machine for Uploader {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        let is_outdated = match &event {
-            Event::Message(Message::Recording(message)) => match &**message {
-                RecorderMessage::Status(status) => self.is_former(&status.key),
-                RecorderMessage::Manifest { manifest } => self.is_former(&manifest.key()),
-                _ => false,
-            },
-            _ => false,
-        };
         let Some(replica) = self.replicas.iter_mut().find(|replica| replica.conn == Some(conn))
         else {
             return;
@@ -386,13 +365,6 @@ impl Machine for Uploader {
             _ => return,
         };
         match message {
-            _ if is_outdated || replica.outdated_conn == Some(conn) => {
-                (replica.outdated_conn, replica.refusing) = (Some(conn), true);
-                self.report_refusal(
-                    relay,
-                    "it must be upgraded to save a recording that has begun anew".into(),
-                );
-            }
             // A take from the spool may lack its last frames, which a relay then has.
             RecorderMessage::Status(status)
                 if self.began.is_some()

@@ -21,8 +21,6 @@ pub(super) struct Replica {
     /// Its latest report on this connection.
     pub status: Option<ReplicaStatus>,
     pub refusing: bool,
-    /// The connection on which it has shown that it knows nothing of renewals.
-    pub outdated_conn: Option<ConnId>,
     /// Since when it has said that other relays reach the catalog, and it does not.
     pub lacks_catalog_since: Option<Time>,
     /// Since when it has said that it does not reach the catalog, whether or not others do.
@@ -41,7 +39,6 @@ impl Replica {
             lapsed_at: None,
             status: None,
             refusing: false,
-            outdated_conn: None,
             lacks_catalog_since: None,
             uncommitted_since: None,
             moved: now,

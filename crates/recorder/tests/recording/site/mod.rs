@@ -84,6 +84,8 @@ pub struct Site {
     pub key: Key,
     /// The secret of the next camera, and what makes its units differ from another's.
     pub secret: TakeSecret,
+    /// The stream that the next take is made of.
+    pub stream: Option<panorelay_proto::recording::StreamId>,
     pub scene: u32,
     /// The camera that the operator names.
     pub camera: Option<CameraId>,
@@ -202,6 +204,7 @@ impl Site {
             serial: relays as u64,
             frames: 0,
             secret: TakeSecret::default(),
+            stream: None,
             scene: 0,
             camera: None,
             received_by_first: 0,
@@ -242,7 +245,7 @@ impl Site {
         self.outputs.clear();
         let (token, secret, record) = ("publish".into(), self.secret, RecordMode::Top);
         let config =
-            Config { entries: Vec::new(), call, token, take, secret, record, stream: None };
+            Config { entries: Vec::new(), call, token, take, secret, record, stream: self.stream };
         let uploader = self.uploader.insert(Uploader::new(self.now, &config));
         (self.key, self.frames, self.filming) = (uploader.key(), 0, true);
         self.set_homes(homes);

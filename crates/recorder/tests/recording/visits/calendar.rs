@@ -63,16 +63,12 @@ impl Calendar {
         }
     }
 
-    /// A camera films and pauses, and its visit is deleted. Returns how many frames that had.
-    pub fn delete_trial_shot(&mut self) -> u32 {
-        self.begin(0);
-        self.site.run(2.0);
-        self.site.filming = false;
-        self.site.run(1.0);
-        let deletion = self.visits()[0].deletion()[0];
-        assert!(self.erase(deletion));
-        self.site.run(2.0);
-        self.site.frames
+    /// The store is lost, and rebuilt from the disks.
+    pub fn lose_catalog(&mut self) {
+        self.site.store = Default::default();
+        self.site.run(3.0);
+        self.store_call();
+        self.site.run(7.0);
     }
 
     /// A camera films, is cut off for so long that its take is sealed, and then comes back with unsaved frames.

@@ -1,20 +1,8 @@
-//! What a camera saves once its take has been deleted or has expired.
+//! What a camera saves once its take has expired.
 
 use panorelay_client::camera::MemorySpool;
 
 use super::*;
-
-#[test]
-fn a_visit_after_a_deletion_begins_with_its_own_first_frame() {
-    let mut calendar = Calendar::new(Site::new(3));
-    let erased = calendar.delete_trial_shot();
-    calendar.site.run(20.0);
-    let resumed_ms = calendar.now_ms();
-    calendar.site.filming = true;
-    let first = calendar.site.record(4.0).since(erased).first().unwrap();
-    let first_ms = resumed_ms + u64::from(first - erased) * 1000 / FPS as u64;
-    assert!(calendar.visits()[0].began_ms().abs_diff(first_ms) < 100);
-}
 
 #[test]
 fn a_late_spool_brings_back_no_frame_that_has_expired() {

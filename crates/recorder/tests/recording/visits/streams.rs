@@ -1,0 +1,112 @@
+//! A stream is one recording, and is deleted whole.
+
+use panorelay_client::camera::Output;
+use panorelay_reader::AdminError;
+
+use super::*;
+
+/// Has the site's next takes be made of the stream with this name.
+fn name_stream(calendar: &mut Calendar, name: &str) -> StreamId {
+    *calendar.site.stream.insert(StreamId::new(name.as_bytes()))
+}
+
+/// The streams that the present camera has heard to be deleted.
+fn deleted_streams(site: &Site) -> Vec<StreamId> {
+    let of_output = |it: &Output| match *it {
+        Output::Deleted { stream, .. } => stream,
+        _ => None,
+    };
+    site.outputs.iter().filter_map(of_output).collect()
+}
+
+fn has_no_frames(site: &Site) -> bool {
+    (0..3).flat_map(|relay| site.takes_on(relay)).all(|(_, frames)| frames.is_empty())
+}
+
+#[test]
+fn a_running_recording_is_not_deleted_whole_or_by_its_take() {
+    let mut calendar = Calendar::new(Site::new(3));
+    name_stream(&mut calendar, "one");
+    calendar.begin(0);
+    calendar.site.record(1.0);
+    let running = TakeId(calendar.begin(0));
+    calendar.site.run(2.0);
+    for take in [None, Some(running)] {
+        let outcome = calendar.site.operate_with(Task::Delete, |it| Request { take, ..it });
+        assert!(matches!(outcome, Err(AdminError::StillRecorded(key)) if key.take == running));
+    }
+    assert_eq!(calendar.site.record(1.0), (0..calendar.site.frames).into());
+    assert_eq!(calendar.visits()[0].parts.len(), 2);
+}
+
+#[test]
+fn a_deletion_just_after_the_camera_has_gone_ends_its_stream_and_no_other() {
+    let mut calendar = Calendar::new(Site::new(3));
+    let stream = name_stream(&mut calendar, "one");
+    calendar.begin(0);
+    calendar.site.run(2.0);
+    let camera = calendar.site.take_camera_away();
+    calendar.site.operate_with(Task::Delete, |it| it).unwrap();
+    calendar.site.bring_camera_back(camera);
+    calendar.site.run(3.0);
+    assert_eq!(deleted_streams(&calendar.site), [stream]);
+    assert!(calendar.visits().is_empty() && has_no_frames(&calendar.site));
+
+    name_stream(&mut calendar, "another");
+    calendar.begin(0);
+    assert_eq!(calendar.site.record(1.0), (0..calendar.site.frames).into());
+    assert_eq!(calendar.visits().len(), 1);
+}
+
+#[test]
+fn no_frame_is_confirmed_of_a_later_take_of_a_deleted_stream_even_after_a_rebuild() {
+    for loses_catalog in [false, true] {
+        let mut calendar = Calendar::new(Site::new(3));
+        let stream = name_stream(&mut calendar, "one");
+        calendar.begin(0);
+        calendar.site.record(1.0);
+        calendar.site.operate_with(Task::Delete, |it| it).unwrap();
+        if loses_catalog {
+            calendar.lose_catalog();
+        }
+        // Another tiler knows the stream's name, and none of its takes.
+        calendar.leap(DAY_MS);
+        calendar.begin(0);
+        calendar.site.run(4.0);
+        assert!(calendar.site.saved().is_empty());
+        assert_eq!(deleted_streams(&calendar.site), [stream]);
+        assert!(calendar.visits().is_empty() && has_no_frames(&calendar.site));
+    }
+}
+
+#[test]
+fn a_stream_outlasts_the_deletion_of_one_take_and_its_own_expiry() {
+    for extent in [Extent::Take, Extent::Known { frames: usize::MAX }] {
+        let mut calendar = Calendar::new(Site::new(3));
+        name_stream(&mut calendar, "one");
+        calendar.begin(0);
+        calendar.site.record(1.0);
+        let name = calendar.visits()[0].parts[0].name;
+        assert!(calendar.erase((name, extent)));
+        calendar.begin(0);
+        assert_eq!(calendar.site.record(1.0), (0..calendar.site.frames).into());
+        assert_eq!(calendar.visits()[0].parts.len(), 1);
+    }
+}
+
+#[test]
+fn a_stream_that_moves_across_an_end_is_one_recording_and_its_repeats_count_once() {
+    let mut calendar = Calendar::new(Site::new(3));
+    name_stream(&mut calendar, "one");
+    for from_s in [0.0, 2.0] {
+        calendar.begin(0);
+        calendar.site.uploader().note_stream_time(TimeDelta::secs(from_s));
+        calendar.site.record(3.0);
+        calendar.ends_ms.push(calendar.now_ms());
+        calendar.store_call();
+        calendar.site.run(0.1);
+    }
+    let [visit] = &calendar.visits()[..] else { panic!("the recording is split") };
+    let expected_s = 2.0 + f64::from(calendar.site.frames) / FPS as f64;
+    assert!((visit.seconds() - expected_s).abs() < 0.01, "{} s", visit.seconds());
+}
