@@ -10,6 +10,9 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::{Applied, List, Op, Revision};
 
 pub use self::tombstone::{Fate, FoundTombstone, settle_withheld, undeleted};
+use crate::doubt;
+pub use crate::doubt::Loss;
+use crate::encoding::encode;
 use crate::interface::{CatalogError, Scope};
 use crate::keys;
 use crate::rebuild::Epoch;
@@ -17,6 +20,7 @@ use crate::results::Results;
 pub use crate::results::took_effect;
 use crate::roster::Roster;
 use crate::status::{AuditRecord, Status};
+use crate::tally::Tally;
 
 /// The catalog has never heard of a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,12 +34,15 @@ pub struct Overview {
     epoch_revision: Revision,
     roster: Roster,
     audit: AuditRecord,
+    tally: Tally,
+    tally_revision: Revision,
 }
 
 impl Overview {
     /// The transaction that reads one.
     pub fn ops() -> Vec<Op> {
-        vec![Op::Get(keys::EPOCH.into()), Op::Get(keys::AUDIT.into()), Roster::default().refresh()]
+        let values = [keys::EPOCH, keys::AUDIT, keys::TALLY].map(|key| Op::Get(key.into()));
+        values.into_iter().chain([Roster::default().refresh()]).collect()
     }
 
     /// Decodes the result of [`Self::ops`].
@@ -48,6 +55,8 @@ impl Overview {
             epoch_revision: results.revision_of(keys::EPOCH),
             roster,
             audit: results.value(keys::AUDIT)?.unwrap_or_default(),
+            tally: results.value(keys::TALLY)?.unwrap_or_default(),
+            tally_revision: results.revision_of(keys::TALLY),
         })
     }
 
@@ -61,6 +70,34 @@ impl Overview {
         vec![Epoch::begin(random, self.epoch.as_ref(), self.epoch_revision, None)]
     }
 
+    /// Why reads fail until [`Self::accept_losses`]. Nothing can be accepted during a rebuild.
+    pub fn losses(&self) -> Vec<Loss> {
+        let epoch = self.epoch.as_ref().filter(|it| it.is_ready);
+        let of_epoch = |it| doubt::losses(it, &self.roster, self.tally.misses(&Scope::All));
+        epoch.map(of_epoch).unwrap_or_default()
+    }
+
+    /// Lets reads go on without what the catalog may lack. A disk that returns still adds all that it has.
+    pub fn accept_losses(&self) -> Vec<Op> {
+        let mut then = Vec::new();
+        if let Some(epoch) = self.epoch.as_ref().filter(|it| it.is_ready) {
+            then.extend(self.roster.write_verdict());
+            then.push(Epoch { missing: Default::default(), ..epoch.clone() }.put());
+            if self.tally.misses(&Scope::All) {
+                then.push(Op::Put(
+                    keys::TALLY.into(),
+                    encode(&self.tally.clone().without_missed()),
+                ));
+            }
+        }
+        let unchanged = vec![
+            (keys::EPOCH.into(), self.epoch_revision),
+            (keys::ROSTER.into(), self.roster.version()),
+            (keys::TALLY.into(), self.tally_revision),
+        ];
+        vec![Op::If { unchanged, then, otherwise: Vec::new() }]
+    }
+
     /// Gives up a relay's disk: its copies no longer count, and no rebuild waits for it. Its takes stay
     /// in the catalog, so any loss fails their reads. A relay that still runs registers again.
     pub fn remove_relay(&self, relay: RelayId) -> Result<Vec<Op>, UnknownRelay> {
@@ -71,7 +108,8 @@ impl Overview {
             (keys::EPOCH.into(), self.epoch_revision),
             (keys::ROSTER.into(), self.roster.version()),
         ];
-        let then = self.roster.write([(relay, epoch.given_up(record))]);
+        let then =
+            self.roster.write([(relay, epoch.given_up(self.roster.without_testimony(record)))]);
         Ok(vec![Op::If { unchanged, then, otherwise: Vec::new() }])
     }
 }

@@ -32,8 +32,6 @@ pub struct Context<'a> {
     pub config: &'a Config,
     pub roster: &'a Roster,
     pub ages: &'a Ages,
-    /// The revision since which this relay has been following the store.
-    pub followed_since: Revision,
 }
 
 /// What the auditor has asked the store for.
@@ -63,10 +61,9 @@ impl Pass {
     fn find_replaced(&mut self, page: &Page, roster: &Roster) {
         if std::mem::take(&mut self.is_first_page)
             && roster.those(RelayRecord::accepts_copies).len() > 1
+            && roster.is_witnessed()
         {
-            self.replaced = roster.those(|it| {
-                it.state == DiskState::Closed && it.is_down && it.unwitnessed.is_none()
-            });
+            self.replaced = roster.those(|it| it.state == DiskState::Closed && it.is_down);
         }
         let is_current = self.record.counted_for.is_some_and(|(_, it)| it == roster.version());
         self.replaced.retain(|&relay| {
@@ -95,8 +92,6 @@ pub struct Auditor {
     pub adoption: Adoption,
     inspector: Inspector,
     counter: Counter,
-    /// Whether the store has gone on without this relay, which then vouches only for what it has followed.
-    pub was_absent: bool,
     had_work: bool,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
@@ -114,7 +109,6 @@ impl Auditor {
             adoption: Adoption::default(),
             inspector: Inspector::new(now, has_archive),
             counter: Counter::new(now),
-            was_absent: false,
             had_work: false,
             writes,
             heartbeats_due: now,
@@ -221,11 +215,7 @@ impl Auditor {
         };
         let stopped = context.roster.iter().filter(has_stopped).take(MAX_BATCH);
         let marked: Vec<_> = stopped
-            .map(|(id, record)| {
-                let unfollowed = Some(last_sign(id)).filter(|&it| it <= context.followed_since);
-                let unwitnessed = unfollowed.filter(|_| self.was_absent);
-                (id, RelayRecord { is_down: true, unwitnessed, unfollowed, ..record.clone() })
-            })
+            .map(|(id, record)| (id, RelayRecord { is_down: true, ..record.clone() }))
             .collect();
         if !marked.is_empty() {
             self.writes.push_front((context.roster.write(marked), 0));
@@ -327,16 +317,24 @@ impl PageWork {
         }
     }
 
-    /// Gives a tombstone to more disks if too few have it, as after disks were replaced. Says whether it did.
+    /// Gives a tombstone to more disks if too few have it, or only one zone, as after disks were replaced.
+    /// Says whether it did.
     fn spread_tombstone(&mut self, key: &Key, record: &Record, context: &Context<'_>) -> bool {
-        let keepers = record.keepers.iter().filter(|&&it| context.roster.is_open(it));
-        let keepers = Vec::from_iter(keepers.map(|it| it.relay));
-        let mut others = context.roster.those(|it| it.accepts_copies() && it.reports_tombstones);
-        others.retain(|relay| !keepers.contains(relay));
-        let (lacking, before) =
-            (context.config.replicas.saturating_sub(keepers.len()), self.ops.len());
-        self.ops.extend(others.into_iter().take(lacking).map(|relay| update::notify(relay, key)));
-        self.ops.len() > before
+        let roster = context.roster;
+        let open = record.keepers.iter().filter(|&&it| roster.is_open(it));
+        let mut keepers = BTreeSet::from_iter(open.map(|it| it.relay));
+        let known = keepers.clone();
+        let others = roster.those(RelayRecord::accepts_copies);
+        for &relay in &others {
+            let with_it = &keepers | &[relay].into();
+            let adds_zone = !roster.could_confirm(&keepers, RelayRecord::accepts_copies)
+                && roster.could_confirm(&with_it, RelayRecord::accepts_copies);
+            if keepers.len() < context.config.replicas || adds_zone {
+                keepers = with_it;
+            }
+        }
+        self.ops.extend(keepers.difference(&known).map(|&relay| update::notify(relay, key)));
+        keepers != known
     }
 
     /// Prompts one holder of each frame. They take turns, in case one cannot do it.
@@ -379,6 +377,3 @@ fn rewrite(Item { key, record, revision, .. }: &Item, change: impl FnOnce(&mut R
     let ops = update::write(key, Some(record), Some(&changed), None);
     if_unchanged(keys::take(keys::TAKES, key), *revision, ops)
 }
-
-#[cfg(test)]
-mod tests;

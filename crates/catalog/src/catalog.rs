@@ -30,6 +30,7 @@ use crate::status::Status;
 use crate::unentered::Search;
 use crate::update::Commit;
 use crate::view::{Continuity, Memory, Position, View};
+use crate::witness::Witness;
 use crate::writer::Writer;
 
 /// Whom a reply is for.
@@ -65,6 +66,7 @@ pub struct Catalog {
     unentered: Search,
     handover: Option<Handover>,
     queries: Queries,
+    witness: Witness,
     placer: Placer,
     lease: Lease,
     auditor: Option<Auditor>,
@@ -89,6 +91,7 @@ impl Catalog {
             unentered: Search::default(),
             handover: None,
             queries: Queries::default(),
+            witness: Witness::default(),
             placer: Placer::default(),
             lease: Lease::default(),
             auditor: None,
@@ -261,6 +264,24 @@ impl Catalog {
         others.any(|(_, it)| it.is_expected() && it.region == self.config.region)
     }
 
+    /// The region and the zone with which a relay has registered a disk.
+    pub fn zone_of(&self, relay: RelayId) -> Option<(&str, &str)> {
+        let record = self.view.roster.get(relay).filter(|it| it.disk.is_some())?;
+        Some((&record.region, &record.zone))
+    }
+
+    /// Whether a region has a registered disk in another zone than this, be that down or full.
+    pub fn has_other_zone(&self, region: &str, zone: &str) -> bool {
+        self.view.roster.in_other_zones(region, zone).next().is_some()
+            || self.view.memory.in_other_zones(region, zone).any(|relay| self.may_overlook(relay))
+    }
+
+    /// Whether a relay may have a disk although no record of it is known, as before the store's first answer
+    /// and in a rebuild.
+    pub fn may_overlook(&self, relay: RelayId) -> bool {
+        !self.view.is_ready() && self.view.roster.get(relay).is_none()
+    }
+
     /// The state of the cluster's catalog, as of the relay's last heartbeat.
     pub fn status(&self) -> Status {
         let status = || Status::new(self.view.epoch(), &self.view.roster, &self.lease.record);
@@ -316,21 +337,13 @@ impl Catalog {
         let Some((sent, ops)) = self.sent.remove(&reply.id) else { return };
         let results = reply.result.map(|it| Results::new(ops, it)).map_err(CatalogError::from);
         let results = results.as_ref().map_err(Clone::clone);
-        match results {
-            Ok(results) => {
-                self.queries.outage.note_answer(now, results.revision, &self.view.roster)
-            }
-            Err(_) => self.queries.outage.note_failure(now),
-        }
         let roster_version = self.view.roster.version();
         match sent.asker {
             Asker::Sequence => self.absorb_transaction(now, &sent, results),
             Asker::Auditor => {
                 let results = results.and_then(|it| self.continuous(now, &sent, it));
                 let (config, roster, ages) = (&self.config, &self.view.roster, &self.ages);
-                let followed_since = self.queries.outage.followed_since;
-                let context =
-                    audit::Context { sent_at: sent.at, config, roster, ages, followed_since };
+                let context = audit::Context { sent_at: sent.at, config, roster, ages };
                 if let Some(auditor) = &mut self.auditor {
                     auditor.absorb(now, results, &context, &mut self.events);
                 }
@@ -346,12 +359,19 @@ impl Catalog {
             }
         }
         if self.view.roster.version() != roster_version {
-            self.queries.outage.note_roster(&self.view.roster);
             self.auditor.iter_mut().for_each(|auditor| auditor.hurry(now));
         }
     }
 
     fn absorb_query(&mut self, now: Time, id: QueryId, results: Result<&Results, CatalogError>) {
+        let awaits_witness = self.witness.is_worth_waiting(now, &self.view.roster);
+        if results.is_ok()
+            && self.view.is_ready()
+            && awaits_witness
+            && self.queries.put_off(now, id)
+        {
+            return;
+        }
         let importing = (self.registration.may_have_unlisted_takes().then_some(self.config.relay))
             .or_else(|| self.view.roster.checking(Unchecked::Takes).pop_first());
         if let Some(listing) = self.queries.absorb(now, id, results, &self.view, importing) {
@@ -386,7 +406,10 @@ impl Catalog {
         results: &'a Results,
     ) -> Result<&'a Results, CatalogError> {
         match self.view.absorb(sent.position, results)? {
-            Continuity::Continuous => Ok(results),
+            Continuity::Continuous => {
+                self.witness.note_answer(now, sent.at, &self.view.roster);
+                Ok(results)
+            }
             Continuity::Broken => {
                 self.schedule.look_again(now);
                 Err(CatalogError::Rebuilding(Vec::new()))

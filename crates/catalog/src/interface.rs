@@ -89,9 +89,7 @@ pub struct Listing {
     pub foreign: BTreeSet<TakeId>,
     /// What ingests have of the call, if just one is listed.
     pub input: PendingInput,
-    /// Why takes or frames may be missing, if they may.
-    pub warning: Option<String>,
-    /// The same, if no witness has ruled that out and no operator has accepted it. Reads then fail.
+    /// Why takes or frames may be missing, if they may. Reads then fail.
     pub doubt: Option<String>,
 }
 

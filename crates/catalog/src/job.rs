@@ -31,6 +31,8 @@ pub struct Demands {
     pub is_in_doubt: bool,
     /// A scan has come to the take.
     pub scan: bool,
+    /// All frames on the relay's disk are to count as saved, since the store may have forgotten that they were.
+    pub recovery: bool,
     /// The scan found it in the relay's index.
     pub is_indexed: bool,
     /// The relay's inbox names it.
@@ -54,6 +56,7 @@ impl Demands {
         self.report |= older.report;
         self.is_in_doubt |= older.is_in_doubt;
         self.scan |= older.scan;
+        self.recovery |= older.recovery;
         self.is_indexed |= older.is_indexed;
         self.notice |= older.notice;
         self.deletions.append(&mut older.deletions);
@@ -112,6 +115,7 @@ impl Job {
             || ready && !demands.deletions.is_empty()
             || demands.placed.is_some()
             || demands.scan
+            || demands.recovery
             || demands.notice
     }
 

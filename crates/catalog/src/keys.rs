@@ -12,6 +12,8 @@ use crate::interface::Scope;
 pub const EPOCH: &str = "epoch";
 /// An empty key that is written with every relay's record, so that its revision versions them all.
 pub const ROSTER: &str = "roster";
+/// The last term of the store that was witnessed. It is written with [`ROSTER`].
+pub const WITNESSED: &str = "witnessed";
 /// The auditor's lease, and its last counts.
 pub const AUDIT: &str = "audit";
 /// The prefix of relays' records.

@@ -40,8 +40,6 @@ pub struct Lookup {
     lists: Vec<List>,
     limit: usize,
     writers: BTreeSet<RelayId>,
-    /// Whether it reads the progress keys of relays that are no writers too.
-    pub wants_all_progress: bool,
 }
 
 impl Lookup {
@@ -62,7 +60,7 @@ impl Lookup {
             ..List::under(keys::scope(prefix, scope), limit)
         };
         let lists = prefixes.iter().map(list).collect();
-        Self { lists, limit, writers: BTreeSet::new(), wants_all_progress: false }
+        Self { lists, limit, writers: BTreeSet::new() }
     }
 
     /// The first entries of all lists together, by ascending take, and whether more follow.
@@ -77,7 +75,7 @@ impl Lookup {
     }
 
     fn reads_all_progress(&self) -> bool {
-        self.wants_all_progress || self.writers.len() > MAX_OPS / 2
+        self.writers.len() > MAX_OPS / 2
     }
 
     pub fn ops(&self) -> Vec<Op> {

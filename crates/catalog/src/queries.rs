@@ -3,20 +3,18 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Manifest;
 use panorelay_proto::units::Time;
 use panorelay_store::Op;
 
 use crate::interface::{CatalogError, Listing, QueryId, Scope};
 use crate::keys;
 use crate::lookup::{Lookup, Page};
-use crate::outage::{Outage, longest_wait};
 use crate::params::params;
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::DiskState;
 use crate::view::View;
-use crate::{adoption, cluster_id, input, tally};
+use crate::{adoption, cluster_id, doubt, input};
 
 #[derive(Clone, Debug)]
 struct Query {
@@ -33,7 +31,6 @@ type Answer = Result<Listing, CatalogError>;
 #[derive(Clone, Debug, Default)]
 pub struct Queries {
     open: BTreeMap<QueryId, Query>,
-    pub outage: Outage,
 }
 
 impl Queries {
@@ -61,6 +58,13 @@ impl Queries {
         .collect()
     }
 
+    /// Has a query ask again shortly. Returns false if it has waited too long for that.
+    pub fn put_off(&mut self, now: Time, id: QueryId) -> bool {
+        let has_time = |it: &&mut Query| now < it.fails_at + params().relay_timeout * 2.0;
+        let query = self.open.get_mut(&id).filter(has_time);
+        query.map(|it| it.due = now + params().min_interval * 2.0).is_some()
+    }
+
     /// Takes in a reply. Listings wait while a relay is `importing` takes.
     pub fn absorb(
         &mut self,
@@ -72,33 +76,13 @@ impl Queries {
     ) -> Option<Answer> {
         let query = self.open.get_mut(&id)?;
         query.due = now;
-        if let Ok(read) = &results
-            && view.is_ready()
-        {
-            let (had_heartbeats, roster) = (query.lookup.wants_all_progress, &view.roster);
-            if had_heartbeats {
-                self.outage.note_heartbeats(read, roster);
-            }
-            let is_first_look = !had_heartbeats && self.outage.wants_heartbeats(now, roster);
-            let must_wait = self.outage.is_unchecked(now, roster);
-            if is_first_look || must_wait && now < query.fails_at + longest_wait() {
-                query.lookup.wants_all_progress |= is_first_look;
-                query.due = if is_first_look { now } else { now + params().heartbeat * 0.2 };
-                return None;
-            }
-            if let Some(relay) = importing {
-                results = Err(CatalogError::Importing(relay));
-            }
+        if let Some(relay) = importing.filter(|_| results.is_ok() && view.is_ready()) {
+            results = Err(CatalogError::Importing(relay));
         }
-        let mut answer = results.and_then(|it| query.absorb(it, view)).unwrap_or_else(|error| {
+        let answer = results.and_then(|it| query.absorb(it, view)).unwrap_or_else(|error| {
             query.due = now + params().min_interval * 2.0;
             (now >= query.fails_at).then_some(Err(error))
         })?;
-        if let Ok(listing) = &mut answer {
-            let lone_disk = || view.roster.lone_disk_warning().filter(|_| listing.takes.is_empty());
-            let unheard = self.outage.warning(&view.roster).or_else(lone_disk);
-            listing.warning = listing.warning.take().or(unheard);
-        }
         self.open.remove(&id);
         Some(answer)
     }
@@ -126,17 +110,9 @@ fn listing(
     let roster = &view.roster;
     let takes: Vec<_> =
         items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
-    let began_ms = takes.iter().map(|take| take.manifest.began_ms).min().flatten();
-    let is_later_call = *scope != Scope::All && began_ms > Some(epoch.ready_ms);
-    let mut unended = items.iter().zip(&takes).filter(|(_, it)| may_go_on(&it.manifest));
-    let of_unended = unended.find_map(|(item, take)| {
-        let is_earlier = take.manifest.began_ms <= Some(epoch.ready_ms);
-        let of_rebuild = || epoch.doubt_of_unended(roster).filter(|_| is_earlier);
-        roster.doubt_of_unended(&item.record.relays()).or_else(of_rebuild)
-    });
     let of_empty = || roster.lone_disk_doubt().filter(|_| items.is_empty());
-    let of_retired = view.memory.tally.misses(scope, epoch).then(|| tally::MISSED.into());
-    let doubt = roster.doubt(scope).or(of_unended).or(of_retired).or_else(of_empty);
+    let misses_retired = view.memory.tally.misses(scope);
+    let doubt = doubt::first(scope, epoch, roster, misses_retired).or_else(of_empty);
     let (foreign, input) = match scope {
         Scope::Expiring(call) => {
             (adoption::foreign(&items, results).collect(), input::read(call, results, roster)?)
@@ -151,11 +127,5 @@ fn listing(
         input,
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
         doubt,
-        warning: epoch.warning().filter(|_| !is_later_call),
     })
-}
-
-/// Whether a later state of the catalog could have more frames of a take.
-fn may_go_on(manifest: &Manifest) -> bool {
-    !manifest.deleted && (!manifest.is_closed() || manifest.is_end_presumed())
 }

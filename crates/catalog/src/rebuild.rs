@@ -107,25 +107,4 @@ impl Epoch {
         let replaced = &missing & if is_first { &blank } else { &self.replaced };
         Self { is_ready: true, ready_ms, missing, replaced, ..self.clone() }
     }
-
-    /// Why a take from before the rebuild may have gone on beyond its record, if it has not ended.
-    pub fn doubt_of_unended(&self, roster: &Roster) -> Option<String> {
-        self.warning().filter(|_| roster.could_confirm(&self.replaced)).map(|warning| {
-            format!(
-                "{warning}: put those disks back if they exist, and run `panorelay catalog rebuild`"
-            )
-        })
-    }
-
-    /// Why takes from before the rebuild may be missing, if they may. Every saved frame was on two
-    /// disks, so one missing disk hides nothing.
-    pub fn warning(&self) -> Option<String> {
-        let relays: Vec<_> = self.missing.iter().map(RelayId::to_string).collect();
-        (relays.len() > 1).then(|| {
-            format!(
-                "the catalog was rebuilt without the earlier disks of relays {}, so it lacks anything that only they had",
-                relays.join(", ")
-            )
-        })
-    }
 }

@@ -13,6 +13,8 @@ use crate::rebuild::Epoch;
 use crate::roster::{DiskState, RelayRecord, Report, Unchecked};
 use crate::unentered::Unentered;
 use crate::view::View;
+use crate::witness::Witness;
+use crate::writer::Writer;
 
 /// What a relay's record should say.
 #[derive(Clone, Debug)]
@@ -32,7 +34,6 @@ impl Registration {
             zone: config.zone.clone(),
             region: config.region.clone(),
             has_archive: config.has_archive,
-            reports_tombstones: true,
             ..RelayRecord::default()
         };
         Self { relay: config.relay, wanted, is_blank, joined_at: Time::NEVER }
@@ -62,12 +63,22 @@ impl Registration {
         };
         let report = Report { epoch: epoch.number, is_done, is_blank, is_partial: false, awaits };
         self.wanted.report = stored.map_or(report, |stored| stored.report.clone());
+        let has_served = view.memory.zones.contains_key(&self.relay);
+        self.wanted.testimony =
+            view.roster.first_testimony(self.relay, self.wanted.disk, has_served);
         self.joined_at = now;
         if has_takes && inventory.fingerprint().whole() != view.memory.fingerprint && !is_blank {
             self.wanted.unchecked = Unchecked::Takes;
         }
         if !inventory.hides_takes() {
             self.redo_partial_report();
+        }
+    }
+
+    /// Has the record say that the relay has checked the store's term, if that is owed and true.
+    pub fn testify(&mut self, view: &View, witness: &mut Witness, writer: &mut Writer) {
+        if let Some(given) = witness.testify(&self.wanted, &view.roster, writer) {
+            self.wanted.testimony = given;
         }
     }
 
@@ -144,7 +155,12 @@ impl Registration {
             ops
         } else if !epoch.is_ready && self.may_end_rebuild(now, epoch, view) {
             unchanged.push((keys::ROSTER.into(), view.roster.version()));
-            vec![epoch.finished(&view.roster, wall_clock_ms).put()]
+            let mut finished = epoch.finished(&view.roster, wall_clock_ms);
+            // A lost store no longer says where the disks were that it does without.
+            if view.memory.needed_others(&finished.missing) {
+                finished.missing.clear();
+            }
+            vec![finished.put()]
         } else {
             return None;
         };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use panorelay_store::{Applied, Entry, Op, Outcome, Revision};
+use panorelay_store::{Applied, Entry, Op, Outcome, Revision, Term};
 use serde::de::DeserializeOwned;
 
 use crate::encoding;
@@ -24,6 +24,7 @@ pub fn put_empty(key: impl Into<String>) -> Op {
 pub struct Results {
     /// The store's revision afterwards.
     pub revision: Revision,
+    pub term: Term,
     read: BTreeMap<String, Option<Entry>>,
     /// The prefixes that were listed, and whether each has more keys.
     listed: BTreeMap<String, bool>,
@@ -33,7 +34,8 @@ pub struct Results {
 impl Results {
     /// Pairs the outcomes with the operations that they answer.
     pub fn new(ops: Vec<Op>, applied: Applied) -> Self {
-        let mut results = Self { revision: applied.revision, ..Self::default() };
+        let mut results =
+            Self { revision: applied.revision, term: applied.term, ..Self::default() };
         results.add(ops, applied.outcomes);
         results
     }

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
-use panorelay_store::{Op, Revision};
+use panorelay_store::{Op, Revision, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{self, encode};
-use crate::interface::{CatalogError, Scope};
+use crate::interface::CatalogError;
 use crate::keys;
 use crate::progress::Holder;
 use crate::results::{Results, if_unchanged, put_empty};
@@ -51,6 +51,28 @@ pub struct Report {
     pub awaits: BTreeSet<RelayId>,
 }
 
+/// The value of [`keys::WITNESSED`], with that key's revision.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Verdict {
+    /// The last term that was witnessed.
+    pub term: Option<Term>,
+    pub revision: Revision,
+}
+
+/// What a relay's record says for a term that lacks a witness. A revision is that of the last [`Verdict`],
+/// and the testimony lapses with the next one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    #[default]
+    Owed,
+    /// It has checked the store in this term, and has reported the frames that it got meanwhile.
+    Given(Term),
+    /// Its disk was replaced or given up before it was heard.
+    Lost(Revision),
+    /// Its disk is new since then, so it can tell nothing and hides nothing.
+    Newcomer(Revision),
+}
+
 /// One relay's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayRecord {
@@ -67,23 +89,20 @@ pub struct RelayRecord {
     pub report: Report,
     #[serde(deserialize_with = "encoding::or_default")]
     pub unchecked: Unchecked,
-    /// If it is down, and no relay that was following the store has vouched for its last heartbeat: the
-    /// revision of that. The store may then be an old copy, which lacks what the relay wrote later.
+    /// Unused. Stored records have a value in this place.
     #[serde(deserialize_with = "encoding::or_default")]
-    pub unwitnessed: Option<Revision>,
+    pub reserved: Option<Revision>,
     /// The calls that listings lack a take of, because it cannot read that.
     #[serde(deserialize_with = "encoding::or_default")]
     pub unentered: Unentered,
     /// Whether it has an archive, and does not rely on that to outlive any one relay.
     #[serde(deserialize_with = "encoding::or_default")]
     pub doubts_archive: bool,
-    /// As `unwitnessed`, but also where nothing shows that the store went on without the auditor, as
-    /// after a power cut. That casts doubt only on takes that have not ended.
+    /// Unused. Stored records have values in this place.
     #[serde(deserialize_with = "encoding::or_default")]
-    pub unfollowed: Option<Revision>,
-    /// Whether it names itself in the records of the tombstones that it has, as 979a6056 does not.
+    pub also_reserved: (Option<Revision>, bool),
     #[serde(deserialize_with = "encoding::or_default")]
-    pub reports_tombstones: bool,
+    pub testimony: Testimony,
 }
 
 impl RelayRecord {
@@ -104,24 +123,15 @@ impl RelayRecord {
     }
 }
 
-/// Why the store may lack what these relays saved. Every saved frame was on two, so one cannot hide any.
-fn may_be_old_copy(relays: &BTreeSet<RelayId>) -> Option<String> {
-    (relays.len() > 1).then(|| {
-        let names = Vec::from_iter(relays.iter().map(RelayId::to_string)).join(", ");
-        format!(
-            "relays {names} went down while no other was following the catalog, which may \
-             therefore be an old copy that lacks what they saved: start them, or give them up \
-             with `panorelay catalog remove-relay`"
-        )
-    })
-}
-
 /// A cache of all relays' records.
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
     relays: BTreeMap<RelayId, (RelayRecord, Revision)>,
     /// The revision of [`keys::ROSTER`] that these belong to.
     version: Revision,
+    /// The store's term when they were last found to be current.
+    pub term: Option<Term>,
+    pub verdict: Verdict,
 }
 
 impl Roster {
@@ -152,38 +162,35 @@ impl Roster {
         up.any(|(_, it)| it.has_archive && !it.doubts_archive)
     }
 
-    /// Why a listing may lack takes, if it may.
-    pub fn doubt(&self, scope: &Scope) -> Option<String> {
-        let mut disks = self.iter().filter(|(_, record)| record.is_expected());
-        let unread = disks.find_map(|(relay, it)| Some((relay, it.unentered.within(scope)?)));
-        self.old_copy_doubt().or(unread.map(|(relay, call)| {
-            format!(
-                "relay {relay} cannot read a log of {call} that the catalog lacks: its own log \
-                 names the file, so check its owner and mode, or remove it"
-            )
-        }))
+    /// The registered disks in the other zones of a region, whether or not their relays run.
+    pub fn in_other_zones(
+        &self,
+        region: &str,
+        zone: &str,
+    ) -> impl Iterator<Item = (RelayId, &RelayRecord)> {
+        self.iter()
+            .filter(move |(_, it)| it.is_expected() && it.region == region && it.zone != zone)
     }
 
-    /// Why the store may be an old copy, if it may.
-    fn old_copy_doubt(&self) -> Option<String> {
-        may_be_old_copy(&self.those(|it| it.unwitnessed.is_some() && it.may_be_needed()))
-    }
-
-    /// Why a take with these holders may have gone on beyond its record, if it has not ended.
-    pub fn doubt_of_unended(&self, holders: &BTreeSet<RelayId>) -> Option<String> {
-        let relays = self.those(|it| it.unfollowed.is_some() && it.may_be_needed());
-        // One of two holders will do, since a camera that has lost the other goes on with any second relay.
-        let least = holders.len().saturating_sub(1).clamp(1, 2);
-        may_be_old_copy(&relays).filter(|_| relays.intersection(holders).count() >= least)
-    }
-
-    /// Whether these relays are enough to confirm a frame while all zones are up.
-    pub fn could_confirm(&self, relays: &BTreeSet<RelayId>) -> bool {
-        let records = Vec::from_iter(relays.iter().filter_map(|&relay| self.get(relay)));
-        let [first, _, ..] = records[..] else { return false };
-        let is_other_zone = |it: &RelayRecord| it.region == first.region && it.zone != first.zone;
-        records.iter().any(|it| it.region != first.region || is_other_zone(it))
-            || !self.iter().any(|(_, it)| it.is_expected() && is_other_zone(it))
+    /// Whether these relays could have confirmed a frame without any other. Two in one zone could not, if another
+    /// zone of their region has a disk that `was_there` at the time.
+    pub fn could_confirm(
+        &self,
+        relays: &BTreeSet<RelayId>,
+        was_there: impl Fn(&RelayRecord) -> bool,
+    ) -> bool {
+        let mut zones = BTreeSet::new();
+        for &relay in relays {
+            match self.get(relay).filter(|it| it.disk.is_some()) {
+                Some(record) => zones.insert((&record.region, &record.zone)),
+                // Nothing says where its disk was.
+                None => return relays.len() > 1,
+            };
+        }
+        let needs_other = |&(region, zone): &(&String, &String)| {
+            self.in_other_zones(region, zone).any(|(_, it)| was_there(it))
+        };
+        relays.len() > 1 && (zones.len() > 1 || !zones.iter().any(needs_other))
     }
 
     /// The relays that are up and have yet to check this much of their disks.
@@ -232,10 +239,15 @@ impl Roster {
     /// Reads what has changed, which costs one comparison if nothing has.
     pub fn refresh(&self) -> Op {
         let changes = keys::list_relays(keys::RELAYS, self.version);
+        let verdict = Op::If {
+            unchanged: vec![(keys::WITNESSED.into(), self.verdict.revision)],
+            then: Vec::new(),
+            otherwise: vec![Op::Get(keys::WITNESSED.into())],
+        };
         Op::If {
             unchanged: vec![(keys::ROSTER.into(), self.version)],
             then: Vec::new(),
-            otherwise: changes.chain([Op::Get(keys::ROSTER.into())]).collect(),
+            otherwise: changes.chain([Op::Get(keys::ROSTER.into()), verdict]).collect(),
         }
     }
 
@@ -247,8 +259,13 @@ impl Roster {
                 let Some(relay) = keys::relay_of(&entry.key) else { continue };
                 self.relays.insert(relay, (encoding::read(entry)?, entry.revision));
             }
+            let revision = results.revision_of(keys::WITNESSED);
+            if revision > self.verdict.revision {
+                self.verdict = Verdict { term: results.value(keys::WITNESSED)?, revision };
+            }
             self.version = version;
         }
+        self.term = Some(results.term);
         Ok(())
     }
 

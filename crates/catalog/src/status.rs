@@ -7,11 +7,11 @@ use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 
+use crate::doubt;
 use crate::interface::Scope;
 use crate::rebuild::Epoch;
 use crate::roster::{DiskState, Roster, Unchecked};
 use crate::shortfall::Shortfall;
-use crate::tally;
 
 /// Whether the catalog answers reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,8 +97,6 @@ pub struct Status {
     pub is_audited: bool,
     /// Whether it is empty, and too few disks have reported to tell a new cluster from a lost catalog.
     pub may_be_lost: bool,
-    /// Why takes from before the last rebuild may be missing, if they may.
-    pub warning: Option<String>,
 }
 
 impl Status {
@@ -115,12 +113,12 @@ impl Status {
                 .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             drained: roster.those(|record| record.state == DiskState::Drained),
-            doubt: roster.doubt(&Scope::All).or(audit.misses_takes.then(|| tally::MISSED.into())),
+            doubt: doubt::first(&Scope::All, epoch, roster, audit.misses_takes)
+                .or(lone_disk.clone()),
             counts: audit.counts,
             is_audited: audit.counted_for == Some((epoch.number, roster.version()))
                 && roster.checking(Unchecked::Copies).is_empty(),
             may_be_lost: lone_disk.is_some(),
-            warning: epoch.warning().or(lone_disk),
         }
     }
 

@@ -22,10 +22,6 @@ use crate::results::{Results, if_unchanged};
 /// Calls are counted in so many groups, so that a loss fails the reads of few others.
 const GROUPS: u64 = 256;
 
-/// Why reads fail while takes are missed.
-pub const MISSED: &str = "the catalog was rebuilt, and the archive lacks takes that only it held: put \
-     them back if you can, and then run `panorelay catalog rebuild`, which gives up the rest";
-
 fn group_of(call: &CallName) -> u64 {
     u64::from(checksum(call.as_str().as_bytes())) % GROUPS
 }
@@ -50,20 +46,22 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Whether a listing in this epoch may lack a take that has been lost.
-    pub fn misses(&self, scope: &Scope, epoch: &Epoch) -> bool {
+    /// Whether a listing may lack a take that has been lost.
+    pub fn misses(&self, scope: &Scope) -> bool {
         let is_short = |call| self.groups.get(&group_of(call)).is_some_and(|it| it.is_short);
-        !self.is_given_up(epoch)
-            && match scope {
-                Scope::All => self.groups.values().any(|it| it.is_short),
-                Scope::Call(call) | Scope::Expiring(call) => is_short(call),
-                Scope::Take(key) => is_short(&key.call),
-            }
+        match scope {
+            Scope::All => self.groups.values().any(|it| it.is_short),
+            Scope::Call(call) | Scope::Expiring(call) => is_short(call),
+            Scope::Take(key) => is_short(&key.call),
+        }
     }
 
-    /// Whether an operator has asked for a rebuild since it was compared.
-    fn is_given_up(&self, epoch: &Epoch) -> bool {
-        epoch.is_ordered && epoch.number != self.epoch
+    /// The tally once the missed takes have been given up. It belongs to no epoch, so it is counted anew.
+    pub fn without_missed(mut self) -> Self {
+        for group in self.groups.values_mut().filter(|it| it.is_short) {
+            (group.takes, group.is_short) = (0, false);
+        }
+        Self { version: self.version + 1, epoch: 0, ..self }
     }
 }
 
@@ -112,7 +110,7 @@ impl Counter {
     pub fn review(&mut self, now: Time, results: &Results) -> Option<()> {
         let epoch: Epoch = results.value(keys::EPOCH).ok()??;
         let old: Tally = results.value(keys::TALLY).ok()?.unwrap_or_default();
-        self.misses_takes = old.misses(&Scope::All, &epoch);
+        self.misses_takes = old.misses(&Scope::All);
         // That value begins with its epoch.
         let adopted_in: u64 = results.value(keys::ADOPTED).ok()??;
         let adopted = results.revision_of(keys::ADOPTED);
@@ -167,8 +165,7 @@ impl Count {
     fn write(self) -> Option<Op> {
         let Self { epoch, old, old_revision, found, retired: mut groups, .. } = self;
         for (&id, group) in &old.groups {
-            let is_given_up = group.is_short && old.is_given_up(&epoch);
-            if found.get(&id) < Some(&group.takes) && !is_given_up {
+            if found.get(&id).copied().unwrap_or(0) < group.takes {
                 groups.insert(id, Group { is_short: true, ..*group });
             }
         }

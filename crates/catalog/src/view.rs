@@ -1,6 +1,6 @@
 //! What one relay knows of the store as a whole, and how it notices that the store has gone back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
 use panorelay_store::{Op, Revision};
@@ -39,6 +39,25 @@ pub struct Memory {
     pub removed: BTreeSet<RelayId>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub tally: Tally,
+    /// The region and the zone of each registered disk, when the catalog was last ready and witnessed.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub zones: BTreeMap<RelayId, (String, String)>,
+}
+
+impl Memory {
+    /// The remembered disks in the other zones of a region.
+    pub fn in_other_zones(&self, region: &str, zone: &str) -> impl Iterator<Item = RelayId> {
+        let others = self.zones.iter().filter(move |(_, it)| it.0 == region && it.1 != zone);
+        others.map(|(&relay, _)| relay)
+    }
+
+    /// Whether these relays' disks were all in one zone, which could confirm nothing by itself.
+    pub fn needed_others(&self, relays: &BTreeSet<RelayId>) -> bool {
+        let zones = BTreeSet::from_iter(relays.iter().map(|relay| self.zones.get(relay)));
+        let needed_other =
+            |(region, zone): &(String, String)| self.in_other_zones(region, zone).next().is_some();
+        zones.len() == 1 && zones.into_iter().flatten().any(needed_other)
+    }
 }
 
 /// What a reply shows of the store.
@@ -201,11 +220,25 @@ impl View {
         Ok(took_part && self.memory.position.epoch.is_some_and(|it| !is_earlier(it)))
     }
 
+    fn remember_zones(&mut self) {
+        let disks = self.roster.iter().filter(|(_, it)| it.is_expected());
+        let zones = disks.map(|(relay, it)| (relay, (&it.region, &it.zone)));
+        let remembered = self.memory.zones.iter().map(|(&relay, it)| (relay, (&it.0, &it.1)));
+        if !zones.clone().eq(remembered) {
+            let owned =
+                zones.map(|(relay, (region, zone))| (relay, (region.clone(), zone.clone())));
+            self.memory.zones = owned.collect();
+        }
+    }
+
     fn remember_relays(&mut self) {
         // Until its report is stored, this relay may be the only one that knows of the others.
         let own = self.roster.get(self.relay).filter(|it| it.state != DiskState::Removed);
         if self.is_ready() && own.map(|it| it.report.epoch) == self.memory.position.epoch {
             self.memory.relays.clear();
+            if self.roster.is_witnessed() {
+                self.remember_zones();
+            }
         }
         let Memory { relays, removed, position, .. } = &mut self.memory;
         let reporters = self.roster.those(|it| Some(it.report.epoch) == position.epoch);

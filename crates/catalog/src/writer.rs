@@ -107,6 +107,17 @@ impl Writer {
         self.jobs.values().any(|job| job.changed.is_some() || job.demands.report)
     }
 
+    /// Has the changes that wait for their reports entered at once, and as for a rebuild.
+    pub fn recover_changes(&mut self) {
+        for job in self.jobs.values_mut() {
+            job.demands.recovery |= job.changed.is_some() || job.demands.report;
+        }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.jobs.values().any(|job| job.demands.recovery)
+    }
+
     /// The operations of the next transaction, if it needs any.
     pub fn ops(&mut self, turn: &Turn<'_>, relays: usize, out: &mut Output) -> Option<Op> {
         let revision = self.revision?;
@@ -213,7 +224,9 @@ impl Writer {
             stored,
             may_have_more: turn.inventory.hides_takes(),
             // Frames that a scan finds without a record were confirmed by another store, if by any.
-            is_recovery: turn.is_recovery || is_found && has_frames && old.is_none(),
+            is_recovery: turn.is_recovery
+                || demands.recovery
+                || is_found && has_frames && old.is_none(),
             is_found,
             imported_ms: turn.imported_ms,
             progress: self.progress.get(&key),

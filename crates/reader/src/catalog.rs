@@ -27,7 +27,6 @@ pub(crate) struct CatalogPage {
     pub cluster: BTreeSet<u64>,
     pub foreign: BTreeSet<TakeId>,
     pub input: PendingInput,
-    pub warning: Option<String>,
     pub doubt: Option<String>,
 }
 
@@ -106,15 +105,13 @@ impl CatalogRead {
                     takes.retain(|it| {
                         listed.next.as_ref().is_none_or(|next| it.manifest.call != next.call)
                     });
-                    let (with_archive, warning) = (listed.with_archive, listed.warning);
                     return Some(Ok(CatalogPage {
                         takes,
                         through: through.flatten(),
-                        with_archive,
+                        with_archive: listed.with_archive,
                         cluster: listed.cluster,
                         foreign: std::mem::take(&mut self.foreign),
                         input: self.input.take().unwrap_or_default(),
-                        warning,
                         doubt: listed.doubt,
                     }));
                 }

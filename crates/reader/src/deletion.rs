@@ -2,7 +2,7 @@
 //!
 //! Each relay that is asked puts the tombstone into the catalog, then on its disk and into its archive.
 //! The catalog can be lost and rebuilt, so a deletion counts only once the archive or two disks have
-//! the tombstone too.
+//! the tombstone too, in two zones where frames need two.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,12 +79,15 @@ impl Deletion {
         Some(self.outcome(listing, links))
     }
 
-    /// Whether the tombstone would outlast the catalog and any one relay.
+    /// Whether the tombstone would outlast the catalog and any one relay or zone.
     fn is_durable(&self, listing: &Listing, links: &Links) -> bool {
-        let disks = self.answers.values().filter(|it| it.is_on_disk).count();
+        let disks = Vec::from_iter(self.answers.values().filter(|it| it.is_on_disk));
+        let zones = BTreeSet::from_iter(disks.iter().map(|it| &it.insufficient_zone));
+        let has_zones = zones.len() > 1 || zones.contains(&None);
         // The list of members forgets a relay that has long been down.
         let relays = links.members.len().max(self.holders.len());
-        disks >= relays.clamp(1, 2) || self.archive_says(true) && !listing.is_mirror
+        disks.len() >= relays.clamp(1, 2) && has_zones
+            || self.archive_says(true) && !listing.is_mirror
     }
 
     fn archive_says(&self, is_erased: bool) -> bool {

@@ -26,7 +26,7 @@ pub struct Listing {
     pub refused: BTreeMap<RelayId, Refusal>,
     /// Why the catalog could not be read, in a task that does without it.
     pub catalog_error: Option<String>,
-    /// Why the catalog may lack takes from before it was last rebuilt, or withholds some.
+    /// Why the catalog withholds takes, if it does.
     pub catalog_warning: Option<String>,
     /// Why the catalog may lack saved frames of any call, so that reads must fail.
     pub catalog_doubt: Option<String>,

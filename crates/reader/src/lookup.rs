@@ -109,13 +109,13 @@ impl Lookup {
 
     fn on_catalog(
         &mut self,
-        CatalogPage { takes, through, with_archive, cluster, foreign, input, warning, doubt }: CatalogPage,
+        CatalogPage { takes, through, with_archive, cluster, foreign, input, doubt }: CatalogPage,
     ) {
         (self.listing.catalog_doubt, self.listing.cluster) = (doubt, cluster);
         (self.listing.foreign, self.listing.input) = (foreign, input);
         takes.into_iter().for_each(|found| self.listing.add_from_catalog(found));
         self.listing.narrow(self.request.take, self.request.camera);
-        (self.listing.next, self.listing.catalog_warning) = (through, warning);
+        self.listing.next = through;
         (self.listing.has_read_catalog, self.with_archive) = (true, with_archive);
     }
 

@@ -11,13 +11,10 @@ use panorelay_proto::machine::{ConnId, Listener, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Incarnation, Key, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::Time;
 
 use crate::members::Members;
 use crate::params::params;
-
-/// The longest that the catalog takes to show a death, if its auditor has died too.
-const CATALOG_DELAY: TimeDelta = TimeDelta::ms(10_000);
 
 /// The frames ordered for a peer that it has not confirmed.
 #[derive(Debug, Default)]
@@ -49,14 +46,6 @@ impl Window {
     }
 }
 
-/// What a peer last said that it reaches.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Reach {
-    pub catalog: bool,
-    /// A relay that accepts frames, in another zone of its region.
-    pub other_zone: bool,
-}
-
 /// Another relay's recorder, as this one sees it.
 #[derive(Debug, Default)]
 struct Peer {
@@ -65,8 +54,6 @@ struct Peer {
     dialled: Time,
     /// When it last gave a sign of life, or began to be listened for.
     heard: Time,
-    /// When its last heartbeat came.
-    answered: Option<Time>,
     /// Whether it has no connection because the catalog shows it to be running.
     is_left_alone: bool,
     /// Until when it keeps a connection for what it was last told.
@@ -75,7 +62,8 @@ struct Peer {
     is_down: bool,
     /// Whether its disk takes no frames.
     is_refusing: bool,
-    reach: Reach,
+    /// Whether it last said that the catalog answers it.
+    reaches_catalog: bool,
     /// Whether its present run has said that it drains.
     is_draining: bool,
     /// Which run of its process it last was by its own word, and by the catalog's.
@@ -92,10 +80,6 @@ enum Need {
 }
 
 impl Peer {
-    fn has_answered(&self, now: Time, within: TimeDelta) -> bool {
-        self.answered.is_some_and(|at| now - at < within)
-    }
-
     /// Notices that it is down. `presence` is its boot, if the catalog shows it to be running.
     fn review(
         &mut self,
@@ -149,8 +133,6 @@ pub(crate) struct Peers {
     pub members: Members,
     /// Whether it has been given the member list. Until then it knows only of itself.
     pub has_members: bool,
-    /// Whether a relay that accepts frames, in another zone of this region, was heard at the last tick.
-    pub hears_other_zone: bool,
     /// Only members are peers, so no client can make up more.
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
@@ -165,17 +147,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(members: Members) -> Self {
         let (all, by_conn, suspects, grace_until, changes, closed) = Default::default();
-        Self {
-            members,
-            has_members: false,
-            hears_other_zone: false,
-            all,
-            by_conn,
-            suspects,
-            grace_until,
-            changes,
-            closed,
-        }
+        Self { members, has_members: false, all, by_conn, suspects, grace_until, changes, closed }
     }
 
     pub fn set_members(&mut self, members: Members) {
@@ -236,17 +208,6 @@ impl Peers {
         self.all.get(&relay).is_some_and(|it| now - it.heard < params().heartbeat_interval * 2.0)
     }
 
-    /// Whether a relay has timed out so lately that the catalog cannot yet show whether it has died.
-    pub fn has_just_failed(&self, now: Time, relay: RelayId) -> bool {
-        let is_recent = |it: &Peer| it.is_down && now - it.heard < CATALOG_DELAY;
-        self.all.get(&relay).is_some_and(is_recent) && !self.is_suspect(relay)
-    }
-
-    /// Whether a relay has said that it takes no frames.
-    pub fn is_refusing(&self, relay: RelayId) -> bool {
-        self.all.get(&relay).is_some_and(|it| it.is_refusing)
-    }
-
     /// The connection on which to tell a relay something. If it has none, it is dialled.
     pub fn address(&mut self, now: Time, relay: RelayId) -> Option<ConnId> {
         self.members.get(relay)?;
@@ -268,11 +229,11 @@ impl Peers {
         conn: ConnId,
         from: Incarnation,
         is_refusing: bool,
-        reach: Reach,
+        reaches_catalog: bool,
     ) {
         let peer = self.all.get_mut(&from.relay).filter(|peer| peer.conn == Some(conn));
         let Some(peer) = peer else { return };
-        (peer.heard, peer.answered, peer.reach) = (now, Some(now), reach);
+        (peer.heard, peer.reaches_catalog) = (now, reaches_catalog);
         let has_restarted = peer.boot.replace(from.boot).is_some_and(|last| last != from.boot);
         peer.is_draining &= !has_restarted;
         if has_restarted | std::mem::take(&mut peer.is_down) {
@@ -288,23 +249,8 @@ impl Peers {
     /// Whether a peer has lately said that the catalog answers it.
     pub fn any_reaches_catalog(&self, now: Time) -> bool {
         self.all.values().any(|it| {
-            it.reach.catalog && now - it.heard < params().peer_timeout && it.conn.is_some()
+            it.reaches_catalog && now - it.heard < params().peer_timeout && it.conn.is_some()
         })
-    }
-
-    /// Whether a peer has lately said that it hears another zone than its own.
-    pub fn vouches_for_other_zone(&self, now: Time, relay: RelayId) -> bool {
-        let peer = self.all.get(&relay);
-        peer.is_some_and(|it| it.reach.other_zone && it.has_answered(now, params().peer_timeout))
-    }
-
-    /// A zone that dies is unheard soon enough for the word of that to arrive before any peer times it out.
-    fn listen_for_other_zone(&self, now: Time) -> bool {
-        let (me, lately) = (self.members.me(), params().heartbeat_interval * 3.0);
-        let heard =
-            self.all.iter().filter(|(_, it)| it.has_answered(now, lately) && !it.is_refusing);
-        let mut heard = heard.filter_map(|(&relay, _)| self.members.get(relay));
-        heard.any(|it| it.region == me.region && it.zone != me.zone && !self.is_leaving(it.id))
     }
 
     /// Gives every peer something to answer with its heartbeat.
@@ -318,7 +264,6 @@ impl Peers {
                 disk: None,
                 lacks_catalog: false,
                 cannot_commit: false,
-                hears_other_zone: false,
             }
             .send(conn, net);
         }
@@ -400,7 +345,6 @@ impl Peers {
     ) {
         self.grace_until.take_if(|until| now > *until);
         self.suspects = self.find_suspects(&presence);
-        self.hears_other_zone = self.listen_for_other_zone(now);
         self.members.find_small_zones(&self.suspects);
         let mut ended = Vec::new();
         for (&relay, peer) in &mut self.all {

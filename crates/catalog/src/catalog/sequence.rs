@@ -73,6 +73,7 @@ impl Catalog {
                 self.scan.begin_with_new_takes(inventory, &self.view.memory.fingerprint_parts);
             }
         }
+        self.registration.testify(&self.view, &mut self.witness, &mut self.writer);
         let mut ops = Vec::from_iter(self.advance_scan(now, inventory));
         let (relays, mut output) = (self.relay_count(), Output::default());
         let turn = Turn {
@@ -98,7 +99,7 @@ impl Catalog {
         self.deliver(output);
         match self.registration.next_write(now, wall_clock_ms, &self.view) {
             Some(write) => ops.push(write),
-            None => ops.extend(self.queries.outage.testimony(&self.view.roster)),
+            None => ops.extend(self.witness.verdict(now, &self.view.roster)),
         }
         if self.view.is_ready() && self.config.disk.is_some() {
             let counts = self.auditor.as_ref().and_then(|auditor| auditor.finished.as_ref());
@@ -189,7 +190,6 @@ impl Catalog {
         } else if self.auditor.is_none() {
             self.auditor = Some(Auditor::new(now, self.config.has_archive));
         }
-        self.auditor.iter_mut().for_each(|it| it.was_absent = self.queries.outage.was_absent);
     }
 
     fn absorb_results(
@@ -201,9 +201,7 @@ impl Catalog {
         let mut output = Output::default();
         self.writer.absorb(now, &self.config, results, &mut output)?;
         self.schedule.answered_at = Some(now);
-        if let Some(own) = self.view.roster.get(self.config.relay) {
-            self.queries.outage.note_own_record(own);
-        }
+        self.witness.note_answer(now, sent.at, &self.view.roster);
         self.ages.note(now, results.revision);
         self.lease.absorb(sent.at, results, &self.ages);
         self.scan.absorb(self.config.relay, results);
@@ -214,11 +212,15 @@ impl Catalog {
         self.schedule.has_written |= !output.events.is_empty() || !output.settled.is_empty();
         self.deliver(output);
         self.remember(now);
+        if self.schedule.has_joined {
+            self.registration.testify(&self.view, &mut self.witness, &mut self.writer);
+        }
         if !self.schedule.has_joined
             || self.writer.is_urgent(self.view.is_ready())
             || self.scan.is_due(now)
             || self.may_begin_handover()
             || self.lease.is_free() && self.view.is_ready()
+            || self.witness.verdict(now, &self.view.roster).is_some()
             || self.registration.next_write(now, 0, &self.view).is_some()
         {
             self.schedule.hurry(now);
@@ -237,8 +239,7 @@ impl Catalog {
         if self.view.memory.position.epoch.is_some() {
             self.placer.note_loss(now);
         }
-        self.queries.outage.note_other_store(results.revision);
-        (self.ages, self.lease, self.scan, self.handover) = Default::default();
+        (self.ages, self.lease, self.scan, self.handover, self.witness) = Default::default();
         if self.registration.state() == DiskState::Drained {
             self.registration.set_state(DiskState::Closed);
         }
@@ -255,6 +256,7 @@ impl Catalog {
             let has_news = schedule.has_written
                 || kept.tally.version != memory.tally.version
                 || kept.relays != memory.relays
+                || kept.zones != memory.zones
                 || kept.fingerprint != memory.fingerprint;
             kept.position.epoch != memory.position.epoch
                 || now - *at >= params().heartbeat * if has_news { 1.0 } else { 10.0 }

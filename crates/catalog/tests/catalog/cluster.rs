@@ -360,6 +360,11 @@ impl Cluster {
         assert!(took_effect(&self.store.transact(&ops).unwrap()));
     }
 
+    pub fn accept_losses(&mut self) {
+        let ops = self.overview().accept_losses();
+        assert!(took_effect(&self.store.transact(&ops).unwrap()));
+    }
+
     pub fn remove_relay(&mut self, relay: u32) {
         let ops = self.overview().remove_relay(RelayId(relay)).unwrap();
         assert!(took_effect(&self.store.transact(&ops).unwrap()));

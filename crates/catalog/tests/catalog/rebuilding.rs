@@ -46,11 +46,11 @@ fn after_a_loss_reads_wait_for_every_remembered_relay_and_saving_does_not() {
     cluster.remove_relay(1);
     cluster.run(1.0);
     assert_eq!(cluster.find(2, &take).manifest.saved, (0..30).into());
-    assert_eq!(cluster.status().warning, None);
+    assert_eq!(cluster.status().doubt, None);
 }
 
 #[test]
-fn reads_of_earlier_calls_warn_after_a_rebuild_without_two_disks() {
+fn reads_fail_after_a_rebuild_without_two_disks_until_their_loss_is_accepted() {
     let mut cluster = Cluster::new("aaaa");
     let hall = cluster.record("hall", [0, 1]);
     cluster.store = MemoryStore::default();
@@ -62,8 +62,14 @@ fn reads_of_earlier_calls_warn_after_a_rebuild_without_two_disks() {
     let mut later = Manifest { began_ms: Some(cluster.now.0 as u64 / 1000), ..manifest("yard", 1) };
     cluster.save(&mut later, 0..9, [2, 3]);
     cluster.run(1.0);
-    let [hall, yard] = [hall, later].map(|it| cluster.page(2, Scope::Call(it.call), None).unwrap());
-    assert!(hall.warning.unwrap().contains("relays 0, 1") && yard.warning.is_none());
+    // A call whose takes all began after the rebuild may have had earlier ones.
+    let scopes = [Scope::Call(hall.call), Scope::Call(later.call)];
+    for scope in scopes.clone() {
+        let doubt = cluster.page(2, scope, None).unwrap().doubt.expect("the read succeeds");
+        assert!(doubt.contains("relays 0, 1") && doubt.contains("catalog accept-loss"), "{doubt}");
+    }
+    cluster.accept_losses();
+    assert_eq!(scopes.map(|it| cluster.page(2, it, None).unwrap().doubt), [None, None]);
 }
 
 #[test]
@@ -78,8 +84,8 @@ fn an_unended_take_is_doubted_after_a_rebuild_on_two_new_disks_until_an_operator
     (0..2).for_each(|relay| cluster.wipe(relay));
     cluster.run(5.0);
     let doubt = cluster.page(2, Scope::All, None).unwrap().doubt;
-    assert!(doubt.expect("the read is short, and succeeds").contains("catalog rebuild"));
-    cluster.rebuild();
+    assert!(doubt.expect("the read is short, and succeeds").contains("catalog accept-loss"));
+    cluster.accept_losses();
     cluster.run(5.0);
     assert_eq!(cluster.page(2, Scope::All, None).unwrap().doubt, None);
 }
@@ -162,7 +168,7 @@ fn a_relay_that_no_other_knew_of_adds_its_takes_to_a_catalog_that_is_ready() {
     cluster.restart(2);
     cluster.run(0.5);
     assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
-    assert_eq!(cluster.status().warning, None, "the founders' disks were taken for replacements");
+    assert_eq!(cluster.status().doubt, None, "the founders' disks were taken for replacements");
 }
 
 #[test]
@@ -177,12 +183,12 @@ fn disks_that_cannot_be_read_stay_listed_and_report_to_a_rebuild_once_they_can()
     assert_eq!(cluster.holders(0, &take), [0, 1]);
     cluster.store = MemoryStore::default();
     cluster.run(3.0);
-    assert!(cluster.page(0, Scope::All, None).unwrap().warning.is_some());
+    assert!(cluster.page(0, Scope::All, None).unwrap().doubt.is_some());
 
     cluster.relays.iter_mut().for_each(|relay| relay.disk.toggle_reads());
     cluster.run(3.0);
     assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
-    assert_eq!(cluster.status().warning, None);
+    assert_eq!(cluster.status().doubt, None);
 }
 
 #[test]

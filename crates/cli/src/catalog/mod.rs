@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::bail;
+use panorelay_catalog::State;
 use panorelay_catalog::admin::{Overview, settle_withheld, took_effect};
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
@@ -42,6 +43,8 @@ enum Task {
         /// The relay's number
         id: u32,
     },
+    /// Let reads go on although the catalog may lack recordings whose disks or objects are gone
+    AcceptLoss,
     /// Say that the folders of a cluster whose catalog was lost or left behind are this cluster's own
     Join {
         /// That cluster's id, which its relays name when they refuse to start
@@ -72,6 +75,7 @@ pub fn run(args: Args) -> Outcome {
             change(&args.location, |it| it.remove_relay(RelayId(id)).map_err(bad_input))?;
             println!("Removed relay {id}. `panorelay status` shows when its copies are made anew.");
         }
+        Task::AcceptLoss => accept_loss(&args.location)?,
         Task::Join { id } => {
             let store = args.location.open_existing()?;
             if let Err(doubt) = read_used(&store) {
@@ -85,6 +89,27 @@ pub fn run(args: Args) -> Outcome {
         Task::Serve { folder } => process::serve(&folder)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Accepts all losses for which reads fail, and says what they were.
+fn accept_loss(location: &Location) -> anyhow::Result<()> {
+    let mut losses = Vec::new();
+    change(location, |overview| {
+        if overview.status().state != State::Ready {
+            bail!(
+                "the catalog is being rebuilt: `panorelay status` names the relays that it awaits"
+            );
+        }
+        losses = overview.losses();
+        Ok(overview.accept_losses())
+    })?;
+    if losses.is_empty() {
+        println!("The catalog knows of no loss.");
+    }
+    for loss in losses {
+        println!("Accepted that {}.", loss.cause);
+    }
+    Ok(())
 }
 
 /// Keeps or deletes a call's withheld takes.
@@ -112,7 +137,7 @@ fn read_used(store: &StoreClient) -> anyhow::Result<Overview> {
 /// Reads the catalog, and writes what `plan` makes of it unless it has changed meanwhile.
 fn change(
     location: &Location,
-    plan: impl Fn(&Overview) -> anyhow::Result<Vec<Op>>,
+    mut plan: impl FnMut(&Overview) -> anyhow::Result<Vec<Op>>,
 ) -> anyhow::Result<()> {
     let store = location.open_existing()?;
     for _ in 0..ATTEMPTS {

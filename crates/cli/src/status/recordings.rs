@@ -59,7 +59,7 @@ fn troubles(catalog: &Status) -> Vec<String> {
             relays(&catalog.drained)
         ));
     }
-    lines.extend(catalog.doubt.iter().chain(&catalog.warning).cloned());
+    lines.extend(catalog.doubt.clone());
     lines
 }
 

@@ -9,6 +9,7 @@ use std::ops::Range;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::draw::{APART_S, Dice, TAIL_S};
+use super::stalls::lacks_second_zone;
 use crate::history::CameraLog;
 use crate::population::{ClientId, Population, stream};
 use crate::scenario::{
@@ -157,8 +158,10 @@ fn unread_frames(log: &CameraLog) -> u64 {
 fn late_confirmations(population: &Population, history: &History, log: &CameraLog) -> u64 {
     let outage = population.outage(ClientId::Camera(log.call));
     let relay_faults = history.run.faults.iter().map(|fault| {
-        // Two relays have no others to turn to.
-        let waits = population.scenario.cluster.relays == 2;
+        // Two relays have no others to turn to, and nor have two zones while a whole one is down.
+        let cluster = &population.scenario.cluster;
+        let waits =
+            cluster.relays == 2 || lacks_second_zone(cluster, &history.run.faults, fault.at);
         fault.at..fault.until.filter(|_| waits).unwrap_or(fault.at) + CONFIRMED_WITHIN
     });
     let mut troubles: Vec<Range<Time>> = population

@@ -1,12 +1,14 @@
 //! Liveness checks. A system that does nothing breaks no promise, so these see that it went on
 //! working.
 
+use std::collections::BTreeSet;
+
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::history::{CameraLog, ViewerLog};
+use crate::history::{CameraLog, Struck, ViewerLog};
 use crate::judge::room::is_rightly_kept_out;
 use crate::population::{ClientId, Population};
-use crate::scenario::Record;
+use crate::scenario::{Cluster, Record};
 use crate::sim::History;
 
 /// How long a client may make no progress: several times what joining or finding new replicas
@@ -66,7 +68,10 @@ fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bo
         && cluster.egress_mbps >= 8.0 * all_mbps;
     // Frames must go on reaching two disks without the catalog, but cannot be confirmed.
     let lacks_catalog = population.scenario.catalog_faults().any(|(during, _)| during.end > from);
-    let last_progress = match lacks_catalog {
+    // The same holds without a second zone.
+    let mut starts = history.run.faults.iter().map(|fault| fault.at.max(from));
+    let lacks_zone = starts.any(|at| lacks_second_zone(cluster, &history.run.faults, at));
+    let last_progress = match lacks_catalog || lacks_zone {
         true => log.held.last().map(|held| held.0),
         false => log.saved.last().map(|saved| saved.at),
     };
@@ -75,6 +80,13 @@ fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bo
         && is_filming(population, log, from, end)
         && (0..cluster.relays).filter(is_well).count() >= 2
         && last_progress.is_none_or(|at| at < from)
+}
+
+/// Whether all relays that are up are in one zone, although their region has several.
+pub fn lacks_second_zone(cluster: &Cluster, faults: &[Struck], at: Time) -> bool {
+    let is_up = |&relay: &usize| !faults.iter().any(|it| it.relay == relay && it.is_down(at));
+    let zones = (0..cluster.relays).filter(is_up).map(|relay| cluster.zone_of(relay));
+    cluster.zones > 1 && BTreeSet::from_iter(zones).len() < 2
 }
 
 /// Whether one take ran, on a working uplink, all through a period.

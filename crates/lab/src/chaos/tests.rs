@@ -344,8 +344,7 @@ fn a_relay_that_returns_from_its_second_wipe_has_a_new_disk() {
 }
 
 #[test]
-#[should_panic(expected = "unrepaired")]
-fn known_issue_the_catalog_is_now_and_then_not_clean_after_a_drain_and_its_own_fault() {
+fn the_catalog_is_clean_after_a_drain_and_its_own_fault_once_the_relay_is_given_up() {
     let sweep = Sweep::run(11_270_109_931..11_270_109_932, None, || {});
     assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
 }

@@ -43,6 +43,9 @@ pub struct CameraLog {
     pub saved: Vec<Saved>,
     /// When which relay's disk was seen to have synced which unit.
     pub synced: Vec<(Time, usize, Kept)>,
+    /// When the archive got which unit.
+    #[serde(default)]
+    pub archived: Vec<(Time, Kept)>,
     /// The recording as it was read afterwards. Without one, every saved frame counts as lost.
     pub read_back: Option<ReadBack>,
 }

@@ -12,7 +12,7 @@ use super::room::is_rightly_kept_out;
 use super::setting::{AFTER_FAULT, call_used, follows, lowest_uplink, uplink_grade};
 use super::tally::Share;
 use crate::history::{CameraLog, Kept, Run, Saved, Struck};
-use crate::scenario::{FaultKind, Record};
+use crate::scenario::{Cluster, FaultKind, Record};
 
 /// A frame should be saved within this long of its capture.
 const SAVED_WITHIN: TimeDelta = TimeDelta::ms(1000);
@@ -74,9 +74,9 @@ fn judged_frames<'a>(run: &Run, camera: &'a CameraLog) -> Vec<(Time, Option<&'a 
 }
 
 /// How many frames were called saved before two relays held them at one moment, synced, chains
-/// and all.
+/// and all, or while the loss of one zone would have taken them, in a region that has several.
 pub fn saved_early(run: &Run, camera: &CameraLog) -> u64 {
-    let disks = Disk::all(run, camera);
+    let (disks, survivors) = (Disk::all(run, camera), synced_outside_each_zone(run, camera));
     count_frames(camera, |frame, saved| {
         let tiles = saved_tiles(run, camera, saved);
         let held: Vec<_> =
@@ -87,8 +87,27 @@ pub fn saved_early(run: &Run, camera: &CameraLog) -> u64 {
                 && !during.is_empty()
                 && held.iter().any(|(other, during)| other != relay && during.contains(&from))
         };
-        !held.iter().any(is_second_copy)
+        let has_frame = |left: &Chains| whole_at(camera, left, frame, &tiles) <= saved.at;
+        let lacks_zone = needs_two_zones(&run.scenario.cluster, saved.holders[0])
+            && !survivors.iter().all(has_frame);
+        lacks_zone || !held.iter().any(is_second_copy)
     })
+}
+
+fn needs_two_zones(cluster: &Cluster, relay: usize) -> bool {
+    let mut region = (relay % cluster.regions..cluster.relays).step_by(cluster.regions);
+    region.any(|other| cluster.zone_of(other) != cluster.zone_of(relay))
+}
+
+/// For each zone, what the relays of all others have synced, and what the archive has.
+fn synced_outside_each_zone(run: &Run, camera: &CameraLog) -> Vec<Chains> {
+    let cluster = &run.scenario.cluster;
+    let outside = |zone| {
+        let synced = camera.synced.iter().filter(|&&(_, relay, _)| cluster.zone_of(relay) != zone);
+        let units = synced.map(|&(at, _, unit)| (at, unit));
+        Chains::new(camera, units.chain(camera.archived.iter().copied()))
+    };
+    (0..cluster.regions * cluster.zones).filter(|_| cluster.zones > 1).map(outside).collect()
 }
 
 /// How many saved frames the recording lacks, alters, misplaces or cannot decode, without excuse.

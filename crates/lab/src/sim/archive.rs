@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fastrand::Rng;
-use panorelay_proto::recording::Key;
+use panorelay_proto::call::CallName;
+use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_recorder::{ArchiveEvent, ArchiveRequest, MemoryArchive};
+use panorelay_recorder::{ArchiveEvent, ArchiveRequest, MemoryArchive, MemoryDisk, Upload};
 
 use super::faults::ArchiveFault;
 use super::recorder::Recording;
@@ -45,13 +46,15 @@ pub struct Archive {
     /// The pending steps, each with the relay that asked and that relay's restart count.
     steps: BTreeMap<Time, Vec<(usize, u32, Step)>>,
     pub audit: ArchiveAudit,
+    /// Every frame that it has been given, and when.
+    pub uploaded: Vec<(Time, CallName, RecordedFrame)>,
     rng: Rng,
 }
 
 impl Archive {
     pub fn new(faults: Vec<(Range<Time>, ArchiveFault)>, lies: bool, rng: Rng) -> Self {
-        let (objects, steps, audit) = Default::default();
-        Self { objects, faults, lies, steps, audit, rng }
+        let (objects, steps, audit, uploaded) = Default::default();
+        Self { objects, faults, lies, steps, audit, uploaded, rng }
     }
 
     /// Takes the relays' new requests, checks what they have dropped, and does what is due.
@@ -79,6 +82,9 @@ impl Archive {
                             ArchiveRequest::Check(key, sought) if self.lies => {
                                 ArchiveEvent::Checked(key, Ok(sought))
                             }
+                            ArchiveRequest::Upload(upload) => {
+                                self.upload(now, upload, &relay.drive().disk)
+                            }
                             request => self.objects.serve(request, &relay.drive().disk),
                         };
                         if let Some(after) = answer_after {
@@ -90,6 +96,14 @@ impl Archive {
                 }
             }
         }
+    }
+
+    fn upload(&mut self, now: Time, upload: Upload, disk: &MemoryDisk) -> ArchiveEvent {
+        let (key, frames) = (upload.key.clone(), upload.frames.clone());
+        let event = self.objects.serve(ArchiveRequest::Upload(upload), disk);
+        let stored = frames.filter_map(|frame| self.objects.frame(&key, frame));
+        self.uploaded.extend(stored.map(|whole| (now, key.call.clone(), whole.clone())));
+        event
     }
 
     /// How many frames on the disks of running relays the archive lacks.

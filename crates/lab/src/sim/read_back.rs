@@ -54,6 +54,9 @@ impl World<'_> {
                 logs[calls[&call]].synced.extend(units);
             }
         }
+        for (at, call, frame) in self.archive.iter_mut().flat_map(|it| it.uploaded.drain(..)) {
+            logs[calls[&call]].archived.extend(frame.units.iter().map(|unit| (at, Kept::of(unit))));
+        }
         logs
     }
 
@@ -119,7 +122,7 @@ impl World<'_> {
             }
             let gone = self.faults.iter().filter(|fault| fault.until.is_none()).map(|it| it.relay);
             let missed = if self.options.awaits_repair {
-                &status.awaited | &status.down
+                &(&status.awaited | &status.down) | &status.drained
             } else {
                 status.awaited.clone()
             };

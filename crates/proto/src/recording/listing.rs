@@ -119,8 +119,6 @@ pub struct Listed {
     pub next: Option<Key>,
     /// The relays that have an archive: itself, and in a listing of the catalog all others too.
     pub with_archive: BTreeSet<RelayId>,
-    /// Of the catalog: why takes from before its last rebuild may be missing, if they may.
-    pub warning: Option<String>,
     /// Why the catalog may lack saved frames, if reads must fail for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,

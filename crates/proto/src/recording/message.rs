@@ -167,9 +167,6 @@ pub enum RecorderMessage {
         /// To a camera: whether the catalog is out of its reach, whatever it knows of other relays.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         cannot_commit: bool,
-        /// To a recorder: whether it hears a relay that accepts frames in another zone of its region.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        hears_other_zone: bool,
     },
     /// One take of a listing.
     Found(Found),
@@ -189,8 +186,9 @@ pub struct Deleted {
     /// Whether the relay's archive has erased the take. None if it has no archive.
     pub is_in_archive: Option<bool>,
     /// Whether the relay has copied frames of it to an archive that another has since replaced.
-    #[serde(default)]
     pub is_left_behind: bool,
+    /// The relay's region and zone, if a disk of another zone must have the tombstone too.
+    pub insufficient_zone: Option<(String, String)>,
 }
 
 /// One run of a relay's process. What it has said of its disk holds only for that run.

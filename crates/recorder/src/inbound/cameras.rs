@@ -10,7 +10,7 @@ use panorelay_proto::wire::{Refusal, misbehaved};
 use crate::catalog_link::CatalogLink;
 use crate::disk::DiskRequest;
 use crate::peers::Peers;
-use crate::replication::confirmable;
+use crate::replication::Zones;
 use crate::takes::{Session, TakeState, Takes};
 
 /// A camera that has no news renews its take's `heard_ms` this often.
@@ -113,9 +113,11 @@ impl Camera<'_> {
         let reads = take.leave_out_undecodable(&mut held);
         self.takes.requests.extend(reads.iter().map(|it| DiskRequest::Read(self.key.clone(), it)));
         let take = &self.takes.all[&self.key];
+        let zones = Zones { peers: self.peers, catalog: self.catalog.get() };
+        let withheld = zones.withheld(&held, take, self.takes.me);
         let mut proven = FrameSet::default();
         held.retain_mut(|part| {
-            part.frames = confirmable(self.now, part, take, self.takes, self.peers);
+            part.frames = part.frames.without(&withheld);
             proven.add(&part.frames);
             !part.frames.is_empty()
         });

@@ -10,6 +10,7 @@ use super::reads::READ_WINDOW;
 use crate::archiving::{Archiver, Erasure};
 use crate::catalog_link::{CatalogLink, NOT_STARTED};
 use crate::params::params;
+use crate::replication::Zones;
 use crate::takes::Takes;
 
 #[derive(Debug, PartialEq)]
@@ -36,6 +37,7 @@ fn fail(conn: ConnId, key: Key, why: String, net: &mut dyn Net) {
         is_on_disk: false,
         is_in_archive: None,
         is_left_behind: false,
+        insufficient_zone: None,
     };
     RecorderMessage::Deleted(outcome).send(conn, net);
 }
@@ -92,7 +94,14 @@ impl Deletions {
     }
 
     /// Answers those for which the disk and the archive have each succeeded or failed.
-    pub fn tick(&mut self, now: Time, takes: &Takes, archiver: &Archiver, net: &mut dyn Net) {
+    pub fn tick(
+        &mut self,
+        now: Time,
+        takes: &Takes,
+        archiver: &Archiver,
+        zones: &Zones<'_>,
+        net: &mut dyn Net,
+    ) {
         self.0.retain(|Deletion { conn, key, stage }| {
             let &Stage::ErasingSince(since) = stage else { return true };
             let take = takes.get(key);
@@ -112,6 +121,7 @@ impl Deletions {
                 is_on_disk,
                 is_in_archive,
                 is_left_behind: archiver.has_left_behind(key),
+                insufficient_zone: zones.own_if_insufficient(),
             };
             RecorderMessage::Deleted(outcome).send(*conn, net);
             false

@@ -121,7 +121,7 @@ impl Listings {
         let asker = self.queue.iter_mut().find(|it| it.stage == Stage::AskedCatalog(query));
         let Some(listing) = asker else { return };
         match page {
-            Ok(Listing { takes, next, with_archive, cluster, foreign, input, warning, doubt }) => {
+            Ok(Listing { takes, next, with_archive, cluster, foreign, input, doubt }) => {
                 listing.outcome.foreign.extend(foreign);
                 if listing.request.after.is_none() {
                     listing.outcome.input = input;
@@ -129,7 +129,6 @@ impl Listings {
                 listing.outcome.cluster = cluster;
                 listing.outcome.doubt = doubt.or(listing.outcome.doubt.take());
                 listing.outcome.with_archive.extend(with_archive);
-                listing.outcome.warning = warning.or(listing.outcome.warning.take());
                 listing.add_page(takes, next);
             }
             Err(why) => listing.fail(why.to_string()),

@@ -22,6 +22,7 @@ use crate::catalog_link::CatalogLink;
 use crate::outbox::{Outbox, Source};
 use crate::params::params;
 use crate::peers::Peers;
+use crate::replication::Zones;
 use crate::takes::Takes;
 
 /// Enough for every relay of the largest cluster and the cameras of a full relay.
@@ -326,7 +327,6 @@ impl Server<'_> {
             disk: self.takes.disk.filter(|_| to == Right::Publish),
             lacks_catalog: !reaches_catalog && self.peers.any_reaches_catalog(self.now),
             cannot_commit: to == Right::Publish && !reaches_catalog,
-            hears_other_zone: to == Right::Peer && self.peers.hears_other_zone,
         }
         .send(conn, self.net)
     }
@@ -347,7 +347,8 @@ impl Server<'_> {
         reads.clients.readers().into_iter().for_each(|conn| reads.serve(conn, net));
         self.inbound.listings.renew_budget();
         self.advance_listings();
-        self.inbound.deletions.tick(self.now, self.takes, self.archiver, self.net);
+        let zones = Zones { peers: self.peers, catalog: self.catalog.get() };
+        self.inbound.deletions.tick(self.now, self.takes, self.archiver, &zones, self.net);
     }
 
     pub fn advance_listings(&mut self) {

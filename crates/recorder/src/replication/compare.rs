@@ -11,7 +11,7 @@ use panorelay_proto::wire::Message;
 use super::queue::ReplicationQueue;
 use super::repair::{Planner, Policy};
 use super::{handover, replicas};
-use crate::peers::{Peers, Reach};
+use crate::peers::Peers;
 use crate::takes::{Comparison, HandoverStage, Question, TakeState, Takes};
 
 /// Takes in an event on a connection that this recorder opened to a peer.
@@ -28,9 +28,8 @@ pub(crate) fn on_peer_event(
         _ => return,
     };
     match message {
-        RecorderMessage::Alive { refusal, from: Some(from), catalog, hears_other_zone, .. } => {
-            let reach = Reach { catalog: catalog.is_some(), other_zone: hears_other_zone };
-            peers.on_alive(now, conn, from, refusal.is_some(), reach)
+        RecorderMessage::Alive { refusal, from: Some(from), catalog, .. } => {
+            peers.on_alive(now, conn, from, refusal.is_some(), catalog.is_some())
         }
         RecorderMessage::Manifest { manifest, .. } if manifest.is_valid() => {
             takes.edit(now, &manifest.key(), |own| own.merge(&manifest))

@@ -17,4 +17,4 @@ pub use self::claim::Need;
 pub(crate) use self::compare::{on_peer_event, replicate, revisit_changed_peers};
 pub(crate) use self::queue::ReplicationQueue;
 pub(crate) use self::repair::Policy;
-pub(crate) use self::zones::confirmable;
+pub(crate) use self::zones::Zones;

@@ -1,56 +1,79 @@
-//! Which frames may be confirmed, of those that two relays of one zone hold.
+//! Where a region has registered disks in two zones, nothing is confirmed in one, whoever looks alive.
 
-use panorelay_proto::member::Member;
+use panorelay_catalog::Catalog;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, HeldTwice};
-use panorelay_proto::units::Time;
 
 use super::replicas;
 use crate::peers::Peers;
-use crate::takes::{TakeState, Takes};
+use crate::takes::TakeState;
 
-/// Those of a part's frames that a second zone has too, with all that their chains may need. While no other
-/// zone of the region has a relay that is up and accepts frames, two relays are enough.
-pub(crate) fn confirmable(
-    now: Time,
-    part: &HeldTwice,
-    take: &TakeState,
-    takes: &Takes,
-    peers: &Peers,
-) -> FrameSet {
-    let holders = part.receipts.each_ref().map(|it| peers.members.get(it.relay));
-    let [Some(home), Some(other)] = holders else { return part.frames.clone() };
-    let is_apart = |it: &Member| it.zone != home.zone || it.region != home.region;
-    if is_apart(other) {
-        return part.frames.clone();
+/// A region, and one of its zones.
+type Zone<'a> = (&'a str, &'a str);
+
+/// Which zones relays are in, by the member list and the catalog's roster.
+pub(crate) struct Zones<'a> {
+    pub peers: &'a Peers,
+    pub catalog: Option<&'a Catalog>,
+}
+
+impl Zones<'_> {
+    fn of(&self, relay: RelayId) -> Option<Zone<'_>> {
+        let listed = self.peers.members.get(relay).map(|it| (&*it.region, &*it.zone));
+        listed.or_else(|| self.catalog?.zone_of(relay))
     }
-    let accepts = |&Member { id, .. }: &Member| match id == takes.me {
-        true => takes.syncs.refusal().is_none(),
-        false => !peers.is_refusing(id) && !peers.is_leaving(id),
-    };
-    let mut apart = peers.members.list.iter().filter(|it| it.region == home.region && is_apart(it));
-    // A relay that has only just timed out may have gone with its whole zone. The catalog takes seconds
-    // more to show that, so until then only a relay that either home hears counts as up. Afterwards the
-    // catalog's word is enough.
-    let is_in_doubt = apart.clone().any(|it| peers.has_just_failed(now, it.id));
-    let is_up = |it: &Member| {
-        !is_in_doubt && !peers.is_suspect(it.id) || it.id == takes.me || peers.is_heard(now, it.id)
-    };
-    let is_vouched_for = [home, other].iter().any(|it| peers.vouches_for_other_zone(now, it.id));
-    if !is_vouched_for && !apart.any(|it| accepts(it) && is_up(it)) {
-        return part.frames.clone();
+
+    fn own(&self) -> Zone<'_> {
+        let me = self.peers.members.me();
+        (&me.region, &me.zone)
     }
-    let replicas = take.comparison.as_ref().map(|it| replicas::answered(it, peers));
-    let holdings = replicas.iter().flatten().map(|it| (it.relay, &it.held));
-    let mut exposed = part.receipts[0].frames.common(&part.receipts[1].frames);
-    for (relay, held) in holdings.chain([(takes.me, &take.held)]) {
-        if peers.members.get(relay).is_some_and(is_apart) {
-            exposed = exposed.without(held);
+
+    fn may_overlook(&self, relay: RelayId) -> bool {
+        self.catalog.is_none_or(|catalog| catalog.may_overlook(relay))
+    }
+
+    /// Whether what is in this zone must be in another too. A member counts until the roster is known.
+    fn needs_other(&self, (region, zone): Zone<'_>) -> bool {
+        let mut members = self.peers.members.list.iter();
+        self.catalog.is_some_and(|catalog| catalog.has_other_zone(region, zone))
+            || members.any(|it| it.region == region && it.zone != zone && self.may_overlook(it.id))
+    }
+
+    /// This relay's region and zone, if disks of that zone cannot confirm anything by themselves.
+    pub fn own_if_insufficient(&self) -> Option<(String, String)> {
+        let (region, zone) = self.own();
+        self.needs_other((region, zone)).then(|| (region.into(), zone.into()))
+    }
+
+    /// The zone of a part's holders, if both are in that one and it needs another.
+    fn lone_zone(&self, part: &HeldTwice) -> Option<Zone<'_>> {
+        let holders = part.receipts.each_ref().map(|it| it.relay);
+        let zones = holders.map(|it| self.of(it));
+        let home = zones.into_iter().flatten().next().unwrap_or(self.own());
+        let is_together = zones.into_iter().flatten().all(|zone| zone == home);
+        let is_unknown = holders.iter().any(|&it| self.of(it).is_none() && self.may_overlook(it));
+        (is_unknown || is_together && self.needs_other(home)).then_some(home)
+    }
+
+    /// The frames that must not be confirmed yet: those of these parts that only one zone has, and all
+    /// whose chains may need them. The archive outlasts a zone, so it counts as a second.
+    pub fn withheld(&self, parts: &[HeldTwice], take: &TakeState, me: RelayId) -> FrameSet {
+        let (manifest, mut withheld) = (take.manifest(), FrameSet::default());
+        for part in parts.iter().filter(|it| !it.frames.is_empty()) {
+            let Some(home) = self.lone_zone(part) else { continue };
+            let replicas = take.comparison.as_ref().map(|it| replicas::answered(it, self.peers));
+            let holdings = replicas.iter().flatten().map(|it| (it.relay, &it.held));
+            let mut exposed = part.receipts[0].frames.common(&part.receipts[1].frames);
+            for (relay, held) in holdings.chain([(me, &take.held)]) {
+                if self.of(relay).is_some_and(|zone| zone != home) {
+                    exposed = exposed.without(held);
+                }
+            }
+            for run in exposed.without(&manifest.archived.frames).runs() {
+                withheld
+                    .add(&(run.start..run.end.saturating_add(manifest.take.chain_frames())).into());
+            }
         }
+        withheld
     }
-    let (manifest, mut frames) = (take.manifest(), part.frames.clone());
-    for run in exposed.without(&manifest.archived.frames).runs() {
-        let dependents = run.start..run.end.saturating_add(manifest.take.chain_frames());
-        frames = frames.without(&dependents.into());
-    }
-    frames
 }

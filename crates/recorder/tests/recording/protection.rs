@@ -2,6 +2,7 @@
 
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::FrameSet;
+use panorelay_reader::{AdminError, Task};
 use panorelay_recorder::{ArchiveMode, DiskEvent, MemoryArchive, Redundancy, Unread};
 
 use crate::checks::assert_whole;
@@ -67,12 +68,50 @@ fn frames_that_are_archived_ahead_of_a_backlog_leave_the_disks() {
 }
 
 #[test]
-fn saving_goes_on_in_one_zone_while_the_other_is_full_and_is_not_called_safe() {
+fn one_zone_confirms_nothing_while_the_other_is_full_or_down_and_frames_still_reach_two_disks() {
+    let fill = |site: &mut Site, is_full| site.relays[2].disk.full = is_full;
+    let stop = |site: &mut Site, is_down| if is_down { site.kill(2) } else { site.start(2) };
+    for set_fault in [fill, stop] {
+        let mut site = in_two_zones();
+        set_fault(&mut site, true);
+        site.run(30.0);
+        assert!(site.saved().is_empty() && site.held_twice().len() > 29 * FPS);
+        set_fault(&mut site, false);
+        site.run(10.0);
+        assert!(site.saved().len() > 39 * FPS && site.on_disk(2).covers(&site.saved()));
+    }
+}
+
+#[test]
+fn one_zone_confirms_again_once_the_other_has_been_given_up() {
     let mut site = in_two_zones();
-    site.relays[2].disk.full = true;
+    site.kill(2);
     site.run(10.0);
-    assert!(site.saved().len() > 8 * FPS && site.on_disk(2).is_empty());
-    assert!(!is_catalog_clean(&mut site));
+    site.remove_from_catalog(2);
+    site.run(2.0);
+    assert!(site.saved().len() > 11 * FPS);
+}
+
+#[test]
+fn one_zone_confirms_nothing_after_the_member_list_has_forgotten_the_other() {
+    let mut site = in_two_zones();
+    site.kill(2);
+    site.unlist_last();
+    site.start(1);
+    site.run(20.0);
+    assert!(site.saved().is_empty() && !site.held_twice().is_empty());
+}
+
+#[test]
+fn a_deletion_is_confirmed_only_once_two_zones_have_its_tombstone() {
+    let mut site = in_two_zones();
+    site.record(3.0);
+    site.kill(2);
+    let refused = site.operate(Task::Delete, "").unwrap_err();
+    assert_eq!(refused, AdminError::DeletionUnsafe(site.key.clone()));
+    site.start(2);
+    site.operate(Task::Delete, "").unwrap();
+    assert!(site.manifest_on(2).unwrap().deleted);
 }
 
 #[test]
@@ -266,11 +305,13 @@ fn a_copy_of_the_catalog_from_when_the_survivor_stopped_fails_reads_of_unended_t
 }
 
 #[test]
-fn a_catalog_that_may_be_an_old_copy_fails_reads_until_its_witnesses_are_given_up() {
+fn a_catalog_that_may_be_an_old_copy_fails_reads_until_the_loss_is_accepted() {
     let mut site = with_old_catalog(5.0);
     let doubt = site.listing().doubt(None).expect("the read is short, and succeeds");
-    assert!(doubt.contains("remove-relay"), "{doubt}");
+    assert!(doubt.contains("catalog accept-loss"), "{doubt}");
     (0..2).for_each(|home| site.remove_from_catalog(home));
+    assert_eq!(site.listing().doubt(None), Some(doubt));
+    site.accept_losses();
     assert_eq!(site.listing().doubt(None), None);
 }
 
@@ -301,8 +342,7 @@ fn relays_that_start_on_an_emptied_archive_soon_miss_its_frames() {
 }
 
 #[test]
-#[should_panic(expected = "confirmed in one zone")]
-fn known_issue_frames_are_confirmed_in_one_zone_for_seconds_after_the_other_is_cut_off() {
+fn no_frame_is_confirmed_in_one_zone_after_the_other_is_cut_off() {
     let mut site = in_two_zones();
     site.run(2.0);
     site.cuts.extend([[0, 2], [1, 2]]);

@@ -154,7 +154,7 @@ fn a_retired_take_that_is_lost_with_the_catalog_is_missed_aloud_until_it_is_give
     site.record(3.0);
     assert_whole(&mut site);
 
-    site.rebuild_catalog();
+    site.accept_losses();
     site.run(20.0);
     site.key.call = call;
     assert!(is_call_whole(&mut site) && site.is_status_clean());

@@ -26,18 +26,6 @@ fn record_and_die(site: &mut Site, seconds: f64) {
     (0..2).for_each(|relay| site.kill(relay));
 }
 
-/// The same as [`lists_all_that_is_saved`] where no relay saw the homes go. The listing has all frames, but
-/// only an operator can vouch for that, by giving one home up.
-fn lists_all_and_asks_for_a_witness(site: &mut Site) -> bool {
-    let (saved, listing) = (site.saved(), site.listing());
-    let listed = listing.takes.get(&site.key).map(|take| take.manifest.saved.clone());
-    if listing.doubt(None).is_some_and(|it| it.starts_with("relays 0, 1 went down while no other"))
-    {
-        site.remove_from_catalog(0);
-    }
-    listed.unwrap_or_default().covers(&saved) && lists_all_that_is_saved(site)
-}
-
 fn say_nothing(_: Message) -> Event<'static> {
     Event::Opened
 }
@@ -78,9 +66,7 @@ fn a_relay_that_stood_still_lists_a_take_whose_homes_have_died_meanwhile() {
             site.run(1.0);
             record_and_die(site, seconds);
         });
-        let lists =
-            if seconds < 10.0 { lists_all_that_is_saved } else { lists_all_and_asks_for_a_witness };
-        assert!(lists(&mut site), "after {seconds} s");
+        assert!(lists_all_that_is_saved(&mut site), "after {seconds} s");
     }
 }
 
@@ -259,28 +245,7 @@ fn a_take_is_listed_whichever_one_relay_its_homes_could_reach() {
 }
 
 #[test]
-#[should_panic(expected = "the listing is in doubt")]
-fn known_issue_a_relay_that_stood_still_for_long_doubts_its_listing() {
-    let mut site = after_one_call(3);
-    site.pause(2, |site| {
-        site.run(1.0);
-        record_and_die(site, 30.0);
-    });
-    assert!(lists_all_that_is_saved(&mut site), "the listing is in doubt");
-}
-
-#[test]
 fn a_take_is_listed_though_the_only_third_relay_that_heard_of_it_never_synced_it() {
-    lose_the_third_relays_manifest(lists_all_and_asks_for_a_witness);
-}
-
-#[test]
-#[should_panic(expected = "the listing fails")]
-fn known_issue_a_listing_is_in_doubt_if_the_relay_that_heard_of_a_take_has_restarted() {
-    lose_the_third_relays_manifest(lists_all_that_is_saved);
-}
-
-fn lose_the_third_relays_manifest(lists: fn(&mut Site) -> bool) {
     for (third, tenths) in (2..4).flat_map(|it| (2..30).step_by(3).map(move |at| (it, at))) {
         let (mut site, unaware) = (after_one_call(4), 5 - third);
         site.outputs.clear();
@@ -291,7 +256,7 @@ fn lose_the_third_relays_manifest(lists: fn(&mut Site) -> bool) {
         // The power fails before its disk has got to the manifest.
         site.start(third);
         site.relays[third].disk_stuck = false;
-        assert!(lists(&mut site), "the listing fails: relay {third}, {tenths}");
+        assert!(lists_all_that_is_saved(&mut site), "relay {third}, {tenths}");
         assert!(tenths < 20 || !site.saved().is_empty(), "saving pauses for over 2 s");
     }
 }

@@ -33,13 +33,12 @@ fn a_catalog_that_is_restored_without_a_rebuild_fails_reads_while_all_who_know_a
         site.start(2);
         site.run(130.0);
     }
-    (0..2).for_each(|home| site.remove_from_catalog(home));
+    site.accept_losses();
     assert!(!site.listing().may_hide_takes());
 }
 
 #[test]
 fn a_survivor_that_was_paused_does_not_vouch_for_a_restored_catalog() {
-    // If the copy shows that the catalog went on without the survivor, later calls are doubted too.
     for is_later_call in [false, true] {
         let mut site = Site::new(3);
         site.run(3.0);
@@ -59,8 +58,8 @@ fn a_survivor_that_was_paused_does_not_vouch_for_a_restored_catalog() {
 }
 
 #[test]
-fn after_a_power_cut_one_relay_reads_an_ended_take_and_two_read_any() {
-    for (has_ended, back) in [(true, 2..3), (false, 1..3)] {
+fn after_a_power_cut_that_spares_the_catalog_one_relay_reads_any_take() {
+    for (has_ended, back) in [(true, 2..3), (false, 2..3), (false, 1..3)] {
         let mut site = Site::new(3);
         site.run(5.0);
         if has_ended {
@@ -87,8 +86,7 @@ fn an_unended_take_is_read_after_the_restart_of_a_relay_that_saw_its_homes_go() 
 }
 
 #[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_take_that_began_after_the_catalogs_copy_is_missed_while_all_who_know_are_down() {
+fn a_take_that_began_after_the_catalogs_copy_is_missed_aloud_while_all_who_know_are_down() {
     let mut site = Site::new(3);
     site.record(3.0);
     site.kill(2);
@@ -105,12 +103,11 @@ fn known_issue_a_take_that_began_after_the_catalogs_copy_is_missed_while_all_who
 #[test]
 fn a_read_names_the_relays_that_could_tell_whether_the_catalog_is_an_old_copy() {
     let mut site = with_restored_catalog();
-    let warning = site.listing().catalog_warning.expect("the read is short in silence");
-    assert!(warning.starts_with("relays 0, 1 are down"), "{warning}");
+    let doubt = site.listing().doubt(None).expect("the read is short in silence");
+    assert!(doubt.starts_with("relays 0, 1 ") && doubt.contains("catalog accept-loss"), "{doubt}");
     (0..2).for_each(|home| site.start(home));
     site.run(10.0);
     assert_whole(&mut site);
-    assert_eq!(site.listing().catalog_warning, None);
 }
 
 #[test]
@@ -151,12 +148,12 @@ fn a_machine_that_is_rolled_back_with_its_memory_stops_counting_as_a_copy() {
 }
 
 #[test]
-fn relays_that_die_while_the_catalog_is_in_reach_cause_no_warning() {
+fn relays_that_die_while_the_catalog_is_in_reach_fail_no_read() {
     let mut site = Site::new(3);
     site.record(5.0);
     (0..2).for_each(|home| site.kill(home));
     site.run(10.0);
-    assert_eq!(site.listing().catalog_warning, None);
+    assert_whole(&mut site);
 }
 
 #[test]
@@ -170,19 +167,6 @@ fn known_issue_a_majority_of_empty_disks_passes_for_a_new_cluster() {
     site.replace_disks(&[0, 1]);
     site.run(10.0);
     assert!(site.listing().may_hide_takes(), "a take is missed in silence");
-}
-
-#[test]
-#[should_panic(expected = "a sound catalog is doubted")]
-fn known_issue_the_only_survivor_of_a_power_cut_does_not_read_an_unended_take() {
-    let mut site = Site::new(3);
-    site.run(5.0);
-    site.kill_camera();
-    site.run(10.0);
-    (0..2).for_each(|home| site.kill(home));
-    site.start(2);
-    site.run(10.0);
-    assert!(!site.listing().may_hide_takes(), "a sound catalog is doubted");
 }
 
 #[test]
@@ -209,20 +193,4 @@ fn known_issue_a_third_failure_outruns_repair() {
     }
     site.run(30.0);
     assert!(site.verify().present.covers(&saved), "saved frames are lost");
-}
-
-#[test]
-#[should_panic(expected = "a running take is doubted")]
-fn known_issue_a_running_take_is_not_read_after_two_holders_die_in_an_outage_of_the_catalog() {
-    let mut site = Site::new(4);
-    site.run(5.0);
-    site.catalog_down = true;
-    (0..2).for_each(|home| site.kill(home));
-    site.set_homes(&[2, 3]);
-    site.run(12.0);
-    site.catalog_down = false;
-    let before = site.saved().len();
-    site.run(20.0);
-    assert!(site.saved().len() > before);
-    assert!(!site.listing().may_hide_takes(), "a running take is doubted");
 }

@@ -29,6 +29,15 @@ fn zone(site: &Site, zone: usize) -> impl Iterator<Item = usize> + use<> {
     (zone..site.relays.len()).step_by(3)
 }
 
+/// The other zones die and are given up, so that the first confirms frames by itself.
+fn leave_first_zone_alone(site: &mut Site) {
+    for relay in zone(site, 1).chain(zone(site, 2)) {
+        site.kill(relay);
+        site.remove_from_catalog(relay);
+    }
+    site.set_homes(&[0, 3]);
+}
+
 #[test]
 fn the_three_copies_are_in_three_zones() {
     let mut site = in_three_zones(12, Redundancy::Three);
@@ -45,12 +54,12 @@ fn the_three_copies_are_in_three_zones() {
 fn frames_that_were_saved_in_one_zone_get_a_second_and_the_status_is_not_clean_before() {
     for redundancy in [Redundancy::Two, Redundancy::Three] {
         let mut site = in_three_zones(12, redundancy);
-        zone(&site, 1).chain(zone(&site, 2)).for_each(|relay| site.kill(relay));
-        site.set_homes(&[0, 3]);
+        leave_first_zone_alone(&mut site);
         site.record(10.0);
         site.run(30.0);
         assert!(holders(&site).iter().all(|relay| relay % 3 == 0));
         zone(&site, 1).for_each(|relay| site.start(relay));
+        site.run(0.1);
         let began = site.now;
         while !site.is_status_clean() {
             assert!((site.now - began).as_secs() < 10.0, "the spread is not restored");
@@ -64,8 +73,7 @@ fn frames_that_were_saved_in_one_zone_get_a_second_and_the_status_is_not_clean_b
 #[test]
 fn the_spread_is_restored_without_the_catalog() {
     let mut site = in_three_zones(9, Redundancy::Three);
-    zone(&site, 1).chain(zone(&site, 2)).for_each(|relay| site.kill(relay));
-    site.set_homes(&[0, 3]);
+    leave_first_zone_alone(&mut site);
     site.record(20.0);
     site.catalog_down = true;
     site.run(30.0);
@@ -141,14 +149,15 @@ fn with_a_full_zone() -> Site {
 }
 
 #[test]
-fn a_take_that_ends_beside_a_full_zone_is_safe_only_once_that_has_room() {
+fn a_take_that_ends_beside_a_full_zone_is_confirmed_only_once_that_has_room() {
     let mut site = with_a_full_zone();
-    site.record(1.0);
-    for is_full in [true, false] {
-        site.relays[2].disk.full = is_full;
-        site.run(40.0);
-        assert_eq!(site.overview().status().is_clean(), !is_full);
-    }
+    site.end_take();
+    site.run(40.0);
+    assert!(site.saved().is_empty() && !site.uploader().is_done());
+    site.relays[2].disk.full = false;
+    site.run(40.0);
+    assert!(site.saved().len() == site.frames as usize && site.uploader().is_done());
+    assert!(site.on_disk(2) == site.saved() && site.is_status_clean());
 }
 
 #[test]

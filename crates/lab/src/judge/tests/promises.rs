@@ -128,6 +128,20 @@ fn two_syncs_on_one_relay_are_one() {
 }
 
 #[test]
+fn two_syncs_in_one_of_two_zones_are_early_unless_the_archive_has_the_frame() {
+    let mut world = World::new();
+    world.run.scenario.cluster.zones = 2;
+    assert_eq!(world.report().violations.saved_early, 0);
+    let camera = &mut world.run.cameras[0];
+    camera.synced.iter_mut().filter(|it| it.1 == 1).for_each(|it| it.1 = 2);
+    let saved = camera.saved.iter().map(|it| it.frames.len() as u64).sum::<u64>();
+    assert_eq!(world.report().violations.saved_early, saved);
+    let camera = &mut world.run.cameras[0];
+    camera.archived = camera.synced.iter().map(|&(at, _, unit)| (at, unit)).collect();
+    assert_eq!(world.report().violations.saved_early, 0);
+}
+
+#[test]
 fn a_new_holder_without_the_ancestors_saves_early() {
     let mut world = World::new();
     let synced = world.run.cameras[0].synced.iter_mut();

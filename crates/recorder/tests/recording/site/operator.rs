@@ -138,6 +138,12 @@ impl Site {
         assert!(took_effect(&self.store.transact(&ops).unwrap()));
     }
 
+    /// As `panorelay catalog accept-loss` does.
+    pub fn accept_losses(&mut self) {
+        let ops = self.overview().accept_losses();
+        assert!(took_effect(&self.store.transact(&ops).unwrap()));
+    }
+
     /// As `panorelay catalog rebuild` does.
     pub fn rebuild_catalog(&mut self) {
         let ops = self.overview().rebuild(self.next_serial());

@@ -1,0 +1,69 @@
+//! Why the catalog may lack frames that were confirmed. Reads fail for each of these reasons, until the frames'
+//! disks return or an operator accepts their loss.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+
+use crate::interface::Scope;
+use crate::rebuild::Epoch;
+use crate::roster::Roster;
+
+/// Something that the catalog may lack, and that an operator can give up.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{cause}: {remedy}, or accept the loss with `panorelay catalog accept-loss`")]
+pub struct Loss {
+    /// What may be missing, and why.
+    pub cause: String,
+    remedy: &'static str,
+}
+
+/// The first reason that holds for a listing. `misses_retired` is what the tally says of it.
+pub fn first(
+    scope: &Scope,
+    epoch: &Epoch,
+    roster: &Roster,
+    misses_retired: bool,
+) -> Option<String> {
+    let loss = losses(epoch, roster, misses_retired).first().map(Loss::to_string);
+    loss.or_else(|| unreadable(scope, roster))
+}
+
+/// The reasons that an operator can accept.
+pub fn losses(epoch: &Epoch, roster: &Roster, misses_retired: bool) -> Vec<Loss> {
+    let mut losses = Vec::new();
+    if let Some(relays) = roster.missing_witnesses() {
+        let cause = format!(
+            "relays {} have not checked the catalog since its store restarted, so it may be an old \
+             copy that lacks what only they saved",
+            names(&relays)
+        );
+        losses.push(Loss { cause, remedy: "start them on their disks" });
+    }
+    if roster.could_confirm(&epoch.missing, |it| !it.report.is_blank) {
+        let cause = format!(
+            "the catalog was rebuilt without the earlier disks of relays {}, so it lacks what only \
+             they saved",
+            names(&epoch.missing)
+        );
+        losses.push(Loss { cause, remedy: "start them on those disks" });
+    }
+    if misses_retired {
+        let cause = "the catalog was rebuilt, and the archive lacks takes that only it held".into();
+        losses.push(Loss { cause, remedy: "put them back" });
+    }
+    losses
+}
+
+fn unreadable(scope: &Scope, roster: &Roster) -> Option<String> {
+    let mut disks = roster.iter().filter(|(_, record)| record.is_expected());
+    let (relay, call) = disks.find_map(|(relay, it)| Some((relay, it.unentered.within(scope)?)))?;
+    Some(format!(
+        "relay {relay} cannot read a log of {call} that the catalog lacks: its own log names the \
+         file, so check its owner and mode, or remove it"
+    ))
+}
+
+fn names(relays: &BTreeSet<RelayId>) -> String {
+    Vec::from_iter(relays.iter().map(RelayId::to_string)).join(", ")
+}
