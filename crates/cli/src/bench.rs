@@ -103,12 +103,11 @@ impl Args {
         } else if lacks_witness && scenario.calls.iter().any(|calls| calls.record.is_on()) {
             return Err(bad_input("to judge a running cluster's recordings, give --witness"));
         } else {
-            let Cluster { entries, token, .. } = &self.cluster;
             let trust = self.cluster.trust()?;
             Relays::Running {
-                entries: entries.clone(),
+                entries: self.cluster.addresses()?,
                 trust,
-                token: token.clone(),
+                token: self.cluster.token.clone(),
                 witnesses: self.witness.clone(),
             }
         };

@@ -34,7 +34,7 @@ pub fn run(Args { call, order, cluster }: Args) -> Outcome {
     let client = Client { trust: cluster.trust()?, token: cluster.token.clone(), timeout: TIMEOUT };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut failures = Vec::new();
-    for &relay in &cluster.entries {
+    for relay in cluster.addresses()? {
         match runtime.block_on(client.order(relay, &call, order)) {
             Ok(state) => {
                 println!("{}", serde_json::to_string(&state)?);

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use panorelay_ingest::{Config, Ingest, Ports, Saving, Tiling};
 use panorelay_node::keys::{Keys, READ_EVERY};
+use panorelay_node::socket::entries::{Entries, HostPort};
 use panorelay_node::tls::{Fingerprint, Identity};
 use panorelay_node::{clock, clock_poll, pins, vital};
 use panorelay_proto::units::TimeDelta;
@@ -58,8 +59,8 @@ pub struct Args {
     drain_s: Option<TimeDelta>,
     /// The UDP address of any relay. Give several, with commas, in case one is down
     #[arg(long, value_name = "HOST:PORT", env = "PANORELAY_RELAY", value_delimiter = ',')]
-    #[arg(required = true, value_parser = options::address)]
-    relay: Vec<SocketAddr>,
+    #[arg(required = true)]
+    relay: Vec<HostPort>,
     /// Trust the relays' self-signed certificates with these SHA-256 hashes
     #[arg(long, value_name = "HASH", env = "PANORELAY_PIN", value_delimiter = ',')]
     pin: Vec<Fingerprint>,
@@ -161,7 +162,7 @@ impl Args {
         directory: Arc<Directory>,
         ingest: &Arc<Ingest>,
         identity: Identity,
-        trust: panorelay_node::tls::Trust,
+        (entries, trust): (Entries, panorelay_node::tls::Trust),
     ) -> std::io::Result<impl FnOnce() + use<>> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let name = self.name.clone().unwrap_or_else(|| host(self.address()));
@@ -172,7 +173,7 @@ impl Args {
         };
         directory.clone().share_handshakes(ingest, Some(trust.clone()));
         let entered = runtime.enter();
-        tokio::spawn(directory.clone().ask_entries(self.relay.clone(), trust.clone()));
+        tokio::spawn(directory.clone().ask_entries(entries, trust.clone()));
         vital::task("relay list", directory.clone().learn_relays());
         vital::task("peers' calls", directory.clone().follow_relays(trust));
         vital::task("calls", directory.follow());
@@ -194,14 +195,16 @@ pub fn run(args: Args) -> Outcome {
     panorelay_media::Export::check().map_err(bad_input)?;
     let keys = Arc::new(Keys::load(&args.keys).map_err(bad_input)?);
     keys.follow(args.keys.clone());
+    let entries = Entries::follow(&args.relay).map_err(bad_input)?;
     let identity = args.identity()?.unwrap_or_else(Identity::self_signed);
     let saving = args.spool.saving(None)?;
     let directory = args.directory(&keys, &saving)?;
-    let (known, trust) = (directory.clone(), args.roots.trust_for(&args.relay, &args.pin)?);
+    let (known, trust) =
+        (directory.clone(), args.roots.trust_for(&entries.addresses(), &args.pin)?);
     if !args.pin.is_empty() {
-        pins::follow(args.relay.clone(), keys.clone(), trust.clone())?;
+        pins::follow(entries.clone(), keys.clone(), trust.clone())?;
     }
-    clock_poll::follow_entries(args.address(), args.relay.clone(), keys.clone(), trust.clone())?;
+    clock_poll::follow_entries(args.address(), entries.clone(), keys.clone(), trust.clone())?;
     let ingest = Arc::new(Ingest::start(Config {
         listen: args.listen,
         ports: args.cameras.ports(Some(args.http_port)),
@@ -210,13 +213,14 @@ pub fn run(args: Args) -> Outcome {
         terms: Box::new(move |call| {
             known.as_ref().and_then(|it| it.terms(call)).unwrap_or_default()
         }),
-        entries: args.relay.clone(),
+        entries: entries.addresses(),
         trust: trust.clone(),
         tiling: args.cameras.tiling(),
         saving,
     })?);
-    let leave_api =
-        directory.map(|it| args.join_api(it, &ingest, identity.clone(), trust)).transpose()?;
+    let leave_api = directory
+        .map(|it| args.join_api(it, &ingest, identity.clone(), (entries, trust)))
+        .transpose()?;
     println!("{}", serde_json::to_string(&ingest.ports())?);
 
     let mut read = Instant::now();

@@ -1,8 +1,10 @@
 //! Flags that several subcommands share.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
+use panorelay_node::socket::entries::{Entries, HostPort};
 use panorelay_node::tls::{Fingerprint, Trust};
 use panorelay_proto::units::{Rate, TimeDelta};
 
@@ -19,8 +21,10 @@ pub struct Cluster {
         env = "PANORELAY_RELAY",
         value_delimiter = ','
     )]
-    #[arg(required = true, value_parser = address)]
-    pub entries: Vec<SocketAddr>,
+    #[arg(required = true)]
+    pub entries: Vec<HostPort>,
+    #[arg(skip)]
+    followed: OnceLock<Entries>,
     /// The token that gives the right, if the cluster has keys
     #[arg(long, env = "PANORELAY_TOKEN", default_value = "", hide_env_values = true)]
     #[arg(hide_default_value = true)]
@@ -33,9 +37,23 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// The relays that were named. Their names are looked up when this is first called, and from then on.
+    pub fn entries(&self) -> anyhow::Result<Entries> {
+        if let Some(entries) = self.followed.get() {
+            return Ok(entries.clone());
+        }
+        let entries = Entries::follow(&self.entries).map_err(bad_input)?;
+        Ok(self.followed.get_or_init(|| entries).clone())
+    }
+
+    /// The addresses that those have now.
+    pub fn addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        Ok(self.entries()?.addresses())
+    }
+
     /// Which relays' certificates to trust.
     pub fn trust(&self) -> anyhow::Result<Trust> {
-        self.roots.trust_for(&self.entries, &self.pin)
+        self.roots.trust_for(&self.addresses()?, &self.pin)
     }
 }
 
@@ -69,10 +87,10 @@ impl Roots {
     }
 }
 
-/// Resolves a name. IPv4 is preferred, because that is what a relay listens on by default.
+/// Resolves the name of one machine.
 pub fn address(text: &str) -> Result<SocketAddr, String> {
-    let found = text.to_socket_addrs().map_err(|error| error.to_string())?;
-    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "the name has no address".into())
+    let found = text.parse::<HostPort>()?.look_up().map_err(|error| error.to_string())?;
+    found.first().copied().ok_or_else(|| "the name has no address".into())
 }
 
 /// Parses megabits a second.

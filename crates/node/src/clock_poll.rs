@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::http::Client;
 use crate::keys::Keys;
+use crate::socket::entries::Entries;
 use crate::tls::Trust;
 use crate::{pins, vital};
 
@@ -163,7 +164,7 @@ fn voters(host: IpAddr, others: &[Member]) -> Vec<&Member> {
 /// that is overdue.
 pub fn follow_entries(
     host: IpAddr,
-    entries: Vec<SocketAddr>,
+    entries: Entries,
     keys: Arc<Keys>,
     trust: Trust,
 ) -> io::Result<()> {
@@ -172,7 +173,7 @@ pub fn follow_entries(
     vital::thread("wall clock", move || {
         let (mut clocks, mut members) = (ClockPoll::new(host, trust.clone()), Vec::new());
         loop {
-            pins::refresh(&mut members, &entries, &keys, &trust);
+            pins::refresh(&mut members, &entries.addresses(), &keys, &trust);
             runtime.block_on(clocks.poll(&members));
             _ = polled.try_send(());
             runtime.block_on(clocks.pause());

@@ -13,6 +13,7 @@ use panorelay_proto::member::Member;
 
 use crate::keys::Keys;
 use crate::recording::find_members;
+use crate::socket::entries::Entries;
 use crate::tls::Trust;
 use crate::vital;
 
@@ -49,10 +50,11 @@ pub(crate) fn refresh(
 }
 
 /// Has `trust` learn the members' certificates for ever, on a thread of its own.
-pub fn follow(entries: Vec<SocketAddr>, keys: Arc<Keys>, trust: Trust) -> io::Result<()> {
+pub fn follow(entries: Entries, keys: Arc<Keys>, trust: Trust) -> io::Result<()> {
     vital::thread("pins", move || {
         let mut members = Vec::<Member>::new();
         loop {
+            let entries = entries.addresses();
             refresh(&mut members, &entries, &keys, &trust);
             thread::sleep(ASK_EVERY);
         }

@@ -89,6 +89,10 @@ pub trait Net {
             None => self.dial(endpoint.address),
         }
     }
+    /// The addresses that a client's entries have now, if its driver looks their names up.
+    fn entries(&self) -> Option<Vec<SocketAddr>> {
+        None
+    }
     /// Requests `GET /entry`, which lists relays to dial. Only a browser's driver does so, and it
     /// hands the answer to the viewer with the same probe number.
     fn probe(&mut self, _probe: usize, _host: Host<'_>) {}

@@ -23,21 +23,12 @@ use crate::call::Call;
 use crate::cluster::Cluster;
 use crate::directory::Directory;
 use crate::filming::FilmingReporter;
+use crate::ingest_address::Announcer;
+pub use crate::ingest_address::IngestAddress;
 use crate::pool::{self, Membership};
 use crate::spools::SpoolReporter;
 use crate::stored::AT_ONCE;
 use crate::{rooms, stored};
-
-const INGEST: &str = "ingest";
-
-/// Where cameras dial.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IngestAddress {
-    host: String,
-    rtmp: u16,
-    rtmps: u16,
-    srt: u16,
-}
 
 /// Where an ingest tells its status.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,37 +49,11 @@ struct Holder {
     ended: Option<Value>,
 }
 
-impl IngestAddress {
-    /// An ingest's ports at a name, or at an address as a URL has it.
-    pub fn new(host: String, ingest: &Ingest) -> Self {
-        let ports = ingest.ports();
-        Self { host, rtmp: ports.rtmp, rtmps: ports.rtmps, srt: ports.srt }
-    }
-
-    /// That of the ingest which started last.
-    pub(crate) async fn read(directory: &Directory) -> io::Result<Option<Self>> {
-        stored::value(stored::get(&directory.store, INGEST).await?.as_ref())
-    }
-
-    /// The URLs for RTMP, RTMPS and SRT.
-    pub(crate) fn urls(&self, stream_key: &str) -> [String; 3] {
-        let Self { host, rtmp, rtmps, srt } = self;
-        let (stream_id, passphrase) = panorelay_ingest::StreamKey::split(stream_key);
-        let rtmp_port = if *rtmp == 1935 { String::new() } else { format!(":{rtmp}") };
-        [
-            format!("rtmp://{host}{rtmp_port}/live"),
-            format!("rtmps://{host}:{rtmps}/live"),
-            format!("srt://{host}:{srt}?streamid={stream_id}&passphrase={passphrase}"),
-        ]
-    }
-}
-
 /// One ingest's part in the API.
 pub struct IngestLink {
     directory: Arc<Directory>,
     ingest: Weak<Ingest>,
-    address: IngestAddress,
-    has_announced: bool,
+    announcer: Announcer,
     spool: Option<SpoolReporter>,
     filming: FilmingReporter,
     pool: Membership,
@@ -111,8 +76,7 @@ impl IngestLink {
         Self {
             directory,
             ingest,
-            address,
-            has_announced: false,
+            announcer: Announcer::new(address),
             spool,
             filming: FilmingReporter::default(),
             pool: Membership::new(""),
@@ -160,9 +124,9 @@ impl IngestLink {
         let running: Vec<_> = running.map(|(name, _)| name.clone()).collect();
         rooms::read(&self.directory, &running).await?;
         // A step that keeps failing must not keep the later ones from being taken.
-        let mut outcome = self.announce().await;
-        self.told.retain(|name, _| cameras.contains_key(name));
         let store = &self.directory.store;
+        let mut outcome = self.announcer.announce(store, status.draining, own.is_none()).await;
+        self.told.retain(|name, _| cameras.contains_key(name));
         if let Some(spool) = &mut self.spool {
             outcome = outcome.and(spool.report(store).await);
         }
@@ -180,16 +144,6 @@ impl IngestLink {
     /// Tells the ingest how its pool last stood, which also moves a drain on.
     fn tell_peers(&self) {
         self.ingest.upgrade().inspect(|ingest| ingest.set_peers(self.pool.peers.clone()));
-    }
-
-    /// Says where cameras should dial, at its start and whenever the catalog has lost that.
-    async fn announce(&mut self) -> io::Result<()> {
-        let store = &self.directory.store;
-        if !self.has_announced || stored::get(store, INGEST).await?.is_none() {
-            stored::write(store, stored::put(INGEST, &self.address)).await?;
-            self.has_announced = true;
-        }
-        Ok(())
     }
 
     /// Claims a camera that has connected or that nobody claims, and reports the end of its own.

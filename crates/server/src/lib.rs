@@ -18,6 +18,7 @@ mod export_watch;
 mod exports;
 mod filming;
 mod front;
+mod ingest_address;
 mod origin;
 mod pool;
 pub mod recordings;

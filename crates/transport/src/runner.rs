@@ -13,6 +13,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock;
+use crate::socket::entries::Entries;
 use crate::socket::{RecvBuffer, SendQueue, Socket};
 use crate::thread_stats::{LoadMeter, ThreadStats};
 use crate::tls::Trust;
@@ -174,12 +175,18 @@ pub struct Runner<M> {
 impl<M: Machine + Send + 'static> Runner<M> {
     /// For a camera or a viewer that will dial `relay`, or others of its address family.
     pub fn client(relay: SocketAddr, trust: Trust, machine: M) -> io::Result<Self> {
-        Self::new(
-            // A camera measures its uplink by how far apart the packets of a burst arrive.
-            Socket::towards(relay)?.without_offload(),
-            Host::new(&Config::client(trust), machine),
-            TimeDelta::ZERO,
-        )
+        let socket = Socket::towards(relay)?.without_offload();
+        Self::new(socket, Host::new(&Config::client(trust), machine), TimeDelta::ZERO)
+    }
+
+    /// For a camera or a viewer. Whenever it needs an entry, it dials the addresses that `entries` then have.
+    pub fn following(entries: Entries, trust: Trust, machine: M) -> io::Result<Self> {
+        let first = entries.addresses().first().copied();
+        let socket = Socket::towards(first.ok_or(io::Error::other("no relay to dial"))?)?;
+        let mut host = Host::new(&Config::client(trust), machine);
+        host.set_entries(entries);
+        // A camera measures its uplink by how far apart the packets of a burst arrive.
+        Self::new(socket.without_offload(), host, TimeDelta::ZERO)
     }
 
     /// Turns are at least `tick` apart, so that one wake-up serves many packets.

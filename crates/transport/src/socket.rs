@@ -1,5 +1,7 @@
 //! A UDP socket that sends a burst, or receives many packets, in one system call.
 
+pub mod entries;
+pub mod proxy_header;
 mod queue;
 
 use std::io::{self, IoSliceMut};

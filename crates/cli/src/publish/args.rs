@@ -166,7 +166,7 @@ impl Args {
             }
         };
         Ok(Config {
-            entries: self.cluster.entries.clone(),
+            entries: self.cluster.addresses()?,
             trust: self.cluster.trust()?,
             call: self.call.clone(),
             token: self.cluster.token.clone(),

@@ -22,7 +22,7 @@ pub struct Args {
 }
 
 pub fn run(Args { keep, unclaimed, cluster }: Args) -> Outcome {
-    let recordings = Recordings::new(cluster.entries.clone(), cluster.trust()?, cluster.token);
+    let recordings = Recordings::new(cluster.addresses()?, cluster.trust()?, cluster.token);
     let mut has_deleted = false;
     recordings.expire(
         unclaimed,

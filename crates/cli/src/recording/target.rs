@@ -68,13 +68,14 @@ impl Target {
 }
 
 impl Source {
-    /// A request about every take of a call, or of all calls.
+    /// A request about every take of a call, or of all calls. [`Self::start`] says whom to ask.
     pub fn request(&self, call: Option<CallName>, task: Task) -> Request {
-        Request::new(self.cluster.entries.clone(), self.cluster.token.clone(), call, task)
+        Request::new(Vec::new(), self.cluster.token.clone(), call, task)
     }
 
     pub fn start(&self, request: Request) -> anyhow::Result<Findings> {
         let Some(location) = &self.archive else {
+            let request = Request { entries: self.cluster.addresses()?, ..request };
             return Ok(operate(request, self.cluster.trust()?)?);
         };
         let archive = Archive::open_existing(location)

@@ -50,7 +50,7 @@ pub fn run(args: Args) -> Outcome {
 fn fetch(cluster: &Cluster) -> anyhow::Result<ClusterStatus> {
     let (trust, token) = (cluster.trust()?, cluster.token.clone());
     let (client, mut failures) = (Client { trust, token, timeout: TIMEOUT }, Vec::new());
-    for &relay in &cluster.entries {
+    for relay in cluster.addresses()? {
         match client.get_blocking(relay, "/status") {
             Ok(json) => return Ok(serde_json::from_str(&json)?),
             Err(error) => failures.push(format!("{relay}: {error}")),

@@ -57,11 +57,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let (stop, started, cluster) = (Stop::listen()?, clock::now(), &args.cluster);
-    let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
+    let (entries, token) = (cluster.addresses()?, cluster.token.clone());
     let config = viewer::Config::new(entries, args.call.clone(), token, fastrand::u64(..));
     let viewer = Viewer::new(started, viewer::Config { fov_deg: args.fov_deg, ..config });
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
-    let runner = Runner::client(cluster.entries[0], cluster.trust()?, viewer)?;
+    let runner = Runner::following(cluster.entries()?, cluster.trust()?, viewer)?;
     let viewer = runner.spawn("viewer", move |now, viewer, _| {
         viewer.outputs().for_each(|output| drop(sender.try_send((now, output))));
     })?;

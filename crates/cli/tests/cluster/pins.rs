@@ -58,7 +58,7 @@ fn a_client_without_a_call_keeps_up_while_every_relay_gets_a_new_certificate() {
     let trust = Trust::loopback();
     trust.pin(pin(&relays[0].1).parse());
     let (entry, keys) = (relays[0].1.endpoint(0).address, Keys::parse(&key).unwrap());
-    panorelay_node::pins::follow(vec![entry], keys.into(), trust.clone()).unwrap();
+    panorelay_node::pins::follow(entry.into(), keys.into(), trust.clone()).unwrap();
     for id in [1, 0, 1] {
         relays[id].0 = None;
         relays[id] = start(id);

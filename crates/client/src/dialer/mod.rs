@@ -329,6 +329,9 @@ impl Dialer {
     }
 
     fn dial_next(&mut self, now: Time, net: &mut dyn Net) {
+        if let Some(entries) = net.entries() {
+            self.entries = entries;
+        }
         self.make_room(net);
         self.next_at = now + self.wait();
         let is_allowed = |address: SocketAddr| !self.refusals.shuns(now, address.into());

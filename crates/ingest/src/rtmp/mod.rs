@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use panorelay_node::http::{Permit, Room};
+use panorelay_node::socket::proxy_header;
 use panorelay_node::tls::Identity;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -76,6 +77,7 @@ struct Client {
 impl Client {
     async fn serve(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        timeout(TIMEOUT, proxy_header::first_byte(&stream, "RTMP")).await??;
         match tls {
             Some(tls) => {
                 let stream = timeout(TIMEOUT, tls.accept(stream)).await??;

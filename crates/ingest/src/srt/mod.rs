@@ -8,19 +8,17 @@ mod encryption;
 mod handshake;
 mod receiver;
 mod reorder;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod wire;
 
 use std::collections::HashMap;
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use panorelay_node::http::{Permit, Room};
-use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep_until;
@@ -29,59 +27,50 @@ use self::cookies::{Arrival, Cookies};
 use self::encryption::Opened;
 use self::handshake::Admitted;
 pub use self::handshake::{ClaimHandshake, Handshakes};
+pub use self::socket::prepare;
+use self::socket::{Inbox, Path, Socket};
 
 /// Packets that may wait for one peer's task: a large keyframe. SRT retransmits what is dropped.
 const MAX_QUEUED_PACKETS: usize = 2048;
-/// Cameras send each keyframe in one burst.
-const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 /// How long packets are still taken from a camera that a drain has cut off: it sends until it knows.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// Makes a bound socket fit for [`listen`].
-pub fn prepare(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
-    socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_nonblocking(true)?;
-    socket.try_into()
-}
-
-pub async fn listen(socket: UdpSocket, handshakes: Arc<Handshakes>, room: Room) {
-    let (socket, mut buffer, cookies) = (Arc::new(socket), [0; 1500], Cookies::new(Instant::now()));
+pub async fn listen(socket: Socket, handshakes: Arc<Handshakes>, room: Room) {
+    let (socket, mut inbox, cookies) =
+        (Arc::new(socket), Inbox::default(), Cookies::new(Instant::now()));
     let (mut peers, mut tasks) = (HashMap::<_, mpsc::Sender<Bytes>>::new(), JoinSet::new());
     loop {
-        let (len, address) = tokio::select! {
+        let (datagram, path) = tokio::select! {
             Some(_) = tasks.join_next() => {
                 peers.retain(|_, packets| !packets.is_closed());
                 continue;
             }
-            received = socket.recv_from(&mut buffer) => match received {
-                Ok(received) => received,
-                Err(_) => continue,
-            },
+            received = socket.receive(&mut inbox) => received,
         };
-        let (id, is_proven) = match cookies.sort(Instant::now(), address, &buffer[..len]) {
+        let address = path.peer;
+        let (id, is_proven) = match cookies.sort(Instant::now(), address, &datagram) {
             Some(Arrival::Induction(answer)) => {
-                let _ = socket.try_send_to(&answer, address);
+                socket.send(&answer, path);
                 continue;
             }
             Some(Arrival::Conclusion { socket, is_proven }) => (socket, is_proven),
             Some(Arrival::Other { socket }) => (socket, false),
             None => continue,
         };
-        let datagram = || Bytes::copy_from_slice(&buffer[..len]);
         if let Some(packets) = peers.get(&(address, id)) {
-            let _ = packets.try_send(datagram());
+            let _ = packets.try_send(datagram);
         } else if is_proven && let Some(permit) = room.enter(address.ip()) {
             let (sender, packets) = mpsc::channel(MAX_QUEUED_PACKETS);
-            let peer = Peer { socket: socket.clone(), address, id, packets };
-            tasks.spawn(peer.serve(datagram(), handshakes.clone(), permit));
+            let peer = Peer { socket: socket.clone(), path, id, packets };
+            tasks.spawn(peer.serve(datagram, handshakes.clone(), permit));
             peers.insert((address, id), sender);
         }
     }
 }
 
 struct Peer {
-    socket: Arc<UdpSocket>,
-    address: SocketAddr,
+    socket: Arc<Socket>,
+    path: Path,
     /// The connection's socket ID at this end.
     id: u32,
     packets: mpsc::Receiver<Bytes>,
@@ -91,10 +80,10 @@ impl Peer {
     async fn serve(mut self, conclusion: Bytes, handshakes: Arc<Handshakes>, permit: Permit) {
         // Trying passphrases takes long enough to hold other cameras' packets up.
         let concluded =
-            spawn_blocking(move || handshakes.conclude(self.address, self.id, conclusion));
+            spawn_blocking(move || handshakes.conclude(self.path.peer, self.id, conclusion));
         let Ok(Some((answer, admitted))) = concluded.await else { return };
         drop(permit);
-        self.send(&answer).await;
+        self.send(&answer);
         if let Some(admitted) = admitted {
             self.receive(&answer, admitted).await;
         }
@@ -119,7 +108,7 @@ impl Peer {
             }
             let due = receiver.tick(Instant::now());
             while let Some(packet) = receiver.packet() {
-                self.send(&packet).await;
+                self.send(&packet);
             }
             while let Some(payload) = receiver.payload(Instant::now()) {
                 writer.write(payload).await;
@@ -141,11 +130,11 @@ impl Peer {
                 Some(packet) = self.packets.recv() => {
                     if wire::word(&packet, 0) == Some(wire::HANDSHAKE) {
                         // The caller asks again, so the answer was lost.
-                        self.send(answer).await;
+                        self.send(answer);
                     }
                     match open(packet) {
                         Some(Opened::Packet(packet)) => receiver.on_packet(Instant::now(), packet),
-                        Some(Opened::Answer(answer)) => self.send(&answer).await,
+                        Some(Opened::Answer(answer)) => self.send(&answer),
                         None => {}
                     }
                 }
@@ -154,8 +143,7 @@ impl Peer {
         }
     }
 
-    async fn send(&self, packet: &[u8]) {
-        // A failure is a lost packet.
-        let _ = self.socket.send_to(packet, self.address).await;
+    fn send(&self, packet: &[u8]) {
+        self.socket.send(packet, self.path);
     }
 }

@@ -1,5 +1,6 @@
 //! The listener on a real socket, and the receiver in virtual time.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use srt_protocol::packet::SeqNumber;
@@ -32,8 +33,10 @@ impl Listener {
     fn of((registry, key): (Arc<Registry>, String)) -> Self {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
-        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let address = socket.local_addr().unwrap();
+        // On Linux all of 127/8 is this machine's, and an answer would by default leave from 127.0.0.1.
+        let socket = std::net::UdpSocket::bind("0.0.0.0:0").unwrap();
+        let host = if cfg!(target_os = "linux") { 2 } else { 1 };
+        let address = ([127, 0, 0, host], socket.local_addr().unwrap().port()).into();
         let socket = runtime.block_on(async { prepare(socket) }).unwrap();
         let handshakes = Arc::new(Handshakes::new(registry.clone()));
         runtime.spawn(listen(socket, handshakes.clone(), Room::new(1)));

@@ -28,6 +28,7 @@ use tokio_util::either::Either;
 
 use super::fair::Fair;
 use super::room::{Permit, Room};
+use crate::socket::proxy_header;
 use crate::tls::Identity;
 
 /// How long a client may take over its first byte, its handshake, or a request's headers.
@@ -135,14 +136,13 @@ async fn greet(
     max_stay: Duration,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let mut first = [0];
-    timeout(TIMEOUT, stream.peek(&mut first)).await??;
+    let first = timeout(TIMEOUT, proxy_header::first_byte(&stream, "HTTP")).await??;
     let peer = stream.peer_addr()?;
     let is_local = peer.ip().to_canonical().is_loopback();
     let stream = Fair::new(stream);
     let written_bytes = stream.written_bytes.clone();
     let (stream, router) = match first {
-        [TLS_HANDSHAKE] => {
+        TLS_HANDSHAKE => {
             let secure = timeout(TIMEOUT, tls.accept(stream)).await??;
             (Either::Right(secure.into()), routers.private)
         }

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +13,7 @@ use futures_util::future::join_all;
 use panorelay_node::http::Client;
 use panorelay_node::keys::READ_EVERY;
 use panorelay_node::pins;
+use panorelay_node::socket::entries::Entries;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
@@ -118,11 +118,11 @@ impl Directory {
     }
 
     /// Takes that list from the relays that an ingest publishes to, until it has first reached the catalog.
-    pub async fn ask_entries(self: Arc<Self>, entries: Vec<SocketAddr>, trust: Trust) {
+    pub async fn ask_entries(self: Arc<Self>, entries: Entries, trust: Trust) {
         while self.changes.lock().level_at.is_none() {
             let keys = self.keys.clone();
             let (entries, trust, (answer, answered)) =
-                (entries.clone(), trust.clone(), oneshot::channel());
+                (entries.addresses(), trust.clone(), oneshot::channel());
             // A runtime that stops would wait for a blocking task of its own.
             std::thread::spawn(move || answer.send(pins::members(entries, &keys, trust)).ok());
             // Calls report relays that are out of reach.

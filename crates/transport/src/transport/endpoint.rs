@@ -25,6 +25,7 @@ use super::timers::{Timers, VIEWER_SLOTS};
 use super::tunnel::Tunnels;
 use crate::clock;
 use crate::packet::{Burst, Packet, Sink};
+use crate::socket::entries::Entries;
 use crate::tls::Trust;
 
 /// A [`ConnId`] is a serial number, then so many bits of slot.
@@ -37,6 +38,8 @@ pub(super) struct Endpoint {
     pub failed: Vec<ConnId>,
     client: ClientConfig,
     pub learning: Option<Box<Trust>>,
+    /// Where a client first dials, if it was told.
+    pub entries: Option<Entries>,
     /// The addresses of other relays, and how connections from those are accepted.
     pub relays: FxHashSet<SocketAddr>,
     server_for_relays: Option<Arc<ServerConfig>>,
@@ -77,6 +80,7 @@ impl Endpoint {
             failed: Vec::new(),
             client: config.client.clone(),
             learning: config.learning.clone().map(Box::new),
+            entries: None,
             relays: FxHashSet::default(),
             server_for_relays: config.server_for_relays.clone(),
             limiter: config.acquaintances.clone().map(HandshakeLimiter::among),

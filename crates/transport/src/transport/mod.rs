@@ -43,6 +43,7 @@ pub use tunnel::Tunnels;
 
 use crate::packet::Batch;
 pub use crate::packet::{Burst, MAX_PACKET_BYTES, Packet, Sink};
+use crate::socket::entries::Entries;
 
 /// A machine and its connections. Times are never negative and never go back.
 pub struct Host<M> {
@@ -84,6 +85,11 @@ impl<M: Machine> Host<M> {
     /// Names the addresses from which other relays dial. Their paths are probed for jumbo frames.
     pub fn set_relays(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
         self.endpoint.relays = addresses.into_iter().collect();
+    }
+
+    /// Has the machine dial these in place of the entries that it began with, whenever it needs one.
+    pub fn set_entries(&mut self, entries: Entries) {
+        self.endpoint.entries = Some(entries);
     }
 
     /// Takes in one packet.

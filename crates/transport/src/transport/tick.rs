@@ -17,6 +17,8 @@ use super::ids::{self, Greeting};
 use super::path::Draft;
 use crate::clock;
 use crate::packet::{Burst, Packet, Sink};
+use crate::socket::entries::Entries;
+use crate::socket::proxy_header;
 
 /// Buffers that all the hosts of a thread take turns with, so that they stay in the cache.
 #[derive(Default)]
@@ -74,7 +76,7 @@ impl<'a> Tick<'a> {
         let short = Packet { bytes: &packet.bytes[start..], ..packet };
         let genuine = self.open(short, &mut opened, machine).is_some();
         self.scratch.opened = opened;
-        if !genuine && start == 0 {
+        if !genuine && start == 0 && !proxy_header::is_refused(packet.bytes, "QUIC", packet.from) {
             // It may be a stateless reset, or deserve one.
             self.give_quinn(packet, packet.bytes.into(), None, machine);
         }
@@ -367,6 +369,10 @@ impl Net for Tick<'_> {
 
     fn dial_as_newcomer(&mut self, address: SocketAddr) -> ConnId {
         self.connect(address, Some(Greeting::Newcomer))
+    }
+
+    fn entries(&self) -> Option<Vec<SocketAddr>> {
+        self.endpoint.entries.as_ref().map(Entries::addresses)
     }
 
     fn close(&mut self, conn: ConnId) {
