@@ -52,7 +52,7 @@ pub struct CallStatus {
     pub saved: Option<u64>,
     /// How many frames wait in the spool, those from before a restart included. 0 while saving keeps up.
     pub spooled: usize,
-    /// Pictures that arrived and are in no frame, other than those of a frame rate that is thinned.
+    /// Pictures that are damaged or in no frame, other than those of a frame rate that is thinned.
     pub dropped: u64,
     /// How many seconds of stream have arrived and are not yet published live.
     pub behind_s: f64,

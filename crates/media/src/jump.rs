@@ -1,4 +1,4 @@
-//! Breaks in a stream's timestamps, for which more than one explanation is possible.
+//! Breaks in a stream: those of its timestamps, for which more than one explanation is possible, and its damage.
 
 use std::fmt;
 
@@ -27,6 +27,25 @@ pub enum Reading {
     Gap,
     /// Jitter, ticks or bursts that go on. The size is their width, and the true time may be anywhere within it.
     Scatter,
+    /// No break in the timestamps: so many pictures were damaged or lost on their way from the camera.
+    Damage(u32),
+}
+
+impl Jump {
+    /// One that tells of so many pictures that were damaged or lost.
+    pub fn damage(pictures: u32) -> Self {
+        Self { is_sound: false, size_s: 0.0, reading: Reading::Damage(pictures) }
+    }
+
+    /// How many such pictures it tells of.
+    pub fn damaged_pictures(&self) -> u32 {
+        if let Reading::Damage(pictures) = self.reading { pictures } else { 0 }
+    }
+
+    /// Which of three things it is about: the pictures' timestamps, the sound's, or damage.
+    fn subject(&self) -> usize {
+        if self.damaged_pictures() > 0 { 2 } else { usize::from(self.is_sound) }
+    }
 }
 
 impl fmt::Display for Jump {
@@ -48,6 +67,12 @@ impl fmt::Display for Jump {
             Reading::Gap => "lost packets. If only their clock jumped",
             Reading::Undone => "a fault of their clock, and undone. If they were right",
             Reading::Scatter => "jitter, and evened out. Since it hides their true time",
+            Reading::Damage(pictures) => {
+                return write!(
+                    out,
+                    "{pictures} pictures are damaged or missing, because part of the stream was lost on its way"
+                );
+            }
         };
         write!(
             out,
@@ -62,18 +87,21 @@ impl fmt::Display for Jump {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct JumpLog {
     jumps: Vec<(f64, Jump)>,
-    /// For each track: when it last jumped.
-    latest_s: [f64; 2],
+    /// For each subject: when it last had one.
+    latest_s: [f64; 3],
 }
 
 impl JumpLog {
     /// Adds one, and says whether it is listed by itself and not as more of the last.
     pub fn add(&mut self, at_s: f64, jump: Jump) -> bool {
-        let last_s = std::mem::replace(&mut self.latest_s[usize::from(jump.is_sound)], at_s);
-        let kind = |it: &Jump| (it.reading, it.size_s < 0.0);
-        match self.jumps.iter_mut().rfind(|(_, it)| it.is_sound == jump.is_sound) {
+        let last_s = std::mem::replace(&mut self.latest_s[jump.subject()], at_s);
+        let kind = |it: &Jump| (std::mem::discriminant(&it.reading), it.size_s < 0.0);
+        match self.jumps.iter_mut().rfind(|(_, it)| it.subject() == jump.subject()) {
             Some((_, last)) if kind(last) == kind(&jump) && at_s - last_s <= MERGE_WITHIN_S => {
                 last.size_s += jump.size_s;
+                if let Reading::Damage(pictures) = &mut last.reading {
+                    *pictures = pictures.saturating_add(jump.damaged_pictures());
+                }
                 false
             }
             _ => {

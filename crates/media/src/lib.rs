@@ -39,7 +39,7 @@ pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
     Account, Backlog, Balance, Claim, Container, CutPoint, Cutter, Fisheye, Input, InputTakes,
-    LogFolder, LogSetup, Probe, Push, Sequel, StreamLog, Timekeeper,
+    LogFolder, LogSetup, Probe, Push, Sequel, StreamLog, Timekeeper, mpegts_loss_mark,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::{Lineage, Provenance};

@@ -15,7 +15,7 @@ const TIME_BYTES: usize = 6;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Note {
     /// The input's timestamps jumped just before this frame. Its kind is 0 if that was undone, 2 for a gap and
-    /// 6 for scatter, plus one for sound.
+    /// 6 for scatter, plus one for sound. Kind 11 is damage, and has a number of pictures in place of milliseconds.
     Jump(Jump),
     /// No frames came for so many seconds before this one, while people spoke. Kind 4.
     Pause(f64),
@@ -32,14 +32,12 @@ impl Note {
     /// Adds it to a unit of sound.
     pub fn write(self, unit: &mut Vec<u8>) {
         let (kind, seconds) = match self {
-            Self::Jump(Jump { is_sound, size_s, reading }) => {
-                let kind = match reading {
-                    Reading::Undone => 0,
-                    Reading::Gap => 2,
-                    Reading::Scatter => 6,
-                };
-                (kind + u8::from(is_sound), size_s)
-            }
+            Self::Jump(Jump { is_sound, size_s, reading }) => match reading {
+                Reading::Undone => (u8::from(is_sound), size_s),
+                Reading::Gap => (2 + u8::from(is_sound), size_s),
+                Reading::Scatter => (6 + u8::from(is_sound), size_s),
+                Reading::Damage(pictures) => (11, f64::from(pictures) / 1e3),
+            },
             Self::Pause(seconds) => (4, seconds),
             Self::VoicesLater(seconds) => (5, seconds),
             Self::Recovered => (8, 0.0),
@@ -63,6 +61,7 @@ impl Note {
             6 | 7 => jump(Reading::Scatter),
             8 => Some(Self::Recovered),
             9 => Some(Self::PictureLater(size_s)),
+            11 => Some(Self::Jump(Jump::damage((size_s * 1e3).round() as u32))),
             _ => None,
         }
     }

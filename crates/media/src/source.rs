@@ -22,16 +22,23 @@ pub enum Advance {
     Ended,
 }
 
-/// What has reached a source, and is in none of its frames.
+/// What a source's frames lack.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Losses {
     /// Pictures that its [account](crate::Account) has as lost, as when they did not come out of the decoder.
     pub undecoded: u64,
+    /// Pictures that were damaged or lost on their way to it.
+    pub damaged: u64,
     /// Whether any sound came after its frame had left. Only a recording has it: see [`Origin`].
     pub has_late_sound: bool,
 }
 
 impl Losses {
+    /// How many pictures are damaged or in no frame. The decoder may lose a damaged one, which counts once.
+    pub fn pictures(&self) -> u64 {
+        self.undecoded.max(self.damaged)
+    }
+
     /// Whether nothing is lost.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
@@ -41,6 +48,7 @@ impl Losses {
 impl AddAssign for Losses {
     fn add_assign(&mut self, more: Self) {
         self.undecoded += more.undecoded;
+        self.damaged += more.damaged;
         self.has_late_sound |= more.has_late_sound;
     }
 }
@@ -52,6 +60,10 @@ impl fmt::Display for Losses {
             (
                 self.has_late_sound,
                 "some sound came too long after its picture for viewers to hear it",
+            ),
+            (
+                self.damaged > 0,
+                "some pictures are damaged or missing, because part of the stream was lost on its way",
             ),
             (self.undecoded > 0, "some pictures could not be decoded"),
         ];

@@ -104,7 +104,7 @@ impl FeedStatus {
             return None;
         }
         let mut all = self.losses.map(|(_, all)| all).unwrap_or_default();
-        let told = all.to_string();
+        let (told, counted) = (all.to_string(), all.pictures());
         all += new;
         self.losses = Some((Instant::now(), all));
         let problem = match input.complaints() {
@@ -115,7 +115,7 @@ impl FeedStatus {
             tracing::warn!(%call, "{problem}");
         }
         registry.update(call, |status| {
-            status.dropped += new.undecoded;
+            status.dropped += all.pictures() - counted;
             status.problem = Some(problem.clone());
         });
         Some(problem)

@@ -14,7 +14,7 @@ use super::local::{Local, Supply, repeats};
 use super::playback::Playback;
 use super::pull::Pull;
 use super::push::{
-    Books, Pump, Queue, Remainder, Study, TimedPieces, Window, decoded_s, undecoded,
+    Books, Pump, Queue, Remainder, Study, Thinning, TimedPieces, Window, decoded_s, undecoded,
 };
 use super::reader::Timing;
 use super::retime::Retimer;
@@ -279,16 +279,14 @@ impl Push {
     pub fn decode(self, fps: f64) -> Result<Input, Error> {
         let (is_thinned, analysis_s) = (!self.fits(fps), self.study.analysis_s());
         let Study { window, start, probe, gathered, .. } = self.study;
-        // Pictures that would only be dropped are not converted, nor sent down the pipe.
-        let spacing_s = (probe.fps >= 1.5 * fps).then(|| 1.0 / fps - 0.5 / probe.fps);
-        let thinning = spacing_s.map(|it| format!("select=not(lt(t-prev_selected_t\\,{it})),"));
-        let (container, thinning) = (window.container, &thinning.unwrap_or_default());
+        let (container, thinning) = (window.container, Thinning::new(probe.fps, fps));
         let from_s = decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0));
-        let pump = Arc::new(Pump::new(&window, spacing_s, from_s, self.handover));
+        let pump = Arc::new(Pump::new(&window, thinning, from_s, self.handover));
         let feed = |decoder| {
             let pump = pump.clone();
             std::thread::spawn(move || pump.run(start, window, decoder));
         };
+        let thinning = &thinning.map(Thinning::filter).unwrap_or_default();
         let stream = Pushed { container, analysis_s, thinning };
         let decoder = Decoder::pushed(&stream, &probe, self.fisheye_fov_deg, feed, START_TIMEOUT)?;
         let streams = decoder.1.streams;

@@ -68,6 +68,7 @@ impl Reader {
                 packet.iter().for_each(|packet| pump.see(Some(packet)));
                 timeline.has_sequel = packet.is_none() && pump.has_sequel();
                 for (time_s, jump) in pump.take_jumps() {
+                    timeline.losses.damaged += u64::from(jump.damaged_pictures());
                     timeline.ledger.add_jump(time_s, jump);
                 }
                 timeline.push(packet, pump.handover());

@@ -237,7 +237,7 @@ impl Played {
         let (mut starts, mut sound) = (Vec::new(), Vec::<Sample>::new());
         input.hurry(240.0);
         while let Some(picture) = next_picture(input) {
-            let digit = |x: usize| (usize::from(picture.bytes()[x]) - 15) / 10;
+            let digit = |x: usize| usize::from(picture.bytes()[x]).saturating_sub(15) / 10;
             let number = digit(SIZE.width / 4) + 20 * digit(SIZE.width * 3 / 4);
             self.pictures.push(number);
             let origin = input.origin().unwrap();

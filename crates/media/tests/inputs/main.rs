@@ -4,13 +4,16 @@ mod backlog;
 mod camera;
 mod changed_clock;
 mod crashes;
+mod damage;
 mod endings;
 mod gaps;
 mod late_sound;
 mod moves;
 mod omissions;
 mod pushed;
+mod slowing;
 mod timing;
+mod units;
 mod ways;
 
 use std::io::{Cursor, Write};

@@ -21,7 +21,7 @@ use std::collections::VecDeque;
 
 use self::packet::{Counted, Counter};
 pub use self::packet::{Kind, Packet};
-use self::rate::{LONG_STUDY_S, Lag, USUAL_FPS, Witness};
+use self::rate::{LONG_STUDY_S, Lag, Slowing, USUAL_FPS, Witness};
 use self::scatter::{EVEN_S, Span, TOLERANCE_S, first_error_s, proven, swing_s};
 pub use self::track::MAX_DRIFT;
 use self::track::{PATIENCE_S, Track};
@@ -70,6 +70,7 @@ pub struct Clock {
     unseen: VecDeque<Counted>,
     tracks: [Option<Track>; 2],
     fps: Option<f64>,
+    slowing: Slowing,
     /// The track whose offset was the last to change.
     last_set: Option<Kind>,
     /// The picture since which the pictures' clock has been losing time.
@@ -88,7 +89,7 @@ impl Clock {
         Self { setting, ..Self::default() }
     }
 
-    /// The rate of the last picture that was placed. It never falls.
+    /// The rate of the last picture that was placed. Only a high one [falls](Slowing::see).
     pub fn fps(&self) -> f64 {
         self.fps.or(self.setting.stated_fps).unwrap_or(USUAL_FPS)
     }
@@ -114,7 +115,14 @@ impl Clock {
         let before_s = self.track(kind).map(|track| track.time_s - track.offset_s);
         let jump = match self.track(kind) {
             None => self.begin(kind, can_wait).ok()?,
-            Some(track) if self.errors(kind, track).take(1).all(|it| track.expects(it)) => None,
+            Some(track)
+                if self
+                    .errors(kind, track)
+                    .take(1)
+                    .all(|it| self.agrees(it) || track.expects(it)) =>
+            {
+                None
+            }
             Some(_) => self.review(kind, can_wait).ok()?,
         };
         self.waiting.pop_front();
@@ -123,6 +131,9 @@ impl Clock {
         track.is_sparse = before_s.is_some_and(|it| track.time_s - track.offset_s - it > NOTABLE_S);
         track.advance(step_s, next.packet.stamp_s, other_s);
         let time_s = track.time_s;
+        if kind == Kind::Picture {
+            self.fps = self.slowing.see(next.packet.stamp_s, self.fps()).or(self.fps);
+        }
         let jump = jump.or_else(|| self.rejoin(kind)).or_else(|| self.name_lag(kind));
         Some(Placed { time_s, jump: jump.or_else(|| self.name_scatter(kind)) })
     }
@@ -142,6 +153,12 @@ impl Clock {
     /// How long after the one before it a packet begins, by the count.
     fn step_s(&self, counted: &Counted) -> f64 {
         if counted.packet.kind == Kind::Picture { 1.0 / self.fps() } else { counted.step_s }
+    }
+
+    /// Whether the next packet agrees with the count, if it has this error.
+    fn agrees(&self, error_s: f64) -> bool {
+        let next = &self.waiting[0];
+        scatter::agrees(error_s, self.step_s(next), next.packet.kind == Kind::Picture)
     }
 
     /// How much later the timestamps of a track's waiting packets are than their count.
@@ -220,7 +237,7 @@ impl Clock {
         let errors = Vec::from_iter(self.errors(kind, track));
         let span = Span::of(errors.iter().copied());
         let stamped_s = proven(errors.iter().copied(), step_s);
-        if stamped_s.abs() <= TOLERANCE_S {
+        if self.agrees(stamped_s) {
             return Ok(None);
         }
         let case = self.case(kind, track, stamped_s);

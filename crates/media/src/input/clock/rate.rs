@@ -1,5 +1,7 @@
 //! A stream's frame rate: what its timestamps say, unless its sound or its arrival belies them.
 
+use std::collections::VecDeque;
+
 use super::packet::Counted;
 use super::scatter::{EVEN_S, to_and_fro_s};
 use super::track::MAX_DRIFT;
@@ -79,6 +81,39 @@ pub fn choose(found: f64, stated: Option<f64>, pictures: usize) -> f64 {
     let is_near = |it: f64| (it / found - 1.0).abs() < MAX_DRIFT / 2.0;
     let fits = |&it: &f64| pictures < 3 || is_near(it) || (found..=USUAL_FPS).contains(&it);
     stated.filter(fits).unwrap_or(found.max(1.0))
+}
+
+/// The timestamps of a stream's latest pictures, which show when a fast camera slows down.
+#[derive(Clone, Default)]
+pub struct Slowing(VecDeque<f64>);
+
+impl Slowing {
+    /// How many steps in a row must be longer, and how much longer. Lost pictures never make so even a run.
+    const STEPS: usize = 24;
+    const LEAST_RATIO: f64 = 1.1;
+    /// How far jitter may put a step from the usual one, as a share of that.
+    const MAX_UNEVENNESS: f64 = 0.3;
+
+    /// Takes the next timestamp of pictures that are counted at `fps`, and returns their rate if that has fallen.
+    ///
+    /// An everyday rate never falls, and none falls far below it: frames just repeat their pictures, and need no
+    /// new take when the camera speeds up again.
+    pub fn see(&mut self, stamp_s: f64, fps: f64) -> Option<f64> {
+        self.0.push_back(stamp_s);
+        self.0.drain(..self.0.len().saturating_sub(Self::STEPS + 1));
+        (fps > USUAL_FPS && self.0.len() > Self::STEPS).then_some(())?;
+        let stamps = &*self.0.make_contiguous();
+        let mean =
+            mean_rate(stamps).filter(|it| (0.4..1.0 / Self::LEAST_RATIO).contains(&(it / fps)))?;
+        let is_even = |two: &[f64]| ((two[1] - two[0]) * mean - 1.0).abs() < Self::MAX_UNEVENNESS;
+        let (early, late) = stamps.split_at(Self::STEPS / 2);
+        let is_steady =
+            |half| mean_rate(half).is_some_and(|it| (it / mean - 1.0).abs() < MAX_DRIFT);
+        let is_new_rate = stamps.windows(2).all(is_even) && is_steady(early) && is_steady(late);
+        is_new_rate.then(|| {
+            usual(mean).filter(|it| (it / mean - 1.0).abs() < MAX_DRIFT).unwrap_or(rounded(mean))
+        })
+    }
 }
 
 /// What pictures are whose timestamps have fallen behind their count.

@@ -5,6 +5,13 @@ pub const TOLERANCE_S: f64 = 0.02;
 /// Timestamps are even if rounding and drift leave them within this of the count.
 pub const EVEN_S: f64 = 0.005;
 
+/// Whether a timestamp with this error agrees with a count of these steps. A fast camera's step is itself within
+/// the tolerance, but a picture that it has skipped must leave a gap, or the next would be thinned out in its place.
+pub fn agrees(error_s: f64, step_s: f64, is_picture: bool) -> bool {
+    let latest_s = if is_picture { TOLERANCE_S.min(0.75 * step_s) } else { TOLERANCE_S };
+    (-TOLERANCE_S..=latest_s).contains(&error_s)
+}
+
 /// The least and the most of some values.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Span {

@@ -91,12 +91,10 @@ impl Track {
         (is_wide && !self.is_doubted()).then(|| halves.map(Span::of))
     }
 
-    /// Whether a timestamp with this error is no news.
+    /// Whether timestamps have lately come back from such an error.
     pub fn expects(&self, error_s: f64) -> bool {
-        error_s.abs() <= TOLERANCE_S || {
-            let Span { least, most } = self.jitter();
-            (least - EVEN_S..=most + EVEN_S).contains(&error_s)
-        }
+        let Span { least, most } = self.jitter();
+        (least - EVEN_S..=most + EVEN_S).contains(&error_s)
     }
 
     /// How far it has lately been ahead of the other track. One that is behind may catch up at any moment.

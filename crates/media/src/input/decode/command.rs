@@ -18,6 +18,9 @@ pub const LONG_STUDY: [&str; 4] = ["-analyzeduration", "300M", "-probesize", "2G
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
+/// Has a lost part of a picture taken from the picture before. By default ffmpeg guesses its motion, which takes
+/// longer than a picture lasts, so that a lossy stream falls ever further behind.
+const QUICK_CONCEALMENT: [&str; 2] = ["-ec:v", "favor_inter"];
 /// What limits the harm of a hostile stream: a few decoders, pictures of up to 8K, and no files.
 const CONFINEMENT: [&str; 10] = [
     "-codec_whitelist",
@@ -54,6 +57,7 @@ pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
         // By default ffmpeg studies a stream for five seconds before it passes anything on.
         // Frame threads would each hold a picture back, and `low_delay` would keep MPEG-2 from reordering.
         command.args(["-analyzeduration", "1000000", "-thread_type", "slice"]);
+        command.args(QUICK_CONCEALMENT);
     }
     if name.starts_with("rtmp") && is_live(name) {
         // Only by this name does ffmpeg expect FLV's timestamps to jump.
@@ -88,7 +92,7 @@ pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -
     let mut command = Ffmpeg::command();
     command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
     command.args(pushed_options(stream.container, stream.analysis_s)).args(["-fpsprobesize", "0"]);
-    command.args(hardware_options());
+    command.args(hardware_options()).args(QUICK_CONCEALMENT);
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
     add_output(
         command.stdin(Stdio::piped()),

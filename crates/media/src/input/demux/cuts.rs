@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Buf;
 
 use super::flv::{FILE_HEADER_BYTES, parse_tag, split_tag, stamp_ms};
-use super::mpegts::{MpegTs, Role, shown_at, split_packet};
+use super::mpegts::{MpegTs, Role, shown_at};
 use super::parameter_sets::ParameterSets;
 use super::piece::{Container, Kind, SECOND};
+use super::transport::split_packet;
 use super::{flv_tag, starts};
 
 /// How many pictures and packets of sound after a keyframe are looked through for earlier ones, and how many bytes.

@@ -4,7 +4,7 @@
 //! encoders put that only in keyframes, and some after the slices. So the demuxers repeat it.
 //! It also keeps colour tags, and in some versions the orientation, that the stream has ceased to state.
 
-use h264_reader::nal::sps::SeqParameterSet;
+use h264_reader::nal::sps::{FrameMbsFlags, SeqParameterSet};
 use h264_reader::nal::{Nal, RefNal};
 
 use super::starts::{is_first_slice, is_sequence_header};
@@ -66,6 +66,7 @@ pub struct Statements {
     /// None until a sequence parameter set has come.
     colours: Option<ColourStatement>,
     last_seen_orientation: Option<Orientation>,
+    is_progressive: bool,
 }
 
 impl Statements {
@@ -77,6 +78,7 @@ impl Statements {
                 && let Ok(set) =
                     SeqParameterSet::from_bits(RefNal::new(unit, &[], true).rbsp_bits())
             {
+                self.is_progressive = set.frame_mbs_flags == FrameMbsFlags::Frames;
                 let signal = set.vui_parameters.and_then(|it| it.video_signal_type);
                 self.colours = Some(match signal.map(|it| it.colour_description) {
                     None => ColourStatement::Nothing,
@@ -87,6 +89,11 @@ impl Statements {
             self.orientation = orientation_in(unit).or(self.orientation.take());
         }
         (was_turned && self.orientation.is_none()) || self.colours < old_colours
+    }
+
+    /// Whether the two fields of a picture may be coded apart, each with a first slice.
+    pub fn has_fields(&self) -> bool {
+        !self.is_progressive
     }
 
     /// Whether a sequence parameter set has come.

@@ -1,23 +1,29 @@
 //! Takes a pushed stream's container apart, so that ffmpeg gets one track of pictures and at most one
 //! of sound, with timestamps of our choosing. What the packets hold is left to ffmpeg.
 
+mod byte_stream;
 mod cuts;
+mod damage;
 mod duration;
 mod flv;
 mod flv_tag;
+mod flv_track;
 mod h264;
 mod matroska;
 mod mpegts;
 mod parameter_sets;
 mod pes;
 mod piece;
+mod preface;
 mod slices;
 mod starts;
+mod transport;
 
 pub use self::cuts::{CutPoint, Cutter};
 pub use self::flv::coded_pictures;
 pub use self::h264::{CodedPicture, ColourStatement, Orientation};
 pub use self::piece::{Codec, Container, Demuxer, Kind, Piece, SECOND};
+pub use self::transport::mpegts_loss_mark;
 
 impl Container {
     pub(super) fn demuxer(self) -> Box<dyn Demuxer> {

@@ -1,28 +1,25 @@
-//! The packets and tables of MPEG-TS (ITU-T H.222.0). What they carry is left to ffmpeg.
+//! The tables and tracks of MPEG-TS (ITU-T H.222.0).
 
 use std::sync::Arc;
 
+use super::byte_stream::ByteStream;
 use super::piece::{Codec, Demuxer, Kind, Piece};
-use super::starts::{self, Scanner};
-use super::{duration, h264, pes};
+use super::transport::{
+    self, Continuity, H264, HEVC, PACKET_BYTES, PICTURE_PID, RENEWED_H264, SYNC_BYTE, payload_at,
+    split_packet,
+};
+use super::{duration, pes};
 
-pub const PACKET_BYTES: usize = 188;
-const SYNC_BYTE: u8 = 0x47;
-/// The PIDs of the stream that ffmpeg is given.
-const PICTURE_PID: u16 = 0x100;
+/// The other PIDs of the stream that ffmpeg is given.
 const SOUND_PID: u16 = 0x101;
 const MAP_PID: u16 = 0x1000;
-/// Stream types.
-const H264: u8 = 0x1b;
-const HEVC: u8 = 0x24;
+/// The stream type of whatever its descriptors name.
 const PRIVATE: u8 = 0x06;
-/// A reserved type, which stands in for H.264's to call for a new decoder.
-const RENEWED_H264: u8 = 0;
 /// The most of a track's descriptors that is kept, so that the program map fits one packet.
 const MAX_DESCRIPTOR_BYTES: usize = 72;
 const MAX_SECTION_BYTES: usize = 1024;
-/// The most of a PES packet that is held until it is whole: more than a keyframe of 8K.
-const MAX_HELD_BYTES: usize = 8 << 20;
+/// The most of a PES packet that is held until it is whole: more than any of sound.
+const MAX_HELD_BYTES: usize = 1 << 20;
 
 struct Track {
     pid: u16,
@@ -31,34 +28,34 @@ struct Track {
     is_in_packet: bool,
     /// Its last transport packet, which may be sent twice (section 2.4.3.3).
     last: [u8; PACKET_BYTES],
+    continuity: Continuity,
+    /// How much of that PES packet has yet to come, if it states its length.
+    remaining: Option<usize>,
+    /// How much of its header has.
+    header_rest: usize,
+    /// Whether the stream has been marked as lacking packets since the last.
+    is_marked: bool,
+}
+
+impl Track {
+    /// Whether its last transport packet has ended a PES packet, as far as that can be told.
+    fn is_at_end(&self) -> bool {
+        self.remaining.map_or_else(|| transport::is_stuffed(&self.last), |it| it == 0)
+    }
 }
 
 /// Passes on the first program's first pictures and sound. ffmpeg would decode all that it is given.
 #[derive(Default)]
 pub struct MpegTs {
-    scanner: Scanner,
     unwrapper: pes::Unwrapper,
     map_pid: Option<u16>,
     /// What has come of the program association table, and of the program map.
     sections: [Vec<u8>; 2],
     picture: Option<Track>,
     sound: Option<Track>,
-    /// For each kind, the newest piece and the PES packet in it. Sound and keyframes are held until they
-    /// are whole, for which ffmpeg would wait too.
+    pictures: ByteStream,
+    /// For each kind, the newest piece and the PES packet in it, until that is whole. H.264 and HEVC are not held here.
     held: [Option<(Piece, Vec<u8>)>; 2],
-    statements: h264::Statements,
-    /// Whether those have called for a new decoder an odd number of times.
-    is_renewed: bool,
-    /// How many transport packets have been added for the orientation, by which the continuity counter is ahead.
-    added: u8,
-}
-
-/// A transport packet whose adaptation field makes up for a short payload.
-pub fn stuffed([high, low]: [u8; 2], counter: u8, payload: &[u8]) -> Option<Vec<u8>> {
-    let start = PACKET_BYTES.checked_sub(payload.len()).filter(|&start| start >= 6)?;
-    let mut packet = vec![SYNC_BYTE, high, low, 0x30 | counter & 15, start as u8 - 5, 0];
-    packet.resize(start, 0xff);
-    Some([&packet, payload].concat())
 }
 
 /// What a transport packet is part of.
@@ -76,18 +73,6 @@ pub enum Role {
     Other,
 }
 
-/// Takes the first whole packet from `bytes`, and any rubbish before it.
-pub fn split_packet<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8; PACKET_BYTES]> {
-    loop {
-        let (packet, rest) = bytes.split_first_chunk()?;
-        if packet[0] == SYNC_BYTE {
-            *bytes = rest;
-            return Some(packet);
-        }
-        *bytes = &bytes[1..];
-    }
-}
-
 /// When the PES packet that begins in a transport packet is shown, if it says.
 pub fn shown_at(packet: &[u8; PACKET_BYTES]) -> Option<i64> {
     pes::timestamps(&packet[payload_at(packet)?..])?.map(|(decoding, later)| decoding + later)
@@ -101,16 +86,16 @@ impl MpegTs {
     /// Follows a packet without keeping its pieces. Also says whether it is the first of what it is part of.
     pub fn skim(&mut self, packet: &[u8; PACKET_BYTES]) -> (Role, bool) {
         self.take(*packet, &mut Vec::new());
-        let (pid, Scanner { is_key, is_intra, has_slice, .. }) =
-            (pid_of(&packet[1..]), &self.scanner);
+        let (pid, slice) = (pid_of(&packet[1..]), self.pictures.slice);
         let is_of = |track: &Option<Track>| track.as_ref().is_some_and(|it| it.pid == pid);
         let is_scanned = self.picture.as_ref().is_some_and(|it| matches!(it.codec.id, H264 | HEVC));
         let role = match pid {
             0 => Role::Programs,
             _ if Some(pid) == self.map_pid => Role::Map,
-            _ if is_of(&self.picture) && is_scanned => {
-                Role::Picture { is_key: has_slice.then_some(*is_key), is_intra: *is_intra }
-            }
+            _ if is_of(&self.picture) && is_scanned => Role::Picture {
+                is_key: slice.map(|_| self.pictures.has_own_header()),
+                is_intra: slice == Some(true),
+            },
             _ if is_of(&self.sound) => {
                 Role::Sound { is_whole: self.held[Kind::Sound as usize].is_none() }
             }
@@ -119,38 +104,72 @@ impl MpegTs {
         (role, packet[1] & 0x40 != 0)
     }
 
-    fn take(&mut self, mut packet: [u8; PACKET_BYTES], pieces: &mut Vec<Piece>) -> Option<()> {
-        let (pid, is_start) = (pid_of(&packet[1..]), packet[1] & 0x40 != 0);
-        let payload_at = payload_at(&packet)?;
-        if pid == 0 || Some(pid) == self.map_pid {
-            return self.take_table(pid, is_start, &packet[payload_at..]);
-        }
-        let (kind, track, new_pid) = match (&mut self.picture, &mut self.sound) {
-            (Some(track), _) if track.pid == pid => (Kind::Picture, track, PICTURE_PID),
-            (_, Some(track)) if track.pid == pid => (Kind::Sound, track, SOUND_PID),
-            _ => return None,
-        };
-        let last = std::mem::replace(&mut track.last, packet);
-        if last[..4] == packet[..4] && last[payload_at..] == packet[payload_at..] {
+    fn take(&mut self, packet: [u8; PACKET_BYTES], pieces: &mut Vec<Piece>) -> Option<()> {
+        if transport::is_erroneous(&packet) {
+            self.picture.as_mut()?.is_marked = true;
             return None;
         }
-        [packet[1], packet[2]] = (u16::from(packet[1] & 0x40) << 8 | new_pid).to_be_bytes();
+        let (pid, is_start) = (pid_of(&packet[1..]), packet[1] & 0x40 != 0);
+        let payload_at = payload_at(&packet)?;
         let payload = &packet[payload_at..];
+        if pid == 0 || Some(pid) == self.map_pid {
+            return self.take_table(pid, is_start, payload);
+        }
+        let (kind, track) = match (&mut self.picture, &mut self.sound) {
+            (Some(track), _) if track.pid == pid => (Kind::Picture, track),
+            (_, Some(track)) if track.pid == pid => (Kind::Sound, track),
+            _ => return None,
+        };
+        let was_at_end = track.is_at_end();
+        let last = std::mem::replace(&mut track.last, packet);
+        if last[..4] == packet[..4] && last[payload_at..] == *payload {
+            return None;
+        }
+        let mut has_gap = track.continuity.has_gap(&packet) | std::mem::take(&mut track.is_marked);
         let mut times = None;
         if is_start {
             let stamps = pes::timestamps(payload);
             (track.is_in_packet, times) = (stamps.is_some(), stamps.flatten());
             times = times.map(|(stamp, shown_after)| (self.unwrapper.extend(stamp), shown_after));
+            (track.remaining, track.header_rest) =
+                (pes::stated_len(payload), pes::header_len(payload));
+            has_gap |= stamps.is_none();
+        }
+        track.remaining = track.remaining.map(|it| it.saturating_sub(payload.len()));
+        match (kind == Kind::Picture && has_gap, was_at_end) {
+            (true, true) => self.pictures.damage.lose_between(),
+            (true, false) => self.pictures.damage.lose_within(),
+            (false, _) => {}
         }
         let codec = track.is_in_packet.then(|| track.codec.clone())?;
-        let begins_picture = match (codec.id, is_start) {
-            (H264 | HEVC, true) => self.scanner.begin(codec.id == HEVC, pes::payload(payload)),
-            (H264 | HEVC, false) => {
-                self.scanner.scan(codec.id == HEVC, payload);
-                false
-            }
-            _ => false,
-        };
+        if !matches!(codec.id, H264 | HEVC) {
+            self.hold(kind, codec, times, packet, pieces);
+            return Some(());
+        }
+        if is_start {
+            self.pictures.begin_packet(&codec, times, pieces);
+        }
+        let (header, data) = payload.split_at(track.header_rest.min(payload.len()));
+        track.header_rest -= header.len();
+        self.pictures.push(data, pieces);
+        if track.is_at_end() {
+            pieces.extend(self.pictures.release());
+        }
+        Some(())
+    }
+
+    /// Takes a packet of sound, or of pictures that cannot be decoded and are only passed on to be named.
+    fn hold(
+        &mut self,
+        kind: Kind,
+        codec: Arc<Codec>,
+        times: Option<(i64, i64)>,
+        mut packet: [u8; PACKET_BYTES],
+        pieces: &mut Vec<Piece>,
+    ) {
+        let is_start = packet[1] & 0x40 != 0;
+        let new_pid = if kind == Kind::Picture { PICTURE_PID } else { SOUND_PID };
+        [packet[1], packet[2]] = (u16::from(is_start) << 14 | new_pid).to_be_bytes();
         if is_start {
             pieces.extend(self.release(kind));
         }
@@ -160,64 +179,29 @@ impl MpegTs {
             shown_after: times.map_or(0, |it| it.1),
             length: None,
             is_key: false,
-            begins_picture,
+            begins_picture: kind == Kind::Picture && times.is_some(),
             codec,
             bytes: Vec::new(),
         };
         let (piece, pes) = self.held[kind as usize].get_or_insert_with(|| (piece(), Vec::new()));
-        piece.is_key = piece.time_of(Kind::Picture).is_some() && self.scanner.is_key;
         piece.bytes.extend(packet);
-        pes.extend(payload);
-        if pes::is_whole(pes) || pes.len() > MAX_HELD_BYTES {
-            pieces.extend(self.release_unless_key());
+        pes.extend(payload_at(&packet).map_or(&[][..], |at| &packet[at..]));
+        if pes::stated_len(pes).is_some_and(|it| it <= pes.len()) || pes.len() > MAX_HELD_BYTES {
+            pieces.extend(self.pictures.release_unless_key());
             pieces.extend(self.release(kind));
         }
-        Some(())
-    }
-
-    /// What has come of a picture that is not held until it is whole.
-    fn release_unless_key(&mut self) -> Option<Piece> {
-        let (piece, _) = self.held[Kind::Picture as usize].as_ref()?;
-        let may_be_key = piece.is_key || (piece.time.is_some() && !self.scanner.has_slice);
-        if may_be_key { None } else { self.release(Kind::Picture) }
     }
 
     fn release(&mut self, kind: Kind) -> Option<Piece> {
         let (mut piece, pes) = self.held[kind as usize].take()?;
         let data = if piece.time.is_some() { pes::payload(&pes) } else { &[] };
-        match piece.codec.id {
-            0x03 | 0x04 => piece.length = duration::mpeg(data),
-            0x0f => piece.length = duration::adts(data),
-            PRIVATE => piece.length = duration::opus_in_mpegts(data),
-            H264 => {
-                self.is_renewed ^= piece.is_key && self.statements.update(starts::units(data));
-                if self.is_renewed {
-                    Arc::make_mut(&mut piece.codec).id = RENEWED_H264;
-                }
-                self.repeat_orientation(&mut piece);
-            }
-            _ => {}
-        }
+        piece.length = match piece.codec.id {
+            0x03 | 0x04 => duration::mpeg(data),
+            0x0f => duration::adts(data),
+            PRIVATE => duration::opus_in_mpegts(data),
+            _ => None,
+        };
         Some(piece)
-    }
-
-    /// Splits a picture's first transport packet in two, with the orientation after the PES header.
-    fn repeat_orientation(&mut self, piece: &mut Piece) -> Option<()> {
-        for packet in piece.bytes.chunks_mut(PACKET_BYTES) {
-            packet[3] = packet[3] & 0xf0 | packet[3].wrapping_add(self.added) & 15;
-        }
-        let unit = self.statements.orientation.as_ref().filter(|_| piece.begins_picture)?;
-        let packet: [u8; PACKET_BYTES] = *piece.bytes.first_chunk()?;
-        let pes = &packet[payload_at(&packet)?..];
-        let data = pes::payload(pes);
-        let mut start = [&pes[..pes.len() - data.len()], &[0, 0, 0, 1], unit].concat();
-        // A picture's PES packet need not state its length.
-        start[4..6].fill(0);
-        let first = stuffed([packet[1], packet[2]], packet[3], &start)?;
-        let second = stuffed(PICTURE_PID.to_be_bytes(), packet[3].wrapping_add(1), data)?;
-        piece.bytes.splice(..PACKET_BYTES, [first, second].concat());
-        self.added = self.added.wrapping_add(1);
-        Some(())
     }
 
     fn take_table(&mut self, pid: u16, is_start: bool, mut payload: &[u8]) -> Option<()> {
@@ -260,6 +244,10 @@ impl MpegTs {
                     codec: Arc::new(codec.clone()),
                     is_in_packet: false,
                     last: [0; PACKET_BYTES],
+                    continuity: Continuity::default(),
+                    remaining: None,
+                    header_rest: 0,
+                    is_marked: false,
                 };
                 *track = best.map(new);
             }
@@ -272,11 +260,15 @@ impl Demuxer for MpegTs {
         while let Some(packet) = split_packet(bytes) {
             self.take(*packet, pieces);
         }
-        pieces.extend(self.release_unless_key());
+        pieces.extend(self.pictures.release_unless_key());
     }
 
     fn holds_picture(&self) -> bool {
-        self.held[Kind::Picture as usize].as_ref().is_some_and(|(piece, _)| piece.time.is_some())
+        self.pictures.holds_picture()
+    }
+
+    fn take_damaged(&mut self, stamp: i64) -> u32 {
+        self.pictures.damage.take(stamp)
     }
 
     fn announces_sound(&self) -> bool {
@@ -284,7 +276,8 @@ impl Demuxer for MpegTs {
     }
 
     fn finish(&mut self) -> Option<Piece> {
-        self.release(Kind::Picture).or_else(|| self.release(Kind::Sound))
+        let picture = self.pictures.finish().or_else(|| self.release(Kind::Picture));
+        picture.or_else(|| self.release(Kind::Sound))
     }
 }
 
@@ -326,13 +319,6 @@ fn pid_of(bytes: &[u8]) -> u16 {
 
 fn length_of(bytes: &[u8]) -> usize {
     usize::from(pid_of(bytes) & 0xfff)
-}
-
-/// Where a packet's payload starts, if it has one.
-pub fn payload_at(packet: &[u8; PACKET_BYTES]) -> Option<usize> {
-    let has_adaptation_field = packet[3] & 0x20 != 0;
-    let at = if has_adaptation_field { 5 + usize::from(packet[4]) } else { 4 };
-    (packet[3] & 0x10 != 0 && at < PACKET_BYTES).then_some(at)
 }
 
 /// Sets the timestamps of the PES packet that starts in the first of these transport packets.

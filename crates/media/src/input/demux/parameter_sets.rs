@@ -1,6 +1,6 @@
 //! Lets a decoder begin in the middle of an MPEG-TS stream that sends its parameter sets only once.
 
-use super::mpegts::{PACKET_BYTES, payload_at, stuffed};
+use super::transport::{PACKET_BYTES, payload_at, stuffed};
 use super::{pes, starts};
 
 /// More than any camera puts before a picture's first slice.
@@ -47,7 +47,7 @@ impl ParameterSets {
         // A picture's PES packet need not state its length.
         own.get_mut(4..6)?.fill(0);
         let first = counter.wrapping_sub(own.len().div_ceil(PAYLOAD_BYTES) as u8);
-        let packets = own.chunks(PAYLOAD_BYTES).enumerate().filter_map(|(nth, payload)| {
+        let packets = own.chunks(PAYLOAD_BYTES).enumerate().map(|(nth, payload)| {
             let high = if nth == 0 { high } else { high & !0x40 };
             stuffed([high, low], first.wrapping_add(nth as u8), payload)
         });

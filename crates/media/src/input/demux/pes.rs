@@ -52,14 +52,28 @@ pub fn restamp(pes: &mut [u8], decoding: i64, shown: i64) {
     }
 }
 
-/// Whether a PES packet has the length that it states.
-pub fn is_whole(pes: &[u8]) -> bool {
-    let [_, _, _, _, high, low, rest @ ..] = pes else { return false };
-    let stated = u16::from_be_bytes([*high, *low]);
-    stated > 0 && rest.len() >= stated.into()
+/// The header of a picture's PES packet, which need not state its length, with a decoding time and how much
+/// later it is shown.
+pub fn picture_header(stamps: Option<(i64, i64)>) -> Vec<u8> {
+    let mut header = vec![0, 0, 1, 0xe0, 0, 0, 0x80];
+    let Some((decoding, shown_after)) = stamps else { return [header, vec![0, 0]].concat() };
+    header.extend([0xc0, 10, 0x30, 0, 0, 0, 0, 0x10, 0, 0, 0, 0]);
+    restamp(&mut header, decoding, decoding + shown_after);
+    header
+}
+
+/// The length of a PES packet with its header, if it states one.
+pub fn stated_len(pes: &[u8]) -> Option<usize> {
+    let &[_, _, _, _, high, low, ..] = pes else { return None };
+    Some(u16::from_be_bytes([high, low])).filter(|&it| it > 0).map(|it| 6 + usize::from(it))
+}
+
+/// The length of the header that some bytes begin with.
+pub fn header_len(pes: &[u8]) -> usize {
+    9 + pes.get(8).map_or(0, |&len| usize::from(len))
 }
 
 /// What follows the header, in the first bytes of a PES packet.
 pub fn payload(pes: &[u8]) -> &[u8] {
-    pes.get(8).and_then(|&len| pes.get(9 + usize::from(len)..)).unwrap_or_default()
+    pes.get(header_len(pes)..).unwrap_or_default()
 }

@@ -84,6 +84,9 @@ pub trait Demuxer: Send {
         false
     }
 
+    /// How many pictures had been found damaged or lost when one began. To be asked for each in turn, by its timestamp.
+    fn take_damaged(&mut self, stamp: i64) -> u32;
+
     /// Whether the camera has said that it will send sound.
     fn announces_sound(&self) -> bool;
 }

@@ -22,15 +22,11 @@ pub struct SliceJoiner {
 }
 
 impl SliceJoiner {
-    /// Takes the piece of a tag, which may begin with a later slice. Adds what is whole to `pieces`.
+    /// Takes the next piece, and adds what is whole to `pieces`. A later slice may have any timestamp.
     pub fn push(&mut self, piece: Piece, is_later_slice: bool, pieces: &mut Vec<Piece>) {
         self.has_had_slice |= is_later_slice;
         match &mut self.held {
-            Some((first, slices))
-                if is_later_slice
-                    && first.time == piece.time
-                    && slices.len() < MAX_JOINED_BYTES =>
-            {
+            Some((_, slices)) if is_later_slice && slices.len() < MAX_JOINED_BYTES => {
                 return slices.extend(matroska::packet_of(&piece.bytes));
             }
             Some(_) if piece.kind == Kind::Sound && self.sound.len() < MAX_SOUND_BETWEEN => {

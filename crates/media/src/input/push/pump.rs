@@ -10,6 +10,7 @@ use std::sync::{Mutex, MutexGuard};
 use super::holdback::{Holdback, MAX_LAG};
 use super::read_ahead::Tap;
 use super::tally::Tally;
+use super::thinning::Thinning;
 use super::timed::{MAX_SKEW, seconds, ticks};
 use super::window::Window;
 use crate::Jump;
@@ -51,6 +52,7 @@ pub struct Pump {
     pub tap: Tap,
     /// The time before which the pictures are another decoder's.
     from: i64,
+    thinning: Option<Thinning>,
     /// Whether the decoder is being written to, or has been given all.
     is_offering: AtomicBool,
     has_offered: AtomicBool,
@@ -80,18 +82,19 @@ pub fn undecoded(time_s: f64) -> i64 {
 }
 
 impl Pump {
-    /// One for a decoder that leaves out pictures within `spacing_s` of another, if that is given.
+    /// One for a decoder that may leave pictures out.
     pub fn new(
         window: &Window,
-        spacing_s: Option<f64>,
+        thinning: Option<Thinning>,
         from_s: f64,
         handover: Option<Handover>,
     ) -> Self {
-        let tally = Tally::new(spacing_s.map(ticks));
+        let tally = Tally::new(thinning.map(|it| ticks(it.spacing_s())));
         Self {
             container: window.container,
             tap: window.queue.tap().clone(),
             from: undecoded(from_s),
+            thinning,
             is_offering: AtomicBool::default(),
             has_offered: AtomicBool::default(),
             notes: Mutex::new(Notes { tally, handover, ..Notes::default() }),
@@ -208,7 +211,8 @@ impl Pump {
             self.expect(piece);
             write(&piece.bytes)
         };
-        let sequel = started.and_then(|()| pass_on(window, &mut held, note, &mut feed));
+        let sequel =
+            started.and_then(|()| pass_on(window, self.thinning, &mut held, note, &mut feed));
         if sequel.is_none() {
             held.rest().try_for_each(|piece| feed(&piece));
         }
@@ -219,6 +223,7 @@ impl Pump {
 
 fn pass_on(
     mut window: Window,
+    thinning: Option<Thinning>,
     held: &mut Holdback,
     note: impl Fn(&mut Window, &Holdback),
     mut feed: impl FnMut(&Piece) -> Option<()>,
@@ -245,10 +250,11 @@ fn pass_on(
         missed = missed.or(sound_time.filter(|time| can_rewind(time) && held.has_missed(*time)));
         let is_reordered = is_decoded && held.is_reordered(piece);
         // A decoder that is left before its first keyframe would be taken to have failed.
-        let is_faster = window.fps > fps && first_key.is_some();
+        let is_outdated = thinning.is_some_and(|it| it.is_outdated(window.fps));
+        let has_new_rate = (window.fps > fps || is_outdated) && first_key.is_some();
         // The decoder is left between two pictures, so that its last is whole and has all before it.
         let is_between = picture_time.is_some() && !is_reordered;
-        if (is_between && (is_faster || has_changed || missed.is_some()))
+        if (is_between && (has_new_rate || has_changed || missed.is_some()))
             || sound_time.zip(missed).is_some_and(|(time, first)| time - first > MAX_UNFED)
         {
             std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(&it))?;

@@ -21,7 +21,7 @@ pub struct Tally {
     awaited: BTreeSet<i64>,
     /// The latest that came out, newest first.
     decoded: VecDeque<i64>,
-    /// If the decoder thins pictures, it leaves out those that are this near to another.
+    /// If the decoder thins pictures, it leaves out those that follow another by no more than this.
     spacing: Option<i64>,
     /// Those that have not come out, until they are taken.
     missing: Vec<(i64, Fate)>,
@@ -91,7 +91,8 @@ impl Tally {
     /// Gives the oldest that fate, unless it was thinned out.
     fn give_up_oldest_as(&mut self, fate: Fate) {
         let Some(time) = self.awaited.pop_first() else { return };
-        let is_near = |spacing| self.decoded.iter().any(|it| (it - time).abs() <= spacing);
+        let is_near =
+            |spacing| self.decoded.iter().any(|it| (-ROUNDING..=spacing).contains(&(time - it)));
         let is_thinned = self.spacing.is_some_and(|spacing| is_near(spacing + ROUNDING));
         if !self.decoded.is_empty() {
             self.missing.push((time, if is_thinned { Fate::Thinned } else { fate }));

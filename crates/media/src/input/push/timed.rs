@@ -52,8 +52,8 @@ pub struct TimedPieces {
     waiting: VecDeque<(Piece, bool)>,
     waiting_bytes: usize,
     waiting_pictures: u64,
-    /// The timestamp of the newest picture, and whether its first slice has come.
-    picture: Option<(i64, bool)>,
+    /// How many pictures have been damaged or lost on their way, and are in no jump yet.
+    damaged: u32,
     /// The time of the last picture that was placed.
     picture_time: Option<i64>,
     shown_after: i64,
@@ -77,7 +77,7 @@ impl TimedPieces {
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             waiting_pictures: 0,
-            picture: None,
+            damaged: 0,
             picture_time: None,
             shown_after: 0,
             log: None,
@@ -140,14 +140,7 @@ impl TimedPieces {
         }
         self.partial.drain(..self.partial.len() - rest.len());
         let arrived_s = (self.arrivals)().map(|it| it.as_secs_f64());
-        for mut piece in pieces {
-            if let Some(stamp) = piece.time_of(Kind::Picture) {
-                // Its side data may come ahead of it, and it may be damaged.
-                let earlier = self.picture.filter(|it| it.0 == stamp).map(|it| it.1);
-                self.picture = Some((stamp, piece.begins_picture || earlier == Some(true)));
-                piece.begins_picture =
-                    earlier.is_none_or(|has_begun| has_begun && piece.begins_picture);
-            }
+        for piece in pieces {
             self.enqueue(piece, arrived_s);
         }
     }
@@ -183,7 +176,8 @@ impl TimedPieces {
         // In whole milliseconds, which every container keeps.
         let (mut time, fps) =
             (placed.map(|it| ticks((it.time_s * 1e3).round() / 1e3)), self.clock.fps());
-        if piece.time_of(Kind::Picture).is_some() {
+        if let Some(stamp) = piece.time_of(Kind::Picture) {
+            self.damaged = self.damaged.saturating_add(self.demuxer.take_damaged(stamp));
             self.picture_time = time.or(self.picture_time);
             // A jump shows in this a few pictures before it shows in their decoding times.
             if (0..=ticks(MAX_GAP_S.max(MAX_REORDERED / fps))).contains(&piece.shown_after.abs()) {
@@ -193,10 +187,15 @@ impl TimedPieces {
         }
         piece.time = time;
         self.container.restamp(&mut piece);
-        let timed = Timed { piece, fps, jump: placed.and_then(|it| it.jump) };
+        let jump = placed.and_then(|it| it.jump.or_else(|| self.take_damage()));
+        let timed = Timed { piece, fps, jump };
         self.log.iter().for_each(|log| log.add_timed(self.timed, &timed));
         (self.timed, self.logged_waiting) = (self.timed + 1, self.logged_waiting.saturating_sub(1));
         Some(timed)
+    }
+
+    fn take_damage(&mut self) -> Option<Jump> {
+        (self.damaged > 0).then(|| Jump::damage(std::mem::take(&mut self.damaged)))
     }
 }
 
