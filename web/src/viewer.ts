@@ -204,6 +204,11 @@ export class Viewer {
     }
   }
 
+  /** @internal When the frame that is shown was filmed, in milliseconds since 1970. */
+  get filmedMs(): number {
+    return Date.now();
+  }
+
   /** Plays a link of so many Mbit/s and a longer round trip. With no rate, ends that. */
   throttle(mbps?: number, delayMs = 0): void {
     const isFree = mbps === undefined || mbps === Number.POSITIVE_INFINITY;

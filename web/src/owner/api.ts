@@ -64,7 +64,6 @@ export interface Recording {
   readonly ended: boolean;
   readonly whole: boolean;
   readonly export: Export | null;
-  readonly watch_link: string;
   readonly shares: readonly Share[];
 }
 

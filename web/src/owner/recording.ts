@@ -22,9 +22,7 @@ export class RecordingRow implements View<Recording> {
   private ownId: string | undefined;
 
   constructor(actions: Actions) {
-    const watch = find(this.element, ".watch");
-    watch.onclick = (event) => this.watch(event, actions);
-    watch.onauxclick = (event) => void (event.button === 1 && this.watch(event, actions));
+    find(this.element, ".watch").onclick = () => this.watch(actions);
     this.shares = bindShares(this.element, actions);
     find(this.element, ".export").onclick = actions.makeFile;
     find(this.element, ".delete").onclick = () =>
@@ -32,12 +30,11 @@ export class RecordingRow implements View<Recording> {
   }
 
   /** Opens the recording by a listed link, so that any which is copied from there can be revoked. */
-  private watch(click: Event, actions: Actions): void {
-    if (this.own) return;
-    click.preventDefault();
+  private watch(actions: Actions): void {
     // A browser opens a tab only during a click.
     const tab = window.open() ?? undefined;
-    actions.shareWithOwner(WATCH_S).then(
+    const share = this.own ? Promise.resolve(this.own) : actions.shareWithOwner(WATCH_S);
+    share.then(
       ({ id, link }) => {
         this.ownId = id;
         if (tab) tab.opener = null;
@@ -48,7 +45,7 @@ export class RecordingRow implements View<Recording> {
   }
 
   show(
-    { title, began_ms, seconds, ended, whole, export: file, watch_link, shares }: Recording,
+    { title, began_ms, seconds, ended, whole, export: file, shares }: Recording,
     isCurrent: boolean,
   ): void {
     const { element } = this;
@@ -68,7 +65,6 @@ export class RecordingRow implements View<Recording> {
 
     const isGood = (it: Share) => !it.partial && it.expires_s > Date.now() / 1000 + WATCH_S / 2;
     this.own = shares.find((it) => it.id === this.ownId && isGood(it));
-    find<HTMLAnchorElement>(element, ".watch").href = this.own?.link ?? watch_link;
     setText(element, ".share", shares.length > 0 ? `Shared (${shares.length})` : "Share");
     this.shares.show(shares);
 

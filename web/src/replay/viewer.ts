@@ -91,6 +91,13 @@ export class Replay extends Viewer {
     return { take: entry?.take.id, atS: this.currentTime - (entry?.startS ?? 0) };
   }
 
+  /** @internal */
+  override get filmedMs(): number {
+    const entry = this.timeline.takes.find((it) => it.take.id === this.take?.id);
+    if (!entry) return super.filmedMs;
+    return entry.beganMs + (1000 * (this.drawn.frame ?? 0)) / entry.take.fps;
+  }
+
   get paused(): boolean {
     return this.wishes.paused;
   }

@@ -44,7 +44,7 @@ export interface RoomEvents {
 
 /** The people in a viewer's call. Relays ignore what the viewer's role does not allow. */
 export class Room {
-  /** Undefined until a relay has said. It is the last that was heard unless `isInformed`. */
+  /** Undefined while the viewer is not in the room. It is the last that was heard unless `isInformed`. */
   view: RoomView | undefined;
   /** Whether relays are keeping this viewer up to date. */
   isInformed = true;
@@ -205,12 +205,19 @@ export class Room {
   /** @internal Takes the viewer's status. */
   onStatus(status: NetStatus, reason: Reason | undefined): void {
     this.status = status;
-    this.isInformed = status !== "lost" && reason !== "closed" && !TURNED_AWAY.includes(status);
+    const isPutOut = reason === "closed" || TURNED_AWAY.includes(status);
+    this.isInformed = status !== "lost" && !isPutOut;
     // A page that was offline as the call ended finds only that it waits for a camera again.
     const hasMissedEnd = this.wasLive && status === "waiting";
     this.wasLive = status === "live" || (this.wasLive && !hasMissedEnd);
     if ((this.isOut || hasMissedEnd) && this.own.microphone) void this.setMicrophone(false);
     if ((status === "ended" || hasMissedEnd) && this.own.hand) this.raiseHand(false);
+    // Only a guide is in the room while it waits. For others the old view would offer a microphone
+    // that nobody hears, and that goes live when the camera starts.
+    if (this.view && (isPutOut || (hasMissedEnd && this.view.role !== "guide"))) {
+      this.view = undefined;
+      this.emit("change", undefined);
+    }
     this.emit("call", undefined);
   }
 

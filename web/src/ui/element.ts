@@ -240,7 +240,7 @@ export class ViewerElement extends HTMLElement {
     const onProgress = (share: number) =>
       toast(`Fetching the sharpest picture: ${Math.round(100 * share)}%`);
     button.onclick = async () => {
-      const time = new Date().toLocaleString("sv").replaceAll(":", ".");
+      const time = new Date(viewer.filmedMs).toLocaleString("sv").replaceAll(":", ".");
       button.disabled = true;
       onProgress(0);
       try {

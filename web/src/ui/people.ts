@@ -35,7 +35,10 @@ export function bindPeople(player: HTMLElement, room: Room): void {
   let settling: ReturnType<typeof setTimeout> | undefined;
   const show = () => {
     const { view } = room;
-    if (!view) return;
+    if (!view) {
+      for (const list of [knocking, listed]) list.show([]);
+      return;
+    }
     const before = knockers;
     knockers = inOrderOfArrival(before, view.knocking);
     if (hasShifted(before, knockers)) {

@@ -166,7 +166,10 @@ function announce(room: Room, panel: HTMLElement, toast: Toast): void {
   });
   room.on("change", () => {
     const { view } = room;
-    if (!view) return;
+    if (!view) {
+      before = undefined;
+      return;
+    }
     if (before && (before.role === "listener") === room.maySpeak) {
       toast(room.maySpeak ? "You may speak now." : "The guide has muted you.");
     }

@@ -84,6 +84,33 @@ test("End now turns microphones off, and holds against the camera until the call
   await expect.poll(() => owner.locator("#recordings li").count(), patiently).toBe(2);
 });
 
+test("a call that is opened again shows nothing of its last room, and offers no microphone until it begins", async () => {
+  const { owner, guide, page } = await openCall();
+  const muted = await site.open(await linkOf(owner, "Watch"), PHONE);
+  await push(owner);
+  for (const it of [page, muted]) await it.getByTitle("Microphone").click();
+  const mutedId = await muted.evaluate(() => viewer.room.view?.you ?? 0);
+  await guide.waitForFunction(() => viewer.room.view?.role === "guide");
+  await guide.evaluate((id) => viewer.room.rule(id, "muted"), mutedId);
+  await Promise.all([sees(muted, "Muted"), guide.getByText("mic on").waitFor()]);
+
+  await pressAndAnswer(owner, "End now", "accept");
+  for (const it of [page, muted, guide]) await sees(it, "The call has ended");
+  await press(owner, "Open again");
+  for (const it of [page, muted, guide]) {
+    await it.waitForFunction(() => viewer.status === "waiting");
+    expect(await it.getByText("mic on").isVisible()).toBe(false);
+    expect(await it.getByText("Muted", { exact: true }).isVisible()).toBe(false);
+  }
+  expect(await page.getByTitle("Microphone").isVisible()).toBe(false);
+
+  await push(owner);
+  for (const it of [page, muted]) {
+    await it.getByTitle("Microphone").waitFor();
+    expect(await it.evaluate(() => viewer.room.presence.microphone)).toBe(false);
+  }
+});
+
 test("the guide sees its notices beside its list, and ends the call and opens it again", async () => {
   const { owner, guide, page } = await openCall();
   const camera = await push(owner);

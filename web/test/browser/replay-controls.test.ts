@@ -65,6 +65,17 @@ async function listenTo(page: Page) {
   return page.evaluate(() => pieces);
 }
 
+test("a snapshot is named by the date of its frame", async () => {
+  const page = await openReplay(browser, link("paused&at=6"));
+  await showsSharp(page, 6 * FPS);
+  const [download, filmed] = await Promise.all([
+    page.waitForEvent("download"),
+    page.evaluate(() => new Date((replay.takes[0]?.beganMs ?? 0) + 6000).toLocaleString("sv")),
+    page.keyboard.press("p"),
+  ]);
+  expect(download.suggestedFilename()).toBe(`hall ${filmed.replaceAll(":", ".")}.jpg`);
+});
+
 test.each([1, 2])("at speed %d it plays sound, each piece joined to the last", async (speed) => {
   const page = await openReplay(browser, link("paused&at=6"), { prepare: notePieces });
   await showsSharp(page, 6 * FPS);

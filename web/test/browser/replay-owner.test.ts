@@ -1,8 +1,9 @@
 /** Watching and sharing a recording from the owner's page. */
 
+import type { Page } from "playwright-core";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { PHONE } from "./harness";
-import { linkOf, Site } from "./site";
+import { Site } from "./site";
 
 const SOURCE =
   "-re -f lavfi -i testsrc2=s=768x384:r=10 -preset ultrafast -tune zerolatency -g 10 -c:v libx264";
@@ -19,12 +20,20 @@ async function plays(link: string) {
   return page;
 }
 
+/** Presses *Watch*, and returns the tab that it opens. */
+async function watch(owner: Page): Promise<Page> {
+  const opened = owner.context().waitForEvent("page");
+  await owner.getByRole("button", { name: "Watch the recording" }).click();
+  const tab = await opened;
+  await tab.waitForURL(/recording=/);
+  return tab;
+}
+
 test("a shared link plays across a restart of the server, until it is revoked", async () => {
   const owner = await site.makeCall("Block A");
   owner.on("dialog", (it) => it.accept());
   const camera = await site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
   await owner.getByText("so far").waitFor();
-  await (await plays(await linkOf(owner, "Watch the recording"))).close();
   camera.kill();
 
   await owner.getByRole("button", { name: "Share", exact: true }).click();
@@ -42,28 +51,19 @@ test("a shared link plays across a restart of the server, until it is revoked", 
   await expect.poll(() => owner.locator(".shares code").count()).toBe(0);
 });
 
-test("the link that Watch opens is listed, and can be revoked", async () => {
+test("the only link that Watch gives is listed, and can be revoked", async () => {
   const owner = await site.makeCall("Block B");
   owner.on("dialog", (it) => it.accept());
   await site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
   const row = owner.locator("#recordings li").first();
-  const opened = owner.context().waitForEvent("page");
-  await row.getByRole("link", { name: "Watch the recording" }).click();
-  const tab = await opened;
-  await tab.waitForURL(/recording=/);
-  const link = String(await row.locator(".shares code").textContent());
-  await expect.poll(() => linkOf(owner, "Watch the recording")).toBe(link);
+  await owner.getByText("so far").waitFor();
+  expect(await row.locator("a[href*='recording=']").count()).toBe(0);
+  await (await watch(owner)).close();
+  await row.getByRole("button", { name: "Shared (1)" }).waitFor();
+  const tab = await watch(owner);
   const player = "document.querySelector('panorelay-viewer')?.viewer";
   await tab.waitForFunction(`${player}?.currentTime > 0.5`);
   await row.getByRole("button", { name: "Shared (1)" }).click();
   await row.getByRole("button", { name: "Revoke" }).click();
   await tab.waitForFunction(`${player}.status === "denied"`);
-});
-
-test("known_issue_the_address_of_an_unpressed_watch_is_not_listed", async () => {
-  const owner = await site.makeCall("Block C");
-  await site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
-  await plays(await linkOf(owner, "Watch the recording"));
-  const isListed = async () => expect(await owner.locator(".shares code").count()).toBe(1);
-  await expect(isListed(), "it passes now, so remove the known issue").rejects.toThrow();
 });
