@@ -10,8 +10,8 @@ use panorelay_proto::call::{BadCallName, CallName};
 pub enum Scope {
     /// One call.
     Call(CallName),
-    /// The calls whose names start with this, written as in `acme_*`. It has an underscore only
-    /// at its end, so two prefixes that both end in one share no call.
+    /// The calls whose names start with this, written as in `acme_*`. It ends in its only underscore,
+    /// so no two prefixes share a call.
     Prefix(CallName),
     /// Every call, and the cluster itself, written as `*`.
     Every,
@@ -42,9 +42,9 @@ pub enum BadScope {
     /// It is not a call's name, or the start of one.
     #[error(transparent)]
     Name(#[from] BadCallName),
-    /// A shorter prefix would cover its calls.
-    #[error("a prefix may have an underscore only at its end, as in acme-eu_*")]
-    Nested,
+    /// Another prefix could have calls in common with it.
+    #[error("a prefix must end in its only underscore, as in acme-eu_*")]
+    Overlapping,
 }
 
 impl FromStr for Scope {
@@ -53,8 +53,8 @@ impl FromStr for Scope {
     fn from_str(text: &str) -> Result<Self, BadScope> {
         match text.strip_suffix('*') {
             Some("") => Ok(Self::Every),
-            Some(start) if start.split_once('_').is_some_and(|(_, rest)| !rest.is_empty()) => {
-                Err(BadScope::Nested)
+            Some(start) if start.split_once('_').is_none_or(|(_, rest)| !rest.is_empty()) => {
+                Err(BadScope::Overlapping)
             }
             Some(start) => Ok(Self::Prefix(start.parse()?)),
             None => Ok(Self::Call(text.parse()?)),

@@ -115,9 +115,9 @@ fn every_key_verifies_and_the_first_signs() {
 #[test]
 fn a_token_for_a_prefix_gives_nothing_outside_it() {
     let keys = Keys::parse(KEY).unwrap();
-    let token = keys.issue_to(None, &"acme-*".parse().unwrap(), &[Right::Administer], HOUR);
+    let token = keys.issue_to(None, &"acme_*".parse().unwrap(), &[Right::Administer], HOUR);
     let gives = |call: &str| keys.verify(&token, call.parse().ok().as_ref(), Right::Read).is_ok();
-    assert_eq!(["acme-1", "acme", "acme2-1", "x-acme-1"].map(gives), [true, false, false, false]);
+    assert_eq!(["acme_1", "acme", "acme2_1", "x-acme_1"].map(gives), [true, false, false, false]);
     assert!(keys.verify(&token, None, Right::Monitor).is_err());
 }
 
@@ -202,15 +202,24 @@ fn a_deleted_call_loses_all_its_viewers_and_keeps_its_owner() {
 
 #[test]
 fn no_prefix_covers_another_customers_calls() {
-    assert!("acme_eu_*".parse::<Scope>().is_err());
-    let call = "acme-eu_board_1".parse().ok();
-    let covers = |prefix: &str| prefix.parse::<Scope>().unwrap().covers(call.as_ref());
-    assert_eq!(["acme-eu_*", "acme_*", "acme-e_*"].map(covers), [true, false, false]);
-}
-
-#[test]
-fn a_prefix_without_an_underscore_covers_names_that_have_one() {
-    assert!("acme-*".parse::<Scope>().unwrap().covers("acme-site_1".parse().ok().as_ref()));
+    let keys = Keys::parse(KEY).unwrap();
+    let covers = |prefix: &str| {
+        let claims =
+            serde_json::json!({"call": prefix, "right": "read", "exp": keys.calendar_s() + 60});
+        keys.check(
+            &signed(Algorithm::HS256, claims),
+            &"acme-eu_board_1".parse().unwrap(),
+            Right::Read,
+        )
+    };
+    assert_eq!(covers("acme-eu_*"), Ok(()));
+    assert!(covers("acme_*").is_err() && covers("acme-e_*").is_err());
+    for prefix in ["acme-*", "acme*", "acme-eu_board_*", "acme-eu_b*"] {
+        assert!(
+            covers(prefix).unwrap_err().contains("must end in its only underscore"),
+            "{prefix}"
+        );
+    }
 }
 
 #[test]

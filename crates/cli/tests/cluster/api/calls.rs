@@ -70,7 +70,7 @@ fn bad_input_is_refused_by_the_name_of_its_field() {
 fn pages_of_calls_have_each_once_and_a_customer_has_only_its_own() {
     let mut service = Service::new();
     service.ask(0, "POST calls", json!({ "name": "acme2-site" }));
-    service.act_for("acme-*");
+    service.act_for("acme_*");
     let made = (0..12).map(|it| service.ask(it % 3, "POST calls", json!({}))["name"].clone());
     let (mut made, mut listed, mut query) = (Vec::from_iter(made), Vec::new(), Some(String::new()));
     while let Some(after) = query {
@@ -79,7 +79,7 @@ fn pages_of_calls_have_each_once_and_a_customer_has_only_its_own() {
         query = page["next"].as_str().map(|next| format!("&after={next}"));
     }
     [&mut made, &mut listed].into_iter().for_each(|it| it.sort_by_key(Value::to_string));
-    assert!(listed == made && made[0] == "acme-call", "{listed:?}");
+    assert!(listed == made && made[0] == "acme_call", "{listed:?}");
     for line in
         ["GET calls/acme2-site", "DELETE calls/acme2-site", "GET recordings?call=acme2-site"]
     {

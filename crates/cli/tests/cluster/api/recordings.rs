@@ -20,15 +20,15 @@ impl Service {
 #[test]
 fn recordings_are_listed_by_call_date_and_customer_in_pages() {
     let mut service = Service::new();
-    service.record(&["abc", "acme-", "acme-a", "acme-b", "zed"]);
+    service.record(&["abc", "acme_", "acme_a", "acme_b", "zed"]);
     let between_ms = panorelay_node::clock::calendar_ms();
-    service.record(&["acme-c"]);
+    service.record(&["acme_c"]);
     assert_eq!(service.recorded_calls("call=zed"), ["zed"]);
     assert_eq!(service.recorded_calls(&format!("from_ms={}", between_ms + 3_600_000)), [""; 0]);
-    service.act_for("acme-*");
+    service.act_for("acme_*");
     assert_eq!(
         service.recorded_calls(&format!("to_ms={between_ms}")),
-        ["acme-", "acme-a", "acme-b"]
+        ["acme_", "acme_a", "acme_b"]
     );
     let (mut pages, mut query) = (Vec::new(), Some(String::new()));
     while let Some(after) = query {
@@ -38,7 +38,7 @@ fn recordings_are_listed_by_call_date_and_customer_in_pages() {
     }
     let mut listed = pages.concat();
     listed.sort_by_key(Value::to_string);
-    assert!(pages.len() > 1 && listed == ["acme-", "acme-a", "acme-b", "acme-c"], "{pages:?}");
+    assert!(pages.len() > 1 && listed == ["acme_", "acme_a", "acme_b", "acme_c"], "{pages:?}");
 }
 
 #[test]
