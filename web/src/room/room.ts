@@ -32,7 +32,7 @@ const TURNED_AWAY: readonly NetStatus[] = [
 export interface RoomEvents {
   /** Its `view` or its `presence` has changed. */
   change: undefined;
-  /** Its `isRecorded`, `isLocked`, `isOut` or `isInformed` may have changed. */
+  /** Its `isRecorded`, `isLocked`, `isOut` or `isInformed` may have changed, or its `view` have gone. */
   call: undefined;
   /** The answer to `findSeats`. */
   seats: SeatPage;
@@ -214,10 +214,7 @@ export class Room {
     if ((status === "ended" || hasMissedEnd) && this.own.hand) this.raiseHand(false);
     // Only a guide is in the room while it waits. For others the old view would offer a microphone
     // that nobody hears, and that goes live when the camera starts.
-    if (this.view && (isPutOut || (hasMissedEnd && this.view.role !== "guide"))) {
-      this.view = undefined;
-      this.emit("change", undefined);
-    }
+    if (isPutOut || (hasMissedEnd && this.view?.role !== "guide")) this.view = undefined;
     this.emit("call", undefined);
   }
 

@@ -35,10 +35,7 @@ export function bindPeople(player: HTMLElement, room: Room): void {
   let settling: ReturnType<typeof setTimeout> | undefined;
   const show = () => {
     const { view } = room;
-    if (!view) {
-      for (const list of [knocking, listed]) list.show([]);
-      return;
-    }
+    if (!view) return;
     const before = knockers;
     knockers = inOrderOfArrival(before, view.knocking);
     if (hasShifted(before, knockers)) {
@@ -54,6 +51,9 @@ export function bindPeople(player: HTMLElement, room: Room): void {
     listed.show(peopleOf(view, search.page));
   };
   room.on("change", show);
+  room.on("call", () => {
+    if (!room.view) for (const list of [knocking, listed]) list.show([]);
+  });
 }
 
 /** Keeps the order of those who were shown `before`, and puts the others after them. */

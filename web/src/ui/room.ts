@@ -163,13 +163,11 @@ function announce(room: Room, panel: HTMLElement, toast: Toast): void {
     const { isRecorded } = room;
     if (isRecorded && !wasRecorded) toast("This call is being recorded, with everyone's voices.");
     wasRecorded = isRecorded;
+    if (!room.view) before = undefined;
   });
   room.on("change", () => {
     const { view } = room;
-    if (!view) {
-      before = undefined;
-      return;
-    }
+    if (!view) return;
     if (before && (before.role === "listener") === room.maySpeak) {
       toast(room.maySpeak ? "You may speak now." : "The guide has muted you.");
     }
