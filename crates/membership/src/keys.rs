@@ -251,6 +251,11 @@ impl Keys {
                 withdraw(&mut new.withdrawn, what.clone(), how);
             }
         }
+        if new.keys.contains(&file.keys[0]) && file.keys.iter().any(|it| !new.keys.contains(it)) {
+            tracing::warn!(
+                "a key is retired, and whoever it let in stays: if it has leaked, replace the first key too, in one step"
+            );
+        }
         let differs = new.keys != file.keys || new.withdrawn != file.withdrawn;
         *file = new;
         self.generation.fetch_add(differs.into(), Ordering::SeqCst);

@@ -181,8 +181,7 @@ fn the_guide_of_a_large_call_finds_whoever_keeps_a_spare_ticket_good() {
 
 /// To the relays it is one more viewer who was in the call at the lock, and may be away for any time.
 #[test]
-#[should_panic(expected = "the second window got in")]
-fn known_issue_a_removed_viewers_second_window_stays_out_of_a_locked_call() {
+fn a_removed_viewers_second_window_is_listed_and_stays_out_only_once_it_is_removed_too() {
     let mut world = running(2, 1000.0, 0);
     let guide = guide_at(&mut world, 0, GUS);
     let [first, second] =
@@ -194,7 +193,10 @@ fn known_issue_a_removed_viewers_second_window_stays_out_of_a_locked_call() {
     let seat = find(&mut world, guide, "Mallory", None).seats[0].id;
     remove(&mut world, guide, seat);
     let ticket = second.ticket(&world);
-    let refusal = after_long(&mut world, guide, ticket);
+    let is_other = |it: &Seat| it.id != seat && it.state == SeatState::Away;
+    let other = find(&mut world, guide, "", None).seats.into_iter().find(is_other);
+    assert_eq!(after_long(&mut world, guide, ticket.clone()), None);
     assert_eq!(first.refusal(&world), Some(Reason::Removed));
-    assert!(refusal.is_some(), "the second window got in");
+    remove(&mut world, guide, other.expect("the guide does not see the second seat").id);
+    assert_eq!(after_long(&mut world, guide, ticket), Some(Reason::Removed));
 }

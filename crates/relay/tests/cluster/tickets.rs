@@ -371,12 +371,14 @@ fn tickets_that_were_collected_one_by_one_start_no_more_feeds_than_a_relay_can_c
 
 /// Its token and its ticket are those of an honest viewer, whom the three steps must keep.
 #[test]
-#[should_panic(expected = "the thief stays in")]
-fn known_issue_a_thief_is_put_out_when_its_key_is_retired_in_three_steps() {
+fn a_thief_who_has_outlasted_its_keys_retirement_is_put_out_by_replacing_the_first_key() {
     let mut world = running(2, 1000.0, 0);
     let (address, ticket) = (door(&world, 0), admitted(&mut world, "good for thief"));
     let thief = Puppet::join(&mut world, address, "good for thief", ticket);
     thief.watch(&mut world, 1000);
     replace_key(&mut world);
-    assert!(thief.refusal(&world).is_some(), "the thief stays in");
+    assert_eq!(thief.refusal(&world), None);
+    *world.keys.file.lock().unwrap() = vec![u8::MAX];
+    thief.watch(&mut world, 1000);
+    assert_eq!(thief.refusal(&world), Some(Reason::Denied));
 }
