@@ -46,8 +46,9 @@ pub struct Member {
     /// Whether the relay is sending its cameras and viewers away, before it stops.
     #[serde(default)]
     pub draining: bool,
-    /// Whether it is gone because it drained and stopped. That is this node's own finding, and is not passed on.
-    #[serde(skip)]
+    /// Whether it has drained and stopped, as its last record in etcd says. One that was lost while it drained
+    /// may still have calls.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_drained: bool,
     /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default)]

@@ -24,8 +24,6 @@ pub(super) struct Calls {
     pub timers: Timers<CallName>,
     /// A camera that restarts in an empty call must find it as it was.
     remembered: FxHashMap<CallName, Remembered>,
-    /// For how long it remembers what outlasts a run. For good, unless a catalog does.
-    pub lasting_memory: Option<TimeDelta>,
 }
 
 struct Remembered {
@@ -37,14 +35,14 @@ struct Remembered {
 
 impl Remembered {
     /// Forgets what is too old, and returns whether anything is left.
-    fn age(&mut self, now: Time, lasting_memory: Option<TimeDelta>) -> bool {
+    fn age(&mut self, now: Time) -> bool {
         if !self.is_lasting && now - self.since >= params().memory {
             let decisions = Arc::new(self.memory.decisions.lasting());
-            self.memory = Memory { decisions, is_saved: self.memory.is_saved, ..Memory::default() };
+            self.memory = Memory { decisions, ..Memory::default() };
             self.is_lasting = true;
         }
         let has_any = !self.memory.decisions.is_empty() || self.memory.finished.is_some();
-        has_any && lasting_memory.is_none_or(|it| now - self.since < it)
+        has_any && now - self.since < params().lasting_memory
     }
 }
 
@@ -64,15 +62,7 @@ fn camera_reading(
 impl Calls {
     pub fn new() -> Self {
         let (routers, calls, remembered, pauses) = Default::default();
-        Self {
-            routers,
-            calls,
-            dropped: None,
-            timers: Timers::new(),
-            remembered,
-            pauses,
-            lasting_memory: None,
-        }
+        Self { routers, calls, dropped: None, timers: Timers::new(), remembered, pauses }
     }
 
     /// Acts on a call's router, making one if need be.
@@ -83,10 +73,8 @@ impl Calls {
         act: impl FnOnce(&mut CallRouter) -> T,
     ) -> T {
         let router = self.routers.entry(call.clone()).or_insert_with(|| {
-            let memory = self
-                .remembered
-                .remove(call)
-                .and_then(|mut it| it.age(now, self.lasting_memory).then_some(it.memory));
+            let memory =
+                self.remembered.remove(call).and_then(|mut it| it.age(now).then_some(it.memory));
             CallRouter::new(now, call.clone(), memory.unwrap_or_default())
         });
         let outcome = act(router);
@@ -150,7 +138,7 @@ impl Calls {
     /// Drops the routers that nothing refers to. One whose take has just finished is replaced by an empty
     /// one, which is there to save the end of the run when that comes.
     pub fn drop_idle(&mut self, now: Time) {
-        self.remembered.retain(|_, remembered| remembered.age(now, self.lasting_memory));
+        self.remembered.retain(|_, remembered| remembered.age(now));
         let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
         for (call, router) in idle {
             if let Some(dropped) = &mut self.dropped {

@@ -41,10 +41,7 @@ pub(super) struct ShardState {
     pub secrets: Vec<Secret>,
     pub key_generation: u64,
     pub ticket_expiry_s: u64,
-    /// None in a cluster without a catalog.
-    pub catalog: Option<Requests>,
-    /// Whether the calls' decisions are saved in a folder.
-    pub has_folder: bool,
+    pub catalog: Requests,
     pub pacer: Pacer,
     /// Its viewers' feeds at the last tick, and those that have started since.
     pub feeds: Feeds,
@@ -111,8 +108,7 @@ impl ShardState {
             key_generation: config.authority.generation(),
             secrets: config.authority.secrets(),
             ticket_expiry_s: config.authority.latest_s() + Ticket::LIFE_S,
-            catalog: None,
-            has_folder: false,
+            catalog: Requests::default(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             feeds: Feeds::default(),

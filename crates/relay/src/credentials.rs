@@ -26,8 +26,6 @@ const QUICK_RENEWAL: TimeDelta = TimeDelta::ms(500);
 const MAX_ABSENCE: TimeDelta = TimeDelta::ms(5000);
 /// A ticket is not renewed for a step of the wall clock that is no larger than this.
 const TOLERANCE_S: u64 = 60;
-/// The most by which the wall clocks of relays that work together differ: the life of their tokens.
-const MAX_SKEW_MS: u64 = 600_000;
 
 /// Says when to try again. The time is random, so that a crowd spreads out.
 pub(super) fn for_now(refusal: Refusal, cx: &mut Context<'_>) -> Refusal {
@@ -59,8 +57,6 @@ pub(super) struct Credentials {
     /// Why its token is no good, if its ticket is past its date too. It then gets in only while the
     /// ticket's take is live, which shows that a wall clock is wrong or that the run goes on.
     pub overdue: Option<Box<Refusal>>,
-    /// The take and the expiry of the ticket that it came with.
-    pub resumes: Option<(TakeId, u64)>,
     /// The call that it is used in. Its token may be for many.
     call: CallName,
     token: String,
@@ -95,7 +91,6 @@ impl Credentials {
         Self {
             viewer: pass.viewer,
             overdue: None,
-            resumes: None,
             call: call.clone(),
             run: pass.terms.decisions.run(),
             void_take: None,
@@ -145,23 +140,13 @@ impl Credentials {
     }
 
     /// Whether it returns to a `take` that was under way before the call was ended and opened for this `run`.
-    /// A relay may issue a ticket before it knows the run, so unless the take is tied to one, dates must show that.
     pub fn missed_end(&self, take: TakeId, run: Run) -> bool {
-        let is_earlier = |(resumed, expiry_s): (TakeId, u64)| {
-            resumed == take && expiry_s < run.opened_ms() / 1000 + Ticket::LIFE_S
-        };
-        let is_dated = self.run.opened_ms() < run.opened_ms()
-            && run.follows(take)
-            && self.resumes.is_some_and(is_earlier);
-        is_dated || self.tied_ms(take).is_some_and(|it| it < run.opened_ms())
+        self.tied_ms(take).is_some_and(|it| it < run.opened_ms())
     }
 
-    /// Notes that a camera's `take` has begun before any opening that follows this `run`.
-    pub fn tie(&mut self, take: TakeId, run: Run, cx: &Context<'_>) {
-        // An old opening that was lost with a folder or the catalog may yet come back.
-        let long_ago_ms = cx.shard.config.authority.calendar_ms().saturating_sub(MAX_SKEW_MS);
-        self.terms.tied = Some((take, run.opened_ms().max(long_ago_ms)));
-        self.renew_at = cx.now;
+    /// Notes that a camera's `take` has begun before any opening that is later than `after_ms`.
+    pub fn tie(&mut self, take: TakeId, after_ms: u64, now: Time) {
+        (self.terms.tied, self.renew_at) = (Some((take, after_ms)), now);
     }
 
     /// The date after which every opening is known to follow the start of a take.
@@ -370,7 +355,8 @@ impl Credentials {
         }
     }
 
-    /// Looks at a camera's token again, and sends a fresh ticket for its take if that is due.
+    /// Looks at a camera's token again, and sends a fresh ticket for its take if that is due. A take has
+    /// none until it is [tied](Self::tie).
     pub fn renew_camera(
         &mut self,
         to: (&CallName, ConnId),
@@ -381,8 +367,10 @@ impl Credentials {
         self.review(Right::Publish, cx)?;
         match (take, self.withdrawal) {
             (None, Some(withdrawal)) => return Err(denial(withdrawal)),
-            (Some(_), _) if self.is_due(cx) && self.overdue.is_none() => {
-                self.terms.take = take;
+            (Some(take), _)
+                if self.is_due(cx) && self.overdue.is_none() && self.tied_ms(take).is_some() =>
+            {
+                self.terms.take = Some(take);
                 self.send(to, decisions, cx);
             }
             _ => {}

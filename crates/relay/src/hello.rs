@@ -116,7 +116,7 @@ fn authorise(
         return Err(denial(Withdrawal::Revoked));
     }
     let late_s = authority.calendar_s().checked_sub(pass.expiry_s);
-    let (mut overdue, resumes) = (None, pass.terms.take.map(|take| (take, pass.expiry_s)));
+    let mut overdue = None;
     if is_camera || late_s.is_some() {
         let grace_s = if is_camera { Ticket::CAMERA_GRACE_S } else { 0 };
         match by_token() {
@@ -136,7 +136,7 @@ fn authorise(
         (pass.terms.decisions, pass.terms.waiting) = (Default::default(), !is_camera);
     }
     let mut credentials = Credentials::new(token.to_owned(), pass, (call, right), cx);
-    (credentials.overdue, credentials.resumes) = (overdue, resumes);
+    credentials.overdue = overdue;
     Ok(credentials)
 }
 

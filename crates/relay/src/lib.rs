@@ -134,7 +134,7 @@ impl Shard {
             cpu: CpuMeter::new(now),
             accounts: (config.shard == 0)
                 .then(|| (Accounts::new(now, config.member.ports.len()), CpuAccount::new(now))),
-            sweepers: Vec::new(),
+            sweepers: if config.shard == 0 { Sweeper::both(now) } else { Vec::new() },
             redundancy: Redundancy::default(),
             shares: None,
             tick_at: now,
@@ -360,9 +360,7 @@ impl Shard {
         self.state.read_authority();
         self.state.refused_cameras.retain(|_, &mut until| now < until);
         self.state.new_cameras = [0, self.state.new_cameras[0]];
-        if let Some(requests) = &mut self.state.catalog {
-            self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, requests));
-        }
+        self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, &mut self.state.catalog));
         let mut calls = self.viewers.by_call.keys().chain(self.calls.in_use());
         self.state.is_shared = calls.next().is_some_and(|first| calls.any(|call| call != first));
         drop(calls);

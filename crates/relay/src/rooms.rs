@@ -13,30 +13,20 @@ use panorelay_store::{Reply, Request};
 use super::Shard;
 use crate::context::Context;
 use crate::params::room::params;
-use crate::room_store::{Asker, Requests};
-use crate::room_sweeper::Sweeper;
+use crate::room_store::Asker;
 use crate::router::Memory;
 use crate::session::ViewerSession;
 
 impl Shard {
-    /// Has a new shard keep the rooms in the cluster's catalog too. Every shard should be told.
-    pub fn use_catalog(&mut self) {
-        self.state.catalog = Some(Requests::default());
-        self.calls.lasting_memory = Some(params().lasting_memory);
-        if self.state.config.shard == 0 {
-            self.sweepers = Sweeper::both(self.tick_at);
-        }
-    }
-
     /// Takes its requests to the catalog. Each must be answered once, by [`Self::on_store`].
     pub fn store_requests(&mut self) -> impl Iterator<Item = Request> + '_ {
-        self.state.catalog.iter_mut().flat_map(|requests| requests.unsent.drain(..))
+        self.state.catalog.unsent.drain(..)
     }
 
     /// Handles a reply of the catalog.
     pub fn on_store(&mut self, now: Time, Reply { id, result }: Reply, net: &mut dyn Net) {
         self.forget_if_paused(now, net);
-        let Some(requests) = &mut self.state.catalog else { return };
+        let requests = &mut self.state.catalog;
         match requests.take_asker(id) {
             Some(Asker::Sweeper(prefix)) => {
                 if let Some(sweeper) = self.sweepers.iter_mut().find(|it| it.prefix == prefix) {
@@ -118,22 +108,6 @@ impl Shard {
             .collect()
     }
 
-    /// Notes what the relay's folder holds of each call. Without a catalog, a shard that has ever been
-    /// told that confirms only decisions that are saved.
-    pub fn note_saved<'a>(&mut self, saved: impl Fn(&CallName) -> Option<&'a Decisions>) {
-        self.state.has_folder = true;
-        if self.state.catalog.is_none() {
-            for (call, router) in &mut self.calls.routers {
-                saved(call).into_iter().for_each(|saved| router.keeper.note_saved(saved));
-            }
-        }
-    }
-
-    /// For how long what [lasts](Decisions::lasting) of saved decisions is needed. None is for good.
-    pub fn lasting_memory(&self) -> Option<TimeDelta> {
-        self.calls.lasting_memory
-    }
-
     /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.
     pub fn recall(
         &mut self,
@@ -145,7 +119,7 @@ impl Shard {
         // The call may have run on until they were due to be saved again.
         let age = (age - params().save_interval).max(TimeDelta::ZERO);
         if self.state.routers(call) {
-            let memory = Memory { decisions, is_saved: true, ..Memory::default() };
+            let memory = Memory { decisions, ..Memory::default() };
             self.calls.remember(call.clone(), memory, now - age);
         }
     }

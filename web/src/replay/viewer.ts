@@ -93,9 +93,8 @@ export class Replay extends Viewer {
 
   /** @internal */
   override get filmedMs(): number {
-    const entry = this.timeline.takes.find((it) => it.take.id === this.take?.id);
-    if (!entry) return super.filmedMs;
-    return entry.beganMs + (1000 * (this.drawn.frame ?? 0)) / entry.take.fps;
+    const entry = this.timeline.takes.find((it) => it.take.id === this.place?.take);
+    return entry ? entry.beganMs + 1000 * this.moment.atS : super.filmedMs;
   }
 
   get paused(): boolean {

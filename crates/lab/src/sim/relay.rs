@@ -134,9 +134,7 @@ impl Relay {
                 floor: self.floor,
                 seed,
             };
-            let mut shard = Shard::new(clock.local(now), config);
-            shard.use_catalog();
-            Role::Shard(Box::new(shard))
+            Role::Shard(Box::new(Shard::new(clock.local(now), config)))
         };
         let mut roles: Vec<_> = (0..self.member.ports.len()).map(shard).collect();
         let mut recorder =

@@ -98,7 +98,6 @@ impl MemberList {
             *ticks += 1;
             let given_up = member.draining || (*ticks > GRACE_TICKS && settled);
             if given_up && !member.is_gone() {
-                member.has_drained = member.draining;
                 (member.draining, member.capacity, changed) = (true, Rate::ZERO, true);
             }
             changed |= *ticks > FORGET_TICKS;
@@ -178,9 +177,10 @@ mod tests {
     #[test]
     fn a_relay_that_drained_is_told_from_a_lost_one_until_it_answers() {
         let mut list = list_missing(&[1]);
-        list.insert(Member { draining: true, ..member(2) });
-        list.mark_absent(RelayId(2));
-        assert_eq!(pass(&mut list, GRACE_TICKS + 1).1, [false, true, true, false]);
+        list.insert(Member { draining: true, has_drained: true, ..member(2) });
+        list.insert(Member { draining: true, ..member(3) });
+        [2, 3].into_iter().for_each(|id| list.mark_absent(RelayId(id)));
+        assert_eq!(pass(&mut list, GRACE_TICKS + 1).1, [false, true, true, true]);
         let drained = Vec::from_iter(list.members().iter().map(|it| it.has_drained));
         assert_eq!(drained, [false, false, true, false]);
         list.mark_running(RelayId(2));

@@ -91,9 +91,9 @@ impl Membership {
             _ = self.follow_with_retries() => {}
             _ = stop => {}
         }
-        // Having last been seen draining, it is not waited for as one that may have lost touch.
+        // Having said that it has drained, it is not waited for as one that may have lost touch.
         if let Some(lease) = self.lease.filter(|_| self.client.is_some())
-            && self.register().await.is_ok()
+            && self.register(true).await.is_ok()
         {
             self.client().revoke(lease).await.ok();
         }
@@ -120,7 +120,7 @@ impl Membership {
         // A watch cannot resume: a restored etcd may have the lease, and other changes at the revisions seen.
         let seen = self.load().await?;
         if self.lease.is_none() {
-            self.register().await?;
+            self.register(false).await?;
         }
         let prefix = self.prefix.clone();
         let mut watch = self.client().watch(&prefix, seen).await?;
@@ -164,8 +164,9 @@ impl Membership {
         Ok(*self.seen.insert(listing.header.revision))
     }
 
-    async fn register(&mut self) -> Result<(), EtcdError> {
+    async fn register(&mut self, is_leaving: bool) -> Result<(), EtcdError> {
         let this = self.relay.member();
+        let this = Member { has_drained: is_leaving && this.draining, ..this };
         let elsewhere = |other: &&Member| {
             !other.is_gone() && other.endpoint(0).address != this.endpoint(0).address
         };
@@ -230,7 +231,7 @@ impl Membership {
         if self.seen >= Some(self.written) && self.list.present(this.id) != Some(&this) {
             self.renew().await?;
             if self.lease.is_some() {
-                self.register().await?;
+                self.register(false).await?;
             }
         }
         if renewed.elapsed() >= self.config.lease / RENEWALS_PER_LEASE {

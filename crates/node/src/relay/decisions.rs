@@ -82,10 +82,8 @@ impl OldPart {
 #[derive(Clone)]
 pub(super) struct DecisionFile {
     calls: Arc<Mutex<Calls>>,
-    /// What the last write has synced.
-    written: Arc<Mutex<Calls>>,
-    /// Wakes the thread, with a shard's [`Shard::lasting_memory`].
-    changed: Sender<Option<TimeDelta>>,
+    /// Wakes the thread.
+    changed: Sender<()>,
 }
 
 impl DecisionFile {
@@ -98,10 +96,10 @@ impl DecisionFile {
             Calls::new()
         });
         let (changed, changes) = crossbeam_channel::bounded(1);
-        let file = Self { calls: Arc::new(Mutex::new(calls)), written: Arc::default(), changed };
-        let (calls, written) = (file.calls.clone(), file.written.clone());
+        let file = Self { calls: Arc::new(Mutex::new(calls)), changed };
+        let calls = file.calls.clone();
         let thread = std::thread::Builder::new().name("decisions".into());
-        thread.spawn(move || keep_writing(&path, &calls, &written, &changes))?;
+        thread.spawn(move || keep_writing(&path, &calls, &changes))?;
         Ok(file)
     }
 
@@ -110,7 +108,6 @@ impl DecisionFile {
         for (call, (decisions, at)) in self.calls.lock().expect("no holder panics").iter() {
             shard.recall(now, call, decisions.clone(), age(*at));
         }
-        self.report_written(shard);
     }
 
     /// Has what a shard has to save written soon.
@@ -120,14 +117,8 @@ impl DecisionFile {
                 .lock()
                 .expect("no holder panics")
                 .insert(call, (decisions, SystemTime::now()));
-            self.changed.try_send(shard.lasting_memory()).ok();
+            self.changed.try_send(()).ok();
         }
-        self.report_written(shard);
-    }
-
-    fn report_written(&self, shard: &mut Shard) {
-        let written = self.written.lock().expect("no holder panics");
-        shard.note_saved(|call| written.get(call).map(|(decisions, _)| &**decisions));
     }
 }
 
@@ -135,19 +126,13 @@ fn age(at: SystemTime) -> TimeDelta {
     TimeDelta::secs(at.elapsed().unwrap_or_default().as_secs_f64())
 }
 
-fn keep_writing(
-    path: &Path,
-    calls: &Mutex<Calls>,
-    written: &Mutex<Calls>,
-    changes: &Receiver<Option<TimeDelta>>,
-) {
+fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
     let mut has_failed = false;
-    for lasting_memory in changes {
+    for () in changes {
         let mut calls = calls.lock().expect("no holder panics");
         calls.retain(|_, (decisions, at)| {
             age(*at) < params().memory * 2.0
-                || (lasting_memory.is_none_or(|it| age(*at) < it)
-                    && !decisions.lasting().is_empty())
+                || (age(*at) < params().lasting_memory && !decisions.lasting().is_empty())
         });
         let copy = calls.clone();
         drop(calls);
@@ -156,9 +141,6 @@ fn keep_writing(
             tracing::error!(file = %path.display(), %error, "cannot save calls' locks and removals");
         }
         has_failed = outcome.is_err();
-        if !has_failed {
-            *written.lock().expect("no holder panics") = copy;
-        }
         std::thread::sleep(WRITE_INTERVAL);
     }
 }

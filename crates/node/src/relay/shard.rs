@@ -76,9 +76,6 @@ pub(super) fn spawn_all(
         let mut shard = Shard::new(clock::now(), config);
         shard.await_members();
         outputs.decisions.iter().for_each(|file| file.recall(clock::now(), &mut shard));
-        if outputs.catalog.is_some() {
-            shard.use_catalog();
-        }
         Runner::new(socket, Host::tagged(transport, tag, shard), TICK)
     };
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;

@@ -11,8 +11,6 @@ use crate::wire::Malformed;
 
 /// How many ranges of a lock's seats a ticket holds.
 const OUTLINE_RANGES: usize = 16;
-/// A wider gap between two ranges lies between the numbers of two homes.
-const MAX_BRIDGED: u64 = 1 << 20;
 
 /// A set of seats. As text it is the lengths of its gaps and its ranges in turn, in hexadecimal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,14 +19,10 @@ pub struct SeatSet(Vec<Range<u64>>);
 
 impl SeatSet {
     fn of(ranges: impl Iterator<Item = Range<u64>>) -> Self {
-        Self::bridging(ranges.collect(), 0)
-    }
-
-    /// The ranges, and all gaps between them of up to `gap` seats.
-    fn bridging(mut ranges: Vec<Range<u64>>, gap: u64) -> Self {
+        let mut ranges = Vec::from_iter(ranges);
         ranges.sort_by_key(|range| range.start);
         ranges.dedup_by(|next, last| {
-            let is_joined = next.start <= last.end + gap;
+            let is_joined = next.start <= last.end;
             if is_joined {
                 last.end = last.end.max(next.end);
             }
@@ -57,12 +51,9 @@ impl SeatSet {
         self.0.get(index).is_some_and(|own| own.start <= range.start)
     }
 
-    /// A set that fits in a ticket, and is like this one. It is the same if that has few ranges.
+    /// As much of this set as fits in a ticket: its longest ranges. It never has a seat that this lacks.
     fn outline(&self) -> Self {
-        let mut gaps: Vec<_> = self.0.windows(2).map(|pair| pair[1].start - pair[0].end).collect();
-        gaps.sort_unstable_by_key(|&gap| Reverse(gap));
-        let gap = gaps.get(OUTLINE_RANGES - 1).map_or(0, |&gap| gap.min(MAX_BRIDGED));
-        let Self(mut ranges) = Self::bridging(self.0.clone(), gap);
+        let mut ranges = self.0.clone();
         ranges.sort_by_key(|range| Reverse(range.end - range.start));
         Self::of(ranges.into_iter().take(OUTLINE_RANGES))
     }
@@ -103,8 +94,8 @@ impl TryFrom<String> for SeatSet {
 pub(super) struct NamedSeats {
     seats: Arc<SeatSet>,
     outline: SeatSet,
-    /// False if they are known only from tickets' outlines, as after a restart of every relay with
-    /// neither a catalog nor a folder. Any exact account replaces those.
+    /// False if only those are known that tickets have named, as after a restart of every relay without
+    /// its folder while the catalog is down. Any exact account replaces those.
     pub is_exact: bool,
 }
 
@@ -168,12 +159,9 @@ mod tests {
     }
 
     #[test]
-    fn an_outline_is_short_and_has_every_seat_but_none_that_is_given_later() {
-        let (all, outline) = (tour(), tour().outline());
-        assert!(outline.0.len() <= OUTLINE_RANGES && all.iter().all(|it| outline.contains(it)));
-        for later in [(1 << 40) + 100_000, (2 << 40) + 150_000] {
-            assert!(!outline.contains(ParticipantId(later)));
-        }
+    fn an_outline_is_short_and_names_no_other_seat() {
+        let outline = tour().outline();
+        assert!(outline.0.len() == OUTLINE_RANGES && outline.iter().all(tour_has));
         let few: SeatSet = (0..OUTLINE_RANGES as u64).map(|it| ParticipantId(2 * it)).collect();
         assert_eq!(few.outline(), few);
     }

@@ -220,11 +220,15 @@ fn only_an_end_and_the_owners_lock_outlast_an_idle_run_and_nothing_an_opening() 
 }
 
 #[test]
-#[should_panic(expected = "one who had left passes the lock")]
-fn known_issue_a_large_lock_that_is_known_only_from_a_ticket_names_no_seat_that_had_left() {
+fn a_large_lock_that_is_known_only_from_a_ticket_names_no_seat_that_had_left() {
     let mut all = Decisions::default();
     lock_around(&mut all, &Vec::from_iter((1..100).map(|it| ParticipantId(2 * it))), GUS, 0);
     let restored = by_wire(&all.for_ticket(GUS, true));
     let mut left = (1..100).map(|it| restored.entry(ParticipantId(2 * it + 1), false));
     assert!(left.all(|it| it == Entry::Locked), "one who had left passes the lock");
+    for seat in (1..100).map(|it| ParticipantId(2 * it)) {
+        let mut with_own = restored.clone();
+        with_own.adopt(&by_wire(&all.for_ticket(seat, false)));
+        assert_eq!(with_own.entry(seat, false), Entry::Named);
+    }
 }

@@ -115,9 +115,6 @@ pub struct Census {
     pub knocking: Vec<Seat>,
     /// How many knock.
     pub knocks: u32,
-    /// Whether its folder has yet to take the decisions, in a cluster without a catalog.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub is_unsaved: bool,
     /// The seats that it sees in use, if the call has a limit and the other home asks.
     #[serde(default, skip_serializing_if = "is_default")]
     pub places: Option<SeatSet>,

@@ -154,7 +154,7 @@ impl CallRouter {
     }
 
     /// Takes a relay's answer, if it is the other home. One that has `noted` nothing does not know of the limit
-    /// yet, or is of an earlier release, and is not waited for.
+    /// yet, and is not waited for.
     pub(super) fn on_places(
         &mut self,
         relay: RelayId,

@@ -31,23 +31,11 @@ impl CallRouter {
         });
         let has_camera = self.call.has_heard_camera_since(cx.now - params().absent_after, cx);
         let (digest, lock) = (self.keeper.decisions.digest(), self.keeper.decisions.lock());
-        let is_unsaved = self.keeper.awaits_folder(cx);
-        Census {
-            digest,
-            has_camera,
-            lock,
-            held,
-            knocking,
-            knocks,
-            is_unsaved,
-            places: None,
-            noted: None,
-        }
+        Census { digest, has_camera, lock, held, knocking, knocks, places: None, noted: None }
     }
 
     pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {
         self.on_places(relay, census.places.take(), census.noted, cx);
-        self.keeper.needs_census |= census.is_unsaved && self.keeper.is_pending();
         let latest = &mut self.censuses.latest;
         if let Some((last, _)) = latest.remove(&relay).filter(|_| census.held.is_none()) {
             (census.lock, census.held) = (last.lock, last.held);

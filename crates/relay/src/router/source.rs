@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_cc::trunk::TrunkReceiver;
-use panorelay_proto::access::Right;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
@@ -61,17 +60,10 @@ pub(super) struct Source {
     /// The relays that did not answer then.
     lost: Vec<RelayId>,
     messages: RateLimit,
-    /// Whether the cluster asks for tokens. If not, anyone may open a call and play all its visits.
-    has_keys: bool,
 }
 
 impl Source {
-    pub fn new(
-        call: &CallName,
-        credentials: Credentials,
-        camera: CameraId,
-        cx: &Context<'_>,
-    ) -> Self {
+    pub fn new(credentials: Credentials, camera: CameraId, cx: &Context<'_>) -> Self {
         Self {
             receiver: TrunkReceiver::default(),
             camera,
@@ -87,14 +79,13 @@ impl Source {
             members: cx.shard.members.clone(),
             lost: Vec::new(),
             messages: RateLimit::new(cx.now, MESSAGE_BURST),
-            has_keys: cx.shard.config.authority.check("", call, Right::Publish).is_err(),
         }
     }
 
     /// The take that it has declared, if its tickets have yet to say which run that belongs to.
     pub fn untied_take(&self) -> Option<TakeId> {
         let take = self.homes.as_ref()?.take.id;
-        (self.has_keys && self.credentials.tied_ms(take).is_none()).then_some(take)
+        self.credentials.tied_ms(take).is_none().then_some(take)
     }
 
     pub fn allows_message(&mut self, now: Time) -> bool {

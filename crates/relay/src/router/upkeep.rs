@@ -8,6 +8,7 @@ use panorelay_proto::units::TimeDelta;
 
 use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
+use super::links::Search;
 use super::tree::quiet;
 use crate::context::Context;
 use crate::egress::Usage;
@@ -22,6 +23,7 @@ impl CallRouter {
         for child in call.links.report_silence(&call.name, cx) {
             quiet::report_silent_child(&mut call.links, child, cx);
         }
+        self.keeper.tie_takes(call, cx);
         let mut homes = call.homes.iter().flat_map(|homes| homes.relays());
         let is_apart = homes.any(|home| call.links.is_missing(cx.now, home));
         for (&conn, source) in &mut call.sources {
@@ -59,8 +61,9 @@ impl CallRouter {
         self.call.links.reconcile_at = None;
         self.tree.review(&self.call, cx);
         let wanted = self.wanted(cx);
-        let asks_far = self.asks_other_regions(cx);
-        self.call.links.seek(&self.call.name, &wanted, asks_far, cx);
+        let (asks_far, asks_witnesses) =
+            (self.asks_other_regions(cx), self.keeper.needs_witnesses(&self.call, cx.now));
+        self.call.links.seek(&self.call.name, &wanted, Search { asks_far, asks_witnesses }, cx);
         self.tend_briefings(cx);
         self.send_loads(cx);
         self.tree.update_flows(&mut self.call, &mut self.forwarder, cx);
@@ -70,12 +73,6 @@ impl CallRouter {
     fn asks_other_regions(&self, cx: &Context<'_>) -> bool {
         let is_awaited = !self.call.shards.is_empty()
             || self.admissions.is_kept_waiting(cx.now)
-            || (self.keeper.has_owner(cx.now)
-                && super::links::far::misses_region(
-                    &cx.shard.config.member,
-                    &cx.shard.members,
-                    |_| false,
-                ))
             || (self.call.links.asks_far() && self.admissions.is_busy(cx.now));
         is_awaited && self.call.homes.as_ref().is_none_or(|homes| homes.ended)
     }

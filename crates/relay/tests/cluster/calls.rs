@@ -24,14 +24,6 @@ pub fn running(relays: u32, mbps: f64, viewers: usize) -> World {
     world
 }
 
-/// A call that has been running for two seconds in a cluster with a catalog.
-pub fn running_with_catalog(relays: u32) -> World {
-    let mut world = World::new(relays, 1000.0).with_catalog();
-    world.add_camera(0, take(1));
-    world.run(2000);
-    world
-}
-
 pub fn ranked(members: &[Member]) -> Vec<RelayId> {
     rank(&"hall".parse().unwrap(), members, 8).iter().map(|member| member.id).collect()
 }

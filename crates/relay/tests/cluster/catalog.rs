@@ -7,7 +7,7 @@ use panorelay_proto::room::Order;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Reason;
 
-use crate::calls::{ranked, running_with_catalog};
+use crate::calls::{ranked, running};
 use crate::cuts::is_pending;
 use crate::decisions::{assert_guarded, guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
@@ -18,11 +18,11 @@ use crate::tickets::{LINK, knock};
 use crate::world::{World, take};
 
 fn keys(world: &World) -> Vec<&str> {
-    world.catalog.iter().flat_map(|it| it.store.entries()).map(|entry| entry.key.as_str()).collect()
+    world.catalog.store.entries().map(|entry| entry.key.as_str()).collect()
 }
 
 fn cut_off_from_catalog(world: &mut World, relays: impl IntoIterator<Item = u32>) {
-    world.catalog.as_mut().unwrap().cut_off = relays.into_iter().map(RelayId).collect();
+    world.catalog.cut_off = relays.into_iter().map(RelayId).collect();
 }
 
 fn restart_everything(world: &mut World) {
@@ -35,7 +35,7 @@ fn restart_everything(world: &mut World) {
 #[test]
 fn relays_without_a_folder_keep_the_lock_when_they_restart_with_the_camera_whatever_the_date() {
     for calendar_s in [0, 7100] {
-        let mut world = running_with_catalog(2);
+        let mut world = running(2, 1000.0, 0);
         let ann = open_page(&mut world, "ann", None);
         let (mut world, guide) = guard(world);
         let ticket = close_page(&mut world, ann);
@@ -62,14 +62,14 @@ fn a_call_starts_as_soon_while_the_catalog_is_out_of_reach_as_without_one() {
             is_watching(&world, viewer)
         })
     };
-    let mut world = World::new(3, 1000.0).with_catalog();
+    let mut world = World::new(3, 1000.0);
     cut_off_from_catalog(&mut world, 0..3);
     assert_eq!(first_picture_ms(world).unwrap(), first_picture_ms(World::new(3, 1000.0)).unwrap());
 }
 
 #[test]
 fn a_lock_holds_at_once_without_the_catalog_and_is_pending_until_it_is_stored() {
-    let mut world = running_with_catalog(3);
+    let mut world = running(3, 1000.0, 0);
     let guide = guide_at(&mut world, 0, GUS);
     cut_off_from_catalog(&mut world, 0..3);
     lock(&mut world, guide);
@@ -85,9 +85,9 @@ fn a_lock_holds_at_once_without_the_catalog_and_is_pending_until_it_is_stored() 
 
 #[test]
 fn a_catalog_that_was_lost_gets_a_running_calls_decisions_again() {
-    let (mut world, guide) = guard(running_with_catalog(2));
+    let (mut world, guide) = guard(running(2, 1000.0, 0));
     leave(&mut world, guide);
-    world.catalog.as_mut().unwrap().store = Default::default();
+    world.catalog.store = Default::default();
     world.run(25_000);
     restart_everything(&mut world);
     assert_guarded(&mut world);
@@ -95,16 +95,16 @@ fn a_catalog_that_was_lost_gets_a_running_calls_decisions_again() {
 
 #[test]
 fn a_quiet_call_costs_the_catalog_a_few_reads_a_minute_and_no_key() {
-    let mut world = running_with_catalog(4);
+    let mut world = running(4, 1000.0, 0);
     (0..20).for_each(|entry| _ = world.add_viewer(entry));
     world.run(58_000);
     // Each relay lists the rooms four times, and the ingest reads this one as often.
-    assert!(keys(&world).is_empty() && world.catalog.as_ref().unwrap().requests <= 22);
+    assert!(keys(&world).is_empty() && world.catalog.requests <= 22);
 }
 
 #[test]
 fn a_run_ends_after_ten_idle_minutes_and_only_its_end_is_kept_a_day_later() {
-    let (mut world, guide) = guard(running_with_catalog(2));
+    let (mut world, guide) = guard(running(2, 1000.0, 0));
     leave(&mut world, guide);
     world.run(700_000);
     stop_camera(&mut world);
@@ -123,7 +123,7 @@ fn a_run_ends_after_ten_idle_minutes_and_only_its_end_is_kept_a_day_later() {
 
 #[test]
 fn the_keys_of_a_call_in_which_nothing_was_decided_go_after_a_day() {
-    let mut world = running_with_catalog(2);
+    let mut world = running(2, 1000.0, 0);
     let ann = open_page(&mut world, "ann", None);
     finish_take(&mut world, ann);
     close_page(&mut world, ann);
@@ -142,7 +142,7 @@ pub fn pass_hours(world: &mut World, hours: u32) {
 
 #[test]
 fn a_call_whose_relays_cannot_reach_the_catalog_is_not_ended_by_one_that_can() {
-    let mut world = running_with_catalog(6);
+    let mut world = running(6, 1000.0, 0);
     let ann = open_page(&mut world, "ann", None);
     let (mut world, guide) = guard(world);
     leave(&mut world, guide);
@@ -163,7 +163,7 @@ fn a_call_whose_relays_cannot_reach_the_catalog_is_not_ended_by_one_that_can() {
 #[test]
 fn relays_without_a_folder_that_restart_with_the_camera_admit_no_stranger() {
     for is_locked in [true, false] {
-        let mut world = running_with_catalog(2);
+        let mut world = running(2, 1000.0, 0);
         if is_locked {
             let guide;
             (world, guide) = guard(world);
@@ -191,7 +191,7 @@ fn relays_that_have_forgotten_a_call_go_by_their_copy_of_it_while_the_catalog_is
     for (given, token, reason) in
         [(Order::Lock, LINK, Reason::Locked), (Order::End, ann, Reason::Ended)]
     {
-        let mut world = running_with_catalog(2);
+        let mut world = running(2, 1000.0, 0);
         world.disks = Some(Default::default());
         order(&mut world, 0, Some(given));
         let disk = world.disks.take().unwrap().remove(&RelayId(0)).unwrap();

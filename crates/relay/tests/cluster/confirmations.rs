@@ -6,9 +6,9 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Order;
 use panorelay_proto::wire::Reason;
 
-use crate::calls::{ingest, running, running_with_catalog};
+use crate::calls::{ingest, ranked, running};
 use crate::decisions::{restart, stop_camera};
-use crate::locks::not_homes;
+use crate::locks::stay;
 use crate::runs::order;
 use crate::tickets::{LINK, knock, publish};
 use crate::world::{TOKEN, World, take};
@@ -19,13 +19,12 @@ fn a_camera_with_a_fast_clock_does_not_outlast_a_close() {
 }
 
 #[test]
-#[should_panic(expected = "the closed visit goes on")]
-fn known_issue_without_keys_a_camera_with_a_fast_clock_does_not_outlast_a_close() {
+fn without_keys_a_camera_with_a_fast_clock_does_not_outlast_a_close() {
     assert_fast_camera_is_refused(true);
 }
 
 fn assert_fast_camera_is_refused(is_open: bool) {
-    let (mut world, take) = (World::new(2, 1000.0).with_catalog(), 3_600_000);
+    let (mut world, take) = (World::new(2, 1000.0), 3_600_000);
     world.keys.is_open.store(is_open, Ordering::Relaxed);
     let ticket = publish(&mut world, TOKEN, None, take).ticket(&world);
     world.keys.calendar_s.store(60, Ordering::Relaxed);
@@ -37,56 +36,91 @@ fn assert_fast_camera_is_refused(is_open: bool) {
 
 #[test]
 fn a_camera_does_not_outlast_a_close_at_a_relay_whose_clock_is_behind() {
-    for mut world in [World::new(2, 1000.0), World::new(2, 1000.0).with_catalog()] {
-        world.keys.calendar_s.store(5000, Ordering::Relaxed);
-        world.keys.behind_s.lock().unwrap().insert(RelayId(1), 90);
-        let camera = publish(&mut world, TOKEN, None, 5_000_000);
-        world.run(500);
-        restart(&mut world, &[0, 1]);
-        [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 1, Some(it)));
-        let ticket = camera.ticket(&world);
-        let refusals = [5_000_000, 5_020_000]
-            .map(|take| publish(&mut world, TOKEN, ticket.clone(), take).refusal(&world));
-        assert_eq!(refusals, [Some(Reason::Ended), None]);
-    }
+    let mut world = World::new(2, 1000.0);
+    world.keys.calendar_s.store(5000, Ordering::Relaxed);
+    world.keys.behind_s.lock().unwrap().insert(RelayId(1), 90);
+    let camera = publish(&mut world, TOKEN, None, 5_000_000);
+    world.run(500);
+    restart(&mut world, &[0, 1]);
+    [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 1, Some(it)));
+    let ticket = camera.ticket(&world);
+    let refusals = [5_000_000, 5_020_000]
+        .map(|take| publish(&mut world, TOKEN, ticket.clone(), take).refusal(&world));
+    assert_eq!(refusals, [Some(Reason::Ended), None]);
 }
 
 #[test]
 fn a_take_goes_on_that_began_after_an_opening_of_which_its_relay_had_not_heard() {
-    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut world = World::new(2, 1000.0);
     world.keys.calendar_s.store(60, Ordering::Relaxed);
     world.is_cut = Box::new(|_, _| true);
-    world.catalog.as_mut().unwrap().cut_off = vec![RelayId(0)];
+    world.catalog.cut_off = vec![RelayId(0)];
     let states = [Order::End, Order::Open].map(|it| order(&mut world, 1, Some(it)));
     assert_eq!(states.map(|it| (it.ended, it.pending)), [(true, false), (false, false)]);
     world.keys.calendar_s.store(70, Ordering::Relaxed);
     let camera = publish(&mut world, TOKEN, None, 70_000);
     let ticket = camera.ticket(&world);
     world.is_cut = Box::new(|_, _| false);
-    world.catalog.as_mut().unwrap().cut_off.clear();
+    world.catalog.cut_off.clear();
     world.run(6000);
     let again = publish(&mut world, TOKEN, ticket, 70_000);
     assert_eq!([camera, again].map(|it| it.refusal(&world)), [None; 2]);
 }
 
 #[test]
-fn without_a_catalog_an_order_is_pending_until_the_folder_of_a_home_has_it() {
-    for relay in 0..4 {
-        let mut world = running(4, 1000.0, 0);
-        let others = not_homes(&world);
-        world.full_disks = (0..4).map(RelayId).filter(|it| !others.contains(it)).collect();
-        world.disks = Some(Default::default());
-        world.run(100);
-        assert!(order(&mut world, relay, Some(Order::Lock)).pending);
-        assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Locked));
-        world.full_disks.pop();
-        assert!(!order(&mut world, relay, Some(Order::Lock)).pending);
+fn a_take_that_began_while_the_catalog_was_out_of_reach_does_not_outlast_a_close() {
+    let (mut world, take) = (World::new(2, 1000.0).without_catalog(), 3_600_000);
+    let camera = publish(&mut world, TOKEN, None, take);
+    world.run(1000);
+    let ticket = camera.ticket(&world);
+    assert!(ticket.is_some());
+    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.catalog.cut_off.clear();
+    restart(&mut world, &[0, 1]);
+    [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
+    assert_eq!(publish(&mut world, TOKEN, ticket, take).refusal(&world), Some(Reason::Ended));
+}
+
+#[test]
+fn a_relay_that_is_cut_off_alone_begins_no_call_that_the_others_have_locked() {
+    for is_awaited in [false, true] {
+        let (mut world, alone) = (World::new(3, 1000.0), RelayId(0));
+        let early = Vec::from_iter(is_awaited.then(|| knock(&mut world, alone.0, LINK)));
+        stay(&mut world, &early, 2000);
+        world.is_cut = Box::new(move |from, to| from == alone || to == alone);
+        world.catalog.cut_off = vec![alone];
+        stay(&mut world, &early, 5000);
+        assert!(!order(&mut world, 1, Some(Order::Lock)).pending);
+        let camera = publish(&mut world, TOKEN, None, 1);
+        assert_eq!(camera.refusal(&world), None);
+        for _ in 0..8 {
+            let stranger = knock(&mut world, alone.0, LINK);
+            stay(&mut world, &early, 300);
+            assert!(!stranger.is_assigned(&world), "with a viewer who waited: {is_awaited}");
+        }
+    }
+}
+
+#[test]
+fn an_order_is_pending_while_any_two_relays_are_silent_unless_a_home_hears_the_camera() {
+    for (has_camera, is_noticed) in [(false, false), (false, true), (true, true)] {
+        let mut world = if has_camera { running(8, 1000.0, 0) } else { World::new(8, 1000.0) };
+        let silent = ranked(&world.members).split_off(6);
+        silent.iter().for_each(|&relay| world.kill(relay));
+        lose_in_etcd(&mut world, if is_noticed { &silent } else { &[] });
+        let asked = ranked(&world.members)[3].0;
+        for given in [Order::Lock, Order::End] {
+            assert_eq!(order(&mut world, asked, Some(given)).pending, !has_camera, "{given}");
+        }
+        let list = world.members.clone().into();
+        world.start(silent[0], &list);
+        assert!(!order(&mut world, asked, None).pending);
     }
 }
 
 #[test]
 fn an_opening_that_comes_late_does_not_undo_a_later_end() {
-    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut world = World::new(2, 1000.0);
     world.keys.calendar_s.store(60, Ordering::Relaxed);
     world.disks = Some(Default::default());
     let ends = [Order::Close { by_guide: true, opened_ms: 0 }, Order::End].map(|end| {
@@ -103,7 +137,7 @@ fn an_opening_that_comes_late_does_not_undo_a_later_end() {
 #[test]
 #[should_panic(expected = "the lock is pending")]
 fn known_issue_a_lock_is_confirmed_once_the_camera_and_its_ingest_are_dead() {
-    let mut world = running_with_catalog(3);
+    let mut world = running(3, 1000.0, 0);
     let dead = ingest(&world);
     (0..3).for_each(|relay| _ = world.add_viewer(relay));
     world.run(2000);
@@ -119,8 +153,7 @@ fn known_issue_a_lock_is_confirmed_once_the_camera_and_its_ingest_are_dead() {
 fn an_order_is_pending_while_etcd_has_lost_a_region_that_may_have_the_call() {
     for is_cut in [true, false] {
         let is_far = |relay: RelayId| relay.0 < 3;
-        let mut world =
-            World::with(6, 1000.0, |it| it.region = is_far(it.id).to_string()).with_catalog();
+        let mut world = World::with(6, 1000.0, |it| it.region = is_far(it.id).to_string());
         world.add_camera(0, take(1));
         world.run(2000);
         world.is_cut = Box::new(move |from, to| is_cut && is_far(from) != is_far(to));
@@ -136,9 +169,8 @@ fn an_order_is_pending_while_etcd_has_lost_a_region_that_may_have_the_call() {
 }
 
 #[test]
-#[should_panic(expected = "the lock is confirmed, and does not hold")]
-fn known_issue_an_order_is_confirmed_although_both_homes_are_cut_off_within_a_region() {
-    let mut world = running_with_catalog(4);
+fn an_order_is_not_confirmed_while_both_homes_are_cut_off_within_a_region() {
+    let mut world = running(4, 1000.0, 0);
     let others = crate::locks::not_homes(&world);
     let homes = Vec::from_iter((0..4).map(RelayId).filter(|it| !others.contains(it)));
     crate::locks::cut_off(&mut world, others);
@@ -149,10 +181,9 @@ fn known_issue_an_order_is_confirmed_although_both_homes_are_cut_off_within_a_re
 }
 
 #[test]
-fn an_order_does_not_wait_for_a_region_that_has_drained() {
-    for (drained, is_pending) in [(2, false), (1, true)] {
-        let mut world =
-            World::with(5, 1000.0, |it| it.region = (it.id.0 < 2).to_string()).with_catalog();
+fn an_order_waits_for_no_relay_that_has_drained_and_not_for_one_other() {
+    for (drained, is_pending) in [(2, false), (1, false), (0, true)] {
+        let mut world = World::with(5, 1000.0, |it| it.region = (it.id.0 < 2).to_string());
         let mut list = world.members.clone();
         for member in &mut list[..2] {
             world.kill(member.id);
@@ -170,7 +201,7 @@ fn an_order_does_not_wait_for_a_region_that_has_drained() {
 
 /// Cuts relays off from the catalog, and has the others list them as gone for a while.
 fn lose_in_etcd(world: &mut World, lost: &[RelayId]) {
-    world.catalog.as_mut().unwrap().cut_off = lost.into();
+    world.catalog.cut_off = lost.into();
     let mut list = world.members.clone();
     for member in list.iter_mut().filter(|it| lost.contains(&it.id)) {
         (member.draining, member.capacity) = (true, Default::default());

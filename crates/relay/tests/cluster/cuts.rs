@@ -5,9 +5,11 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Ruling;
 use panorelay_proto::wire::{Message, Reason};
 
-use crate::calls::{ingest, ranked, running, running_with_catalog};
+use crate::calls::{ingest, ranked, running};
 use crate::decisions::{rule, stop_camera};
-use crate::locks::{EVE, GUS, cut_off, homes_and_others, lock, not_homes, remove, show, stay};
+use crate::locks::{
+    EVE, GUS, cut_links, cut_off, heal, homes_and_others, lock, not_homes, remove, show, stay,
+};
 use crate::refusals::relays;
 use crate::returns::guide_at;
 use crate::room::{join, room};
@@ -17,7 +19,11 @@ use crate::world::{TOKEN, World, take};
 /// Cuts a guide's relays off from the ingest, where a viewer watches, and removes that viewer.
 /// Returns whether it is put out within a second and a half. If not, the guide must be told so, and the
 /// viewer be out soon after the cut.
-fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
+fn is_removed_across_a_cut(
+    mut world: World,
+    far: [RelayId; 2],
+    cut: fn(&mut World, [RelayId; 2]),
+) -> bool {
     let guides = [(far[0], GUS), (far[1], EVE)].map(|it| guide_at(&mut world, it.0.0, it.1));
     let (token, address) = ("good listener for mal", door(&world, ingest(&world).0));
     let ticket = admitted(&mut world, token);
@@ -28,14 +34,14 @@ fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
     let near = near.iter().map(|(relay, token)| guide_at(&mut world, *relay, token));
     let all: Vec<_> = all.into_iter().chain(near).collect();
     stay(&mut world, &all, 2000);
-    cut_off(&mut world, far);
+    cut(&mut world, far);
     stay(&mut world, &all, 5000);
     assert_eq!(door(&world, ingest(&world).0), address);
     remove(&mut world, guides[0], ViewerId::named("mal").into());
     stay(&mut world, &all, 1500);
     let is_removed = all[2].refusal(&world) == Some(Reason::Removed);
     assert!(is_removed || is_pending(&world, guides[0]), "the guide takes the viewer for removed");
-    world.is_cut = Box::new(|_, _| false);
+    heal(&mut world);
     stay(&mut world, &all, 5000);
     assert_eq!(all[2].refusal(&world), Some(Reason::Removed));
     is_removed
@@ -45,21 +51,20 @@ fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
 fn the_camera_carries_a_removal_across_a_cut_between_its_homes() {
     let (world, others) = homes_and_others();
     let second = (0..4).map(RelayId).find(|it| !others.contains(it) && *it != ingest(&world));
-    assert!(is_removed_across_a_cut(world, [others[0], second.unwrap()]));
+    assert!(is_removed_across_a_cut(world, [others[0], second.unwrap()], cut_off));
 }
 
 #[test]
 fn the_catalog_carries_a_removal_across_a_cut_that_keeps_the_guide_from_both_homes() {
-    let world = running_with_catalog(4);
+    let world = running(4, 1000.0, 0);
     let far = not_homes(&world);
-    assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
+    assert!(is_removed_across_a_cut(world, far, cut_links), "the removed viewer still watches");
 }
 
 #[test]
-#[should_panic(expected = "the removed viewer still watches")]
-fn known_issue_without_a_catalog_a_cut_that_keeps_the_guide_from_both_homes_delays_a_removal() {
+fn a_removal_is_pending_for_as_long_as_a_cut_keeps_it_from_both_homes_and_the_catalog() {
     let (world, far) = homes_and_others();
-    assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
+    assert!(!is_removed_across_a_cut(world, far, cut_off), "something has crossed the cut");
 }
 
 #[test]
@@ -77,7 +82,7 @@ fn whoever_gets_in_beyond_a_cut_just_after_the_lock_is_out_once_that_is_heard() 
     let ticket = newcomer.ticket(&world);
     let late = show(&mut world, home, ticket);
     stay(&mut world, &[guide, peer, late], 2000);
-    world.is_cut = Box::new(|_, _| false);
+    heal(&mut world);
     stay(&mut world, &[guide, peer, late], 2000);
     assert_eq!(knock(&mut world, home, LINK).refusal(&world), Some(Reason::Locked));
     assert_eq!(late.refusal(&world), Some(Reason::Locked), "the newcomer stays");
@@ -117,7 +122,7 @@ fn a_guide_is_told_for_as_long_as_a_cut_keeps_a_decision_from_the_homes() {
             listen(&mut world, 500);
             assert!(is_pending(&world, guides[0]), "{case}");
         }
-        world.is_cut = Box::new(|_, _| false);
+        heal(&mut world);
         listen(&mut world, 5000);
         assert!(!is_pending(&world, guides[0]), "{case}");
     }
@@ -179,7 +184,7 @@ fn a_lock_puts_out_nobody_who_came_just_before_it_though_the_relays_clocks_began
             world.run(500);
         }
         world.run(500);
-        world.is_cut = Box::new(|_, _| false);
+        heal(&mut world);
         world.add_camera(0, take(3));
         world.run(5000);
         let guide = guide_at(&mut world, relay, GUS);

@@ -10,7 +10,7 @@ use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::ingest;
 use crate::knocks::assert_let_in;
-use crate::locks::{EVE, GUS, cut_off, homes_and_others, lock, remove, stay};
+use crate::locks::{EVE, GUS, cut_off, heal, homes_and_others, lock, remove, stay};
 use crate::returns::guide_at;
 use crate::room::watched;
 use crate::spares::{remove_strangers, strangers};
@@ -97,7 +97,7 @@ impl Story {
 
     /// Ends the cut, and returns what the viewer is told.
     fn heal(&mut self) -> Option<Reason> {
-        self.world.is_cut = Box::new(|_, _| false);
+        heal(&mut self.world);
         self.wait(5000);
         self.viewer.unwrap().refusal(&self.world)
     }

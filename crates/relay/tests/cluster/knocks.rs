@@ -147,11 +147,8 @@ fn those_who_knock_take_no_room_hear_nothing_and_are_not_named_by_the_next_lock(
 
 #[test]
 fn a_lock_before_the_camera_starts_is_seen_by_everyone_and_holds_when_it_does() {
-    for (relays, dead, has_catalog) in
-        [(1, None, false), (6, None, false), (4, Some(0), true), (2, Some(1), true)]
-    {
+    for (relays, dead) in [(1, None), (6, None), (4, Some(0)), (2, Some(1))] {
         let mut world = World::new(relays, 1000.0);
-        world = if has_catalog { world.with_catalog() } else { world };
         dead.into_iter().for_each(|rank: usize| world.kill(ranked(&world.members)[rank]));
         let (guide, early) = (join(&mut world, "guide", "gus"), open_page(&mut world, "cy", None));
         world.run(4000);

@@ -4,7 +4,7 @@ use panorelay_proto::machine::Net;
 use panorelay_proto::room::{Order, Role, Ruling, Turn};
 use panorelay_proto::wire::{Message, Reason};
 
-use crate::calls::{running, running_with_catalog};
+use crate::calls::running;
 use crate::decisions::{rule, stop_camera};
 use crate::knocks::{is_watching, open_page};
 use crate::locks::{GUS, stay};
@@ -135,7 +135,7 @@ fn a_lock_that_changes_nothing_voids_the_unlocking_that_is_still_on_its_way() {
 #[test]
 fn a_paused_relay_does_not_end_a_call_again_that_has_been_opened_since() {
     for (standby, viewers_first) in [(0, true), (0, false), (1, true), (1, false)] {
-        let mut world = running_with_catalog(4);
+        let mut world = running(4, 1000.0, 0);
         let (guide, ann) = (join(&mut world, "guide", "gus"), open_page(&mut world, "ann", None));
         world.run(2500);
         let paused = relays(&world, guide)[standby].unwrap();

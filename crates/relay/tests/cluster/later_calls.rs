@@ -8,7 +8,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Reason;
 
-use crate::calls::{running, running_with_catalog};
+use crate::calls::running;
 use crate::decisions::{assert_guarded, guard, guarded, leave, restart, stop_camera};
 use crate::locks::{GUS, remove, show, stay};
 use crate::returns::guide_at;
@@ -49,24 +49,17 @@ fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_nam
 #[test]
 fn a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name() {
     for hours in [0, 60] {
-        let (world, viewer) = start_a_relay_with_an_old_lock(running_with_catalog(2), hours);
+        let (world, viewer) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0), hours);
         assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
     }
 }
 
 /// Nothing is left that knows the earlier run to be over.
 #[test]
-fn without_a_catalog_the_guide_sees_and_undoes_an_old_lock_from_a_relays_folder() {
-    let (mut world, _) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0), 0);
+fn with_the_catalog_down_the_guide_sees_and_undoes_an_old_lock_from_a_relays_folder() {
+    let (mut world, _) = start_a_relay_with_an_old_lock(running(3, 1000.0, 0).without_catalog(), 0);
     assert!(undo_any_lock(&mut world), "the guide sees no lock");
-    assert!((0..2).all(|relay| knock(&mut world, relay, LINK).is_assigned(&world)));
-}
-
-#[test]
-#[should_panic(expected = "the old lock put the viewer out")]
-fn known_issue_without_a_catalog_a_relay_whose_clocks_stood_still_brings_an_old_lock() {
-    let (world, viewer) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0), 0);
-    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+    assert!((0..3).all(|relay| knock(&mut world, relay, LINK).is_assigned(&world)));
 }
 
 /// Has a guide come, and unlock the call if it is shown as locked. Returns whether it was.
@@ -109,14 +102,17 @@ fn start_a_relay_with_an_old_lock(world: World, idle_hours: u32) -> (World, Pupp
 #[test]
 fn a_running_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call() {
     assert_open_after_a_relay_wakes(
-        || running_with_catalog(3),
+        || running(3, 1000.0, 0),
         |world, viewer| assert_eq!(viewer.refusal(world), None, "the old lock put the viewer out"),
     );
 }
 
 #[test]
-fn without_a_catalog_the_guide_sees_and_undoes_an_old_lock_from_a_running_relay() {
-    assert_open_after_a_relay_wakes(|| running(3, 1000.0, 0), |world, _| _ = undo_any_lock(world));
+fn with_the_catalog_down_the_guide_sees_and_undoes_an_old_lock_from_a_running_relay() {
+    assert_open_after_a_relay_wakes(
+        || running(3, 1000.0, 0).without_catalog(),
+        |world, _| _ = undo_any_lock(world),
+    );
 }
 
 /// Has each relay of a locked call stand still until a later call has a viewer. That call must be open
@@ -151,10 +147,11 @@ fn assert_open_after_a_relay_wakes(new_call: fn() -> World, then: fn(&mut World,
 }
 
 #[test]
-fn a_call_that_begins_as_a_suspended_machine_wakes_is_locked_only_if_the_sleep_was_short() {
+fn with_the_catalog_down_a_call_that_begins_as_a_suspended_machine_wakes_is_locked_only_if_the_sleep_was_short()
+ {
     for (asleep_ms, idle_ms) in [60_000, 700_000].into_iter().flat_map(|it| [(it, 0), (it, 60_000)])
     {
-        let (mut world, guide) = guarded(2);
+        let (mut world, guide) = guard(running(2, 1000.0, 0).without_catalog());
         world.nodes[guide] = Node::Dead;
         stop_camera(&mut world);
         world.run(idle_ms);
@@ -283,7 +280,7 @@ fn a_removal_holds_in_a_next_take_that_began_beyond_a_cut_with_a_calendar_far_ah
 #[test]
 fn a_cameras_ticket_outlasts_its_date_but_the_decisions_in_it_do_not() {
     for (late_s, refusal) in [(Ticket::LIFE_S - 1, Some(Reason::Locked)), (Ticket::LIFE_S, None)] {
-        let (mut world, guide) = guarded(2);
+        let (mut world, guide) = guard(running(2, 1000.0, 0).without_catalog());
         leave(&mut world, guide);
         stop_camera(&mut world);
         let camera = publish(&mut world, TOKEN, None, 2);

@@ -7,7 +7,7 @@ use panorelay_proto::room::{ParticipantId, Ruling};
 use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::{ingest, running};
-use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
+use crate::decisions::{assert_guarded, guard, guarded, leave, restart, stop_camera};
 use crate::knocks::assert_let_in;
 use crate::returns::guide_at;
 use crate::room::{join, room};
@@ -57,8 +57,19 @@ pub fn after_long(world: &mut World, guide: Puppet, ticket: Option<Ticket>) -> O
     back.refusal(world)
 }
 
+/// Cuts these relays off from the others, and from the catalog.
 pub fn cut_off(world: &mut World, far: [RelayId; 2]) {
+    cut_links(world, far);
+    world.catalog.cut_off = far.into();
+}
+
+pub fn cut_links(world: &mut World, far: [RelayId; 2]) {
     world.is_cut = Box::new(move |from, to| far.contains(&from) != far.contains(&to));
+}
+
+pub fn heal(world: &mut World) {
+    world.is_cut = Box::new(|_, _| false);
+    world.catalog.cut_off.clear();
 }
 
 /// Four relays, and the two that are not the call's homes.
@@ -114,7 +125,7 @@ fn whoever_homes_admitted_beyond_a_cut_after_the_lock_is_out_once_they_hear_of_i
     let late = enter(&mut world);
     stay(&mut world, &[guide, peer, early, late], 5000);
     assert!(early.was_fed(&world) && late.was_fed(&world), "the homes had not heard of the lock");
-    world.is_cut = Box::new(|_, _| false);
+    heal(&mut world);
     stay(&mut world, &[guide, peer, early, late], 2000);
     assert_eq!([old, late].map(|it| it.refusal(&world)), [None, Some(Reason::Locked)]);
     let ticket = early.ticket(&world);
@@ -142,7 +153,7 @@ fn of_two_guides_who_remove_each_other_across_a_cut_the_first_stays_wherever_it_
                 remove(&mut world, guide, ViewerId::named(other).into());
                 stay(&mut world, &guides, 1000);
             }
-            world.is_cut = Box::new(|_, _| false);
+            heal(&mut world);
             stay(&mut world, &guides, 6000);
             let removed = [None, Some(Reason::Removed)];
             assert_eq!(guides.map(|it| it.refusal(&world)), removed, "at {places:?}");
@@ -155,9 +166,9 @@ fn of_two_guides_who_remove_each_other_across_a_cut_the_first_stays_wherever_it_
 }
 
 #[test]
-fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
+fn with_the_catalog_down_saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
     for (down_ms, is_kept) in [(300_000, true), (700_000, false)] {
-        let (mut world, guide) = guarded(2);
+        let (mut world, guide) = guard(running(2, 1000.0, 0).without_catalog());
         world.disks = Some(Default::default());
         leave(&mut world, guide);
         world.run(600_000);
@@ -175,10 +186,9 @@ fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
     }
 }
 
-/// No process, client or file is left that knew of the lock.
+/// No process or client is left that knew of the lock, but the catalog is.
 #[test]
-#[should_panic(expected = "the call is open again")]
-fn known_issue_relays_with_no_folder_or_catalog_lose_the_lock_when_they_restart_with_the_camera() {
+fn relays_with_no_folder_keep_the_lock_when_they_restart_with_the_camera() {
     let (mut world, guide) = guarded(2);
     leave(&mut world, guide);
     stop_camera(&mut world);
@@ -228,7 +238,7 @@ fn whoever_had_left_and_came_back_beyond_a_cut_after_the_lock_is_out_once_that_i
     let back = show(&mut world, home, ticket);
     stay(&mut world, &[guide, peer, back], 5000);
     assert!(back.was_fed(&world), "the homes had not heard of the lock");
-    world.is_cut = Box::new(|_, _| false);
+    heal(&mut world);
     stay(&mut world, &[guide, peer, back], 2000);
     assert_eq!(back.refusal(&world), Some(Reason::Locked));
 }
@@ -270,7 +280,7 @@ fn after_returns_beyond_a_cut(
     let newcomer = knock(&mut world, home, LINK);
     stay(&mut world, &[guide, peer, viewer], 1000);
     assert!(newcomer.is_assigned(&world), "the homes had not heard of the lock");
-    world.is_cut = Box::new(|_, _| false);
+    heal(&mut world);
     stay(&mut world, &[guide, peer, viewer], 5000);
     assert_eq!(knock(&mut world, home, LINK).refusal(&world), Some(Reason::Locked));
     viewer.refusal(&world)
@@ -321,7 +331,7 @@ fn no_number_of_returns_beyond_a_cut_hides_that_a_viewer_had_left_before_the_loc
         ticket = back.ticket(&world);
         tickets.push(ticket.clone());
     }
-    world.is_cut = Box::new(|_, _| false);
+    heal(&mut world);
     stay(&mut world, &[guide, peer], 5000);
     for ticket in tickets {
         let back = show(&mut world, home, ticket);

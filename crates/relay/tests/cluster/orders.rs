@@ -11,10 +11,10 @@ use panorelay_proto::room::{Order, ParticipantId, Presence, Ruling, SeatState};
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Hello, Message, Reason};
 
-use crate::calls::{ingest, running, running_with_catalog};
+use crate::calls::{ingest, running};
 use crate::decisions::{assert_guarded, guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
-use crate::locks::{GUS, cut_off, not_homes, show, stay};
+use crate::locks::{GUS, cut_links, not_homes, show, stay};
 use crate::room::{join, room, talk, voices};
 use crate::runs::order;
 use crate::tickets::{LINK, Puppet, admitted, door, hello, knock, publish, replace_link};
@@ -22,7 +22,7 @@ use crate::world::{TOKEN, World, take};
 
 #[test]
 fn the_owners_lock_keeps_the_seats_of_a_guides_and_outlasts_it() {
-    let mut world = running_with_catalog(2);
+    let mut world = running(2, 1000.0, 0);
     let ann = open_page(&mut world, "ann", None);
     let (mut world, guide) = guard(world);
     let ticket = close_page(&mut world, ann);
@@ -43,10 +43,10 @@ fn the_owners_lock_keeps_the_seats_of_a_guides_and_outlasts_it() {
 #[test]
 fn an_order_is_carried_out_by_a_relay_that_has_missed_its_undoing() {
     for (given, undoing) in [(Order::Lock, Order::Unlock), (Order::Open, Order::End)] {
-        let mut world = running_with_catalog(4);
+        let mut world = running(4, 1000.0, 0);
         let ([apart, _], home) = (not_homes(&world), ingest(&world).0);
         order(&mut world, apart.0, Some(given));
-        cut_off(&mut world, [apart; 2]);
+        cut_links(&mut world, [apart; 2]);
         assert!(!order(&mut world, home, Some(undoing)).pending);
         order(&mut world, apart.0, Some(given));
         world.is_cut = Box::new(|_, _| false);
@@ -59,7 +59,7 @@ fn an_order_is_carried_out_by_a_relay_that_has_missed_its_undoing() {
 #[test]
 fn one_who_waits_for_an_unfinished_take_keeps_the_lock_at_any_relay() {
     for relay in 0..2 {
-        let (mut world, guide) = guard(running_with_catalog(2));
+        let (mut world, guide) = guard(running(2, 1000.0, 0));
         leave(&mut world, guide);
         stop_camera(&mut world);
         world.run(3000);
@@ -77,7 +77,7 @@ fn one_who_waits_for_an_unfinished_take_keeps_the_lock_at_any_relay() {
 
 #[test]
 fn a_pause_of_all_relays_is_no_idle_time() {
-    let (mut world, guide) = guard(running_with_catalog(2));
+    let (mut world, guide) = guard(running(2, 1000.0, 0));
     leave(&mut world, guide);
     stop_camera(&mut world);
     world.run(90_000);
@@ -90,7 +90,7 @@ fn a_pause_of_all_relays_is_no_idle_time() {
 
 #[test]
 fn a_camera_that_was_away_while_its_call_was_ended_and_opened_does_not_go_on() {
-    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut world = World::new(2, 1000.0);
     let camera = publish(&mut world, TOKEN, None, 1);
     let ticket = camera.ticket(&world);
     world.keys.calendar_s.store(60, Ordering::Relaxed);
@@ -102,7 +102,7 @@ fn a_camera_that_was_away_while_its_call_was_ended_and_opened_does_not_go_on() {
 
 #[test]
 fn a_deleted_call_loses_its_camera_and_takes_no_other_even_if_it_is_opened() {
-    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut world = World::new(2, 1000.0);
     let camera = publish(&mut world, TOKEN, None, 1);
     world.keys.deleted.store(true, Ordering::Relaxed);
     world.run(1000);
@@ -182,7 +182,7 @@ fn those_who_take_no_video_count_towards_the_limit() {
 
 #[test]
 fn a_close_that_comes_late_does_not_end_the_next_visit() {
-    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut world = World::new(2, 1000.0);
     world.keys.calendar_s.store(60, Ordering::Relaxed);
     let close = Order::Close { by_guide: false, opened_ms: 0 };
     assert!(order(&mut world, 0, Some(close)).ended);
@@ -276,7 +276,7 @@ fn those_who_ask_at_once_at_every_relay_do_not_exceed_the_limit() {
 
 #[test]
 fn a_relay_that_saw_a_call_ended_admits_once_another_has_opened_it() {
-    let mut world = running_with_catalog(4);
+    let mut world = running(4, 1000.0, 0);
     let ([first, second], home) = (not_homes(&world), ingest(&world).0);
     assert!(order(&mut world, first.0, Some(Order::End)).ended);
     stop_camera(&mut world);
@@ -290,7 +290,7 @@ fn a_relay_that_saw_a_call_ended_admits_once_another_has_opened_it() {
 }
 
 #[test]
-fn without_a_catalog_the_owners_word_outlasts_idle_days() {
+fn the_owners_word_outlasts_idle_days() {
     for given in [Order::Lock, Order::End] {
         let mut world = running(2, 1000.0, 0);
         order(&mut world, 0, Some(given));
@@ -325,7 +325,7 @@ fn a_cameras_ticket_keeps_more_removals_than_it_can_list() {
 #[test]
 fn locks_that_are_given_at_once_keep_the_seat_of_one_who_is_away() {
     for locks in [2, 9] {
-        let mut world = running_with_catalog(2);
+        let mut world = running(2, 1000.0, 0);
         let ann = open_page(&mut world, "ann", None);
         world.run(2000);
         order(&mut world, 0, Some(Order::Lock));

@@ -8,10 +8,10 @@ use panorelay_proto::placement::router_shard;
 use panorelay_proto::room::{CallState, Order, Presence};
 use panorelay_proto::wire::{Hello, Message, Reason};
 
-use crate::calls::{ingest, running, running_with_catalog};
+use crate::calls::{ingest, running};
 use crate::decisions::{guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
-use crate::locks::{GUS, cut_off, not_homes, show, stay};
+use crate::locks::{GUS, cut_links, not_homes, show, stay};
 use crate::room::{act, join, talk, voices, watched};
 use crate::tickets::{
     LINK, Puppet, admitted, door, hello, knock, publish_at, replace_link, revoke,
@@ -92,36 +92,35 @@ fn revoking_a_token_puts_its_bearers_out_within_a_second_and_replacing_or_expiry
 
 #[test]
 fn a_call_that_its_guide_has_ended_carries_nothing_until_the_owner_opens_it_for_a_new_run() {
-    for mut world in [running(3, 1000.0, 0), running_with_catalog(3)] {
-        let ann = open_page(&mut world, "ann", None);
-        let (mut world, guide) = guard(world);
-        let lea = join(&mut world, "speaker", "lea");
-        act(&mut world, lea, |viewer, _, net| viewer.end_call(net));
-        world.run(2000);
-        assert!(is_watching(&world, ann), "only a guide ends a call");
-        act(&mut world, guide, |viewer, _, net| viewer.end_call(net));
-        talk(&mut world, &[ann], 100);
-        let heard = voices(&world, guide).len();
-        talk(&mut world, &[ann], 900);
-        assert_eq!([guide, ann, lea].map(|it| last_refusal(&world, it)), [Some(Reason::Ended); 3]);
-        for (relay, id) in (0..3).zip(2..) {
-            assert_eq!(
-                publish_at(&mut world, relay, TOKEN, None, id).refusal(&world),
-                Some(Reason::Ended)
-            );
-            talk(&mut world, &[ann], 5000);
-            assert_eq!(order(&mut world, relay, None), state(true, true));
-        }
-        assert!(voices(&world, guide).len() == heard && !is_watching(&world, lea));
-        expire_link(&world);
-        assert_eq!(order(&mut world, 2, Some(Order::Open)), state(false, false));
-        stop_camera(&mut world);
-        world.add_camera(0, take(9));
-        let eve = join(&mut world, "speaker", "eve");
-        world.run(15_000);
-        assert_eq!([lea, eve, ann].map(|it| is_watching(&world, it)), [true, true, false]);
-        assert_eq!(last_refusal(&world, ann), Some(Reason::Denied));
+    let mut world = running(3, 1000.0, 0);
+    let ann = open_page(&mut world, "ann", None);
+    let (mut world, guide) = guard(world);
+    let lea = join(&mut world, "speaker", "lea");
+    act(&mut world, lea, |viewer, _, net| viewer.end_call(net));
+    world.run(2000);
+    assert!(is_watching(&world, ann), "only a guide ends a call");
+    act(&mut world, guide, |viewer, _, net| viewer.end_call(net));
+    talk(&mut world, &[ann], 100);
+    let heard = voices(&world, guide).len();
+    talk(&mut world, &[ann], 900);
+    assert_eq!([guide, ann, lea].map(|it| last_refusal(&world, it)), [Some(Reason::Ended); 3]);
+    for (relay, id) in (0..3).zip(2..) {
+        assert_eq!(
+            publish_at(&mut world, relay, TOKEN, None, id).refusal(&world),
+            Some(Reason::Ended)
+        );
+        talk(&mut world, &[ann], 5000);
+        assert_eq!(order(&mut world, relay, None), state(true, true));
     }
+    assert!(voices(&world, guide).len() == heard && !is_watching(&world, lea));
+    expire_link(&world);
+    assert_eq!(order(&mut world, 2, Some(Order::Open)), state(false, false));
+    stop_camera(&mut world);
+    world.add_camera(0, take(9));
+    let eve = join(&mut world, "speaker", "eve");
+    world.run(15_000);
+    assert_eq!([lea, eve, ann].map(|it| is_watching(&world, it)), [true, true, false]);
+    assert_eq!(last_refusal(&world, ann), Some(Reason::Denied));
 }
 
 #[test]
@@ -148,7 +147,7 @@ fn a_ticket_outlives_its_token_into_a_take_that_follows_soon_and_not_into_a_late
 
 #[test]
 fn the_owner_locks_a_call_around_its_viewers_by_a_relay_that_had_no_part_in_it() {
-    let mut world = running_with_catalog(6);
+    let mut world = running(6, 1000.0, 0);
     let ann = open_page(&mut world, "ann", None);
     world.run(5000);
     for relay in 0..6 {
@@ -167,9 +166,9 @@ fn an_end_and_the_owners_lock_outlast_idle_time_and_restarts() {
         for has_catalog in [true, false] {
             let mut world = World::new(2, 1000.0);
             world.disks = (!has_catalog).then(Default::default);
-            world = if has_catalog { world.with_catalog() } else { world };
             assert!(!order(&mut world, 0, Some(given)).pending);
             world.run(1_500_000);
+            world = if has_catalog { world } else { world.without_catalog() };
             restart(&mut world, &[0, 1]);
             world.add_camera(0, take(1));
             let stranger = knock(&mut world, 1, LINK);
@@ -258,7 +257,7 @@ fn a_page_that_stayed_open_for_the_next_visit_outlasts_a_replacement_during_it()
 
 #[test]
 fn knocking_does_not_carry_an_expired_token_into_the_next_run() {
-    let mut world = running_with_catalog(2);
+    let mut world = running(2, 1000.0, 0);
     let ann = open_page(&mut world, "ann", None);
     let (mut world, guide) = guard(world);
     let knocker = open_page(&mut world, "kim", None);
@@ -273,7 +272,7 @@ fn knocking_does_not_carry_an_expired_token_into_the_next_run() {
 #[test]
 fn a_restart_of_all_relays_just_after_a_take_changes_nothing_about_its_tickets() {
     for is_later_visit in [true, false] {
-        let mut world = running_with_catalog(2);
+        let mut world = running(2, 1000.0, 0);
         let ann = open_page(&mut world, "ann", None);
         world.run(2000);
         expire_link(&world);
@@ -294,7 +293,7 @@ fn a_restart_of_all_relays_just_after_a_take_changes_nothing_about_its_tickets()
 
 #[test]
 fn a_closed_pages_ticket_is_void_though_all_relays_restart_between_visits() {
-    let mut world = running_with_catalog(2);
+    let mut world = running(2, 1000.0, 0);
     let ann = open_page(&mut world, "ann", None);
     world.run(2000);
     expire_link(&world);
@@ -345,8 +344,8 @@ fn the_gap_between_two_takes_counts_whole_wherever_in_it_all_relays_restart() {
     let gaps = [[5000; 3], [100_000, 0, 30_000], [0, 150_000, 0], [50_000; 3], [130_000, 0, 0]];
     for (gap, has_catalog) in gaps.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         for stays in [true, false] {
-            let mut world =
-                if has_catalog { running_with_catalog(2) } else { running(2, 1000.0, 0) };
+            let mut world = running(2, 1000.0, 0);
+            world = if has_catalog { world } else { world.without_catalog() };
             world.disks = (!has_catalog).then(Default::default);
             let case = format!("{gap:?} ms, catalog {has_catalog}, page stays open {stays}");
             assert_eq!(sees_next_take(world, gap, stays), gap == [5000; 3], "{case}");
@@ -356,7 +355,7 @@ fn the_gap_between_two_takes_counts_whole_wherever_in_it_all_relays_restart() {
 
 #[test]
 fn a_run_ends_though_an_earlier_cameras_clock_gave_its_take_a_higher_number() {
-    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut world = World::new(2, 1000.0);
     let mut page = 0;
     for id in [9, 2] {
         restart(&mut world, &[0, 1]);
@@ -373,7 +372,7 @@ fn a_run_ends_though_an_earlier_cameras_clock_gave_its_take_a_higher_number() {
 
 #[test]
 fn opening_a_call_after_a_restart_voids_the_tickets_of_a_camera_whose_clock_was_ahead() {
-    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut world = World::new(2, 1000.0);
     world.add_camera(0, take(3_600_000));
     let ann = open_page(&mut world, "ann", None);
     world.run(3000);
@@ -389,11 +388,11 @@ fn opening_a_call_after_a_restart_voids_the_tickets_of_a_camera_whose_clock_was_
 #[test]
 fn the_owners_order_at_a_relay_that_hears_only_the_catalog_is_pending_and_a_lock_keeps_who_is_in() {
     for (given, refusal) in [(Order::Lock, None), (Order::End, Some(Reason::Ended))] {
-        let mut world = running_with_catalog(4);
+        let mut world = running(4, 1000.0, 0);
         let ([apart, _], home) = (not_homes(&world), ingest(&world).0);
         let ticket = admitted(&mut world, LINK);
         let viewer = show(&mut world, home, ticket);
-        cut_off(&mut world, [apart; 2]);
+        cut_links(&mut world, [apart; 2]);
         restart(&mut world, &[apart.0]);
         let is_pending = order(&mut world, apart.0, Some(given)).pending;
         stay(&mut world, &[viewer], 30_000);

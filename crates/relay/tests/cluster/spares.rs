@@ -9,7 +9,7 @@ use panorelay_proto::wire::{Message, Reason, SeatPage, SeatQuery};
 use crate::calls::{ingest, running};
 use crate::decisions::restart;
 use crate::locks::{
-    EVE, GUS, after_long, cut_off, homes_and_others, lock, remove, show, stay, visit,
+    EVE, GUS, after_long, cut_off, heal, homes_and_others, lock, remove, show, stay, visit,
 };
 use crate::returns::guide_at;
 use crate::tickets::{LINK, Puppet, admitted, replace_link};
@@ -135,7 +135,7 @@ fn a_spare_that_came_back_beyond_a_cut_after_its_removal_is_out_once_that_is_hea
         let back = show(&mut world, home, spare);
         stay(&mut world, &[guide, peer, back], 45_000);
         assert!(back.was_fed(&world), "the homes had not heard of the removal");
-        world.is_cut = Box::new(|_, _| false);
+        heal(&mut world);
         stay(&mut world, &[guide, peer, back], 2000);
         assert_eq!(back.refusal(&world), Some(Reason::Removed));
     }
@@ -193,10 +193,9 @@ fn a_removed_viewers_second_window_is_listed_and_stays_out_only_once_it_is_remov
     let seat = find(&mut world, guide, "Mallory", None).seats[0].id;
     remove(&mut world, guide, seat);
     let ticket = second.ticket(&world);
-    let is_other = |it: &Seat| it.id != seat && it.state == SeatState::Away;
-    let other = find(&mut world, guide, "", None).seats.into_iter().find(is_other);
+    assert_eq!(strangers(&mut world, guide).len(), 1, "the guide does not see the second seat");
     assert_eq!(after_long(&mut world, guide, ticket.clone()), None);
     assert_eq!(first.refusal(&world), Some(Reason::Removed));
-    remove(&mut world, guide, other.expect("the guide does not see the second seat").id);
+    remove_strangers(&mut world, guide);
     assert_eq!(after_long(&mut world, guide, ticket), Some(Reason::Removed));
 }

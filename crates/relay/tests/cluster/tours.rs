@@ -6,7 +6,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::wire::{MAX_MESSAGE_BYTES, Message, Reason, SeatChange, SeatUse};
 
-use crate::calls::{ingest, running, running_with_catalog};
+use crate::calls::{ingest, running};
 use crate::cuts::is_pending;
 use crate::decisions::{restart, stop_camera};
 use crate::locks::{GUS, lock, not_homes, show, stay};
@@ -47,7 +47,7 @@ fn a_lock_names_all_who_were_admitted_while_five_thousand_joined_each_second() {
 
 #[test]
 fn a_lock_of_a_hundred_thousand_seats_is_searched_stored_and_passed_on_whole() {
-    let mut world = running_with_catalog(3);
+    let mut world = running(3, 1000.0, 0);
     let home = ingest(&world).0;
     let guide = guide_at(&mut world, (home + 1) % 3, GUS);
     let edge = [0, 1, 2].map(|relay| link(&mut world, relay));

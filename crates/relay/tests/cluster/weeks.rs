@@ -172,26 +172,6 @@ fn play(seed: u64, mut world: World) {
 }
 
 #[test]
-fn the_owners_word_holds_for_weeks_with_a_catalog() {
-    (0..6).for_each(|seed| play(seed, World::new(RELAYS, 1000.0).with_catalog()));
-}
-
-#[test]
-fn the_owners_word_holds_for_weeks_in_the_relays_folders() {
-    (0..7).for_each(|seed| play(seed, World::new(RELAYS, 1000.0)));
-}
-
-#[test]
-fn without_a_catalog_a_call_that_has_just_been_opened_admits() {
-    play(7, World::new(RELAYS, 1000.0));
-}
-
-#[test]
-fn without_a_catalog_an_end_outlasts_a_restart_of_all_relays_just_after_it() {
-    play(13, World::new(RELAYS, 1000.0));
-}
-
-#[test]
-fn without_a_catalog_a_removal_lapses_although_several_relays_have_just_had_orders() {
-    [39, 127].into_iter().for_each(|seed| play(seed, World::new(RELAYS, 1000.0)));
+fn the_owners_word_holds_for_weeks() {
+    (0..8).chain([13, 39, 127]).for_each(|seed| play(seed, World::new(RELAYS, 1000.0)));
 }

@@ -219,7 +219,7 @@ pub struct Catalog {
 }
 
 pub struct World {
-    pub catalog: Option<Catalog>,
+    pub catalog: Catalog,
     /// A relay whose monotonic clock has stood still, and for how long.
     pub lost_time: Option<(RelayId, TimeDelta)>,
     pub members: Vec<Member>,
@@ -237,8 +237,6 @@ pub struct World {
     pub island: Vec<RelayId>,
     /// The decisions that each relay has saved and when, if relays have disks.
     pub disks: Option<BTreeMap<RelayId, Disk>>,
-    /// The relays whose disks take nothing more.
-    pub full_disks: Vec<RelayId>,
 }
 
 /// What a relay's monotonic clock reads.
@@ -277,7 +275,7 @@ impl World {
         let (nodes, keys, wires, isolated, deserted, island, disks) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
         let mut world = Self {
-            catalog: None,
+            catalog: Catalog::default(),
             lost_time: None,
             members,
             floor,
@@ -289,25 +287,21 @@ impl World {
             deserted,
             island,
             disks,
-            full_disks: Vec::new(),
         };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
     }
 
-    /// Gives a new cluster a catalog.
-    pub fn with_catalog(mut self) -> Self {
-        self.catalog = Some(Catalog::default());
-        for relay in 0..self.members.len() as u32 {
-            self.each_shard(RelayId(relay), |_, shard, _| shard.use_catalog());
-        }
+    /// Puts the catalog out of every relay's reach.
+    pub fn without_catalog(mut self) -> Self {
+        self.catalog.cut_off = self.members.iter().map(|it| it.id).collect();
         self
     }
 
     /// Answers the requests to the catalog that are due.
     fn serve_catalog(&mut self) {
-        let (Some(catalog), now) = (&mut self.catalog, self.wires.now) else { return };
+        let (catalog, now) = (&mut self.catalog, self.wires.now);
         for (_, node, request) in catalog.under_way.extract_if(.., |(at, ..)| *at <= now) {
             let Node::Shard(relay, shard) = &mut self.nodes[node] else { continue };
             let reply = match catalog.cut_off.contains(relay) {
@@ -339,7 +333,6 @@ impl World {
                 relay::Config { member, shard, authority, strategy, floor: self.floor, seed };
             let mut shard = Box::new(Shard::new(self.now(), config));
             shard.set_members(self.now(), list.clone());
-            self.catalog.iter().for_each(|_| shard.use_catalog());
             for (call, (saved, at)) in self.disks.iter().filter_map(|it| it.get(&relay)).flatten() {
                 shard.recall(self.now(), call, saved.clone(), self.now() - *at);
             }
@@ -599,24 +592,16 @@ impl World {
         match &mut self.nodes[index] {
             Node::Shard(id, shard) => {
                 wake(&mut **shard);
-                if let Some(catalog) = &mut self.catalog {
-                    let wait = if catalog.cut_off.contains(id) {
-                        TimeDelta::ms(3000)
-                    } else {
-                        DELAY * 2.0
-                    };
-                    for request in shard.store_requests() {
-                        catalog.requests += 1;
-                        catalog.under_way.push((now + wait, index, request));
-                    }
+                let catalog = &mut self.catalog;
+                let wait =
+                    if catalog.cut_off.contains(id) { TimeDelta::ms(3000) } else { DELAY * 2.0 };
+                for request in shard.store_requests() {
+                    catalog.requests += 1;
+                    catalog.under_way.push((now + wait, index, request));
                 }
                 if let Some(disks) = &mut self.disks {
                     let saved = shard.take_decisions(now).into_iter();
-                    let disk = disks.entry(*id).or_default();
-                    if !self.full_disks.contains(id) {
-                        disk.extend(saved.map(|(call, it)| (call, (it, now))));
-                    }
-                    shard.note_saved(|call| disk.get(call).map(|(saved, _)| &**saved));
+                    disks.entry(*id).or_default().extend(saved.map(|(call, it)| (call, (it, now))));
                 }
                 let (bucket, sent_bytes) = self.wires.egress.get_mut(&index).expect("it has one");
                 shard.sync_egress(now, *sent_bytes, bucket);

@@ -14,7 +14,6 @@ const REST: &str = "";
 /// With more entries than this, a change counts as one of the whole record.
 const MAX_VERSIONS: usize = 1024;
 const MAX_VIEWERS: &str = "rules.max_viewers";
-const ROOM: &str = "room";
 
 /// The entry for the last time that a revoked viewer was let in again.
 fn readmission(viewer: &str) -> String {
@@ -73,9 +72,6 @@ impl Call {
             return None;
         }
         merged.versions.entry(REST.into()).or_insert(self.version);
-        if self.has_lost_room() {
-            merged.versions.insert(ROOM.into(), earlier.version_of(ROOM));
-        }
         merged.version += 1;
         Some(merged)
     }
@@ -92,15 +88,7 @@ impl Call {
         in_both.chain(only_here.filter(stands)).cloned().collect()
     }
 
-    /// Whether it may come from a node of release 979a6056, which drops the fields that it does not know.
-    fn has_lost_room(&self) -> bool {
-        self.versions.is_empty() && self.room.is_empty()
-    }
-
     fn version_of(&self, field: &str) -> u64 {
-        if field == ROOM && self.has_lost_room() {
-            return 0;
-        }
         self.versions.get(field).or(self.versions.get(REST)).copied().unwrap_or(self.version)
     }
 
@@ -117,8 +105,6 @@ impl Call {
 #[cfg(test)]
 mod tests {
     use panorelay_proto::access::Withdrawal;
-    use panorelay_proto::decisions::{Author, Decision, Decisions};
-    use panorelay_proto::room::ParticipantId;
 
     use super::*;
 
@@ -144,29 +130,12 @@ mod tests {
                 5 => call.rules.withdraw(&value.to_string(), Withdrawal::Revoked),
                 _ => call.is_only_shared = false,
             });
-            // A node of an earlier release drops the field.
+            // As after a change of more fields than can be told apart.
             if random.u8(..20) == 0 {
                 next.versions.clear();
             }
             history.iter().for_each(|earlier| assert_eq!(next.merged_with(earlier), None));
             history.push(next);
-        }
-    }
-
-    #[test]
-    fn the_owners_lock_outlasts_a_copy_from_a_node_of_the_last_release() {
-        let by = Author { at_ms: 5, guide: ParticipantId::OWNER, turn: None };
-        let room = Decisions::of([(by, Decision::Lock)]).lasting();
-        let locked = changed(&Call::default(), 1, |call| call.room = room.clone());
-        let whole = changed(&locked, 2, |call| call.title = "B".into());
-        for version in [2, 3] {
-            let old = Call { version, title: "B".into(), ..Call::default() };
-            let mut merged = vec![old.merged_with(&whole).unwrap_or(old.clone())];
-            merged.extend(whole.merged_with(&old).filter(|_| version == whole.version));
-            for merged in merged {
-                assert_eq!(merged.room, room);
-                assert_eq!([&old, &whole].map(|it| merged.merged_with(it)), [None, None]);
-            }
         }
     }
 

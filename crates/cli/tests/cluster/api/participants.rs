@@ -83,9 +83,12 @@ fn an_admission_lifts_a_revocation_while_its_order_is_pending() {
     service.ask(0, "POST calls/site/revoke", bob.clone());
     let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let at = silent.local_addr().unwrap();
-    let lost = Member::new(RelayId(9), at.ip(), vec![at.port()], Rate::ZERO);
-    let lost = Member { region: "far".into(), draining: true, recorder_port: at.port(), ..lost };
-    service.etcd.etcdctl(&format!("put /panorelay/members/9 {}", json!(lost)));
+    for id in [8, 9] {
+        let lost = Member::new(RelayId(id), at.ip(), vec![at.port()], Rate::ZERO);
+        let lost =
+            Member { region: "far".into(), draining: true, recorder_port: at.port(), ..lost };
+        service.etcd.etcdctl(&format!("put /panorelay/members/{id} {}", json!(lost)));
+    }
     eventually("orders are pending", || {
         service.request(0, "POST calls/site/mute", &json!({ "viewer": "ann" })).0 == 503
             || service.request(0, "POST calls/site/unmute", &json!({ "viewer": "ann" })).0 == 503

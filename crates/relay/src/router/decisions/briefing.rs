@@ -60,7 +60,6 @@ impl DecisionKeeper {
             return;
         }
         (self.saved_at, self.stored.is_behind, self.needs_census) = (None, true, true);
-        self.is_saved = false;
         self.confirmation.await_since(cx.now);
         call.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
         // The seats that a lock names may take a megabyte, and come by the trees too.
@@ -92,16 +91,6 @@ impl DecisionKeeper {
         })
     }
 
-    /// Notes what the relay's folder holds.
-    pub fn note_saved(&mut self, saved: &Decisions) {
-        self.is_saved = self.is_saved || *saved == *self.decisions;
-    }
-
-    /// Whether the decisions are to be kept by the relay's folder, and are not yet.
-    pub fn awaits_folder(&self, cx: &Context<'_>) -> bool {
-        cx.shard.catalog.is_none() && cx.shard.has_folder && !self.is_saved
-    }
-
     /// Takes in the decisions and the clock of the relay on a link.
     pub fn on_briefing(
         &mut self,
@@ -120,6 +109,7 @@ impl DecisionKeeper {
     /// nobody may just be cut off from the call, so it gives up on the silent only if it is a home.
     pub fn tend_briefings(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         self.recall_kept(call, cx);
+        self.has_had_company = self.has_had_company || call.links.hears(cx.now);
         for (&conn, link) in &mut call.links.open {
             if !std::mem::replace(&mut link.is_briefed, true) {
                 brief(conn, &self.decisions, self.clock, cx);

@@ -5,6 +5,7 @@
 //! relays that are not heard here, in case it reaches them: its ticket holds the decisions.
 
 use panorelay_proto::cache::Cache;
+use panorelay_proto::call::Homes;
 use panorelay_proto::placement;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Census;
@@ -15,7 +16,6 @@ use crate::context::Context;
 use crate::params::room::params;
 use crate::router::call::Call;
 use crate::router::census_state::Censuses;
-use crate::router::links::far::misses_region;
 use crate::shard_message::ShardMessage;
 
 impl DecisionKeeper {
@@ -25,10 +25,7 @@ impl DecisionKeeper {
         let echoes =
             Vec::from_iter(censuses.since(since).filter(|it| it.digest == self.decisions.digest()));
         let is_whole = !self.decisions.is_locked() || self.decisions.named_seats().is_some();
-        if is_whole
-            && self.are_stored(call, &echoes, cx)
-            && self.are_in_effect(call, &echoes, since, cx)
-        {
+        if is_whole && !self.stored.is_behind && self.are_in_effect(call, &echoes, since, cx) {
             let confirmed = self.decisions.clone();
             self.confirmation = Confirmation { confirmed, ..Confirmation::default() };
             call.shards.keys().for_each(|&shard| self.confirm_to(call, shard, cx));
@@ -37,13 +34,17 @@ impl DecisionKeeper {
         }
     }
 
-    /// Whether the catalog has the decisions, or else the folder of a relay that the next camera will ask.
-    fn are_stored(&self, call: &Call, echoes: &[&Census], cx: &Context<'_>) -> bool {
-        if cx.shard.catalog.is_some() {
-            return !self.stored.is_behind;
-        }
-        let is_asked = call.is_home(cx) || echoes.is_empty();
-        (is_asked && !self.awaits_folder(cx)) || echoes.iter().any(|census| !census.is_unsaved)
+    /// Whether someone here awaits a confirmation that no known camera's home may give.
+    pub fn needs_witnesses(&self, call: &Call, now: Time) -> bool {
+        let is_idle = |homes: &Homes| self.is_finished(homes) || self.decisions.is_ended();
+        self.is_pending()
+            && self.decisions.has_any()
+            && self.is_directed(call, now)
+            && call.homes.as_deref().is_none_or(is_idle)
+    }
+
+    fn is_finished(&self, homes: &Homes) -> bool {
+        homes.ended || self.decisions.run().follows(homes.take.id)
     }
 
     /// Whether a home that has the camera knows the decisions. Every relay that has frames to give then
@@ -56,30 +57,23 @@ impl DecisionKeeper {
         since: Time,
         cx: &Context<'_>,
     ) -> bool {
-        let hears_all = call.links.hears_all_sought(cx.now);
+        let may_be_hidden = || self.decisions.has_any() && call.links.may_hide_call(since);
         let Some(homes) = &call.homes else {
-            if cx.shard.catalog.is_some() {
-                let is_heard = |relay| call.links.has_heard_since(since, relay);
-                let may_be_far = || {
-                    self.decisions.has_any()
-                        && misses_region(&cx.shard.config.member, &cx.shard.members, is_heard)
-                };
-                return (hears_all || !call.may_miss_homes(cx.now)) && !may_be_far();
-            }
-            // The next order and the next camera go by what the call's best relays know.
-            let asked = call.links.listed().filter(|&it| call.links.is_sought(it));
-            return hears_all && echoes.len() >= asked.count();
+            return !call.may_miss_homes(cx.now) && !may_be_hidden();
         };
         if call.has_heard_camera_since(since, cx) || echoes.iter().any(|census| census.has_camera) {
             let has_frames = call.cache.as_ref().and_then(Cache::newest).is_some();
             return call.shards.is_empty() || (has_frames && call.advanced > since);
         }
         let informed = echoes.len() + usize::from(call.is_home(cx));
-        let are_all_informed = informed >= homes.relays().count() && hears_all;
-        if homes.ended || self.decisions.is_ended() || self.decisions.run().follows(homes.take.id) {
-            are_all_informed || (informed > 0 && cx.shard.catalog.is_some())
+        let are_all_informed = informed >= homes.relays().count();
+        if self.is_finished(homes) {
+            informed > 0 && !may_be_hidden()
+        } else if self.decisions.is_ended() {
+            // A home that knows of an end has put the camera out, and so no longer hears it.
+            are_all_informed || (informed > 0 && !may_be_hidden())
         } else {
-            are_all_informed && !call.is_live(cx.now)
+            are_all_informed && call.links.hears_all_sought(cx.now) && !call.is_live(cx.now)
         }
     }
 

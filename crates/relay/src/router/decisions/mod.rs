@@ -23,8 +23,6 @@ use crate::clock::CallClock;
 #[derive(Default)]
 pub(crate) struct Memory {
     pub decisions: Arc<Decisions>,
-    /// Whether the relay's folder is known to have them.
-    pub is_saved: bool,
     /// The last take, if its camera has finished it, and when that was heard.
     pub finished: Option<(Finish, Time)>,
     /// The last take whose finish this relay saw as it happened.
@@ -40,8 +38,8 @@ pub(crate) struct DecisionKeeper {
     pub needs_census: bool,
     /// When they were last handed over to be saved, unless they have changed since.
     saved_at: Option<Time>,
-    /// Whether the relay's folder is known to have them.
-    is_saved: bool,
+    /// Whether it has heard the catalog or another relay since the call began.
+    has_had_company: bool,
     /// When the clock was last repeated on the links.
     clock_sent: Time,
     confirmation: Confirmation,
@@ -50,15 +48,12 @@ pub(crate) struct DecisionKeeper {
 }
 
 impl DecisionKeeper {
-    pub fn new(
-        now: Time,
-        Memory { decisions, is_saved, finished, seen_finishing }: Memory,
-    ) -> Self {
+    pub fn new(now: Time, Memory { decisions, finished, seen_finishing }: Memory) -> Self {
         Self {
             clock: None,
             needs_census: false,
             saved_at: None,
-            is_saved: is_saved || decisions.is_empty(),
+            has_had_company: false,
             clock_sent: now,
             confirmation: Confirmation::new(now, &decisions),
             stored: Stored::default(),
@@ -69,7 +64,7 @@ impl DecisionKeeper {
 
     pub fn into_memory(self) -> Memory {
         let Runs { finished, seen_finishing, .. } = self.runs;
-        Memory { decisions: self.decisions, is_saved: self.is_saved, finished, seen_finishing }
+        Memory { decisions: self.decisions, finished, seen_finishing }
     }
 
     /// Whether a decision is not yet known to hold.

@@ -5,13 +5,16 @@ use panorelay_proto::call::Homes;
 use panorelay_proto::decisions::{Decision, Decisions};
 use panorelay_proto::room::{Order, ParticipantId};
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::DecisionKeeper;
 use super::state::Newcomers;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::router::call::Call;
+
+/// An opening that the catalog lacks, and that is this much older than a take, was lost and has come back.
+const LOST_OPENING_AGE: TimeDelta = TimeDelta::secs(600.0);
 
 impl DecisionKeeper {
     /// What an order of the owner's adds to the decisions. None until it knows them all. An order is
@@ -23,9 +26,7 @@ impl DecisionKeeper {
         cx: &Context<'_>,
     ) -> Option<Decisions> {
         let has_asked_all = call.links.have_answered(cx.now, Some(params().briefing_timeout))
-            && (cx.shard.catalog.is_none()
-                || self.stored.has_answered.is_some()
-                || call.homes.is_some());
+            && (self.stored.has_answered.is_some() || call.homes.is_some());
         let now_ms = self.clock.filter(|_| has_asked_all)?.ms(cx.now);
         let opens = matches!(order, Some(Order::Open | Order::Reopen { .. }));
         if (opens || matches!(order, Some(Order::Close { .. })))
@@ -59,34 +60,33 @@ impl DecisionKeeper {
             self.runs.unanswered.filter(|&(_, last)| cx.now - last < params().briefing_timeout);
         let since = waiting.map_or(cx.now, |(since, _)| since);
         let is_evident = self.decisions.is_ended() || call.advanced > since;
-        let knows = match cx.shard.catalog {
+        let has_read = self.stored.answers >= Some(since);
+        let knows = match opens {
+            true => has_read && (self.hears_catalog() || is_evident),
             // The picture must stop even if the catalog is silent.
-            Some(_) if !opens => {
-                self.stored.answers >= Some(since) || cx.now - since >= params().briefing_timeout
-            }
-            Some(_) => self.stored.answers >= Some(since) && (self.hears_catalog() || is_evident),
-            None => {
-                !opens
-                    || call.links.has_heard_all_since(since)
-                    || (is_evident && cx.now - since >= params().briefing_timeout)
-            }
+            false => has_read || cx.now - since >= params().briefing_timeout,
         };
         self.runs.unanswered = (!knows).then_some((since, cx.now));
         knows
     }
 
-    /// Ties each camera's take to the present run, once it has heard how the call stands since the camera
-    /// came. Any later opening then follows the start of that take, whatever the clocks say.
-    fn tie_takes(&self, call: &mut Call, cx: &Context<'_>) {
+    /// Ties each camera's take to the last opening before it, so that any later one ends the take.
+    ///
+    /// The catalog says which that was, whatever the clocks read. If it is silent, the take's date must do.
+    pub fn tie_takes(&self, call: &mut Call, cx: &Context<'_>) {
         for source in call.sources.values_mut().filter(|_| !self.decisions.is_ended()) {
             let Some(take) = source.untied_take() else { continue };
-            let knows = match cx.shard.catalog {
-                Some(_) => self.hears_catalog() && self.stored.answers >= Some(source.since),
-                None => self.clock.is_some() && call.links.has_heard_all_since(source.since),
+            let age = cx.now - source.since;
+            let since = if self.hears_catalog() && self.stored.answers >= Some(source.since) {
+                LOST_OPENING_AGE
+            } else if age >= params().briefing_timeout {
+                age
+            } else {
+                continue;
             };
-            if knows {
-                source.credentials.tie(take, self.decisions.run(), cx);
-            }
+            let now_ms = cx.shard.config.authority.calendar_ms();
+            let after_ms = now_ms.saturating_sub(since.as_ms() as u64);
+            source.credentials.tie(take, after_ms.max(self.decisions.run().opened_ms()), cx.now);
         }
     }
 
@@ -133,6 +133,9 @@ impl DecisionKeeper {
     /// Notes the newest homes, which may finish a take or follow a finished one.
     pub fn note_take(&mut self, call: &mut Call, homes: &Homes, cx: &mut Context<'_>) {
         self.void_tickets_before(call, Some(homes.take.id), cx);
+        if call.homes.as_ref().is_none_or(|known| known.ended) && !homes.ended {
+            self.has_had_company = call.links.hears(cx.now);
+        }
         let was_running = |known: &Homes| known.take.id == homes.take.id && !known.ended;
         if homes.ended && call.homes.as_deref().is_some_and(was_running) {
             self.runs.seen_finishing = Some(homes.take.id);
@@ -214,7 +217,6 @@ impl DecisionKeeper {
     /// Settles a dispute: if that take is still live, its run has not ended.
     pub fn tend_run(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         self.end_if_deleted(call, cx);
-        self.tie_takes(call, cx);
         self.void_tickets_of_finished_take(call, cx);
         self.share_finish(call, cx);
         let is_ripe = |(.., at): &mut (_, _, Time)| cx.now - *at >= params().catch_up;

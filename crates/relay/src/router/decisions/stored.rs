@@ -31,7 +31,7 @@ impl DecisionKeeper {
             || call.is_ingest(cx)
             || self.is_directed(call, cx.now)
             || self.lacks_home(call, newcomers, cx);
-        if cx.shard.catalog.is_none() || self.stored.under_way.is_some() || !is_concerned {
+        if self.stored.under_way.is_some() || !is_concerned {
             return;
         }
         let is_due = |last: Option<Time>, interval| last.is_none_or(|at| cx.now - at >= interval);
@@ -51,7 +51,6 @@ impl DecisionKeeper {
     }
 
     fn ask_catalog(&mut self, call: &Call, exchange: Exchange, cx: &mut Context<'_>) {
-        let Some(requests) = &mut cx.shard.catalog else { return };
         let (name, mut then) = (call.name.as_str(), Vec::new());
         if let Some(decisions) = &exchange.writes {
             then = room_store::puts(name, decisions, &self.stored.decisions);
@@ -61,7 +60,7 @@ impl DecisionKeeper {
         }
         let unchanged = vec![(state_key(name), self.stored.revision)];
         let op = Op::If { unchanged, then, otherwise: room_store::gets(name) };
-        let id = requests.ask(Asker::Router(call.name.clone()), op);
+        let id = cx.shard.catalog.ask(Asker::Router(call.name.clone()), op);
         (self.stored.under_way, self.stored.asked_at) = (Some((id, exchange)), Some(cx.now));
     }
 
@@ -78,7 +77,7 @@ impl DecisionKeeper {
         (self.stored.has_answered, self.stored.answers) =
             (Some(applied.is_some()), self.stored.asked_at);
         let Some(Applied { revision, outcomes, .. }) = applied else { return };
-        self.stored.is_informed = true;
+        (self.stored.is_informed, self.has_had_company) = (true, true);
         if let [Outcome::Otherwise(room)] = &outcomes[..] {
             let (decisions, revision) = room_store::read(room);
             self.on_decisions(call, None, &decisions, cx);
@@ -96,7 +95,7 @@ impl DecisionKeeper {
 
     /// Goes by this node's copy of the calls, unless the catalog answers soon. The copy may lag behind an opening.
     pub fn recall_kept(&mut self, call: &mut Call, cx: &mut Context<'_>) {
-        if !self.doubts(false, cx) {
+        if self.stored.is_informed {
             return;
         }
         let Some(kept) = cx.shard.config.authority.kept_decisions(&call.name) else { return };
@@ -110,10 +109,11 @@ impl DecisionKeeper {
     }
 
     /// Whether a newcomer must wait, because all running relays may have forgotten what keeps it out.
+    /// A relay that is alone begins no call, since the others confirm orders without it.
     pub fn doubts(&self, passes_lock: bool, cx: &Context<'_>) -> bool {
-        cx.shard.catalog.is_some()
-            && !self.stored.is_informed
-            && (!passes_lock || self.stored.kept_since.is_some())
+        let mut others = cx.shard.members.iter().filter(|it| it.id != cx.shard.id());
+        let is_alone = !self.has_had_company && others.any(|it| !it.has_drained);
+        is_alone || (!self.stored.is_informed && (!passes_lock || self.stored.kept_since.is_some()))
     }
 
     /// Whether the catalog answered the last request.

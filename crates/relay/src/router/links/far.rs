@@ -25,17 +25,3 @@ pub(super) fn informants(call: &CallName, this: &Member, members: &[Member]) -> 
     });
     best.map(|member| member.id).collect()
 }
-
-/// Whether etcd has lost all relays of some other region, and none of them `is_heard`. That region may be
-/// cut off with a call of which nobody else knows. Relays that have drained have no calls.
-pub(crate) fn misses_region(
-    this: &Member,
-    members: &[Member],
-    is_heard: impl Fn(RelayId) -> bool,
-) -> bool {
-    let mut in_sight = BTreeMap::<_, bool>::new();
-    for member in members.iter().filter(|it| !it.shares_region_with(this) && !it.has_drained) {
-        *in_sight.entry(&member.region).or_default() |= !member.is_gone() || is_heard(member.id);
-    }
-    in_sight.into_values().any(|it| !it)
-}

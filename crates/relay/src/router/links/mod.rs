@@ -1,7 +1,8 @@
 //! The relays that a router is linked with, and whom it dials.
 
-pub(super) mod far;
+mod far;
 mod link;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -15,6 +16,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Want;
 
 pub(super) use self::link::{Distance, Link, brief};
+use self::witnesses::Witnesses;
 use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
@@ -37,6 +39,8 @@ pub(crate) struct Links {
     sought: BTreeMap<RelayId, Sought>,
     /// When other regions were last dialled for the homes, while they are asked. Nothing waits for those.
     asked_far_at: Option<Time>,
+    /// When the witnesses were last dialled, while they are asked.
+    asked_witnesses_at: Option<Time>,
     /// The relays that have been reported as silent, and have not been heard since.
     silent: BTreeSet<RelayId>,
     ranking: Ranking,
@@ -58,6 +62,16 @@ struct Ranking {
     regional: BTreeMap<String, Vec<RelayId>>,
     /// Whom to ask in other regions, once that has been needed.
     far: Option<Vec<RelayId>>,
+    /// Whom to ask before an order is confirmed, once that has been needed.
+    witnesses: Option<Witnesses>,
+}
+
+/// Which relays are dialled beside those that a router wants. Only a confirmation waits for them.
+#[derive(Clone, Copy)]
+pub(crate) struct Search {
+    /// Those of other regions that would know the homes.
+    pub asks_far: bool,
+    pub asks_witnesses: bool,
 }
 
 impl Links {
@@ -120,9 +134,10 @@ impl Links {
         self.with(relay).any(|(_, link)| link.region.is_some() && link.heard >= Some(since))
     }
 
-    /// The same of all relays that are sought.
-    pub fn has_heard_all_since(&self, since: Time) -> bool {
-        self.sought.keys().all(|&relay| self.has_heard_since(since, relay))
+    /// Whether relays that have been silent since then could have the call between them.
+    pub fn may_hide_call(&self, since: Time) -> bool {
+        let witnesses = self.ranking.witnesses.as_ref();
+        witnesses.is_none_or(|it| it.may_hide_call(|relay| self.has_heard_since(since, relay)))
     }
 
     /// A link on which a relay has lately spoken, whoever dialled it.
@@ -285,23 +300,25 @@ impl Links {
     }
 
     /// Dials the relays that are `wanted`, and hangs up on the others that it had dialled.
-    /// If it `asks_far`, it also dials those of other regions that would know the homes.
     pub fn seek(
         &mut self,
         call: &CallName,
         wanted: &[RelayId],
-        asks_far: bool,
+        Search { asks_far, asks_witnesses }: Search,
         cx: &mut Context<'_>,
     ) {
-        let Ranking { members, far, .. } = &mut self.ranking;
+        let Ranking { members, far, witnesses, .. } = &mut self.ranking;
         let informants = || far::informants(call, &cx.shard.config.member, members);
         let far = if asks_far { far.get_or_insert_with(informants).clone() } else { Vec::new() };
+        let choose = || Witnesses::new(call, cx.shard.id(), members);
+        let witnesses = asks_witnesses.then(|| witnesses.get_or_insert_with(choose).asked.clone());
+        let witnesses = witnesses.unwrap_or_default();
         self.sought.retain(|relay, _| wanted.contains(relay));
         let outlived = self.outlived(cx.now);
         self.open.retain(|&conn, link| {
             let is_dead = link.is_dead(cx.now) || outlived.contains(&conn);
-            let keep = !is_dead
-                && (!link.dialled || wanted.contains(&link.relay) || far.contains(&link.relay));
+            let is_needed = [wanted, &far, &witnesses].iter().any(|it| it.contains(&link.relay));
+            let keep = !is_dead && (!link.dialled || is_needed);
             if !keep {
                 self.by_relay.remove(&(link.relay, conn));
                 cx.close(conn);
@@ -320,16 +337,28 @@ impl Links {
                 self.dial(call, relay, cx);
             }
         }
-        if !asks_far {
-            self.asked_far_at = None;
-        } else if self.asked_far_at.is_none_or(|at| cx.now - at >= params().suspect_after) {
-            self.asked_far_at = Some(cx.now);
-            for relay in far {
-                if self.to(relay).is_none() {
-                    self.dial(call, relay, cx);
-                }
+        self.asked_far_at = asks_far.then(|| self.ask(call, &far, self.asked_far_at, cx));
+        self.asked_witnesses_at =
+            asks_witnesses.then(|| self.ask(call, &witnesses, self.asked_witnesses_at, cx));
+    }
+
+    /// Dials those of the `relays` that it has no link to, unless it has lately. Returns when it last did.
+    fn ask(
+        &mut self,
+        call: &CallName,
+        relays: &[RelayId],
+        asked_at: Option<Time>,
+        cx: &mut Context<'_>,
+    ) -> Time {
+        if let Some(at) = asked_at.filter(|&at| cx.now - at < params().suspect_after) {
+            return at;
+        }
+        for &relay in relays {
+            if self.to(relay).is_none() {
+                self.dial(call, relay, cx);
             }
         }
+        cx.now
     }
 
     pub fn asks_far(&self) -> bool {
