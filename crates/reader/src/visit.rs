@@ -178,6 +178,11 @@ impl Visit {
         let lead_ms = 1000.0 * f64::from(manifest.saved.first().unwrap_or(0)) / manifest.take.fps;
         let first_s = manifest.stream_ms.unwrap_or(0) as f64 / 1000.0;
         let time_s = |frame| first_s + f64::from(frame) / manifest.take.fps;
+        // An unsaved frame that follows a gap may be predicted from frames that never came.
+        let playable = account.present.runs().filter_map(|run| {
+            let first = if run.start == 0 { 0 } else { manifest.saved.since(run.start).first()? };
+            (first < run.end).then_some(first..run.end)
+        });
         let part = Part {
             rank: copies.rank(),
             name,
@@ -188,7 +193,7 @@ impl Visit {
             },
             settled: manifest.settled.into(),
             stream: manifest.stream.filter(|_| manifest.stream_ms.is_some()),
-            times_s: account.present.runs().map(|run| time_s(run.start)..time_s(run.end)).collect(),
+            times_s: playable.map(|run| time_s(run.start)..time_s(run.end)).collect(),
             saved: manifest.saved.len(),
             is_out_of_reach: !account.unreachable.is_empty() && !account.silent.is_empty(),
             is_readable: account.is_whole(),

@@ -54,7 +54,10 @@ use self::recording::Recording;
 use self::search::Search;
 use self::selector::TrackSelector;
 use self::sharing::Precedence;
-pub use self::spool::{FrameInfo, MemorySpool, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
+pub use self::spool::{
+    Disk, DiskFile, FrameInfo, MemoryDisk, MemorySpool, SpoolEvent, SpoolRequest, SpoolTakes,
+    SpooledTake, TakeState,
+};
 pub use self::uploader::Uploader;
 
 /// How far a camera's newest take has come.

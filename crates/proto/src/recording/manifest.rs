@@ -430,7 +430,8 @@ impl Manifest {
     pub fn is_urgent_after(&self, old: &Self) -> bool {
         (self.ended, &self.pair, &self.holders, &self.archived, self.deleted)
             != (old.ended, &old.pair, &old.holders, &old.archived, old.deleted)
-            || (self.is_end_confirmed, self.extent) != (old.is_end_confirmed, old.extent)
+            || (self.is_end_confirmed, self.extent, self.stream_ms)
+                != (old.is_end_confirmed, old.extent, old.stream_ms)
     }
 }
 

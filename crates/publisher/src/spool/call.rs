@@ -1,18 +1,17 @@
 //! One publisher's part of a spool: the takes of its call that it has begun or resumed.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use panorelay_client::camera::{FrameInfo, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
+use panorelay_client::camera::{SpoolEvent, SpoolRequest, SpoolTakes, SpooledTake, TakeState};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
+use panorelay_proto::recording::Key;
 use panorelay_proto::unit::TakeId;
 
+use super::disk::SpoolDisk;
 use super::folder::{Spool, list};
-use super::segment;
-use super::take::{Destination, StateFile, TakeFolder};
+use super::take::{Destination, StateFile};
 
 /// A segment is a few seconds of a call. While saving keeps up, it is mostly removed before the kernel has
 /// written it out.
@@ -22,7 +21,7 @@ pub(crate) struct CallSpool {
     spool: Spool,
     folder: PathBuf,
     destination: Destination,
-    takes: BTreeMap<Key, TakeFolder>,
+    takes: SpoolTakes<SpoolDisk>,
     /// The last take that it has begun, and not resumed.
     begun: Option<Key>,
     /// The take that came before each of those that it has begun.
@@ -38,7 +37,10 @@ pub(crate) struct CallSpool {
 impl CallSpool {
     pub fn new(spool: Spool, call: &CallName, destination: Destination) -> Self {
         let folder = spool.folder().join(call.as_str());
-        let (takes, problems, notices) = Default::default();
+        // Room comes back by whole segments, so even a small spool has several.
+        let segment_bytes = SEGMENT_BYTES.min(spool.limit_bytes / 16);
+        let takes = SpoolTakes::new(SpoolDisk(spool.clone()), folder.clone(), segment_bytes);
+        let (problems, notices) = Default::default();
         Self {
             spool,
             folder,
@@ -77,27 +79,16 @@ impl CallSpool {
     }
 
     fn adopt_take(&mut self, path: &Path) -> io::Result<Option<SpooledTake>> {
-        let Some((mut folder, file)) = TakeFolder::adopt(path)? else { return Ok(None) };
-        let StateFile::First { destination, mut state } = file;
-        let key = state.manifest.key();
-        let is_in_place =
-            self.folder.ends_with(key.call.as_str()) && !self.takes.contains_key(&key);
-        if !state.manifest.is_valid() || !is_in_place {
-            return Err(io::Error::other("it is a copy, or no take of this call"));
-        }
-        if !self.spool.is_shared {
-            state.cluster.clear();
-        } else if !destination.overlaps(&self.destination) {
-            self.set_aside(folder);
-            return Ok(None);
-        }
-        let frames = folder.scan()?;
-        self.takes.insert(key, folder);
-        Ok(Some(SpooledTake { state: *state, frames }))
-    }
-
-    fn set_aside(&mut self, take: TakeFolder) {
-        self.notices.push(self.spool.leave_to_other_cluster(take.path));
+        self.takes.adopt(path, |stored| {
+            let StateFile::First { destination, mut state } = serde_json::from_slice(stored)?;
+            if !self.spool.is_shared {
+                state.cluster.clear();
+            } else if !destination.overlaps(&self.destination) {
+                self.notices.push(self.spool.leave_to_other_cluster(path.into()));
+                return Ok(None);
+            }
+            Ok(Some(*state))
+        })
     }
 
     /// The size of the frames that the call has there, whoever is saving them.
@@ -109,7 +100,7 @@ impl CallSpool {
 
     /// Fails, with words for people, unless `more_bytes` fit beside its own takes and `other_bytes`.
     pub fn check_room(&self, other_bytes: u64, more_bytes: u64) -> Result<(), String> {
-        let bytes = other_bytes + self.takes.values().map(TakeFolder::bytes).sum::<u64>();
+        let bytes = other_bytes + self.takes.bytes();
         // A frame also has headers, and may carry its ancestors.
         let margin = SEGMENT_BYTES.min(self.spool.limit_bytes / 8);
         self.spool
@@ -123,59 +114,32 @@ impl CallSpool {
     }
 
     /// Carries out a request of the camera, and returns its answer if it has one.
-    pub fn serve(&mut self, key: &Key, request: SpoolRequest) -> Option<SpoolEvent> {
-        let (answer, error) = match request {
-            SpoolRequest::Checkpoint { state, needed, sync } => {
-                (None, self.checkpoint(key, state, &needed, sync).err())
-            }
-            SpoolRequest::Write(info, whole) => match self.write(key, info, &whole) {
-                Ok(()) => (Some(SpoolEvent::Written(info.frame)), None),
-                Err(error) => (Some(SpoolEvent::NotWritten(info.frame)), Some(error)),
-            },
-            SpoolRequest::Read(frame) => match self.take(key).and_then(|take| take.read(frame)) {
-                Ok(whole) => (Some(SpoolEvent::Read(whole)), None),
-                Err(error) if segment::is_damage(&error) => {
-                    (Some(SpoolEvent::Damaged(frame)), Some(error))
-                }
-                Err(error) => (Some(SpoolEvent::NotRead(frame)), Some(error)),
-            },
-            SpoolRequest::Remove => (None, self.takes.remove(key)?.remove().err()),
+    pub fn serve(&mut self, key: &Key, mut request: SpoolRequest) -> Option<SpoolEvent> {
+        match &mut request {
+            SpoolRequest::Checkpoint { state, .. } => self.complete(key, state),
             SpoolRequest::SetAside => {
-                let take = self.takes.remove(key)?;
-                self.set_aside(take);
-                (None, None)
+                let path = self.takes.path_of(key)?;
+                self.notices.push(self.spool.leave_to_other_cluster(path.into()));
             }
-        };
+            SpoolRequest::Write(..) | SpoolRequest::Read(_) | SpoolRequest::Remove => {}
+        }
+        let (answer, error) = self.takes.serve(key, request, |state| {
+            let file = StateFile::First { destination: self.destination.clone(), state };
+            serde_json::to_vec(&file).expect("a state is plain data")
+        });
         self.problems.extend(error.map(|error| self.spool.describe(&error)));
         answer
     }
 
-    fn take(&mut self, key: &Key) -> io::Result<&mut TakeFolder> {
-        self.takes
-            .get_mut(key)
-            .ok_or_else(|| io::Error::other("the take's folder could not be made"))
-    }
-
-    fn checkpoint(
-        &mut self,
-        key: &Key,
-        mut state: Box<TakeState>,
-        needed: &FrameSet,
-        sync: bool,
-    ) -> io::Result<()> {
-        let take = match self.takes.entry(key.clone()) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                self.begun = Some(key.clone());
-                if self.backlog_cluster.is_none() {
-                    let last =
-                        self.spool.begin_take(&key.call, key.take).filter(|&it| it != key.take);
-                    self.predecessors.extend(last.map(|last| (key.clone(), last)));
-                }
-                let name = format!("{}-{}", key.take.0, key.camera.unwrap_or_default());
-                entry.insert(TakeFolder::create(self.folder.join(name))?)
+    /// Adds to a take's state what only the spool knows: the take before it, and a backlog's cluster.
+    fn complete(&mut self, key: &Key, state: &mut TakeState) {
+        if !self.takes.has(key) {
+            self.begun = Some(key.clone());
+            if self.backlog_cluster.is_none() {
+                let last = self.spool.begin_take(&key.call, key.take).filter(|&it| it != key.take);
+                self.predecessors.extend(last.map(|last| (key.clone(), last)));
             }
-        };
+        }
         if let Some(cluster) = &self.backlog_cluster {
             state.cluster.clone_from(cluster);
         } else if self.begun.as_ref() == Some(key) && !state.cluster.is_empty() {
@@ -184,19 +148,6 @@ impl CallSpool {
             met.stamp_logs();
         }
         state.manifest.follows = state.manifest.follows.or(self.predecessors.get(key).copied());
-        let destination = self.destination.clone();
-        let written = take.write_state(&StateFile::First { destination, state });
-        // On a full disk, only this makes room for the next state.
-        take.release(needed)?;
-        written.and_then(|()| if sync { take.sync() } else { Ok(()) })
-    }
-
-    fn write(&mut self, key: &Key, info: FrameInfo, whole: &RecordedFrame) -> io::Result<()> {
-        let bytes = self.takes.values().map(TakeFolder::bytes).sum();
-        self.spool.check_room(bytes, info.bytes.into())?;
-        // Room comes back by whole segments, so even a small spool has several.
-        let segment_bytes = SEGMENT_BYTES.min(self.spool.limit_bytes / 16);
-        self.take(key)?.append(info.frame, &segment::encode(info, whole), segment_bytes)
     }
 }
 

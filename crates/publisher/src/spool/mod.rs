@@ -1,14 +1,13 @@
 //! The spool's folder, in which frames wait until two relays hold them.
 //!
-//! The camera decides what goes in and out. Each take has a folder `CALL/TAKE-CAMERA`, with its state in
-//! `take.json` and its frames in numbered segments. The process that is saving a take has a lock on that
-//! folder, so any number of processes can share a spool, and a take without a lock is theirs to resume.
+//! The camera decides what goes in and out, and [`SpoolTakes`](panorelay_client::camera::SpoolTakes) how that is
+//! stored. This gives those the real disk, and sees to what a process's calls share: limits, clusters and logs.
 
 mod call;
 mod claims;
+mod disk;
 mod folder;
 mod order;
-mod segment;
 mod service;
 mod streams;
 mod take;

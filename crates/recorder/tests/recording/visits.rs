@@ -3,6 +3,7 @@
 mod calendar;
 mod renewals;
 mod shared_archive;
+mod spool_trials;
 mod streams;
 
 use std::collections::BTreeMap;

@@ -40,9 +40,10 @@ impl MemorySpool {
     pub fn serve(&mut self, key: &Key, request: SpoolRequest) -> Option<SpoolEvent> {
         match request {
             SpoolRequest::Checkpoint { state, needed, .. } => {
+                let answer = SpoolEvent::Checkpointed(state.unconfirmed_frames());
                 self.takes.insert(key.clone(), *state);
                 self.retain(key, |frame| needed.contains(frame));
-                None
+                Some(answer)
             }
             SpoolRequest::Write(info, _) if u64::from(info.bytes) > self.free_bytes => {
                 Some(SpoolEvent::NotWritten(info.frame))

@@ -41,6 +41,13 @@ pub struct TakeState {
     pub unconfirmed_by_level: [FrameSet; 4],
 }
 
+impl TakeState {
+    /// The frames for which it has receipts.
+    pub(super) fn unconfirmed_frames(&self) -> FrameSet {
+        self.unconfirmed.iter().fold(FrameSet::default(), |all, it| all.union(&it.frames))
+    }
+}
+
 /// A take that an earlier process has left in a spool.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SpooledTake {
@@ -54,6 +61,7 @@ pub struct SpooledTake {
 #[derive(Clone, Debug, PartialEq)]
 pub enum SpoolRequest {
     /// Stores the take's state, and then drops the frames that are not needed. A take's first request.
+    /// Answered by `Checkpointed`, unless it fails.
     Checkpoint {
         /// The state.
         state: Box<TakeState>,
@@ -75,6 +83,8 @@ pub enum SpoolRequest {
 /// An answer of the spool.
 #[derive(Clone, Debug, PartialEq)]
 pub enum SpoolEvent {
+    /// A checkpoint has been stored, with the receipts for these frames.
+    Checkpointed(FrameSet),
     /// The frame would now outlast the process.
     Written(Frame),
     /// The spool is full or failing. The camera tries again later.

@@ -2,9 +2,20 @@
 //!
 //! The camera never waits for an answer. A spool that is slow, full or missing only leaves frames in
 //! memory for longer.
+//!
+//! `takes` has the rules by which requests become files. They reach the file system only through a `disk`, so
+//! random trials run them on one that crashes.
 
+mod disk;
 mod memory;
+mod memory_disk;
 mod messages;
+mod segment;
+mod take_folder;
+mod takes;
 
+pub use self::disk::{Disk, DiskFile};
 pub use self::memory::MemorySpool;
+pub use self::memory_disk::MemoryDisk;
 pub use self::messages::{FrameInfo, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
+pub use self::takes::SpoolTakes;

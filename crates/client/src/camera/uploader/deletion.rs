@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Extent, FrameSet, Manifest};
+use panorelay_proto::recording::{Extent, Manifest};
 use panorelay_proto::units::Time;
 
 use super::Uploader;
@@ -41,9 +41,7 @@ impl Uploader {
         // A holder may have counted later frames as saved, which the catalog never had.
         let expired = tombstone.saved.iter().take(frames).collect();
         self.on_saved(&expired, None);
-        let held =
-            self.receipts.held.iter().fold(FrameSet::default(), |all, it| all.union(&it.frames));
-        self.buffer.expire(&expired, &held);
+        self.buffer.expire(&expired, &self.receipts.frames());
         let why = "the recording has expired, so the rest is saved as a new one";
         self.report_refusal(relay, why.into());
         self.renew(net);

@@ -76,9 +76,9 @@ pub struct Uploader {
     manifest_sent_at: Time,
     /// When the recorders were last sent the levels, and up to which frame those were decided.
     levels_sent: (Time, Frame),
-    /// Whether its messages wait for the base, and whether a new pair of holders is among them.
+    /// Whether its messages wait for the base, and whether a manifest that is due at once is among them.
     gives_way: bool,
-    is_pair_untold: bool,
+    is_news_untold: bool,
     /// Once the take has ended, until when it will stay for a rescue.
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
@@ -117,6 +117,7 @@ impl Uploader {
     pub fn note_stream_time(&mut self, time: TimeDelta) {
         if self.first_pushed.is_none() {
             self.manifest.stream_ms = Some(time.as_ms() as u64);
+            self.is_news_untold = true;
         }
     }
 
@@ -164,7 +165,7 @@ impl Uploader {
             manifest_sent_at: now,
             levels_sent: (now, 0),
             gives_way: false,
-            is_pair_untold: false,
+            is_news_untold: false,
             stays_until: None,
             abandoned: false,
             is_stream_deleted: false,
@@ -236,7 +237,7 @@ impl Uploader {
         let relays: Vec<_> = self.replicas.iter().map(|replica| replica.relay).collect();
         if relays != self.manifest.pair.relays && !self.is_done() {
             self.manifest.pair = Pair { turn: self.manifest.pair.turn + 1, relays };
-            self.is_pair_untold = true;
+            self.is_news_untold = true;
             if !self.gives_way {
                 self.send_manifest(now, net);
             }
@@ -414,7 +415,7 @@ impl Machine for Uploader {
             return;
         }
         self.end_dormancy(now, net);
-        if now >= self.deadline() || self.is_pair_untold {
+        if now >= self.deadline() || self.is_news_untold {
             self.send_manifest(now, net);
         }
         self.send_levels(now, net);

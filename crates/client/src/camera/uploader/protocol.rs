@@ -72,7 +72,7 @@ impl Uploader {
     }
 
     pub(super) fn send_manifest(&mut self, now: Time, net: &mut dyn Net) {
-        (self.manifest_sent_at, self.is_pair_untold) = (now, false);
+        (self.manifest_sent_at, self.is_news_untold) = (now, false);
         if self.is_dormant {
             return;
         }

@@ -11,9 +11,16 @@ pub(super) struct Receipts {
     pub held: Vec<HeldTwice>,
     /// The same frames: those with only the base, then those at each level, lowest first.
     pub by_level: [FrameSet; 4],
+    /// The frames whose receipts the spool's last checkpoint has.
+    pub checkpointed: FrameSet,
 }
 
 impl Receipts {
+    /// The frames that await confirmation.
+    pub fn frames(&self) -> FrameSet {
+        self.held.iter().fold(FrameSet::default(), |all, it| all.union(&it.frames))
+    }
+
     /// How many frames await confirmation.
     pub fn frame_count(&self) -> usize {
         self.held.iter().map(|held| held.frames.len()).sum()

@@ -21,7 +21,8 @@ impl Uploader {
         } = take.state;
         let mut uploader = Self::with(now, token, secret, manifest, buffer);
         uploader.hello.ticket = ticket;
-        uploader.receipts = Receipts { held: unconfirmed, by_level: unconfirmed_by_level };
+        uploader.receipts =
+            Receipts { held: unconfirmed, by_level: unconfirmed_by_level, ..Receipts::default() };
         uploader.cluster = Cluster::expected(cluster);
         uploader.checkpoint_at = Some(now);
         uploader.finish(now);
@@ -52,7 +53,10 @@ impl Uploader {
 
     /// Takes in an answer of the spool.
     pub fn on_spool(&mut self, now: Time, event: SpoolEvent) {
-        self.buffer.on_spool(now, event);
+        match event {
+            SpoolEvent::Checkpointed(frames) => self.receipts.checkpointed = frames,
+            event => self.buffer.on_spool(now, event),
+        }
     }
 
     /// Where the frames are that are not saved yet.
@@ -65,7 +69,10 @@ impl Uploader {
     pub fn first_in_memory(&self) -> Frame {
         let unspooled = self.buffer.needed().without(self.buffer.storage.spooled()).first();
         let first = unspooled.zip(self.buffer.oldest_unsaved());
-        first.map_or(self.buffer.end(), |(unspooled, unsaved)| unspooled.max(unsaved))
+        let first = first.map_or(self.buffer.end(), |(unspooled, unsaved)| unspooled.max(unsaved));
+        // Two relays hold these, but the next process would end the take before them, and so never have them confirmed.
+        let unnoted = self.receipts.frames().without(&self.receipts.checkpointed);
+        unnoted.without(self.buffer.storage.spooled()).first().map_or(first, |it| it.min(first))
     }
 
     /// Whether it keeps in memory any of the frames that it was given.

@@ -153,6 +153,7 @@ impl Storage {
     pub fn on_spool(&mut self, now: Time, event: SpoolEvent, needed: &FrameSet) -> Option<Frame> {
         let later = Some(now + params().checkpoint_interval);
         match event {
+            SpoolEvent::Checkpointed(_) => {}
             SpoolEvent::Written(frame) => {
                 // A checkpoint that followed the write may have released a frame that is not needed.
                 if self.writing.remove(&frame).is_some() && needed.contains(frame) {

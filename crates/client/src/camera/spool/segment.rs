@@ -4,19 +4,21 @@
 //! order: the frame, the oldest frame that it needs, the first frame at its level, that level (0 for
 //! none), its size in memory, the length of its units, their CRC-32C, and the CRC-32C of those seven.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use panorelay_client::camera::FrameInfo;
 use panorelay_proto::recording::{LevelRun, RecordedFrame};
 use panorelay_proto::unit::{Level, Unit, checksum};
+
+use super::disk::DiskFile;
+use super::messages::FrameInfo;
 
 const HEAD_BYTES: usize = 32;
 /// A disk fails to read by whole sectors.
 const SECTOR_BYTES: u64 = 512;
+/// The error number with which it does so.
+const EIO: i32 = 5;
 
 struct Head {
     info: FrameInfo,
@@ -35,9 +37,9 @@ impl Head {
         head
     }
 
-    fn read(file: &File, offset: u64) -> io::Result<Self> {
+    fn read(file: &impl DiskFile, offset: u64) -> io::Result<Self> {
         let mut stored = [[0; 4]; HEAD_BYTES / 4];
-        file.read_exact_at(stored.as_flattened_mut(), offset)?;
+        file.read_at(stored.as_flattened_mut(), offset)?;
         let [frame, needs_from, start, level, bytes, body_bytes, body_checksum, _] =
             stored.map(u32::from_be_bytes);
         let level = Level::ALL.into_iter().find(|it| it.index() as u32 + 1 == level);
@@ -55,7 +57,7 @@ fn bad_checksum() -> io::Error {
 pub(super) fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+        || error.raw_os_error() == Some(EIO)
 }
 
 /// The record of a frame.
@@ -70,10 +72,10 @@ pub(super) fn encode(info: FrameInfo, whole: &RecordedFrame) -> Vec<u8> {
 }
 
 /// Reads the record at `offset`.
-pub(super) fn read(file: &File, offset: u64) -> io::Result<RecordedFrame> {
+pub(super) fn read(file: &impl DiskFile, offset: u64) -> io::Result<RecordedFrame> {
     let head = Head::read(file, offset)?;
     let mut body = vec![0; head.body_bytes as usize];
-    file.read_exact_at(&mut body, offset + HEAD_BYTES as u64)?;
+    file.read_at(&mut body, offset + HEAD_BYTES as u64)?;
     if checksum(&body) != head.body_checksum {
         return Err(bad_checksum());
     }
@@ -85,8 +87,8 @@ pub(super) fn read(file: &File, offset: u64) -> io::Result<RecordedFrame> {
 }
 
 /// The frames of a segment with their offsets. Behind a bad head, the next good one is searched for.
-pub(super) fn scan(file: &File) -> io::Result<Vec<(FrameInfo, u64)>> {
-    let (file_bytes, mut offset, mut frames) = (file.metadata()?.len(), 0, Vec::new());
+pub(super) fn scan(file: &impl DiskFile) -> io::Result<Vec<(FrameInfo, u64)>> {
+    let (file_bytes, mut offset, mut frames) = (file.size()?, 0, Vec::new());
     while offset + HEAD_BYTES as u64 <= file_bytes {
         let head = match Head::read(file, offset) {
             Err(error) if is_damage(&error) => {
