@@ -82,6 +82,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Turns and seeks in a replay](replay-turns.md) | Send the focus first, and do not record the middle level |
 | [The archive's requests](archive-requests.md) | Batches, receipts and uploads without a check before |
 | [Storing visits](visits.md) | A take joins one visit when the catalog first has it |
+| [Whole streams](whole-streams.md) | A stream has a name, is one recording, and is deleted whole |
 | [The cluster's id](cluster-id.md) | A folder says whose it is |
 | [Where the owner's orders last](lasting-orders.md) | Locks and ends are rebuilt with the catalog |
 | [Usage by measured time](usage-by-measured-time.md) | Reports count by when they were measured |
@@ -114,6 +115,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [AV1](av1.md) | libaom, with one reference for each frame |
 | [Thin uplinks](thin-uplinks.md) | Leave out whole tracks |
 | [The spool](camera-spool.md) | Frames wait on the camera's disk until two relays hold them |
+| [Trials of the spool](spool-trials.md) | Its rules run on a simulated disk that crashes |
 | [A backlog behind live](backlog-behind-live.md) | Earlier frames and takes go to the recorder alone |
 | [One clock](one-clock.md) | One rule for timestamps, and a new take to jump over a backlog |
 | [One conversion path](one-conversion-path.md) | ffmpeg only decodes |
