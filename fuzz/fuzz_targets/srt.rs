@@ -65,7 +65,7 @@ fn run((first, steps): (u32, Vec<Step>)) {
                 assert!(answer.len() <= packet.len(), "an answer amplifies");
             }
             receiver.on_packet(now, packet.into());
-            while let Some(payload) = receiver.payload(now) {
+            while let Some((_, payload)) = receiver.payload(now) {
                 let serial = wire::word(&payload, 0).filter(|&it| it > 0 && payload.len() == 4);
                 assert!(serial.is_none_or(|it| passed.insert(it)));
             }

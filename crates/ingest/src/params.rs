@@ -18,7 +18,7 @@ panorelay_proto::params! {
         min_width: u32 = 1280,
         /// A faster stream is thinned to a whole fraction of its frame rate.
         max_fps: f64 = 40.0,
-        /// How long SRT may take to repair a loss, unless the camera asks for longer. libsrt's default.
+        /// The least that SRT may take to repair a loss: libsrt's default. A long path gets more, and a camera may ask for it.
         srt_latency: TimeDelta = TimeDelta::ms(120),
     }
 }

@@ -121,7 +121,10 @@ impl Troubles {
             };
             format!("the picture is lowered from {wanted} to {} wide, because {why}", call.width)
         });
-        let slowness = call.slowed_to.filter(|_| call.state == CallState::Live).map(|speed| {
+        let loss =
+            self.loss.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE).map(|(_, why)| why);
+        // A stream of which much is lost seems slow too, and the loss names its own cause.
+        let slowness = call.slowed_to.filter(|_| call.state == CallState::Live && loss.is_none()).map(|speed| {
             format!(
                 "the stream arrives at {:.0}% of its speed, so the picture falls behind: lower the camera's bitrate",
                 100.0 * speed
@@ -131,7 +134,7 @@ impl Troubles {
             (self.is_carried == Some(false)).then(|| outage.into()),
             call.problem.clone(),
             self.warning.clone(),
-            self.loss.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE).map(|(_, why)| why),
+            loss,
             slowness,
             self.fisheye.map(|guess| guess.to_string()),
             narrowing,

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use srt_protocol::packet::{
     ControlPacket, ControlTypes, CoreRejectReason, HandshakeControlInfo, HandshakeVsInfo, HsV5Info,
     KeyingMaterialMessage, Packet, RejectReason, ServerRejectReason, ShakeType, SocketId,
-    SrtControlPacket,
+    SrtControlPacket, SrtShakeFlags,
 };
 use srt_protocol::protocol::pending_connection::listen::Listen;
 use srt_protocol::protocol::pending_connection::{AccessControlResponse, ConnectionResult};
@@ -47,6 +47,8 @@ pub struct Admitted {
     pub receiver: Receiver,
     pub decryptor: Option<Decryptor>,
     pub writer: Writer,
+    /// Tells the call's status what is wrong with the connection.
+    pub report: Box<dyn Fn(&str) + Send>,
 }
 
 /// What the handshakes of one listener share.
@@ -116,7 +118,7 @@ impl Handshakes {
         let admitted = credentials.and_then(|(key, decryptor)| {
             let writer = route::admit(&self.registry, &key, Protocol::Srt, address)
                 .map_err(reject_reason)?;
-            Ok((writer, decryptor))
+            Ok((writer, decryptor, self.reporter(&key)))
         });
         let response = match admitted {
             Ok(_) => AccessControlResponse::Accepted(None),
@@ -125,12 +127,18 @@ impl Handshakes {
         let (mut answer, admitted) = match listen.handle_access_control_response(now, response) {
             ConnectionResult::Reject(Some((answer, _)), _) => (answer, None),
             ConnectionResult::Connected(Some((mut answer, _)), connection) => {
-                let ((writer, decryptor), settings) = (admitted.ok()?, connection.settings);
+                let ((writer, decryptor, report), settings) = (admitted.ok()?, connection.settings);
                 let (first, latency) = (settings.init_seq_num, settings.recv_tsbpd_latency);
                 let receiver = Receiver::new(now, caller, first, latency);
                 extensions(&mut answer)?.ext_km =
                     material.map(SrtControlPacket::KeyRefreshResponse);
-                (answer, Some(Admitted { receiver, decryptor, writer }))
+                // Without this flag, a sender repeats all that is not acknowledged whenever a gap holds that up.
+                if let Some(SrtControlPacket::HandshakeResponse(terms)) =
+                    &mut extensions(&mut answer)?.ext_hs
+                {
+                    terms.flags |= SrtShakeFlags::NAKREPORT;
+                }
+                (answer, Some(Admitted { receiver, decryptor, writer, report }))
             }
             _ => return None,
         };
@@ -138,6 +146,14 @@ impl Handshakes {
         let mut bytes = Vec::new();
         answer.serialize(&mut bytes);
         Some((bytes, admitted))
+    }
+
+    fn reporter(&self, key: &str) -> Box<dyn Fn(&str) + Send> {
+        let registry = self.registry.clone();
+        let call = registry.check_key(key).ok().map(|it| it.key.call);
+        Box::new(move |problem| {
+            call.iter().for_each(|call| registry.note_dropped(call, 0, problem))
+        })
     }
 
     /// The stream key that a caller has shown to know, by encrypting with it. The error is for the log.

@@ -6,6 +6,9 @@
 mod cookies;
 mod encryption;
 mod handshake;
+mod losses;
+#[cfg(test)]
+mod path_tests;
 mod receiver;
 mod reorder;
 mod socket;
@@ -18,6 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use panorelay_media::mpegts_loss_mark;
 use panorelay_node::http::{Permit, Room};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -27,6 +31,7 @@ use self::cookies::{Arrival, Cookies};
 use self::encryption::Opened;
 use self::handshake::Admitted;
 pub use self::handshake::{ClaimHandshake, Handshakes};
+use self::losses::Losses;
 pub use self::socket::prepare;
 use self::socket::{Inbox, Path, Socket};
 
@@ -90,12 +95,12 @@ impl Peer {
     }
 
     async fn receive(&mut self, answer: &[u8], admitted: Admitted) {
-        let Admitted { mut receiver, mut decryptor, writer } = admitted;
+        let Admitted { mut receiver, mut decryptor, writer, report } = admitted;
         let mut open = |packet| match &mut decryptor {
             Some(decryptor) => decryptor.open(packet),
             None => Some(Opened::Packet(packet)),
         };
-        let mut last_call = None;
+        let (mut last_call, mut losses) = (None, Losses::default());
         loop {
             if last_call.is_some_and(|at| Instant::now() >= at) {
                 self.packets.close();
@@ -110,10 +115,20 @@ impl Peer {
             while let Some(packet) = receiver.packet() {
                 self.send(&packet);
             }
-            while let Some(payload) = receiver.payload(Instant::now()) {
+            while let Some((lost, payload)) = receiver.payload(Instant::now()) {
+                losses.see(Instant::now(), lost, payload.len());
+                let mark = mpegts_loss_mark(losses.bytes_of(lost));
+                if !mark.is_empty() {
+                    writer.write(mark.into()).await;
+                }
                 writer.write(payload).await;
             }
+            losses.problem(Instant::now(), receiver.is_over()).inspect(|it| report(it));
             if receiver.is_over() {
+                losses
+                    .silence()
+                    .filter(|_| receiver.has_timed_out(Instant::now()))
+                    .inspect(|it| report(it));
                 return;
             }
             // Packets go before the timer: while the decoder held us up, the caller was not silent.

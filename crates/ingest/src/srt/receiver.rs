@@ -18,6 +18,8 @@ const ACK_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_NAK_INTERVAL: Duration = Duration::from_millis(20);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For how many round trips a repair is awaited. A sender makes a try in about one and a half.
+const PATIENCE_ROUND_TRIPS: u32 = 10;
 /// The ranges that fit into one NAK.
 const MAX_RANGES: usize = 150;
 /// Acknowledgements whose answers are awaited, for an RTT of up to some seconds.
@@ -31,6 +33,8 @@ pub struct Receiver {
     caller: u32,
     began: Instant,
     buffer: ReorderBuffer,
+    /// The least time for which a repair is awaited.
+    latency: Duration,
     outbox: VecDeque<Vec<u8>>,
     is_over: bool,
     heard: Instant,
@@ -61,7 +65,8 @@ impl Receiver {
         Self {
             caller,
             began: now,
-            buffer: ReorderBuffer::new(first, latency),
+            buffer: ReorderBuffer::new(first),
+            latency,
             outbox: VecDeque::new(),
             is_over: false,
             heard: now,
@@ -87,10 +92,13 @@ impl Receiver {
         let Some(first) = wire::word(&packet, 0).filter(|_| packet.len() >= HEADER_BYTES) else {
             return;
         };
+        if self.is_cut_off(now) {
+            self.buffer.wait_anew(now);
+        }
         self.heard = now;
         match first {
             ACK_ACK => self.on_ack_ack(now, wire::word(&packet, 1).unwrap_or(0)),
-            SHUTDOWN => self.end(),
+            SHUTDOWN => self.is_over = true,
             FLAG.. => {}
             number => {
                 self.rates.on_data(now, number, packet.len());
@@ -109,9 +117,10 @@ impl Receiver {
             return self.next_ack;
         }
         self.next_ack = now + ACK_INTERVAL;
-        if now - self.heard > IDLE_TIMEOUT {
+        if self.has_timed_out(now) {
             self.close(now);
-        } else if self.buffer.next() != self.confirmed {
+        } else if self.buffer.next() != self.confirmed || self.buffer.is_waiting() {
+            // While a gap is awaited, the answers show that the path is open and how long its queue is.
             self.acknowledge(now);
         } else if now - self.sent >= KEEP_ALIVE_INTERVAL {
             self.send(now, KEEP_ALIVE, 0, [0]);
@@ -134,7 +143,7 @@ impl Receiver {
     /// Ends the connection, and tells the caller so.
     pub fn close(&mut self, now: Instant) {
         self.dismiss(now);
-        self.end();
+        self.is_over = true;
     }
 
     /// Whether the connection has ended. All that arrived can then be had from [`Self::payload`].
@@ -142,9 +151,16 @@ impl Receiver {
         self.is_over
     }
 
-    /// The next part of the stream.
-    pub fn payload(&mut self, now: Instant) -> Option<Bytes> {
-        self.buffer.pop(now)
+    /// Whether the caller has been silent for too long.
+    pub fn has_timed_out(&self, now: Instant) -> bool {
+        now - self.heard > IDLE_TIMEOUT
+    }
+
+    /// The next part of the stream, after how many packets before it are given up.
+    pub fn payload(&mut self, now: Instant) -> Option<(u64, Bytes)> {
+        let longest = if self.is_over { Duration::ZERO } else { self.latency.max(IDLE_TIMEOUT) };
+        let patience = if self.is_cut_off(now) { longest } else { self.patience() };
+        self.buffer.pop(now, patience, longest)
     }
 
     /// The next packet to send.
@@ -152,9 +168,15 @@ impl Receiver {
         self.outbox.pop_front()
     }
 
-    fn end(&mut self) {
-        self.is_over = true;
-        self.buffer.stop_waiting();
+    /// How long a gap is awaited while no repair of it comes. It follows the path, and costs nothing on one that
+    /// brings its repairs, since each packet is passed on as soon as it can be.
+    fn patience(&self) -> Duration {
+        self.latency.max(PATIENCE_ROUND_TRIPS * self.rtt + 4 * self.rtt_variation)
+    }
+
+    /// Whether the path has brought nothing for a while, and so no repair either.
+    fn is_cut_off(&self, now: Instant) -> bool {
+        now - self.heard > self.patience() / 2
     }
 
     fn acknowledge(&mut self, now: Instant) {

@@ -15,8 +15,8 @@ const MAX_WAITING: usize = 65_536;
 
 /// A reorder buffer.
 pub struct ReorderBuffer {
-    /// How long a packet waits for those before it.
-    latency: Duration,
+    /// When repairs last got on, or could not have. No gap has been awaited for longer than since then.
+    hopeful_at: Option<Instant>,
     /// The sequence number that is to be passed on next, and how many came before it.
     next: SeqNumber,
     passed: u64,
@@ -26,8 +26,8 @@ pub struct ReorderBuffer {
 
 impl ReorderBuffer {
     /// A buffer for a stream that starts at `first`.
-    pub fn new(first: SeqNumber, latency: Duration) -> Self {
-        Self { latency, next: first, passed: 0, waiting: BTreeMap::new() }
+    pub fn new(first: SeqNumber) -> Self {
+        Self { hopeful_at: None, next: first, passed: 0, waiting: BTreeMap::new() }
     }
 
     /// Takes in a packet, unless it is a duplicate or too late. Returns the first and the last
@@ -43,6 +43,9 @@ impl ReorderBuffer {
         }
         let place = self.passed + u64::from(number - self.next);
         let expected = self.waiting.last_key_value().map_or(self.passed, |(last, _)| last + 1);
+        if self.waiting.first_key_value().is_some_and(|(&first, _)| place < first) {
+            self.wait_anew(now);
+        }
         self.waiting.entry(place).or_insert((payload, now));
         self.gap(expected, place)
     }
@@ -70,23 +73,35 @@ impl ReorderBuffer {
         MAX_WAITING.saturating_sub(self.waiting.len())
     }
 
-    /// Skips every gap from now on, since nothing more will come.
-    pub fn stop_waiting(&mut self) {
-        self.latency = Duration::ZERO;
+    /// Whether any packet waits behind a gap, unless it has yet to be popped.
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
-    /// The next payload, if nothing before it is still awaited.
-    pub fn pop(&mut self, now: Instant) -> Option<Bytes> {
+    /// Has the wait for every gap begin again.
+    pub fn wait_anew(&mut self, now: Instant) {
+        self.hopeful_at = Some(now);
+    }
+
+    /// The next payload, after how many packets before it are given up. A gap is awaited until no repair of it
+    /// has come for as long as its `patience`, but no packet waits for longer than `longest`.
+    pub fn pop(
+        &mut self,
+        now: Instant,
+        patience: Duration,
+        longest: Duration,
+    ) -> Option<(u64, Bytes)> {
         let is_full = self.waiting.len() > MAX_WAITING;
         let first = self.waiting.first_entry()?;
         let missing = *first.key() - self.passed;
-        let (_, arrived) = first.get();
-        if missing > 0 && now < *arrived + self.latency && !is_full {
+        let &(_, arrived) = first.get();
+        let since = self.hopeful_at.map_or(arrived, |at| at.max(arrived));
+        if missing > 0 && now < (since + patience).min(arrived + longest) && !is_full {
             return None;
         }
         self.passed += missing + 1;
         self.next += missing as u32 + 1;
-        Some(first.remove().0)
+        Some((missing, first.remove().0))
     }
 }
 
@@ -100,13 +115,13 @@ mod tests {
     /// its second. Returns the same for what is passed on.
     fn passed_on(arrivals: &[(u64, u8)]) -> Vec<(u64, u8)> {
         let (start, first) = (Instant::now(), SeqNumber::new_truncate(SeqNumber::MAX - 2));
-        let (mut buffer, mut passed) = (ReorderBuffer::new(first, LATENCY), Vec::new());
+        let (mut buffer, mut passed) = (ReorderBuffer::new(first), Vec::new());
         for ms in 0..1000 {
             let now = start + Duration::from_millis(ms);
             for &(_, number) in arrivals.iter().filter(|(at, _)| *at == ms) {
                 buffer.push(now, first + u32::from(number), vec![number].into());
             }
-            while let Some(payload) = buffer.pop(now) {
+            while let Some((_, payload)) = buffer.pop(now, LATENCY, 5 * LATENCY) {
                 passed.push((ms, payload[0]));
             }
         }
@@ -123,6 +138,12 @@ mod tests {
     fn a_retransmission_is_awaited_and_duplicates_are_dropped() {
         let arrivals = [(0, 0), (5, 2), (6, 3), (7, 2), (50, 1), (60, 1)];
         assert_eq!(passed_on(&arrivals), [(0, 0), (50, 1), (50, 2), (50, 3)]);
+    }
+
+    #[test]
+    fn a_gap_is_awaited_for_as_long_as_its_repairs_keep_coming() {
+        let arrivals = [(5, 3), (100, 0), (200, 1), (300, 2)];
+        assert_eq!(passed_on(&arrivals), [(100, 0), (200, 1), (300, 2), (300, 3)]);
     }
 
     #[test]

@@ -246,7 +246,7 @@ fn transfer(
         while let Some((_, packet)) = link.pop_front_if(|(due, _)| *due <= ms) {
             receiver.on_packet(now, packet.into());
         }
-        while let Some(payload) = receiver.payload(now) {
+        while let Some((_, payload)) = receiver.payload(now) {
             assert_eq!(word(&payload, 0), Some(passed));
             passed += 1;
         }
@@ -274,7 +274,20 @@ fn what_waits_behind_a_gap_is_passed_on_when_the_connection_ends() {
     receiver.on_packet(now, data(FIRST + 1, 0, 1, 9).into());
     assert_eq!(receiver.payload(now), None);
     receiver.close(now);
-    assert_eq!(receiver.payload(now).unwrap(), packet([9]));
+    assert_eq!(receiver.payload(now), Some((1, packet([9]).into())));
+}
+
+#[test]
+fn packets_that_never_come_are_marked_in_the_stream_and_named_in_the_status() {
+    let listener = Listener::start();
+    let caller = listener.caller();
+    let to = caller.connect(7);
+    caller.send(&data(FIRST, 0, to, 1));
+    caller.send(&data(FIRST + 21, 0, to, 2));
+    caller.send(&packet([SHUTDOWN, 0, 0, to, 0]));
+    assert_eq!(listener.stream(), [packet([1]), mpegts_loss_mark(80), packet([2])].concat());
+    let problem = listener.registry.status().calls.into_values().find_map(|it| it.problem);
+    assert!(problem.as_ref().is_some_and(|it| it.starts_with("20 of the camera's")), "{problem:?}");
 }
 
 #[test]

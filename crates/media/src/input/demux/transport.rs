@@ -50,10 +50,12 @@ pub fn is_erroneous(packet: &[u8; PACKET_BYTES]) -> bool {
 /// The continuity counters show a loss unless it is of 16 packets or more, or ends within one. It is then marked
 /// by null packets with the `transport_error_indicator`: two, since a packet that is cut short swallows the first.
 pub fn mpegts_loss_mark(lost_bytes: usize) -> Vec<u8> {
+    if lost_bytes.is_multiple_of(PACKET_BYTES) && lost_bytes < 15 * PACKET_BYTES {
+        return Vec::new();
+    }
     let mut packet = vec![SYNC_BYTE, 0x9f, 0xff, 0x10];
     packet.resize(PACKET_BYTES, 0xff);
-    let is_evident = lost_bytes.is_multiple_of(PACKET_BYTES) && lost_bytes < 15 * PACKET_BYTES;
-    packet.repeat(if is_evident { 0 } else { 2 })
+    packet.repeat(2)
 }
 
 /// Finds the gaps in one track's continuity counter (section 2.4.3.3).
