@@ -107,6 +107,7 @@ impl Viewer {
             self.pool.close_where(|_| true, net);
             self.signaling.become_newcomer();
             self.room.on_put_out();
+            self.experience.excuse();
         }
         self.report(refusal);
         match retry_ms {

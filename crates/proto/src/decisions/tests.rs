@@ -139,9 +139,9 @@ fn the_outline_in_a_ticket_adds_no_seat_to_a_lock_whose_seats_are_known() {
     let odd: Vec<_> = (0..100).map(|it| ParticipantId(2 * it + 1)).collect();
     lock_around(&mut all, &odd, GUS, 0);
     let mut restarted = by_wire(&all.for_ticket(ANN, false));
-    assert!(odd.iter().all(|&seat| restarted.entry(seat, false) == Entry::Named));
     assert!(all.adopt(&restarted).is_empty());
     hear(&mut restarted, &all);
+    assert!(odd.iter().all(|&seat| restarted.entry(seat, false) == Entry::Named));
     assert_eq!([all, restarted].map(|it| it.entry(BOB, false)), [Entry::Locked; 2]);
 }
 

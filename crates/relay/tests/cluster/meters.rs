@@ -6,6 +6,7 @@ use panorelay_proto::wire::{Message, Reason, Refusal};
 use panorelay_relay::{CameraReading, Reading};
 
 use crate::calls::running;
+use crate::decisions::stop_camera;
 use crate::runs::finish_take;
 use crate::world::{Node, World, take};
 
@@ -119,4 +120,26 @@ fn a_viewer_whom_its_standby_puts_out_has_left_at_its_edge() {
     world.wires.send(ConnId(standby.0 ^ 1), Message::Refused(Refusal::new(Reason::Removed, "")));
     world.run(500);
     assert!(read_edge(&mut world).left);
+}
+
+#[test]
+fn a_wait_for_the_next_take_is_one_freeze_of_its_whole_length_unless_the_visit_is_over() {
+    for (finishes, away_ms) in [(true, 1000), (true, 4000), (false, 4000), (true, 125_000)] {
+        let mut world = watched();
+        let page = world.nodes.iter().position(|it| matches!(it, Node::Viewer(..))).unwrap();
+        if finishes {
+            finish_take(&mut world, page)
+        } else {
+            stop_camera(&mut world)
+        }
+        world.run(away_ms);
+        world.add_camera(0, take(2));
+        let readings = [read_for(&mut world, 12), read(&mut world, true)].concat();
+        let freezes: u64 = readings.iter().map(|it| it.counts.freezes).sum();
+        let frozen_ms: u64 = readings.iter().map(|it| it.counts.frozen_ms).sum();
+        let gap_ms = world.viewers().next().unwrap().longest_gap.as_ms() as u64;
+        assert!(gap_ms + 500 > away_ms as u64, "the picture has not returned");
+        let expected = if away_ms < 120_000 { (1, gap_ms) } else { (0, 0) };
+        assert_eq!((freezes, frozen_ms), expected, "{away_ms} ms, finishes {finishes}");
+    }
 }
