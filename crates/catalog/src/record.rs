@@ -206,15 +206,8 @@ impl Record {
     /// The record as a manifest, whose `saved` has all that is owed.
     pub fn manifest(&self, key: &Key) -> Manifest {
         let InArchive { frames, differing, ended, reopened, erased, mirror } = self.archive.clone();
-        let archived = Archived {
-            frames,
-            differing,
-            ended,
-            reopened,
-            erased,
-            mirror,
-            is_end_confirmed: false,
-        };
+        let archived =
+            Archived { frames, differing, ended, reopened, erased, mirror, ..Archived::default() };
         let Belonging { visit, continues, follows, span_ms, extent, is_end_confirmed } =
             self.belonging;
         let Ends { settled, ended, presumed_end, unsaved_end, doubted_end } = self.ends;

@@ -119,8 +119,9 @@ impl AdminClient {
                 match deletion.poll(now, &self.listing, &mut self.links, net)? {
                     Ok(deleted) => self.findings.push_back(Ok(deleted)),
                     Err(
-                        error
-                        @ (AdminError::ArchivedElsewhere(_) | AdminError::ArchiveNotErased(_)),
+                        error @ (AdminError::ArchivedElsewhere(_)
+                        | AdminError::ArchiveNotErased(_)
+                        | AdminError::Restorable(_)),
                     ) => self.last_word = Some(error),
                     Err(error) => return Some(Err(error)),
                 }

@@ -121,6 +121,9 @@ impl Deletion {
         {
             return Err(AdminError::ArchivedElsewhere(key));
         }
+        if self.answers.values().any(|it| it.is_restorable) {
+            return Err(AdminError::Restorable(key));
+        }
         let has_erased = |relay: &RelayId| self.answers.get(relay).is_some_and(|it| it.is_on_disk);
         let pending = self.holders.iter().copied().filter(|relay| !has_erased(relay)).collect();
         Ok(Finding::Deleted { key, pending })

@@ -88,6 +88,8 @@ pub struct Copies {
     pub(crate) is_closed_in_catalog: bool,
     /// Whether the archive has a manifest of it, be that damaged.
     pub(crate) is_in_archive: bool,
+    /// Whether it cannot read any.
+    pub(crate) is_damaged_in_archive: bool,
     /// The frames that the archive has.
     pub(crate) archived: FrameSet,
     /// Whether that archive might be lost with one relay.
@@ -110,6 +112,7 @@ impl Copies {
             is_withheld: false,
             is_closed_in_catalog: false,
             is_in_archive: false,
+            is_damaged_in_archive: false,
             archived: FrameSet::default(),
             is_mirrored: false,
             likely_rank: None,
@@ -232,7 +235,7 @@ impl Listing {
             }
             if let Some((_, copies)) = known {
                 copies.archived = copies.manifest.archived.frames.clone();
-                copies.is_in_archive = true;
+                (copies.is_in_archive, copies.is_damaged_in_archive) = (true, true);
             }
         }
         for mut manifest in manifests {

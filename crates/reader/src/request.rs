@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{CameraId, Extent, Key, Manifest, RecordedFrame};
+use panorelay_proto::recording::{Archived, CameraId, Extent, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::wire::Refusal;
 
@@ -169,6 +169,9 @@ pub enum AdminError {
         "{0} is deleted, but the archive did not answer: the relays erase it there when it does"
     )]
     ArchiveNotErased(Key),
+    /// The archive has erased a take, and its bucket can undo that.
+    #[error("{0} is deleted, but {why}", why = Archived::RESTORABLE)]
+    Restorable(Key),
     /// The relays have deleted a take whose frames they had archived, and that their present archive did not have.
     #[error(
         "{0} is deleted, but its frames went to an archive that is not the relays' present one, or that \

@@ -98,8 +98,24 @@ impl Listing {
         visits
     }
 
+    /// Keeps visits from expiring while the archive cannot read a take's manifests, which may say that it
+    /// went on for longer than the catalog knows.
+    fn doubt_unreadable(&self, visits: &mut [Visit]) {
+        for copies in self.kept().filter(|it| it.is_damaged_in_archive) {
+            let (call, take) = (&copies.manifest.call, copies.manifest.take.id);
+            for visit in visits.iter_mut().filter(|it| it.call == *call && it.has(take)) {
+                visit.doubt.get_or_insert(format!(
+                    "the archive cannot read the manifests of {call} take {0}: mend them, or erase \
+                     it with `recording delete {call} --take {0}`",
+                    take.0
+                ));
+            }
+        }
+    }
+
     /// Tells the visits of a listing of one call where there may be more of them.
     pub fn expect_input(&self, visits: &mut [Visit]) {
+        self.doubt_unreadable(visits);
         self.input.spooled.iter().for_each(|input| expect_spooled(visits, input));
         let since_ms = self.date_ms.unwrap_or(0).saturating_sub(PendingInput::CAMERA_LIFE_MS);
         if let Some(last) = visits.last_mut().filter(|_| self.input.camera_ms >= Some(since_ms)) {

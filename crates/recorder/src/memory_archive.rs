@@ -11,6 +11,8 @@ use crate::disk::MemoryDisk;
 /// An archive in memory, for simulations. It answers at once; delays are the caller's to add.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryArchive {
+    /// Whether it says of each erasure that it could undo that.
+    pub deletes_softly: bool,
     manifests: BTreeMap<Key, Manifest>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
     differing: BTreeMap<Key, FrameSet>,
@@ -64,7 +66,8 @@ impl MemoryArchive {
             ArchiveRequest::Erase(tombstone) => {
                 self.keep(&tombstone);
                 self.frames.remove(&tombstone.key());
-                ArchiveEvent::Stored(tombstone.key(), Ok(Archived::erased()))
+                let erased = Archived { is_restorable: self.deletes_softly, ..Archived::erased() };
+                ArchiveEvent::Stored(tombstone.key(), Ok(erased))
             }
             ArchiveRequest::List(conn, request) => {
                 ArchiveEvent::Listed(conn, Ok(self.takes(&request)))

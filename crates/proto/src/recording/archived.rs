@@ -24,6 +24,9 @@ pub struct Archived {
     pub differing: FrameSet,
     /// Whether the archive has the take's tombstone, and no frames.
     pub erased: bool,
+    /// In the outcome of an erasure: whether the bucket can still restore frames. It is not stored.
+    #[serde(skip)]
+    pub is_restorable: bool,
     /// What has been done in an archive that relays do not rely on. The other fields say nothing of that.
     #[serde(default, skip_serializing_if = "Mirrored::is_never")]
     pub mirror: Mirrored,
@@ -49,6 +52,11 @@ impl Mirrored {
 }
 
 impl Archived {
+    /// What is wrong with a bucket that [can restore](Self::is_restorable) erased frames, and the way out.
+    pub const RESTORABLE: &str = "the bucket keeps soft-deleted objects or old versions, from which deleted \
+        recordings can be restored until they lapse: turn its soft deletion off, and give it a lifecycle \
+        rule that expires old versions";
+
     /// The state of a take that has been deleted from the archive.
     pub fn erased() -> Self {
         Self { erased: true, ..Self::default() }

@@ -187,6 +187,8 @@ pub struct Deleted {
     pub is_in_archive: Option<bool>,
     /// Whether the relay has copied frames of it to an archive that another has since replaced.
     pub is_left_behind: bool,
+    /// Whether the relay has found that its bucket can restore what it erases.
+    pub is_restorable: bool,
     /// The relay's region and zone, if a disk of another zone must have the tombstone too.
     pub insufficient_zone: Option<(String, String)>,
 }

@@ -62,6 +62,9 @@ pub struct Receipt {
     pub disk: DiskId,
     /// The frames.
     pub frames: FrameSet,
+    /// Those of them whose chains need a frame that the relay knows of nowhere.
+    #[serde(default, skip_serializing_if = "FrameSet::is_empty")]
+    pub broken: FrameSet,
     /// 64 bits are enough, since each guess has to be sent to a relay.
     seal: [u32; 2],
 }
@@ -81,20 +84,38 @@ impl Receipt {
         if let Some(excess) = excess {
             frames = frames.before(excess);
         }
+        Self { relay, disk, frames, broken: FrameSet::default(), seal: [0; 2] }.sealed(keys, key)
+    }
+
+    /// The same receipt, saying that these frames cannot be decoded. If they are in many runs, so are
+    /// those between the last.
+    pub fn with_broken(mut self, keys: &dyn Authority, key: &Key, broken: &FrameSet) -> Self {
+        self.broken = broken.common(&self.frames);
+        let last_run = self.broken.runs().nth(MAX_RUNS - 1).map(|run| run.start);
+        if let Some(from) = last_run {
+            self.broken = self.broken.union(&(from..self.broken.end()).into());
+        }
+        if self.broken.is_empty() { self } else { self.sealed(keys, key) }
+    }
+
+    fn sealed(self, keys: &dyn Authority, key: &Key) -> Self {
         let secret = keys.secrets().first().copied().expect("an authority has a secret");
-        let unsealed = Self { relay, disk, frames, seal: [0; 2] };
-        Self { seal: unsealed.seal_by(&secret, key), ..unsealed }
+        Self { seal: self.seal_by(&secret, key), ..self }
     }
 
     /// Whether a relay of this cluster has issued it, for this take.
     pub fn is_genuine(&self, keys: &dyn Authority, key: &Key) -> bool {
-        self.frames.run_count() <= MAX_RUNS
+        self.frames.run_count().max(self.broken.run_count()) <= MAX_RUNS
             && keys.secrets().iter().any(|secret| self.seal_by(secret, key) == self.seal)
     }
 
     fn seal_by(&self, secret: &Secret, key: &Key) -> [u32; 2] {
         let said = (key, self.relay, self.disk, &self.frames);
-        let json = serde_json::to_vec(&said).expect("it is plain data");
+        let mut json = serde_json::to_vec(&said).expect("it is plain data");
+        // Spools keep receipts, so one that names nothing as broken is sealed without the field.
+        if !self.broken.is_empty() {
+            serde_json::to_writer(&mut json, &self.broken).expect("it is plain data");
+        }
         let hash = blake3::keyed_hash(&blake3::derive_key("panorelay 2 receipts", secret), &json);
         std::array::from_fn(|word| u32::from_be_bytes(hash.as_bytes().as_chunks().0[word]))
     }

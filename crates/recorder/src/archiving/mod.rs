@@ -60,6 +60,8 @@ pub(crate) struct Archiver {
     finished: VecDeque<(Time, Key)>,
     /// When the catalog was last out of reach.
     catalog_missed_at: Time,
+    /// Whether the bucket could still restore the frames of the last take that was erased in it.
+    pub keeps_erased: bool,
     /// Until when the disk counts as full.
     full_until: Time,
     /// When the takes are next looked at.
@@ -346,6 +348,9 @@ impl Archiver {
     ) {
         self.uploading.remove(key);
         self.requests.extend(self.retirements.on_stored(key));
+        if let Some(erased) = outcome.as_ref().ok().filter(|it| it.erased) {
+            self.keeps_erased = erased.is_restorable;
+        }
         let (Some(progress), Some(take)) = (self.pending.get_mut(key), takes.get(key)) else {
             return;
         };

@@ -37,6 +37,7 @@ fn fail(conn: ConnId, key: Key, why: String, net: &mut dyn Net) {
         is_on_disk: false,
         is_in_archive: None,
         is_left_behind: false,
+        is_restorable: false,
         insufficient_zone: None,
     };
     RecorderMessage::Deleted(outcome).send(conn, net);
@@ -121,6 +122,7 @@ impl Deletions {
                 is_on_disk,
                 is_in_archive,
                 is_left_behind: archiver.has_left_behind(key),
+                is_restorable: archiver.keeps_erased,
                 insufficient_zone: zones.own_if_insufficient(),
             };
             RecorderMessage::Deleted(outcome).send(*conn, net);

@@ -58,6 +58,7 @@ impl Reporter<'_> {
         let held = take.held.since(camera.map_or(0, |session| session.from));
         let receipt = camera.zip(self.disk).filter(|_| !held.is_empty()).map(|(session, disk)| {
             Receipt::issue(self.authority, &key, (self.me, disk), &take.held, session.from)
+                .with_broken(self.authority, &key, &take.broken_from(session.from))
         });
         let chains_from = take.chains_from().filter(|_| camera.is_none() && !take.is_over());
         let chains = chains_from.map(|from| take.claimed().since(from)).unwrap_or_default();

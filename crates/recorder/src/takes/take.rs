@@ -227,21 +227,35 @@ impl TakeState {
         }
     }
 
+    /// The camera's frames `from` this one on whose chains need a frame that this relay knows of nowhere.
+    pub fn broken_from(&self, from: Frame) -> FrameSet {
+        let Some(session) = self.session.as_ref().filter(|it| !it.chains.is_empty()) else {
+            return FrameSet::default();
+        };
+        let Manifest { saved, archived, take, .. } = &self.manifest;
+        let present = self.held.union(saved).union(&archived.frames);
+        session.chains.broken(from.saturating_sub(take.chain_frames()), &present).since(from)
+    }
+
     /// Takes out of proven `parts` the frames that need one which no relay has, and those that must first be
-    /// read to tell. Returns the frames to read.
+    /// read to tell. Of frames that it does not hold, it believes the receipts. Returns the frames to read.
     pub fn leave_out_undecodable(&mut self, parts: &mut [HeldTwice]) -> FrameSet {
-        let Some(session) = self.session.as_mut().filter(|it| !it.chains.is_empty()) else {
+        let names_broken = |it: &HeldTwice| it.receipts.iter().all(|it| !it.broken.is_empty());
+        let may_be_broken =
+            |it: &&mut Box<Session>| !it.chains.is_empty() || parts.iter().any(names_broken);
+        let Some(session) = self.session.as_mut().filter(may_be_broken) else {
             return FrameSet::default();
         };
         let Manifest { saved, archived, take, .. } = &self.manifest;
         let mut present = self.held.union(saved).union(&archived.frames);
         session.chains.retain(|frame| !present.covers(&ancestors(&self.manifest, frame)));
-        let mut asked = FrameSet::default();
+        let (mut asked, mut said_broken) = (FrameSet::default(), FrameSet::default());
         for HeldTwice { frames, receipts: [one, other] } in
             parts.iter().filter(|it| !it.frames.is_empty())
         {
             present.add(&one.frames.common(&other.frames));
             asked.add(&frames.without(saved));
+            said_broken.add(&frames.common(&one.broken).common(&other.broken));
         }
         let from = asked.first().unwrap_or(Frame::MAX).saturating_sub(take.chain_frames());
         let follows_gap = |&frame: &Frame| !present.covers(&ancestors(&self.manifest, frame));
@@ -252,6 +266,7 @@ impl TakeState {
         for run in unseen.runs() {
             withheld.add(&(run.start..run.end.saturating_add(take.chain_frames())).into());
         }
+        withheld.add(&said_broken.without(&self.held).iter().filter(follows_gap).collect());
         let withheld = withheld.common(&asked);
         parts.iter_mut().for_each(|part| part.frames = part.frames.without(&withheld));
         session.chains.next_reads(&unseen, &self.held)

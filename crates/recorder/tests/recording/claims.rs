@@ -1,12 +1,16 @@
 //! Only receipts show that a frame was saved, and then the catalog remembers it, whoever forgets.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::access::{Open, Right};
+use panorelay_proto::machine::Event;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Header, TakeId, Unit};
+use panorelay_proto::wire::Message;
 use panorelay_reader::{Finding, Task};
 
 use crate::checks::{assert_missed_aloud, is_call_whole};
@@ -249,6 +253,25 @@ fn frames_are_lost_aloud_when_homes_forget_them_without_a_restart() {
 /// Take 7 is sound. Take 8 commits frames that are predicted from frame 20, which was never sent.
 /// It shows its receipts to the `committers`.
 fn with_a_broken_take(has_restart: bool, committers: &[usize]) -> Site {
+    with_broken_receipts(has_restart, committers, true)
+}
+
+thread_local! {
+    /// The last receipt that each relay has given such a camera.
+    static RECEIPTS: RefCell<BTreeMap<RelayId, Receipt>> = RefCell::default();
+}
+
+fn keep_receipt(message: Message) -> Event<'static> {
+    if let Message::Recording(note) = &message
+        && let RecorderMessage::Status(ReplicaStatus { receipt: Some(receipt), .. }) = &**note
+    {
+        RECEIPTS.with_borrow_mut(|it| it.insert(receipt.relay, receipt.clone()));
+    }
+    Event::Message(message)
+}
+
+/// The same, with the homes' own receipts, or with ones that are silent on the chains, if `is_forged`.
+fn with_broken_receipts(has_restart: bool, committers: &[usize], is_forged: bool) -> Site {
     let mut site = Site::new(3);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
     manifest.pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
@@ -257,6 +280,7 @@ fn with_a_broken_take(has_restart: bool, committers: &[usize]) -> Site {
     if committers == [2] {
         site.cuts = vec![[0, 2], [1, 2]];
     }
+    (0..2).for_each(|home| site.relays[home].tamper = Some(keep_receipt));
     (0..2).for_each(|home| say(&mut site, home, manifest.clone(), Vec::new()));
     manifest.saved = (0..60).filter(|&frame| frame != 20).collect();
     for (frame, home) in manifest.saved.iter().flat_map(|frame| [(frame, 0), (frame, 1)]) {
@@ -272,7 +296,11 @@ fn with_a_broken_take(has_restart: bool, committers: &[usize]) -> Site {
         site.run(1.0);
     }
     manifest.close(60);
-    let receipts = [0, 1].map(|relay| receipt(&site, &manifest.key(), relay, &manifest.saved));
+    let mut receipts = [0, 1].map(|relay| RECEIPTS.with_borrow(|it| it[&RelayId(relay)].clone()));
+    assert!(receipts.iter().all(|it| it.frames == manifest.saved));
+    if is_forged {
+        receipts = [0, 1].map(|relay| receipt(&site, &manifest.key(), relay, &manifest.saved));
+    }
     let held = vec![HeldTwice { frames: manifest.saved.clone(), receipts }];
     // A camera asks until it is answered.
     for relay in committers.repeat(2) {
@@ -301,12 +329,11 @@ fn homes_that_have_restarted_confirm_only_the_frames_that_have_their_chains() {
 }
 
 #[test]
-#[should_panic(expected = "a broken take fails the read of its call")]
-fn known_issue_a_relay_that_lacks_frames_confirms_them_without_their_chains() {
-    assert!(
-        is_call_whole(&mut with_a_broken_take(false, &[2])),
-        "a broken take fails the read of its call"
-    );
+fn a_relay_that_lacks_frames_learns_from_their_receipts_which_lack_their_chains() {
+    let mut site = with_broken_receipts(false, &[2], false);
+    assert!(is_call_whole(&mut site), "a broken take fails the read of its call");
+    let saved = site.listing().takes.pop_last().unwrap().1.manifest.saved;
+    assert!(saved.contains(19) && !saved.contains(21));
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! A relay drops a frame only if its own archive has it, and would outlive any one relay.
 
+use std::time::Duration;
+
 use panorelay_proto::machine::Event;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{CameraId, FrameSet, Key, Listed, Manifest, RecorderMessage};
 use panorelay_proto::wire::Message;
-use panorelay_reader::{Account, AdminError, Finding, Task};
+use panorelay_reader::{Account, AdminError, Finding, Request, Task};
 use panorelay_recorder::{
     ArchiveMode, ArchiveRequest, DiskRequest, MemoryArchive, MemoryDisk, Survey, Upload,
 };
@@ -336,6 +338,16 @@ fn a_deletion_waits_for_an_archive_that_relays_do_not_rely_on() {
     }
 }
 
+#[test]
+fn a_deletion_fails_aloud_if_the_bucket_can_undo_it() {
+    let mut site = Site::with_archive(3);
+    record(&mut site);
+    site.archive.deletes_softly = true;
+    let error = site.operate(Task::Delete, "").unwrap_err();
+    assert_eq!(error, AdminError::Restorable(site.key.clone()));
+    assert!(site.archive.frames(&site.key).is_empty() && site.listing().kept().count() == 0);
+}
+
 /// Makes a listing say that the archive has the take, but no intact manifest of it.
 fn damage_manifests(mut message: Message) -> Event<'static> {
     if let Message::Recording(note) = &mut message {
@@ -362,4 +374,28 @@ fn a_take_that_is_known_only_by_damaged_manifests_can_be_deleted() {
     let findings = site.operate(Task::Delete, "").unwrap();
     assert!(matches!(findings.last(), Some(Finding::Deleted { .. })), "{findings:?}");
     assert!(site.archive.frames(&site.key).is_empty());
+}
+
+#[test]
+fn a_take_does_not_expire_while_the_archive_cannot_read_its_manifests() {
+    let report_damage = |message: Message| match &message {
+        Message::Recording(note) if matches!(**note, RecorderMessage::Found(_)) => {
+            Event::Message(message)
+        }
+        _ => damage_manifests(message),
+    };
+    for is_damaged in [false, true] {
+        let mut site = Site::with_archive(3);
+        record(&mut site);
+        site.kill_camera();
+        site.run(200.0);
+        site.relays.iter_mut().for_each(|it| it.tamper = is_damaged.then_some(report_damage));
+        let findings =
+            site.operate_with(Task::List, |it| Request { needs_date: true, ..it }).unwrap();
+        let Finding::Listed(listing) = &findings[0] else { panic!("{findings:?}") };
+        let mut visits = listing.visits(site.now.0 as u64 / 1000, &|_| Default::default());
+        listing.expect_input(&mut visits);
+        assert_eq!(visits[0].expiry(Duration::from_secs(1)).is_empty(), is_damaged);
+        assert_eq!(visits[0].doubt.iter().any(|it| it.contains("recording delete")), is_damaged);
+    }
 }

@@ -359,3 +359,26 @@ fn an_ended_take_stays_whole_when_two_relays_are_added_under_used_numbers() {
     site.relist(2, |_| ());
     assert_stays_whole(&mut site);
 }
+
+#[test]
+fn a_listing_never_counts_a_copy_that_went_with_a_rollback() {
+    for has_memory in [true, false] {
+        let [mut site, mut past] = [Site::with_two_copies(2), Site::with_two_copies(2)];
+        past.run(3.0);
+        site.record(6.0);
+        site.run(30.0);
+        site.kill(0);
+        site.relays[0] = past.relays.remove(0);
+        if !has_memory {
+            site.start(0);
+        }
+        site.cuts.push([0, 1]);
+        for _ in 0..20 {
+            let listing = site.listing();
+            let single = listing.expected(&listing.takes[&site.key]).single;
+            let gone = site.saved().without(&site.on_disk(0));
+            assert!(!gone.is_empty() && single.covers(&gone), "{single} lack a copy, not {gone}");
+            site.run(0.1);
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use crossbeam_channel::Receiver;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
-use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
+use panorelay_proto::recording::{Archived, Key, ListRequest, ListSource, Manifest};
 use panorelay_proto::units::TimeDelta;
 use panorelay_reader::{
     AdminClient, AdminError, Finding, MemberQuery, Request, Task, read_archive_alone,
@@ -101,6 +101,7 @@ fn work_on_archive(
     emit: &impl Fn(Finding) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut reader: Option<ArchiveReader> = None;
+    let mut is_restorable = false;
     let mut read = |key: &Key, frame| {
         reader.take_if(|reader| reader.key() != key);
         let new = || ArchiveReader::new(archive.clone(), key.clone());
@@ -114,14 +115,16 @@ fn work_on_archive(
         for (key, copies) in listing.takes.into_iter().filter(|_| request.task == Task::Delete) {
             let mut tombstone: Manifest = copies.manifest;
             tombstone.delete(request.extent());
-            runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
+            let erased = runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
+            is_restorable |= erased.is_restorable;
             emit(Finding::Deleted { key, pending: Vec::new() })?;
         }
         request.after = listing.next;
         if request.after.is_none() {
-            return Ok(());
+            break;
         }
     }
+    if is_restorable { Err(io::Error::other(Archived::RESTORABLE)) } else { Ok(()) }
 }
 
 impl Iterator for ClusterFindings {

@@ -147,8 +147,9 @@ impl Archive {
         let bucket = Arc::new(bucket);
         let store = PrefixStore::new(bucket.clone() as Arc<dyn ObjectStore>, prefix.clone());
         let archive = Self::new(store, None);
-        let versions = Some(Versions { store: archive.store.clone(), provider }.into());
-        Self { bucket: Some((bucket, prefix)), versions, ..archive }
+        let store = archive.store.clone();
+        let versions = Versions { store, bucket: bucket.clone(), prefix: prefix.clone(), provider };
+        Self { bucket: Some((bucket, prefix)), versions: Some(versions.into()), ..archive }
     }
 
     /// Signs in, and writes, looks at and removes a small object, as a relay must be able to. It

@@ -36,7 +36,14 @@ impl Archive {
             outcome => outcome?,
         };
         self.sweep(&all_folders).await?;
-        self.identify().await.map(|()| Archived::erased())
+        let mut erased = Archived::erased();
+        if let Some(versions) = self.versions.as_deref() {
+            for folders in &all_folders {
+                let check = versions.clone().has_remains(folders.frames());
+                erased.is_restorable |= self.promptly(check).await?;
+            }
+        }
+        self.identify().await.map(|()| erased)
     }
 
     /// Whether the archive has a take's tombstone, under its name or in an old folder.
@@ -57,16 +64,16 @@ impl Archive {
         Ok(())
     }
 
-    /// Erases these objects of one take for good, if the bucket has given a version to the last of them, or
-    /// to the tombstone. Objects from before it began to keep versions may show none.
-    async fn erase_versions(&self, paths: &[Path], all_folders: &[Folders]) -> Result<()> {
+    /// Erases these objects of one take. That goes version by version if the bucket has given one to the last of
+    /// them, or to the tombstone. Objects from before it began to keep versions may show none.
+    async fn erase_objects(&self, paths: &[Path], all_folders: &[Folders]) -> Result<()> {
         let Some((versions, last)) = self.versions.as_deref().zip(paths.last()) else {
-            return Ok(());
+            return self.remove(paths).await;
         };
         let samples =
             [last.clone()].into_iter().chain(all_folders.iter().map(Folders::tombstone)).collect();
         if !self.promptly(versions.clone().has_any(samples)).await? {
-            return Ok(());
+            return self.remove(paths).await;
         }
         let erase = |path| self.promptly(versions.clone().erase(path));
         stream::iter(paths.to_vec()).map(Ok).try_for_each_concurrent(VERSIONS_AT_ONCE, erase).await
@@ -76,8 +83,7 @@ impl Archive {
     async fn remove_all(&self, prefix: Path, all_folders: &[Folders]) -> Result<()> {
         let mut paths = self.paths(&prefix).await?;
         paths.retain(|path| !is_tombstone(path));
-        self.erase_versions(&paths, all_folders).await?;
-        self.remove(&paths).await?;
+        self.erase_objects(&paths, all_folders).await?;
         let Some(folder) = &self.folder else { return Ok(()) };
         let folder = folder.join(prefix.as_ref());
         self.blocking(move || remove_unfinished(&folder)).await

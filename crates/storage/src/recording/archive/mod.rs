@@ -37,11 +37,9 @@ mod versions;
 mod versions_tests;
 mod walk;
 
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
-use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore};
 use panorelay_proto::recording::Manifest;
@@ -51,6 +49,7 @@ use tokio::sync::Semaphore;
 pub use self::binding::ArchiveUser;
 pub(super) use self::reader::ArchiveReader;
 pub(super) use self::service::{ArchiveService, Threads};
+use self::versions::Bucket;
 
 /// What the error of an upload says, if the archive has a different frame of the same number.
 const OTHER_FRAME: &str = "has another frame";
@@ -71,11 +70,6 @@ pub enum ArchiveError {
     #[error("{0}")]
     Unreachable(String),
 }
-
-/// A store that lists folders page by page, from any name on.
-trait Bucket: ObjectStore + PaginatedListStore + fmt::Debug {}
-
-impl<T: ObjectStore + PaginatedListStore> Bucket for T {}
 
 /// A connection to the archive. Cheap to clone.
 #[derive(Clone, Debug)]
