@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use panorelay_footage::clip::{Clip, Origin, Recipe};
 use panorelay_footage::rival::{self, Kind, Rival};
+use panorelay_footage::rivals::{Rivals, missing_links};
 use panorelay_footage::{Footage, Manifest};
 use panorelay_lab::judge;
 use panorelay_lab::scenario::Scenario;
@@ -33,7 +34,7 @@ pub struct Args {
 enum Command {
     /// Encode a clip, looped forwards and backwards, as `publish` would, and score every unit
     Prepare(Prepare),
-    /// Encode and score the ordinary streams that a scenario's steady links are compared with,
+    /// Encode and score the ordinary streams that a scenario's links are compared with,
     /// unless they exist
     Rivals {
         /// The scenario file
@@ -161,27 +162,35 @@ fn level_name(level: Option<Level>) -> String {
 
 fn rivals(root: &Path, scenario: &Path, kinds: &[Kind]) -> anyhow::Result<()> {
     let clips = Scenario::load(scenario).map_err(bad_input)?.clips();
-    if clips.iter().all(|(_, links)| links.is_empty()) {
-        return Err(bad_input("the scenario shows no footage on a steady link"));
+    if clips.iter().all(|(_, ranges)| ranges.is_empty()) {
+        return Err(bad_input("the scenario shows no footage on a link that has `mbps`"));
     }
-    for (name, links) in clips {
+    for (name, mut ranges) in clips {
         let folder = root.join(&name);
         let recipe = Manifest::load(&folder).map_err(bad_input)?.recipe;
-        let all = || kinds.iter().flat_map(|&kind| links.iter().map(move |&link| (kind, link)));
-        let load = |(kind, link)| Rival::load(&folder, &recipe, kind, link);
-        let missing: Vec<_> = all().filter(|&it| !matches!(load(it), Ok(Some(_)))).collect();
+        // Steady links come first, since their rivals may also serve the links that swing.
+        ranges.sort_by_key(|[low, high]| low != high);
+        let mut missing = Vec::new();
+        for &kind in kinds {
+            let mut links = Rivals::load(&folder, &recipe, kind)?.links();
+            for &range in &ranges {
+                let more = missing_links(&links, range);
+                missing.extend(more.iter().map(|&link| (kind, link)));
+                links.extend(more);
+            }
+        }
         if !missing.is_empty() {
             let clip = Clip::load(&recipe).map_err(bad_input)?;
             rival::encode(&clip, &missing, &folder, |kind, link, trial| {
                 eprintln!("tried {kind} for {} Mbit/s: {trial}", link.as_mbps());
             })?;
         }
-        for (kind, link) in all() {
-            if let Some(rival) = load((kind, link))? {
+        for &kind in kinds {
+            for Rival { summary, .. } in Rivals::load(&folder, &recipe, kind)?.all() {
                 println!(
                     "{name}, {kind:6} for {:6} Mbit/s: {}",
-                    link.as_mbps(),
-                    rival.summary.best
+                    summary.link.as_mbps(),
+                    summary.best
                 );
             }
         }

@@ -95,6 +95,8 @@ pub struct Footage {
     means: [Errors; 4],
     /// For each cell, the tiles that cover it and their shares of it.
     covers: Vec<Vec<(Tile, f32)>>,
+    /// How many cells each tile covers.
+    tile_cells: Vec<f32>,
 }
 
 impl Footage {
@@ -129,10 +131,14 @@ impl Footage {
             }
             take.layout.tiles().zip(shares).filter(|&(_, share)| share > 0.0).collect()
         };
-        let covers = POINTS.chunks(CELL_POINTS).map(cover).collect();
+        let covers: Vec<Vec<_>> = POINTS.chunks(CELL_POINTS).map(cover).collect();
+        let mut tile_cells = vec![0.0; take.layout.tile_count()];
+        for &(tile, share) in covers.iter().flatten() {
+            tile_cells[tile.index()] += share;
+        }
         let looped = &frames[frames.len() - loop_frames as usize..];
         let means = [0, 1, 2, 3].map(|at| Errors::mean(looped.iter().map(|it| &it.errors[at])));
-        Ok(Self { folder: folder.into(), manifest, frames, means, covers })
+        Ok(Self { folder: folder.into(), manifest, frames, means, covers, tile_cells })
     }
 
     /// Writes all but the units' bytes into a folder: enough to judge a run again.
@@ -202,18 +208,21 @@ impl Footage {
             &self.stored(track, frame).errors[layer(level)]
         };
         let tables: Vec<_> = self.manifest.take.layout.tiles().zip(levels).map(table).collect();
-        self.weigh(footprint, |tile| tables[tile.index()])
-    }
-
-    /// The mean squared error of a view, from each cell's mean error over the whole loop.
-    pub fn mean_error(&self, footprint: Footprint, level: impl Fn(Tile) -> Option<Level>) -> f32 {
-        self.weigh(footprint, |tile| &self.means[layer(level(tile))])
-    }
-
-    fn weigh<'a>(&self, footprint: Footprint, table: impl Fn(Tile) -> &'a Errors) -> f32 {
         footprint.mean(|cell| {
-            self.covers[cell].iter().map(|&(tile, share)| share * table(tile).0[cell]).sum()
+            let parts = self.covers[cell].iter();
+            parts.map(|&(tile, share)| share * tables[tile.index()].0[cell]).sum()
         })
+    }
+
+    /// The share of each tile's picture that a footprint [of coverage](crate::view::Weight) takes in.
+    pub fn tiles_covered(&self, coverage: Footprint) -> Vec<f32> {
+        let mut covered = vec![0.0; self.tile_cells.len()];
+        for (cell, inside) in coverage.cells() {
+            for &(tile, share) in &self.covers[cell] {
+                covered[tile.index()] += inside * share / self.tile_cells[tile.index()];
+            }
+        }
+        covered
     }
 
     /// Each cell's mean error over the loop with the whole sphere at a level, or the base alone.

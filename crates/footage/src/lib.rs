@@ -14,6 +14,7 @@ mod files;
 mod footage;
 mod prepare;
 pub mod rival;
+pub mod rivals;
 mod texture;
 pub mod view;
 

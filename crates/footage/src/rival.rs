@@ -118,8 +118,6 @@ pub struct Rival {
     pub summary: Summary,
     /// The errors of one period of the clip after settling, by frame number modulo the period.
     frames: Vec<Errors>,
-    /// Each cell's mean error over that period.
-    pub mean: Errors,
 }
 
 impl Rival {
@@ -144,7 +142,7 @@ impl Rival {
             return Ok(None);
         }
         let frames: Vec<Errors> = files::read_packed(&path("errors"))?;
-        Ok(Some(Self { summary, mean: Errors::mean(frames.iter()), frames }))
+        Ok(Some(Self { summary, frames }))
     }
 
     /// Writes all but its still into a footage folder.
@@ -152,6 +150,11 @@ impl Rival {
         let path = |extension| path(folder, self.summary.kind, self.summary.link, extension);
         files::write_packed(&path("errors"), &self.frames)?;
         files::write_json(&path("json"), &self.summary)
+    }
+
+    /// Whether a footage folder has its [`still`](Self::still), which only illustrates a report.
+    pub fn has_still(&self, folder: &Path) -> bool {
+        path(folder, self.summary.kind, self.summary.link, "yuv.gz").exists()
     }
 
     /// Its decoded picture in the middle of the clip's way forward: see [`still_frame`].
@@ -264,8 +267,7 @@ impl Search {
         files::write(&path(folder, kind, link, "yuv.gz"), &still.finish()?)?;
         let summary =
             Summary { kind, link, recipe: recipe.clone(), best: best.trial, tried: tried.clone() };
-        let (mean, frames) = (Errors::mean(best.frames.iter()), best.frames.clone());
-        Rival { summary, frames, mean }.store(folder)
+        Rival { summary, frames: best.frames.clone() }.store(folder)
     }
 }
 

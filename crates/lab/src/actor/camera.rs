@@ -63,13 +63,8 @@ impl CameraActor {
         payload: Payload,
     ) -> std::io::Result<CameraSource> {
         if let Some(clip) = &population.spec(call).camera.clip {
-            return CameraSource::replay(
-                clip.clone(),
-                take,
-                payload,
-                population.spec(call).camera.by_level,
-            )
-            .map_err(std::io::Error::other);
+            return CameraSource::replay(clip.clone(), take, payload)
+                .map_err(std::io::Error::other);
         }
         let seed = stream(population.scenario.seed ^ take.0, "source", call as u64).u64(..);
         let synthetic = population.spec(call).camera.footage();

@@ -25,8 +25,6 @@ pub enum CameraSource {
         take: Take,
         /// The number that the next frame will have.
         next_frame: Frame,
-        /// Whether the catalog leaves out the tracks' errors.
-        by_level: bool,
     },
 }
 
@@ -36,11 +34,10 @@ impl CameraSource {
         clip: Arc<LoadedClip>,
         id: TakeId,
         payload: Payload,
-        by_level: bool,
     ) -> Result<Self, panorelay_footage::Error> {
         let payloads = (payload != Payload::Hollow).then(|| clip.footage.payloads()).transpose()?;
         let take = Take { id, ..clip.footage.manifest.take.clone() };
-        Ok(Self::Footage { clip, payloads, take, next_frame: 0, by_level })
+        Ok(Self::Footage { clip, payloads, take, next_frame: 0 })
     }
 
     /// What the camera declares.
@@ -63,13 +60,8 @@ impl CameraSource {
     pub fn catalog(&self) -> Option<Catalog> {
         match self {
             Self::Synthetic(_) => None,
-            Self::Footage { clip, take, next_frame, by_level, .. } => {
-                let mut catalog = clip.footage.catalog(take, *next_frame);
-                if *by_level {
-                    catalog.base_mse.clear();
-                    catalog.tracks.iter_mut().for_each(|track| track.mse = None);
-                }
-                Some(catalog)
+            Self::Footage { clip, take, next_frame, .. } => {
+                Some(clip.footage.catalog(take, *next_frame))
             }
         }
     }

@@ -40,6 +40,9 @@ pub fn diagnose(prepared: &PreparedRun, stay: &Stay, turn: &Turn) -> Cause {
         Some(picture) if at >= stay.pictures[0].at + JOINING => picture,
         _ => return Cause::Joining,
     };
+    if stay.grade_for(moment, turn.bar).is_none() {
+        return Cause::NoLevel;
+    }
     if !setting.fits(moment.sight.focus.0.len(), turn.owed, CROWDED_PERCENT, link) {
         return Cause::ThinLink;
     }
@@ -60,7 +63,7 @@ pub fn diagnose(prepared: &PreparedRun, stay: &Stay, turn: &Turn) -> Cause {
 /// The first moment past the limit that is slow and not sharp, or else the last one before.
 pub fn deciding_moment<'a>(stay: &'a Stay, turn: &Turn) -> Option<&'a Moment<'a>> {
     let moments = stay.between(turn.at, turn.at + turn.took).iter();
-    let mut soft = moments.filter(|moment| !moment.fast && moment.grade < turn.owed);
+    let mut soft = moments.filter(|moment| !moment.fast && !stay.meets(moment, turn.bar));
     soft.clone().find(|moment| moment.at >= turn.at + IN_TIME).or_else(|| soft.next_back())
 }
 

@@ -5,19 +5,20 @@
 //! received. Each viewer is judged alone, into a tally that adds up the same in any order.
 
 mod audience;
+mod byte_use;
 mod cause;
 mod chains;
 mod eye;
 mod guards;
 mod merge;
 mod pictures;
-mod psnr;
 mod psnr_tally;
 pub(crate) mod recording;
 pub(crate) mod room;
 mod scoring;
 mod setting;
 mod shares;
+mod sharpness;
 mod sight;
 mod stay;
 mod stored;

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 
 use panorelay_footage::cells::psnr_db;
-use panorelay_footage::rival::{Kind, still_frame};
+use panorelay_footage::rival::{Kind, Rival, still_frame};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Frame, Level};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::merge::Merge;
 use super::pictures::Grade;
-use super::psnr::{degrees, level};
-use super::scoring::Scoring;
+use super::scoring::{Scoring, degrees, level};
 use super::stay::Stay;
 use crate::report::{Gain, PictureQuality};
+
+/// A view is shown beside a rival's only if their links differ by less than this share.
+const SAME_LINK: f64 = 0.05;
 
 /// What one viewer saw of one source frame.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,8 +25,18 @@ pub struct Seen {
     pub at: Time,
     pub frame: Frame,
     pub gaze: Gaze,
+    /// The link's true rate.
+    pub link: Rate,
     pub fov_deg: [f32; 2],
     pub levels: Vec<Option<Level>>,
+}
+
+impl Seen {
+    /// The H.264 rival that was made for this view's link, if one was.
+    pub fn rival<'a>(&self, scoring: &Scoring<'a>) -> Option<&'a Rival> {
+        let mut rivals = scoring.h264().all().iter();
+        rivals.find(|rival| (self.link / rival.summary.link - 1.0).abs() < SAME_LINK)
+    }
 }
 
 /// Every source frame from the warm-up and the viewer's first picture on. One that was not shown
@@ -48,6 +60,7 @@ pub fn frames_seen(stay: &Stay, warm: Time) -> Vec<Seen> {
                     at,
                     frame,
                     gaze: degrees(stay.gaze(at)),
+                    link: stay.link(at),
                     fov_deg,
                     levels,
                 });
@@ -83,8 +96,10 @@ impl Decibels {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PsnrTally {
     ours: Decibels,
-    /// At the same gazes, in the order of [`Kind::ALL`].
+    /// At the same gazes and each moment's rate, in the order of [`Kind::ALL`].
     rivals: [Decibels; 3],
+    /// For each kind, the frames at a rate outside those that its rivals were made for.
+    beyond_rivals: [u64; 3],
     /// The share of the viewport at each grade, in millionths, summed over frames.
     grades: [u64; 4],
     /// The bytes of units that came, and the time in which they did.
@@ -101,6 +116,7 @@ impl Merge for PsnrTally {
         for (ours, theirs) in self.rivals.iter_mut().zip(&other.rivals) {
             Merge::merge(&mut ours.0, &theirs.0);
         }
+        self.beyond_rivals.merge(&other.beyond_rivals);
         self.grades.merge(&other.grades);
         self.bytes += other.bytes;
         self.watched_us += other.watched_us;
@@ -121,7 +137,10 @@ impl PsnrTally {
             let (viewport, frame) = (scoring.viewports.at(seen.gaze), seen.frame as usize);
             let ours = psnr_db(scoring.footage.error(viewport, seen.frame, &seen.levels));
             let theirs =
-                scoring.rivals.map(|rival| Some(psnr_db(viewport.error(rival?.errors(frame)))));
+                scoring.rivals.each_ref().map(|rivals| rivals.psnr_db(seen.link, viewport, frame));
+            for (beyond, rivals) in self.beyond_rivals.iter_mut().zip(scoring.rivals) {
+                *beyond += u64::from(!rivals.spans(seen.link));
+            }
             self.ours.record(ours);
             for (tally, theirs) in self.rivals.iter_mut().zip(theirs) {
                 if let Some(theirs) = theirs {
@@ -134,6 +153,7 @@ impl PsnrTally {
             }
             if let Some(theirs) = theirs[Kind::H264 as usize]
                 && stored
+                && seen.rival(scoring).is_some()
                 && frame % period == still_frame(period)
             {
                 self.stills.push((ours - theirs, seen));
@@ -145,6 +165,9 @@ impl PsnrTally {
     pub fn figures(&self) -> Option<PictureQuality> {
         let [viewport_psnr_db, p5_db] = self.ours.figures()?;
         let [h264, av1, medium] = self.rivals.each_ref().map(Decibels::figures);
+        // The H.264 rivals also judge turns, and the report says when the nearest had to stand in.
+        let av1 = av1.filter(|_| self.beyond_rivals[Kind::Av1 as usize] == 0);
+        let medium = medium.filter(|_| self.beyond_rivals[Kind::Medium as usize] == 0);
         let gain = |rival: Option<[f64; 2]>| rival.map(|[mean, _]| viewport_psnr_db - mean);
         let frames = self.grades.iter().sum::<u64>().max(1) as f64;
         Some(PictureQuality {

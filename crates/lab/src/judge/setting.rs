@@ -34,9 +34,9 @@ pub struct Setting<'a> {
 }
 
 impl Setting<'_> {
-    /// Whether sharpness is defined. With footage it takes a rival, and so a steady link.
+    /// Whether sharpness is defined. With footage it takes an H.264 rival.
     pub fn defines_sharp(&self) -> bool {
-        self.scoring.as_ref().is_none_or(|scoring| scoring.bar().is_some())
+        self.scoring.as_ref().is_none_or(|scoring| !scoring.h264().all().is_empty())
     }
 
     /// The nominal rate of the base and so many tiles.
@@ -107,7 +107,7 @@ impl<'a> PreparedRun<'a> {
             let tile = |rate: Rate| Rate(rate.0 / layout.tile_count() as i64);
             let [low, middle, top] = camera.level_rates().map(tile);
             let (base, tile_rates) = (camera.base_rate(), [Rate::ZERO, low, middle, top]);
-            let scoring = Scoring::new(camera, cohort, sights.fov_deg);
+            let scoring = Scoring::new(camera, sights.fov_deg);
             settings.push(Setting { camera, cohort, sights, base, tile_rates, scoring });
         }
         let over = |(slot, crowd): (usize, &Crowd)| {
@@ -123,7 +123,7 @@ impl<'a> PreparedRun<'a> {
             return Cow::Borrowed(setting);
         }
         let sights = Arc::new(Sights::new(setting.camera.layout(), history.fov_deg));
-        let scoring = Scoring::new(setting.camera, setting.cohort, history.fov_deg);
+        let scoring = Scoring::new(setting.camera, history.fov_deg);
         Cow::Owned(Setting { sights, scoring, ..setting.clone() })
     }
 

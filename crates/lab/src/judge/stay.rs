@@ -36,9 +36,11 @@ pub struct Moment<'a> {
     pub picture: Option<usize>,
     /// The link's true rate.
     pub link: Rate,
+    /// The link's lowest true rate around the moment, which sets what is owed.
+    pub lowest_link: Rate,
     /// The best grade (0 for the base, then 1 to 3 by level) that the camera's uplink allows.
     pub ceiling: Grade,
-    /// The grade owed now.
+    /// The grade owed now by the nominal rates. Real footage is [judged by its PSNR](super::sharpness).
     pub owed: Grade,
     /// The best grade that 95% of the focus shows; 0 if the picture is frozen.
     pub grade: Grade,
@@ -55,6 +57,8 @@ pub struct Stay<'a> {
     pub faults: Vec<usize>,
     pub chains: Chains,
     pub pictures: Vec<Picture>,
+    /// With footage, the PSNR of each picture's focus.
+    pub focus_db: Vec<f32>,
     /// From its admission until it left.
     pub moments: Vec<Moment<'a>>,
     /// The promises that the viewer's pictures broke.
@@ -86,11 +90,15 @@ impl<'a> Stay<'a> {
             faults: prepared.faults_touching(history),
             chains,
             pictures,
+            focus_db: Vec::new(),
             moments: Vec::new(),
             violations,
             directions: history.gaze.iter().copied().map(sight::direction).collect(),
         };
         stay.moments = stay.cut();
+        if setting.scoring.is_some() {
+            stay.focus_db = stay.pictures.iter().map(|it| stay.score(it, &it.grades)).collect();
+        }
         stay
     }
 
@@ -108,7 +116,8 @@ impl<'a> Stay<'a> {
             for (step, at) in steps.iter_mut().zip([at - OWED_BEFORE, at, at + OWED_AFTER]) {
                 *step += link[*step + 1..].iter().take_while(|(from, _)| *from <= at).count();
             }
-            let lowest = link[steps[0]..=steps[2]].iter().map(|step| step.1).min();
+            let lowest =
+                link[steps[0]..=steps[2]].iter().map(|step| step.1).min().unwrap_or_default();
             let next_step = at + TimeDelta(STEP.0 - (at - join).0 % STEP.0);
             let until = next_step.min(self.pictures.get(shown).map_or(leave, |next| next.at));
             let sight = self.setting.sights.at(self.gaze(at));
@@ -124,20 +133,15 @@ impl<'a> Stay<'a> {
                 sight,
                 picture,
                 link: link[steps[1]].1,
+                lowest_link: lowest,
                 ceiling,
-                owed: self
-                    .setting
-                    .owed(lowest.unwrap_or_default(), sight.focus.0.len())
-                    .min(ceiling),
+                owed: self.setting.owed(lowest, sight.focus.0.len()).min(ceiling),
                 grade: moments
                     .last()
                     .filter(same)
                     .map_or_else(|| self.grade(picture, sight), |m| m.grade),
             });
             at = until;
-        }
-        if let Some(scoring) = &self.setting.scoring {
-            scoring.regrade(self, &mut moments);
         }
         moments
     }
@@ -159,6 +163,12 @@ impl<'a> Stay<'a> {
     /// The true yaw and pitch, in hundredths of a degree.
     pub fn gaze(&self, at: Time) -> [i16; 2] {
         self.history.gaze[self.step(at)]
+    }
+
+    /// The link's true rate.
+    pub fn link(&self, at: Time) -> Rate {
+        let steps = &self.history.link;
+        steps[steps.partition_point(|&(from, _)| from <= at).saturating_sub(1)].1
     }
 
     /// The true gaze.

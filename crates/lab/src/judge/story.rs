@@ -7,6 +7,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use super::cause;
 use super::pictures::Picture;
 use super::setting::PreparedRun;
+use super::sharpness::TURN_MARGIN_DB;
 use super::stay::{Moment, Stay};
 use super::turns::{self, Turn};
 use crate::history::{ByteSeries, Received, Strain, ViewerHistory};
@@ -38,7 +39,7 @@ pub fn sample(prepared: &PreparedRun, history: &ViewerHistory) -> Sample {
             gaze_deg: stay.gaze(picture.at).map(|angle| f64::from(angle) / 100.0),
             grades: picture.grades.clone(),
             focus_grade: moment.grade,
-            owed_grade: moment.owed,
+            owed_grade: stay.grade_for(moment, stay.bar(moment, TURN_MARGIN_DB)).unwrap_or(3),
         })
     };
     let turns = turns::find(&stay, prepared.run.scenario.warm());
@@ -115,7 +116,7 @@ fn tell_moment(text: &mut String, stay: &Stay, turn: &Turn, moment: &Moment) -> 
     let picture = moment.picture.map(|index| &stay.pictures[index]);
     let state = match picture {
         Some(picture) if picture.frozen => 'F',
-        _ if moment.grade >= turn.owed => '*',
+        _ if stay.meets(moment, turn.bar) => '*',
         _ => ' ',
     };
     let estimate = history.estimates.iter().take_while(|(then, _)| *then <= at).last();

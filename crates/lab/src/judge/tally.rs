@@ -84,10 +84,22 @@ merged! {
         overloaded: Share,
         eye: EyeTally,
         psnr: PsnrTally,
+        bytes: ByteTally,
         /// Packets that queues and policers dropped.
         congestion: Share,
         /// By the link's number.
         shared_links: BTreeMap<usize, SharedTally>,
+    }
+}
+
+merged! {
+    /// Bytes of real footage, by their use.
+    ByteTally {
+        base: u64,
+        on_screen: u64,
+        beside_screen: u64,
+        ancestors: u64,
+        never_used: u64,
     }
 }
 
@@ -132,6 +144,9 @@ merged! {
         storm: Histogram,
         by_owed: [Histogram; 3],
         by_trend: [Histogram; 3],
+        /// With footage: all, large and storm turns without a margin over the rival.
+        matching: [Histogram; 3],
+        beyond_rivals: u64,
     }
 }
 
@@ -194,6 +209,12 @@ impl TurnTally {
         }
         if turn.storm {
             self.storm.record(turn.took);
+        }
+        self.beyond_rivals += u64::from(turn.is_beyond_rivals);
+        for (kind, is_of_kind) in self.matching.iter_mut().zip([true, turn.large, turn.storm]) {
+            if let Some(took) = turn.took_to_match.filter(|_| is_of_kind) {
+                kind.record(took);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
+use super::sharpness::{Bar, TURN_MARGIN_DB};
 use super::sight;
 use super::stay::{Moment, Stay};
 use crate::report::{IN_TIME, NEVER_SHARP, Trend};
@@ -27,17 +28,29 @@ const TREND_AFTER: TimeDelta = TimeDelta::ms(500);
 pub struct Turn {
     /// When its clock started.
     pub at: Time,
+    /// What the focus had to reach, as of the clock's start.
+    pub bar: Bar,
+    /// The lowest grade that meets the bar, or else the top one.
     pub owed: Grade,
     pub large: bool,
     pub storm: bool,
     pub trend: Trend,
     /// Turn-to-sharp.
     pub took: TimeDelta,
+    /// With footage, turn-to-sharp without a margin over the rival.
+    pub took_to_match: Option<TimeDelta>,
+    /// Whether its rate lay outside those that rivals were made for, so that the nearest stood in.
+    pub is_beyond_rivals: bool,
 }
 
 impl Turn {
     pub fn is_late(&self) -> bool {
         self.took > IN_TIME
+    }
+
+    /// Whether it is late as the guards count it: with footage, without a margin over the rival.
+    pub fn is_late_for_guards(&self) -> bool {
+        self.took_to_match.unwrap_or(self.took) > IN_TIME
     }
 }
 
@@ -57,14 +70,23 @@ pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
         (origin, turning) = (direction, false);
         if at >= warm && at + GIVE_UP_AFTER + LASTS <= stay.history.leave {
             let in_storm = |&[begins, ends]: &[Time; 2]| begins <= at && at <= ends + STORM_SLACK;
-            let sharp = sharp_from(&stay.moments[index..], at + GIVE_UP_AFTER, |_| moment.owed);
+            let took = |bar| {
+                let meets = |later: &Moment| stay.meets(later, bar);
+                let sharp = sharp_from(&stay.moments[index..], at + GIVE_UP_AFTER, meets);
+                sharp.map_or(NEVER_SHARP, |sharp| sharp - at)
+            };
+            let bar = stay.bar(moment, TURN_MARGIN_DB);
+            let rivals = stay.setting.scoring.as_ref().map(|scoring| scoring.h264());
             turns.push(Turn {
                 at,
-                owed: moment.owed,
+                bar,
+                owed: stay.grade_for(moment, bar).unwrap_or(3),
                 large: stay.came_from(LARGE_DEG, LARGE_WITHIN, at),
                 storm: stay.history.storms.iter().any(in_storm),
                 trend: trend(stay.between(at - TREND_BEFORE, at + TREND_AFTER)),
-                took: sharp.map_or(NEVER_SHARP, |sharp| sharp - at),
+                took: took(bar),
+                took_to_match: rivals.map(|_| took(stay.bar(moment, 0.0))),
+                is_beyond_rivals: rivals.is_some_and(|rivals| !rivals.spans(moment.lowest_link)),
             });
         }
     }
@@ -72,13 +94,17 @@ pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
 }
 
 /// When sharpness first begins that then lasts, if that is no later than `by`.
-pub fn sharp_from(moments: &[Moment], by: Time, owed: impl Fn(&Moment) -> Grade) -> Option<Time> {
+pub fn sharp_from(
+    moments: &[Moment],
+    by: Time,
+    is_sharp: impl Fn(&Moment) -> bool,
+) -> Option<Time> {
     let (mut began, mut lasted) = (None, TimeDelta::ZERO);
     for moment in moments.iter().filter(|moment| !moment.fast) {
         if began.is_none() && moment.at > by {
             break;
         }
-        if moment.grade < owed(moment) {
+        if !is_sharp(moment) {
             (began, lasted) = (None, TimeDelta::ZERO);
             continue;
         }

@@ -4,7 +4,7 @@ use panorelay_proto::units::TimeDelta;
 use rayon::prelude::*;
 
 use super::merge::Merge;
-use super::tally::{CohortTally, EyeTally, Tally, TurnTally, VoiceTally};
+use super::tally::{ByteTally, CohortTally, EyeTally, Tally, TurnTally, VoiceTally};
 use super::{guards, recording};
 use crate::histogram::Histogram;
 use crate::history::Run;
@@ -53,6 +53,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
         long_gaps: tally.long_gaps,
         eye: eye(&everyone.eye),
         picture,
+        bytes: byte_use(&everyone.bytes),
         links: links(&everyone),
         faults: faults(run, tally),
         gaze: report::Gaze {
@@ -81,9 +82,22 @@ fn cohorts(run: &Run, tally: &Tally) -> Vec<report::Cohort> {
         turns: turns(&found.turns),
         eye: eye(&found.eye),
         picture: found.psnr.figures(),
+        bytes: byte_use(&found.bytes),
         links: links(found),
     };
     specs.zip(&tally.cohorts).map(cohort).collect()
+}
+
+fn byte_use(tally: &ByteTally) -> Option<report::ByteUse> {
+    let &ByteTally { base, on_screen, beside_screen, ancestors, never_used } = tally;
+    let all = base + on_screen + beside_screen + ancestors + never_used;
+    (all > 0).then(|| report::ByteUse {
+        base: share(base, all),
+        on_screen: share(on_screen, all),
+        beside_screen: share(beside_screen, all),
+        ancestors: share(ancestors, all),
+        never_used: share(never_used, all),
+    })
 }
 
 fn eye(tally: &EyeTally) -> report::Eye {
@@ -117,7 +131,10 @@ fn links(tally: &CohortTally) -> report::Links {
 }
 
 fn turns(tally: &TurnTally) -> Turns {
+    let [all, large, storm] = tally.matching.each_ref().map(figures);
     Turns {
+        matching_rival: (all.count > 0).then_some(report::MatchingRival { all, large, storm }),
+        beyond_rivals: share(tally.beyond_rivals, tally.all.count()),
         all: figures(&tally.all),
         large: figures(&tally.large),
         storm: figures(&tally.storm),

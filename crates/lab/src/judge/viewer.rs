@@ -13,7 +13,7 @@ use super::setting::{AFTER_FAULT, OWED_PERCENT, PreparedRun, follows};
 use super::stay::{Moment, Stay};
 use super::tally::{CohortTally, Share, SharedTally, Tally};
 use super::turns::{self, Turn};
-use super::{cause, eye};
+use super::{byte_use, cause, eye};
 use crate::history::{CameraLog, Note, ViewerHistory};
 use crate::report::{Example, NEVER_SHARP};
 use crate::scenario::Floor;
@@ -53,6 +53,7 @@ pub fn judge(prepared: &PreparedRun, history: &ViewerHistory, stored: bool, tall
     cohort.eye.merge(&eye::tally(stay, check.warm));
     if let Some(scoring) = &setting.scoring {
         cohort.psnr.add(scoring, stay, check.warm, stored);
+        cohort.bytes.merge(&byte_use::tally(scoring, stay, check.warm));
     }
     check.turns(stored, tally);
     let before = tally.violations;
@@ -182,7 +183,7 @@ impl ViewerCheck<'_> {
             link_bits += bits(moment.link);
             top_bits += bits(setting.nominal(viewport.0.len(), moment.ceiling));
             if !moment.fast && setting.defines_sharp() {
-                cohort.focus_sharp.count(us, moment.grade >= moment.owed);
+                cohort.focus_sharp.count(us, stay.is_sharp(moment));
             }
         }
         if setting.scoring.is_none() {
@@ -232,7 +233,8 @@ impl ViewerCheck<'_> {
         let counts =
             |turn: &&Turn| self.is_guarded(turn.at) && !self.prepared.is_overloaded(turn.at);
         let counted = turns.iter().filter(counts);
-        let (all, late) = (counted.clone().count(), counted.filter(|turn| turn.is_late()).count());
+        let (all, late) =
+            (counted.clone().count(), counted.filter(|turn| turn.is_late_for_guards()).count());
         if all >= FAIR_TURNS {
             cohort.mostly_late.count(1, 2 * late > all);
         }
@@ -303,10 +305,10 @@ impl ViewerCheck<'_> {
                 continue;
             }
             let mut soon = stay.between(fault.at, fault.at + HARM_WITHIN).iter();
-            let harmed = soon.find(|moment| !moment.fast && moment.grade < moment.owed);
+            let harmed = soon.find(|moment| !moment.fast && !stay.is_sharp(moment));
             let sharp = harmed.map_or(Some(fault.at), |harmed| {
                 let rest = stay.between(harmed.at, Time::NEVER);
-                turns::sharp_from(rest, fault.at + RECOVERY_WITHIN, |moment| moment.owed)
+                turns::sharp_from(rest, fault.at + RECOVERY_WITHIN, |moment| stay.is_sharp(moment))
             });
             cost.sharp_again.record(sharp.map_or(NEVER_SHARP, |sharp| sharp - fault.at));
         }

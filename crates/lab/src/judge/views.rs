@@ -24,10 +24,12 @@ const SHOWN_PIXELS: [usize; 2] = [720, 540];
 pub fn draw(prepared: &PreparedRun, tally: &Tally, store: &Store) -> io::Result<()> {
     for (cohort, (setting, found)) in prepared.settings.iter().zip(&tally.cohorts).enumerate() {
         let Some(scoring) = &setting.scoring else { continue };
-        let (Some(rival), Some((_, seen))) = (scoring.bar(), found.psnr.typical_still()) else {
+        let Some((_, seen)) = found.psnr.typical_still() else { continue };
+        let footage = scoring.footage;
+        let Some(rival) = seen.rival(scoring).filter(|rival| rival.has_still(&footage.folder))
+        else {
             continue;
         };
-        let footage = scoring.footage;
         let png = || {
             let ours = footage.decode(seen.frame, &seen.levels, &footage.payloads()?)?;
             let theirs = rival.still(&footage.folder)?;
@@ -46,8 +48,9 @@ pub fn draw(prepared: &PreparedRun, tally: &Tally, store: &Store) -> io::Result<
 /// What [`draw`] left in a history.
 pub fn load(prepared: &PreparedRun, tally: &Tally, store: &Store) -> Vec<SideBySide> {
     let view = |cohort: usize| {
-        let rival = &prepared.settings[cohort].scoring.as_ref()?.bar()?.summary;
-        let &(gain_db, Seen { viewer, at, .. }) = tally.cohorts[cohort].psnr.typical_still()?;
+        let &(gain_db, ref seen @ Seen { viewer, at, .. }) =
+            tally.cohorts[cohort].psnr.typical_still()?;
+        let rival = &seen.rival(prepared.settings[cohort].scoring.as_ref()?)?.summary;
         let png = std::fs::read(store.side_by_side(cohort)).ok()?;
         Some(SideBySide {
             link: rival.link,

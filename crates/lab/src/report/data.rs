@@ -4,7 +4,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::guards::Guards;
-use super::picture::{PictureQuality, SideBySide};
+use super::picture::{ByteUse, PictureQuality, SideBySide};
 use super::turns::{Late, Turns};
 use crate::histogram::Histogram;
 use crate::scenario::FaultKind;
@@ -52,6 +52,9 @@ pub struct Report {
     /// With footage: viewport PSNR, and the gain over ordinary streams.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub picture: Option<PictureQuality>,
+    /// With footage: what became of the bytes that viewers received.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<ByteUse>,
     /// How the viewers' links fared.
     pub links: Links,
     /// What each fault cost.
@@ -105,6 +108,9 @@ pub struct Cohort {
     /// With footage: viewport PSNR, and the gain over ordinary streams.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub picture: Option<PictureQuality>,
+    /// With footage: what became of the bytes that viewers received.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<ByteUse>,
     /// How its links fared.
     pub links: Links,
     /// Its guards.

@@ -15,9 +15,10 @@ pub use self::data::{
     SampleFrame, Viewers, Violations, Voices,
 };
 pub use self::guards::{Guard, Guards, Limit, Measure};
-pub use self::picture::{Gain, PictureQuality, SideBySide};
+pub use self::picture::{ByteUse, Gain, PictureQuality, SideBySide};
 pub use self::turns::{
-    ByLevel, ByTrend, Cause, Example, Figures, IN_TIME, Late, NEVER_SHARP, Trend, Turns,
+    ByLevel, ByTrend, Cause, Example, Figures, IN_TIME, Late, MatchingRival, NEVER_SHARP, Trend,
+    Turns,
 };
 use std::io;
 use std::path::Path;
@@ -74,8 +75,25 @@ impl Report {
             .chain([promises])
             .chain(wronged)
             .chain([guards])
+            .chain(self.lack_of_rivals())
             .chain((!waived.is_empty()).then(|| format!("Waived: {}.", waived.join(", "))))
             .collect::<Vec<_>>()
             .join(" ")
+    }
+
+    /// With footage, says so if turns were judged against no rival or the wrong one.
+    fn lack_of_rivals(&self) -> Option<String> {
+        let mut pictures = self.cohorts.iter().filter_map(|cohort| cohort.picture);
+        let lack = if pictures.any(|picture| picture.gain.gain_h264_db.is_none()) {
+            "Turns on a clip without an H.264 rival are not judged".into()
+        } else if self.turns.beyond_rivals > 0.0 {
+            let share = tables::percent(self.turns.beyond_rivals);
+            format!(
+                "{share} of turns had a rate beyond the rivals', and were judged by the nearest"
+            )
+        } else {
+            return None;
+        };
+        Some(format!("{lack}: see `panorelay footage rivals`."))
     }
 }

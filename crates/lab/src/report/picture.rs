@@ -21,7 +21,22 @@ pub struct PictureQuality {
     pub received_mbps: f64,
 }
 
-/// Our viewport PSNR less a rival's. None where the link is not steady, or has no such rival.
+/// What became of the bytes that viewers of real footage received, as shares that add up to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct ByteUse {
+    /// The base and the sound.
+    pub base: f64,
+    /// The parts of shown tiles that lay in the viewport, by area.
+    pub on_screen: f64,
+    /// The other parts of those tiles.
+    pub beside_screen: f64,
+    /// Units that were not seen themselves, but that a seen one was predicted from.
+    pub ancestors: f64,
+    /// All other units: out of view, under a higher level, or too late.
+    pub never_used: f64,
+}
+
+/// Our viewport PSNR less a rival's at each moment's rate. None where there is no such rival.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Gain {
     /// Over x264 `veryfast`.
@@ -82,7 +97,7 @@ pub fn html(views: &[SideBySide]) -> String {
     };
     format!(
         "<section><h2>Tiles on the left, one H.264 stream on the right</h2><p>The middle of a view \
-         whose gain is nearest to its link's mean, at the source's resolution.</p>{}</section>",
+         whose gain is nearest to its cohort's mean, at the source's resolution.</p>{}</section>",
         views.iter().map(figure).collect::<String>()
     )
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::data::{Eye, Links, Report};
-use super::picture::PictureQuality;
+use super::picture::{ByteUse, PictureQuality};
 use super::{Figures, Limit};
 
 /// Rows of text under a row of headings. The first column names each row; the rest are figures.
@@ -46,7 +46,8 @@ impl fmt::Display for Table {
 
 /// Every table that has something in it.
 pub fn all(report: &Report) -> Vec<Table> {
-    let tables = [turns, picture, cohorts, late, guards, faults, cost].map(|table| table(report));
+    let tables =
+        [turns, picture, bytes, cohorts, late, guards, faults, cost].map(|table| table(report));
     tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
 }
 
@@ -56,8 +57,9 @@ pub fn percent(share: f64) -> String {
 }
 
 fn turns(report: &Report) -> Table {
-    let mut table = Table::new(&["Turn-to-sharp", "turns", "in 150 ms", "p50 ms", "p99 ms"]);
     let turns = &report.turns;
+    let title = turns.matching_rival.map_or("Turn-to-sharp", |_| "Turn to 2 dB over H.264");
+    let mut table = Table::new(&[title, "turns", "in 150 ms", "p50 ms", "p99 ms"]);
     let (owed, link) = (&turns.by_owed_level, &turns.by_link);
     let mut rows = vec![
         ("large", &turns.large),
@@ -72,6 +74,11 @@ fn turns(report: &Report) -> Table {
         ("larger calls", &report.large_calls.turns.all),
     ];
     rows.retain(|(_, figures)| figures.count > 0 && **figures != turns.all);
+    if let Some(matching) = &turns.matching_rival {
+        let kinds =
+            [("all, to 0 dB over", &matching.all), ("storm, to 0 dB over", &matching.storm)];
+        rows.extend(kinds.into_iter().filter(|(_, figures)| figures.count > 0));
+    }
     for (name, figures) in [("all", &turns.all)].into_iter().chain(rows) {
         let Figures { count, within_150ms, p50_ms, p99_ms } = figures;
         table.push(&[&name, count, &percent(*within_150ms), p50_ms, p99_ms], false);
@@ -221,6 +228,29 @@ fn cost(report: &Report) -> Table {
     ];
     for (name, value, digits) in figures.into_iter().filter(|&(_, value, _)| value > 0.0) {
         table.push(&[&name, &format!("{value:.digits$}")], false);
+    }
+    table
+}
+
+/// What became of the bytes of footage: for all viewers, and for each cohort if there are several.
+fn bytes(report: &Report) -> Table {
+    let mut table = Table::new(&[
+        "Bytes received",
+        "base",
+        "on screen",
+        "beside it",
+        "ancestors",
+        "never used",
+    ]);
+    let cohorts = report.cohorts.iter().filter(|_| report.cohorts.len() > 1);
+    let cohorts = cohorts.map(|cohort| (cohort.name.as_str(), cohort.bytes));
+    for (name, bytes) in [("all", report.bytes)].into_iter().chain(cohorts) {
+        let Some(ByteUse { base, on_screen, beside_screen, ancestors, never_used }) = bytes else {
+            continue;
+        };
+        let shares = [base, on_screen, beside_screen, ancestors, never_used].map(percent);
+        let cells = [name.to_owned()].into_iter().chain(shares).collect();
+        table.rows.push(Row { cells, bad: false });
     }
     table
 }

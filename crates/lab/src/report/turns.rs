@@ -17,6 +17,11 @@ pub struct Turns {
     pub large: Figures,
     /// The turns made in a storm.
     pub storm: Figures,
+    /// With footage, the figures above ask for 2 dB more than the H.264 rival. These ask for no more than it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub matching_rival: Option<MatchingRival>,
+    /// The share of turns whose rate lay outside those that rivals were made for. The nearest stood in.
+    pub beyond_rivals: f64,
     /// The shares of turns that were owed the low, middle and top level.
     pub owed_levels: [f64; 3],
     /// By the level that was owed.
@@ -25,10 +30,21 @@ pub struct Turns {
     pub by_link: ByTrend<Figures>,
 }
 
+/// Turn-to-sharp on real footage, where sharp is no worse than the H.264 rival.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct MatchingRival {
+    /// Every turn.
+    pub all: Figures,
+    /// The turns that covered 60 degrees in 500 ms.
+    pub large: Figures,
+    /// The turns made in a storm.
+    pub storm: Figures,
+}
+
 /// Turn-to-sharp of some turns. All zero if there were none.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Figures {
-    /// How many turns were late for this cause.
+    /// How many turns there were.
     pub count: u64,
     /// The share that were in time.
     pub within_150ms: f64,
@@ -119,6 +135,8 @@ pub enum Cause {
     Fault,
     /// Its first picture was under a second old.
     Joining,
+    /// With footage: not even the top level would have been sharp.
+    NoLevel,
     /// The base and the focus at the owed level did not fit 90% of the link.
     ThinLink,
     /// Packets waited 100 ms in the link's buffer, or overflowed it.
@@ -147,6 +165,7 @@ impl Cause {
         match self {
             Self::Fault => "a relay had just failed",
             Self::Joining => "the viewer had just joined",
+            Self::NoLevel => "no level is good enough",
             Self::ThinLink => "link too thin for the focus",
             Self::Queue => "queue in the link",
             Self::Overload => "relays short of egress",

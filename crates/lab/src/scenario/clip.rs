@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use panorelay_footage::rival::{Kind, Rival};
+use panorelay_footage::rival::Kind;
+use panorelay_footage::rivals::Rivals;
 use panorelay_footage::{Error, Footage};
 use panorelay_proto::units::Rate;
 
@@ -13,33 +14,21 @@ use super::Link;
 pub struct LoadedClip {
     /// Its units and their errors.
     pub footage: Footage,
-    /// The rivals that have been encoded for the steady links on which the scenario shows the clip.
-    pub rivals: Vec<Rival>,
-}
-
-impl LoadedClip {
-    /// The rival of one kind for a link, if the link is steady and the rival has been made.
-    pub fn rival(&self, kind: Kind, link: &Link) -> Option<&Rival> {
-        let wanted = (kind, link.steady_rate()?);
-        self.rivals.iter().find(|rival| (rival.summary.kind, rival.summary.link) == wanted)
-    }
+    /// The rivals that have been encoded, in the order of [`Kind::ALL`].
+    pub rivals: [Rivals; 3],
 }
 
 impl Link {
-    /// Each viewer's rate, if it is the same for all and never changes.
-    pub fn steady_rate(&self) -> Option<Rate> {
+    /// The lowest and the highest rate of one viewer, if the scenario bounds it.
+    pub fn rate_range(&self) -> Option<[Rate; 2]> {
         let mbps = self.mbps?;
-        let is_steady = mbps.low == mbps.high && self.traces.is_none() && self.shared <= 1;
-        is_steady.then(|| Rate::mbps(mbps.low))
+        Some([Rate::mbps(mbps.low / self.shared.max(1) as f64), Rate::mbps(mbps.high)])
     }
 }
 
-pub(super) fn load(folder: &Path, links: &[Rate]) -> Result<LoadedClip, Error> {
-    let (footage, mut rivals) = (Footage::load(folder)?, Vec::new());
-    for &link in links {
-        for kind in Kind::ALL {
-            rivals.extend(Rival::load(folder, &footage.manifest.recipe, kind, link)?);
-        }
-    }
-    Ok(LoadedClip { footage, rivals })
+pub(super) fn load(folder: &Path) -> Result<LoadedClip, Error> {
+    let footage = Footage::load(folder)?;
+    let [h264, av1, medium] =
+        Kind::ALL.map(|kind| Rivals::load(folder, &footage.manifest.recipe, kind));
+    Ok(LoadedClip { footage, rivals: [h264?, av1?, medium?] })
 }

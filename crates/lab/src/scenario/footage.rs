@@ -1,22 +1,23 @@
-//! The prepared footage that a scenario names, and the rivals for its steady links.
+//! The prepared footage that a scenario names, and its rivals.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use panorelay_footage::Error;
+use panorelay_footage::rivals::Rivals;
 use panorelay_proto::units::Rate;
 
 use super::clip::load;
 use super::{BadInput, Scenario};
 
 impl Scenario {
-    /// The name of each clip that it plays, with the steady links on which that is watched.
-    pub fn clips(&self) -> Vec<(String, Vec<Rate>)> {
+    /// The name of each clip that it plays, with the range of rates of each link on which that is watched.
+    pub fn clips(&self) -> Vec<(String, Vec<[Rate; 2]>)> {
         let mut clips = std::collections::BTreeMap::<_, Vec<_>>::new();
         for (calls, cohort) in self.cohorts() {
             let Some(name) = calls.camera.footage.clone() else { continue };
             let links = clips.entry(name).or_default();
-            links.extend(cohort.link.steady_rate().filter(|rate| !links.contains(rate)));
+            links.extend(cohort.link.rate_range().filter(|range| !links.contains(range)));
         }
         clips.into_iter().collect()
     }
@@ -24,9 +25,9 @@ impl Scenario {
     /// Loads the clips that it names from the folders of those names under `root`. Their cameras
     /// then have the clips' layouts, frame rates and bitrates.
     pub fn load_footage(&mut self, root: Option<&Path>) -> Result<(), BadInput> {
-        for (name, links) in self.clips() {
+        for (name, _) in self.clips() {
             let missing = || BadInput(format!("the scenario plays {name}: pass --footage DIR"));
-            let clip = load(&root.ok_or_else(missing)?.join(&name), &links).map_err(|error| {
+            let clip = load(&root.ok_or_else(missing)?.join(&name)).map_err(|error| {
                 BadInput(format!("{error}: has `panorelay footage prepare {name}` been run?"))
             })?;
             let (clip, cameras) = (Arc::new(clip), self.calls.iter_mut().map(|it| &mut it.camera));
@@ -45,7 +46,8 @@ impl Scenario {
         for camera in self.calls.iter().map(|calls| &calls.camera) {
             let (Some(name), Some(clip)) = (&camera.footage, &camera.clip) else { continue };
             clip.footage.store(&root.join(name))?;
-            clip.rivals.iter().try_for_each(|rival| rival.store(&root.join(name)))?;
+            let mut rivals = clip.rivals.iter().flat_map(Rivals::all);
+            rivals.try_for_each(|rival| rival.store(&root.join(name)))?;
         }
         Ok(())
     }

@@ -248,12 +248,6 @@ pub struct Camera {
     pub uplink: Link,
     /// A clip under `--footage`, whose layout, frame rate and bitrates replace those given here.
     pub footage: Option<String>,
-    // Gains a figure for turns with real pictures on links that swing, which browsers need. Off
-    // because it owes sharpness to our own levels, where a rival owes nothing to them. Turn it on to
-    // compare viewers with each other. See journal/browsers-in-the-bench.md.
-    /// Whether the clip is sent and judged as the synthetic source is: without its tracks' errors,
-    /// and sharp at the owed level.
-    pub by_level: bool,
     /// That clip, once [`Scenario::load_footage`] has read it.
     #[serde(skip)]
     pub clip: Option<Arc<LoadedClip>>,
@@ -269,7 +263,6 @@ impl Default for Camera {
             motion: Motion::Walk,
             uplink: Link::default(),
             footage: None,
-            by_level: false,
             clip: None,
         }
     }
