@@ -60,7 +60,7 @@ measure-delay: plain
 ## Drags in a phone's window, with one core for all of Chromium. Linux only.
 measure-devices: plain
 	scripts/need.sh chromium:chromium ip:iproute2
-	unshare -rn sh -c 'ip link set lo up && scripts/browsers.py --scenario scenarios/browser-phone.toml --owed-uplink 40 --only native chromium/webtransport -- --cores 1 --pixels 1688'
+	unshare -rn sh -c 'ip link set lo up && scripts/browsers.py --scenario scenarios/browser-phone.toml --only native chromium/webtransport -- --cores 1 --pixels 1688'
 
 ## How soon Chromium has its picture back after its link was cut. Linux only.
 measure-outages: plain

@@ -9,7 +9,6 @@ It needs root, or a user namespace as in `make measure-browser`.
 """
 
 import argparse
-import gzip
 import json
 import shlex
 import subprocess
@@ -21,11 +20,13 @@ ROOT = Path(__file__).resolve().parent.parent
 BROWSERS = [
     f"{name}/{way}" for name in ("chromium", "firefox") for way in ("webtransport", "websocket")
 ]
-ROW = "{:23}{:>6}{:>9}{:>8}{:>8}{:>7}{:>9}{:>7}{:>8}{:>7}  {}"
+ROW = "{:23}{:>6}{:>9}{:>9}{:>9}{:>8}{:>8}{:>7}{:>9}{:>7}{:>8}{:>7}  {}"
 HEADING = [
     "viewer",
     "turns",
     "in time",
+    "at 0 dB",
+    "gain dB",
     "p50 ms",
     "sharp",
     "stall",
@@ -35,15 +36,6 @@ HEADING = [
     "Gbit",
     "fails",
 ]
-
-
-def judge_with_uplink(program: Path, out: Path, mbps: int) -> None:
-    """Judges a run again as if its camera had had this uplink, which caps the owed level."""
-    path = out / "history/cameras/0.json.gz"
-    camera = json.loads(gzip.decompress(path.read_bytes())) | {"uplink": [[0, mbps * 10**6]]}
-    path.write_bytes(gzip.compress(json.dumps(camera).encode()))
-    (out / "report.json").unlink()
-    subprocess.run([program, "check", out], capture_output=True, check=False)
 
 
 def measure(args: argparse.Namespace, viewer: str) -> dict[str, Any]:
@@ -71,8 +63,6 @@ def measure(args: argparse.Namespace, viewer: str) -> dict[str, Any]:
     ran = subprocess.run(command, capture_output=True, text=True, check=False)
     if not (out / "report.json").exists():
         sys.exit(f"{viewer}: {ran.stderr}")
-    if args.owed_uplink:
-        judge_with_uplink(args.program, out, args.owed_uplink)
     report: dict[str, Any] = json.loads((out / "report.json").read_text())
     return report
 
@@ -85,6 +75,8 @@ def row(viewer: str, report: dict[str, Any]) -> str:
         viewer,
         turns["count"],
         f"{turns['within_150ms']:.1%}",
+        f"{report['turns']['matching_rival']['all']['within_150ms']:.1%}",
+        f"{report['picture']['gain_h264_db']:+.2f}",
         turns["p50_ms"],
         f"{guards['sharp']['value']:.1%}",
         f"{eye['stall_ms_per_min']:.0f}",
@@ -105,35 +97,23 @@ def main() -> None:
         "--only", nargs="+", choices=["native", *BROWSERS], default=["native", *BROWSERS]
     )
     parser.add_argument("--traces", type=Path, help="without it, modelled heads stand in")
-    parser.add_argument(
-        "--owed-uplink",
-        type=int,
-        metavar="MBPS",
-        help="owe no higher level than such an uplink would: 40 for the hall's middle level",
-    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
         "--footage",
         type=Path,
         default=ROOT / "target/footage",
-        help="`hall` is prepared if need be",
+        help="`hall` and its rivals are prepared if need be",
     )
     parser.add_argument("--out", type=Path, default=ROOT / "out")
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/panorelay")
     parser.add_argument("options", nargs="*")
     args = parser.parse_args()
+    footage = [args.program, "footage", "--footage", args.footage]
     if not (args.footage / "hall").exists():
-        prepare = [
-            args.program,
-            "footage",
-            "prepare",
-            "hall",
-            "--frames",
-            "65",
-            "--footage",
-            args.footage,
-        ]
-        subprocess.run(prepare, check=True)
+        subprocess.run([*footage, "prepare", "hall"], check=True)
+    # The rivals are those of `browser-swing`, so a faster link is compared with 25 Mbit/s.
+    rivals = ["rivals", ROOT / "scenarios/browser-swing.toml", "--only", "h264"]
+    subprocess.run([*footage, *rivals], stdout=sys.stderr, check=True)
     print(ROW.format(*HEADING))
     for viewer in args.only:
         print(row(viewer, measure(args, viewer)), flush=True)

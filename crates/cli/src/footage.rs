@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use panorelay_footage::clip::{Clip, Origin, Recipe};
+use panorelay_footage::film::{self, Shot};
 use panorelay_footage::rival::{self, Kind, Rival};
 use panorelay_footage::rivals::{Rivals, missing_links};
 use panorelay_footage::{Footage, Manifest};
@@ -12,6 +13,7 @@ use panorelay_lab::scenario::Scenario;
 use panorelay_media::{Codec, Format};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::Level;
+use panorelay_proto::units::Rate;
 
 use crate::experiment::progress_bar;
 use crate::failure::{Outcome, bad_input};
@@ -32,6 +34,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Make a video as a hand-held camera would film it: moving, tilted, noisy and compressed
+    Film(Film),
     /// Encode a clip, looped forwards and backwards, as `publish` would, and score every unit
     Prepare(Prepare),
     /// Encode and score the ordinary streams that a scenario's links are compared with,
@@ -60,6 +64,33 @@ enum Command {
         #[arg(long, default_value = "100")]
         views: usize,
     },
+}
+
+#[derive(clap::Args)]
+struct Film {
+    /// The video to write, such as walk.mp4
+    out: PathBuf,
+    /// An equirectangular photograph to walk through [default: the built-in hall]
+    panorama: Option<PathBuf>,
+    /// Pixels around the horizon
+    #[arg(long, value_name = "PIXELS", default_value = "1920")]
+    #[arg(value_parser = clap::value_parser!(u16).range(256..=8192))]
+    width: u16,
+    /// How many frames, at 30 a second. All are held in memory
+    #[arg(long, default_value = "129", value_parser = clap::value_parser!(u16).range(1..))]
+    frames: u16,
+    /// Lean the camera so far, which carries the scene's detail away from the horizon
+    #[arg(long, value_name = "DEGREES", default_value = "35", allow_hyphen_values = true)]
+    tilt_deg: f32,
+    /// The standard deviation of the sensor's noise
+    #[arg(long, default_value = "3")]
+    noise: f64,
+    /// The bitrate of the camera's H.264 stream, in kbit/s
+    #[arg(long, default_value = "8000", value_parser = clap::value_parser!(u32).range(10..=1_000_000))]
+    kbps: u32,
+    /// Chooses the heading, the sway and the noise
+    #[arg(long, default_value = "1")]
+    seed: u32,
 }
 
 #[derive(clap::Args)]
@@ -97,12 +128,31 @@ struct Prepare {
 
 pub fn run(Args { footage: root, command }: Args) -> Outcome {
     match command {
+        Command::Film(args) => film(args)?,
         Command::Prepare(args) => prepare(&root, args)?,
         Command::Rivals { scenario, only } => rivals(&root, &scenario, &only)?,
         Command::Tracks { name, out } => tracks(&root.join(name), &out)?,
         Command::Verify { run, views } => return verify(&root, &run, views),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn film(args: Film) -> anyhow::Result<()> {
+    let shot = Shot {
+        panorama: args.panorama,
+        width: usize::from(args.width).next_multiple_of(4),
+        frames: args.frames.into(),
+        tilt_deg: args.tilt_deg,
+        noise: args.noise,
+        rate: Rate(i64::from(args.kbps) * 1000),
+        seed: args.seed.into(),
+    };
+    if args.out.exists() {
+        return Err(bad_input(format!("{} exists already", args.out.display())));
+    }
+    film::film(&shot, &args.out).map_err(bad_input)?;
+    println!("Wrote {} frames into {}", shot.frames, args.out.display());
+    Ok(())
 }
 
 fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {

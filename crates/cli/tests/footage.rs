@@ -5,6 +5,8 @@ use std::process::{Command, Output};
 
 use serde_json::Value;
 
+const PANORELAY: &str = env!("CARGO_BIN_EXE_panorelay");
+
 /// One cohort on a steady link, and one on a link that swings.
 const SCENARIO: &str = r#"
 name = "tiny"
@@ -34,7 +36,6 @@ fn succeed(folder: &Path, program: &str, arguments: &str) -> String {
 
 #[test]
 fn a_clip_is_prepared_played_in_a_loop_and_scored_as_its_views_are_drawn() {
-    const PANORELAY: &str = env!("CARGO_BIN_EXE_panorelay");
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     let panorelay = |arguments| succeed(folder, PANORELAY, arguments);
@@ -45,20 +46,34 @@ fn a_clip_is_prepared_played_in_a_loop_and_scored_as_its_views_are_drawn() {
     let unprepared = run(folder, PANORELAY, "sim tiny.toml --footage clips");
     assert_eq!(unprepared.status.code(), Some(2));
     panorelay("footage prepare tiny tiny.y4m --noise 2 --turn-deg 30 --footage clips");
+    assert!(panorelay("sim tiny.toml --footage clips --out run").contains("are not judged"));
     panorelay("footage rivals tiny.toml --only h264,av1 --footage clips");
     panorelay("sim tiny.toml --footage clips --out run");
 
     let report: Value = serde_json::from_str(&read("run/report.json")).unwrap();
-    let [steady, swinging] = [0, 1].map(|cohort| &report["cohorts"][cohort]);
-    for figure in ["gain_h264_db", "p5_gain_h264_db", "gain_av1_db"] {
-        assert!(steady["picture"][figure].as_f64().unwrap().abs() < 20.0, "{figure}");
-        assert!(swinging["picture"][figure].is_null(), "{figure}");
-        assert_eq!(report["picture"][figure], steady["picture"][figure]);
+    for cohort in report["cohorts"].as_array().unwrap() {
+        for figure in ["gain_h264_db", "p5_gain_h264_db", "gain_av1_db"] {
+            assert!(cohort["picture"][figure].as_f64().unwrap().abs() < 20.0, "{figure}");
+        }
+        assert!(cohort["picture"]["viewport_psnr_db"].as_f64().unwrap() > 20.0);
+        let (turns, matching) =
+            (&cohort["turns"]["all"], &cohort["turns"]["matching_rival"]["all"]);
+        assert!(turns["count"].as_u64().unwrap() > 0);
+        assert_eq!(turns["count"], matching["count"]);
+        assert!(turns["within_150ms"].as_f64() <= matching["within_150ms"].as_f64());
+        assert_eq!(cohort["turns"]["beyond_rivals"], 0.0);
+        let shares = cohort["bytes"].as_object().unwrap().values().map(|it| it.as_f64().unwrap());
+        assert!((shares.sum::<f64>() - 1.0).abs() < 1e-9);
+        assert!(cohort["bytes"]["on_screen"].as_f64().unwrap() > 0.0);
     }
-    assert!(swinging["picture"]["viewport_psnr_db"].as_f64().unwrap() > 20.0);
-    assert!(steady["turns"]["all"]["count"].as_u64().unwrap() > 0);
-    assert_eq!(swinging["turns"]["all"]["count"], 0);
-    assert_eq!(read("run/report.html").matches("data:image/png").count(), 1);
+    assert!(read("run/report.html").contains("data:image/png"));
+
+    // A faster link than any rival's is judged by the nearest, and the report says so.
+    std::fs::write(folder.join("fast.toml"), SCENARIO.replace("mbps = 0.5", "mbps = 5")).unwrap();
+    assert!(panorelay("sim fast.toml --footage clips --out fast").contains("beyond the rivals'"));
+    let fast: Value = serde_json::from_str(&read("fast/report.json")).unwrap();
+    assert_eq!(fast["cohorts"][0]["turns"]["beyond_rivals"], 1.0);
+    assert!(fast["cohorts"][0]["picture"]["gain_av1_db"].is_null());
 
     // The run is twice as long as what was encoded, so these are decoded from the loop too.
     panorelay("footage verify run --views 40 --footage clips");
@@ -73,4 +88,22 @@ fn a_clip_is_prepared_played_in_a_loop_and_scored_as_its_views_are_drawn() {
     std::fs::remove_dir_all(folder.join("clips")).unwrap();
     panorelay("check run");
     assert!(reports == ["run/report.json", "run/report.html"].map(read));
+}
+
+#[test]
+fn a_seed_films_the_same_clip_of_a_panorama_again_and_overwrites_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    succeed(folder, "ffmpeg", "-f lavfi -i testsrc2=size=1000x500 -frames 1 sphere.png");
+    succeed(folder, "ffmpeg", "-f lavfi -i testsrc2=size=640x360 -frames 1 flat.png");
+    let film = |arguments: &str| {
+        run(folder, PANORELAY, &format!("footage film {arguments} --width 384 --frames 5"))
+    };
+    for arguments in ["a.ts sphere.png", "b.ts sphere.png", "c.ts sphere.png --seed 2", "hall.ts"] {
+        assert!(film(arguments).status.success(), "{arguments}");
+    }
+    assert_eq!(film("a.ts").status.code(), Some(2));
+    assert_eq!(film("d.ts flat.png").status.code(), Some(2));
+    let [a, b, c] = ["a.ts", "b.ts", "c.ts"].map(|file| std::fs::read(folder.join(file)).unwrap());
+    assert!(a == b && a != c);
 }

@@ -143,7 +143,7 @@ fn turn(picture: &mut Picture, degrees: f64) {
     }
 }
 
-fn add_noise(picture: &mut Picture, deviation: f64, seed: u64) {
+pub(crate) fn add_noise(picture: &mut Picture, deviation: f64, seed: u64) {
     if deviation == 0.0 {
         return;
     }

@@ -11,6 +11,7 @@ pub mod clip;
 pub mod drawing;
 mod ffmpeg;
 mod files;
+pub mod film;
 mod footage;
 mod prepare;
 pub mod rival;

@@ -117,7 +117,7 @@ pub struct Rival {
     /// How the rival was encoded, and what it scored.
     pub summary: Summary,
     /// The errors of one period of the clip after settling, by frame number modulo the period.
-    frames: Vec<Errors>,
+    pub(crate) frames: Vec<Errors>,
 }
 
 impl Rival {

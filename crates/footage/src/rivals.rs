@@ -95,7 +95,44 @@ pub fn missing_links(made: &[Rate], [low, high]: [Rate; 2]) -> Vec<Rate> {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::sphere::Gaze;
+
     use super::*;
+    use crate::cells::{CELLS, Errors};
+    use crate::clip::Origin;
+    use crate::rival::Trial;
+    use crate::view::Footprints;
+
+    #[test]
+    fn psnr_is_linear_in_the_logarithm_of_the_rate_and_flat_beyond_the_rivals() {
+        let origin = Origin::Hall { width: 256, stop_s: [0.0; 2] };
+        let recipe = Recipe { origin, frames: 1, turn_deg: 0.0, noise: 0.0 };
+        let folder = tempfile::tempdir().unwrap();
+        for (kind, mbps, db) in
+            [(Kind::H264, 16.0, 36.0), (Kind::H264, 4.0, 30.0), (Kind::Av1, 8.0, 50.0)]
+        {
+            let best = Trial { width: 256, mbps, psnr_db: db };
+            let summary = Summary {
+                kind,
+                link: Rate::mbps(mbps),
+                recipe: recipe.clone(),
+                best,
+                tried: Vec::new(),
+            };
+            let errors = Errors(vec![255.0 * 255.0 / 10_f32.powf(db as f32 / 10.0); CELLS]);
+            Rival { summary, frames: vec![errors] }.store(folder.path()).unwrap();
+        }
+        let rivals = Rivals::load(folder.path(), &recipe, Kind::H264).unwrap();
+        let foci = Footprints::of_focus([90.0; 2]);
+        for (mbps, expected) in [(0.0, 30.0), (4.0, 30.0), (8.0, 33.0), (16.0, 36.0), (99.0, 36.0)]
+        {
+            let db = rivals.psnr_db(Rate::mbps(mbps), foci.at(Gaze::new(10.0, 5.0)), 7).unwrap();
+            assert!((db - expected).abs() < 0.01, "{mbps}: {db}");
+            assert_eq!(rivals.spans(Rate::mbps(mbps)), (4.0..=16.0).contains(&mbps));
+        }
+        let other_clip = Recipe { noise: 1.0, ..recipe };
+        assert!(Rivals::load(folder.path(), &other_clip, Kind::H264).unwrap().all().is_empty());
+    }
 
     fn missing(made: &[f64], range: [f64; 2]) -> Vec<f64> {
         let made = Vec::from_iter(made.iter().copied().map(Rate::mbps));

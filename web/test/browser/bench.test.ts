@@ -13,7 +13,7 @@ duration_s = 25
 cluster = { relays = 2, threads = 1 }
 [[calls]]
 viewers = 1
-camera = { footage = "small", by_level = true }
+camera = { footage = "small" }
 audience = [{ link = { mbps = 5, rtt_ms = 100 } }]`;
 
 const hasTun = spawnSync("unshare", ["-rn", "ip", "tuntap", "add", "mode", "tun"]).status === 0;
@@ -26,6 +26,9 @@ test.skipIf(!hasTun)("the bench judges the turns of a browser behind a shaped li
   const clip = join(folder, "clip.y4m");
   execFileSync("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", "testsrc2=s=768x384:r=5:d=1", clip]);
   await new Program(["footage", "prepare", "small", clip, ...footage]).printed(/top .* dB/);
+  await new Program(["footage", "rivals", scenario, "--only", "h264", ...footage]).printed(
+    /small, h264/,
+  );
 
   Program.runner = ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$0" "$@"'];
   const viewer = ["--viewer", "npm --silent run viewer"];

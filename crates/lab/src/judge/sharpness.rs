@@ -77,7 +77,7 @@ impl<'a> Stay<'a> {
     fn least_db(&self, picture: &Picture, rate: Rate, margin_db: f32) -> f32 {
         let rival =
             self.scoring().h264().psnr_db(rate, self.focus(picture), picture.frame as usize);
-        rival.map_or(ENOUGH_DB, |rival_db| (rival_db + margin_db).min(ENOUGH_DB))
+        least_db(rival, margin_db)
     }
 
     fn focus(&self, picture: &Picture) -> Footprint<'a> {
@@ -86,5 +86,22 @@ impl<'a> Stay<'a> {
 
     fn scoring(&self) -> &'a Scoring<'a> {
         self.setting.scoring.as_ref().expect("only real footage has a PSNR")
+    }
+}
+
+/// The least PSNR that is sharp beside a rival's.
+fn least_db(rival_db: Option<f32>, margin_db: f32) -> f32 {
+    rival_db.map_or(ENOUGH_DB, |rival_db| (rival_db + margin_db).min(ENOUGH_DB))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_needs_two_decibels_over_the_rival_but_never_over_45() {
+        assert_eq!(least_db(Some(30.0), TURN_MARGIN_DB), 32.0);
+        assert_eq!(least_db(Some(44.0), TURN_MARGIN_DB), 45.0);
+        assert_eq!(least_db(Some(50.0), 0.0), 45.0);
     }
 }

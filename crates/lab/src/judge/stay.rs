@@ -106,7 +106,7 @@ impl<'a> Stay<'a> {
         let ViewerHistory { join, leave, ref gaze, ref link, .. } = *self.history;
         let Some(mut at) = self.admitted.map(|at| at.max(join)) else { return Vec::new() };
         let mut moments = Vec::<Moment>::with_capacity(gaze.len() + self.pictures.len());
-        let (fast_cosine, mut shown) = (FAST_DEG.to_radians().cos(), 0);
+        let mut shown = 0;
         // The link's steps that hold at the start of the window of what is owed, now, and at its end.
         let mut steps = [0; 3];
         while at < leave {
@@ -128,8 +128,7 @@ impl<'a> Stay<'a> {
             moments.push(Moment {
                 at,
                 span: until - at,
-                fast: sight::cosine(self.direction(at - SPEED_OVER), self.direction(at))
-                    <= fast_cosine,
+                fast: self.is_fast(at),
                 sight,
                 picture,
                 link: link[steps[1]].1,
@@ -181,6 +180,12 @@ impl<'a> Stay<'a> {
         let (now, limit) = (self.direction(at), degrees.to_radians().cos());
         let before = &self.directions[self.step(at - span)..self.step(at)];
         before.iter().any(|&then| sight::cosine(then, now) <= limit)
+    }
+
+    /// Whether the head is at 100 degrees a second or more.
+    pub fn is_fast(&self, at: Time) -> bool {
+        sight::cosine(self.direction(at - SPEED_OVER), self.direction(at))
+            <= FAST_DEG.to_radians().cos()
     }
 
     /// Whether the head has stayed near where it is at a moment.

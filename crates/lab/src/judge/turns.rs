@@ -4,8 +4,9 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
 use super::sharpness::{Bar, TURN_MARGIN_DB};
-use super::sight;
+use super::sight::{self, Direction};
 use super::stay::{Moment, Stay};
+use crate::history::ViewerHistory;
 use crate::report::{IN_TIME, NEVER_SHARP, Trend};
 
 const TURN_DEG: f32 = 30.0;
@@ -54,20 +55,47 @@ impl Turn {
     }
 }
 
+/// Follows a head, and says when each turn's clock starts.
+struct Detector {
+    /// The gaze at which the last turn's clock started.
+    origin: Direction,
+    is_turning: bool,
+}
+
+impl Detector {
+    /// With footage a head is followed from when its viewer asks to join, and otherwise from its
+    /// admission. That only decides which gazes its turns are counted from.
+    fn at_admission(stay: &Stay, admitted: Time) -> Self {
+        let from = if stay.setting.scoring.is_some() { stay.history.join } else { admitted };
+        let mut detector = Self { origin: stay.direction(from), is_turning: false };
+        for at in (from.0..admitted.0).step_by(ViewerHistory::GAZE_STEP.0 as usize).map(Time) {
+            detector.starts_clock(stay.direction(at), stay.is_fast(at));
+        }
+        detector
+    }
+
+    fn starts_clock(&mut self, gaze: Direction, is_fast: bool) -> bool {
+        self.is_turning |= sight::cosine(self.origin, gaze) <= TURN_DEG.to_radians().cos();
+        let starts = self.is_turning && !is_fast;
+        if starts {
+            *self = Self { origin: gaze, is_turning: false };
+        }
+        starts
+    }
+}
+
 /// Every turn whose clock starts after `warm`, but those that the viewer's leaving cuts short.
 pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
     let Some(first) = stay.moments.first().filter(|_| stay.setting.defines_sharp()) else {
         return Vec::new();
     };
-    let (mut origin, mut turning) = (stay.direction(first.at), false);
-    let (limit, mut turns) = (TURN_DEG.to_radians().cos(), Vec::new());
+    let mut detector = Detector::at_admission(stay, first.at);
+    let mut turns = Vec::new();
     for (index, moment) in stay.moments.iter().enumerate() {
-        let (at, direction) = (moment.at, stay.direction(moment.at));
-        turning |= sight::cosine(origin, direction) <= limit;
-        if !turning || moment.fast {
+        let at = moment.at;
+        if !detector.starts_clock(stay.direction(at), moment.fast) {
             continue;
         }
-        (origin, turning) = (direction, false);
         if at >= warm && at + GIVE_UP_AFTER + LASTS <= stay.history.leave {
             let in_storm = |&[begins, ends]: &[Time; 2]| begins <= at && at <= ends + STORM_SLACK;
             let took = |bar| {
