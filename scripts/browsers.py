@@ -112,7 +112,7 @@ def main() -> None:
     if not (args.footage / "hall").exists():
         subprocess.run([*footage, "prepare", "hall"], check=True)
     # The rivals are those of `browser-swing`, so a faster link is compared with 25 Mbit/s.
-    rivals = ["rivals", ROOT / "scenarios/browser-swing.toml", "--only", "h264"]
+    rivals = ["rivals", str(ROOT / "scenarios/browser-swing.toml"), "--only", "h264"]
     subprocess.run([*footage, *rivals], stdout=sys.stderr, check=True)
     print(ROW.format(*HEADING))
     for viewer in args.only:
