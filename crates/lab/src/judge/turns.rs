@@ -98,11 +98,7 @@ pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
         }
         if at >= warm && at + GIVE_UP_AFTER + LASTS <= stay.history.leave {
             let in_storm = |&[begins, ends]: &[Time; 2]| begins <= at && at <= ends + STORM_SLACK;
-            let took = |bar| {
-                let meets = |later: &Moment| stay.meets(later, bar);
-                let sharp = sharp_from(&stay.moments[index..], at + GIVE_UP_AFTER, meets);
-                sharp.map_or(NEVER_SHARP, |sharp| sharp - at)
-            };
+            let took = |bar| time_to_meet(stay, &stay.moments[index..], bar);
             let bar = stay.bar(moment, TURN_MARGIN_DB);
             let rivals = stay.setting.scoring.as_ref().map(|scoring| scoring.h264());
             turns.push(Turn {
@@ -121,11 +117,29 @@ pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
     turns
 }
 
+/// Turn-to-sharp from the first of these moments. With footage the screen is looked at once for each
+/// sample of the gaze, and what it shows then stands until the next.
+fn time_to_meet(stay: &Stay, moments: &[Moment], bar: Bar) -> TimeDelta {
+    let is_sampled = |moment: &Moment| {
+        stay.setting.scoring.is_none()
+            || (moment.at - stay.history.join).0 % ViewerHistory::GAZE_STEP.0 == 0
+    };
+    let mut is_sharp = false;
+    let meets = |moment: &Moment| {
+        if is_sampled(moment) {
+            is_sharp = stay.meets(moment, bar);
+        }
+        is_sharp
+    };
+    let start = moments[0].at;
+    sharp_from(moments, start + GIVE_UP_AFTER, meets).map_or(NEVER_SHARP, |sharp| sharp - start)
+}
+
 /// When sharpness first begins that then lasts, if that is no later than `by`.
 pub fn sharp_from(
     moments: &[Moment],
     by: Time,
-    is_sharp: impl Fn(&Moment) -> bool,
+    mut is_sharp: impl FnMut(&Moment) -> bool,
 ) -> Option<Time> {
     let (mut began, mut lasted) = (None, TimeDelta::ZERO);
     for moment in moments.iter().filter(|moment| !moment.fast) {
