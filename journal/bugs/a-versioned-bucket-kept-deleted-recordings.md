@@ -13,3 +13,6 @@ Every object on Google Cloud has a version, so a deletion there now takes three 
 **Still open.** No request erases a soft-deleted object before its time, and the answer to a deletion does not show that the bucket keeps it. Versions that an earlier release has left are not found, nor on those two services any that was overwritten.
 
 **Test.** `a_deletion_erases_every_version_or_fails`.
+
+**Later.** Each erasure now ends with a listing of versions and soft-deleted objects under the take's frames, and the deletion fails with the way out if that has any. Failing the erasure itself was rejected: holders would retry
+each second for the week that Google Cloud keeps objects. The plain deletion that followed the versions' is gone, since on S3 it left a marker for each object. The listings for Google Cloud and Azure have met only mocks.

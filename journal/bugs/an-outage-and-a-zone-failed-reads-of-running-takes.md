@@ -6,7 +6,7 @@
 
 **Cause.** It is a cost of [the doubt about unended takes](unended-takes-were-read-short.md). After a break of over 10 s, a survivor cannot tell whether the catalog was down, or went on without it and was put back.
 
-**Fix.** None yet. Three were considered, and none was built, since each lets some read be short and succeed, which is worse.
+**Fix.** [Witnesses by term](../witnesses-by-term.md), once one zone could no longer confirm frames alone. Before that, three were considered, and none was built, since each lets some read be short and succeed, which is worse.
 
 | Option | Against |
 |---|---|
@@ -14,4 +14,4 @@
 | Trust a take that has grown since the break | The record counts only frames whose holders it knows, so it would not miss those that were confirmed in between |
 | Doubt nothing for two relays of one zone | They confirm frames alone while the other zone looks dead |
 
-**Test.** `known_issue_a_running_take_is_not_read_after_two_holders_die_in_an_outage_of_the_catalog`.
+**Test.** `a_zone_that_dies_in_a_long_outage_of_the_store_fails_no_read`.
