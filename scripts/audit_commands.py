@@ -12,6 +12,7 @@ import json
 import pathlib
 import re
 import shutil
+import signal
 import struct
 import subprocess
 import sys
@@ -57,6 +58,7 @@ class Cluster:
         self.folder, self.all = pathlib.Path(folder), range(size)
         self.relays, self.members, self.children = {}, {}, []
         self.saved, self.bodies = set(), {}
+        self.spawn("catalog init --catalog catalog").wait()
 
     def spawn(self, command):
         with open(self.folder / "log", "a") as log:
@@ -298,7 +300,11 @@ def a_take_is_deleted_in_mid_call_and_a_holder_wiped(cluster):
     camera = cluster.client(f"{CAMERA} 14")
     time.sleep(4)
     ingest = cluster.holders()[0]
+    # A recording is not deleted while its camera is heard.
+    camera.send_signal(signal.SIGSTOP)
+    time.sleep(4)
     expect(cluster.client("recording delete hall").wait() == 0, "the delete failed")
+    camera.send_signal(signal.SIGCONT)
     cluster.replace(ingest)
     camera.communicate()
     expect(not cluster.takes(), "it is listed again")

@@ -146,7 +146,18 @@ def run_relay(run: Run, index: int) -> int:
     for key in run.cluster.keys() & {"threads", "egress_mbps", "floor"}:
         command += [f"--{key.replace('_', '-')}", run.cluster[key]]
     command += [f"--set={it}" for it in args.set]
+    if index == 0:
+        found_cluster(run)
     return run.serve(name, command, [index, region, zone])
+
+
+def found_cluster(run: Run) -> None:
+    """Tries until etcd answers. The other relays wait for this by themselves."""
+    etcd = ",".join(addresses(run.args.etcd, ETCD_PORT, "http://"))
+    command: list[object] = [run.args.program, "catalog", "init", "--etcd", etcd]
+    # Status 2 says that the cluster has been founded already.
+    while run.start("init", command).wait() == 1 and not run.ended.wait(0.2):
+        pass
 
 
 def run_driver(run: Run, index: int) -> int:

@@ -19,7 +19,7 @@ top_mbps = sys.argv[4] if len(sys.argv) > 4 else "60"
 
 
 def start(number, folder):
-    flags = f"--id {number} --port 0 --http-port 0 --threads 1 --members members --recordings {number} --log warn --trust-archive-disk"
+    flags = f"--id {number} --port 0 --http-port 0 --threads 1 --members members --catalog catalog --recordings {number} --log warn --trust-archive-disk"
     relay = subprocess.Popen([program, "relay", *flags.split(), "--archive", archive], cwd=folder, stdout=subprocess.PIPE)
     return relay, json.loads(relay.stdout.readline())
 
@@ -60,6 +60,7 @@ def record(relays, members, folder):
 
 with tempfile.TemporaryDirectory() as folder:
     Path(folder, "members").touch()
+    subprocess.run([program, "catalog", "init", "--catalog", "catalog"], cwd=folder, check=True)
     relays, members = map(list, zip(*(start(number, folder) for number in range(3))))
     try:
         publish_members(members, folder)

@@ -20,7 +20,7 @@ http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def start(number, folder):
-    flags = f"--id {number} --port 0 --http-port 0 --threads 2 --members members --recordings {number} --copies 2"
+    flags = f"--id {number} --port 0 --http-port 0 --threads 2 --members members --catalog catalog --recordings {number} --copies 2"
     relay = subprocess.Popen([program, "relay", *flags.split()], cwd=folder, stdout=subprocess.PIPE)
     return relay, json.loads(relay.stdout.readline())
 
@@ -52,6 +52,7 @@ def measure(relays, members, folder):
 
 with tempfile.TemporaryDirectory() as folder:
     Path(folder, "members").touch()
+    subprocess.run([program, "catalog", "init", "--catalog", "catalog"], cwd=folder, check=True)
     relays, members = zip(*(start(number, folder) for number in range(4)))
     try:
         Path(folder, "members").write_text("\n".join(map(json.dumps, members)))

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use panorelay_catalog::admin::Overview;
 use panorelay_client::camera::Camera;
 use panorelay_client::viewer::Viewer;
 use panorelay_client::{camera, viewer};
@@ -207,16 +208,9 @@ impl World {
         let camera::Config { entries, call, token, .. } = camera.clone();
         let viewer = Viewer::new(now, viewer::Config::new(entries, call, token, 1));
         let camera = Camera::new(now, camera);
-        Self {
-            now,
-            wires,
-            relays,
-            store: MemoryStore::default(),
-            camera,
-            viewer,
-            operator: None,
-            pictures: 0,
-        }
+        let mut store = MemoryStore::default();
+        store.transact(&Overview::default().init([1, 1], 0).unwrap()).unwrap();
+        Self { now, wires, relays, store, camera, viewer, operator: None, pictures: 0 }
     }
 
     fn capture(&mut self, frame: Frame) {

@@ -3,33 +3,40 @@
 //! Run [`Overview::ops`], give the result to [`Overview::read`], and run the operations that a method
 //! returns. If they have not [taken effect](took_effect), something changed in between: begin again.
 
+mod founding;
 mod tombstone;
+
+use std::collections::BTreeSet;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_store::{Applied, List, Op, Revision};
 
+pub use self::founding::{Claim, Occupied, Unfit, list_heartbeats, memory_for_another_relay};
 pub use self::tombstone::{Fate, FoundTombstone, settle_withheld, undeleted};
 use crate::doubt;
 pub use crate::doubt::Loss;
 use crate::encoding::encode;
 use crate::interface::{CatalogError, Scope};
-use crate::keys;
 use crate::rebuild::Epoch;
 use crate::results::Results;
 pub use crate::results::took_effect;
-use crate::roster::Roster;
+use crate::roster::{DiskState, Roster};
 use crate::status::{AuditRecord, Status};
 use crate::tally::Tally;
+use crate::{cluster_id, keys};
 
 /// The catalog has never heard of a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the catalog knows no relay {0}")]
 pub struct UnknownRelay(pub RelayId);
 
-/// All that the catalog holds besides takes, at one moment.
-#[derive(Clone, Debug)]
+/// All that the catalog holds besides takes, at one moment. The default is that of an empty store.
+#[derive(Clone, Debug, Default)]
 pub struct Overview {
+    ids: BTreeSet<u64>,
+    ids_revision: Revision,
+    has_fences: bool,
     epoch: Option<Epoch>,
     epoch_revision: Revision,
     roster: Roster,
@@ -41,8 +48,10 @@ pub struct Overview {
 impl Overview {
     /// The transaction that reads one.
     pub fn ops() -> Vec<Op> {
-        let values = [keys::EPOCH, keys::AUDIT, keys::TALLY].map(|key| Op::Get(key.into()));
-        values.into_iter().chain([Roster::default().refresh()]).collect()
+        let values =
+            [cluster_id::KEY, keys::EPOCH, keys::AUDIT, keys::TALLY].map(|key| Op::Get(key.into()));
+        let fences = Op::List(List::under(cluster_id::FENCES, 1));
+        values.into_iter().chain([fences, Roster::default().refresh()]).collect()
     }
 
     /// Decodes the result of [`Self::ops`].
@@ -51,6 +60,9 @@ impl Overview {
         let mut roster = Roster::default();
         roster.absorb(&results)?;
         Ok(Self {
+            ids: results.value(cluster_id::KEY)?.unwrap_or_default(),
+            ids_revision: results.revision_of(cluster_id::KEY),
+            has_fences: results.under(cluster_id::FENCES).next().is_some(),
             epoch: results.value(keys::EPOCH)?,
             epoch_revision: results.revision_of(keys::EPOCH),
             roster,
@@ -65,7 +77,13 @@ impl Overview {
         Status::new(self.epoch.as_ref(), &self.roster, &self.audit)
     }
 
-    /// Begins a rebuild, in which every relay reports all that it has. No record is dropped.
+    /// The relays that have been given up, and have not registered again.
+    pub fn removed(&self) -> BTreeSet<RelayId> {
+        self.roster.those(|it| it.state == DiskState::Removed)
+    }
+
+    /// Begins a rebuild, in which every relay reports all that it has. No record is dropped, and an empty
+    /// store stays empty.
     pub fn rebuild(&self, random: u64) -> Vec<Op> {
         vec![Epoch::begin(random, self.epoch.as_ref(), self.epoch_revision, None)]
     }

@@ -242,12 +242,6 @@ impl Catalog {
         is_fresh.then_some(record.boot)
     }
 
-    /// The relays that were running when the store last answered, with a disk or without.
-    pub fn running(&self) -> BTreeSet<RelayId> {
-        let is_in_use = |state| matches!(state, DiskState::Open | DiskState::Closed);
-        self.view.roster.those(|it| !it.is_down && is_in_use(it.state))
-    }
-
     /// Whether a relay was open and running when the store last answered.
     pub fn accepts_copies(&self, relay: RelayId) -> bool {
         self.view.roster.get(relay).is_some_and(RelayRecord::accepts_copies)

@@ -110,9 +110,8 @@ fn listing(
     let roster = &view.roster;
     let takes: Vec<_> =
         items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
-    let of_empty = || roster.lone_disk_doubt().filter(|_| items.is_empty());
     let misses_retired = view.memory.tally.misses(scope);
-    let doubt = doubt::first(scope, epoch, roster, misses_retired).or_else(of_empty);
+    let doubt = doubt::first(scope, epoch, roster, misses_retired);
     let (foreign, input) = match scope {
         Scope::Expiring(call) => {
             (adoption::foreign(&items, results).collect(), input::read(call, results, roster)?)

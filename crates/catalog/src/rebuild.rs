@@ -1,5 +1,5 @@
-//! Epochs. One begins whenever the store may lack something that it has confirmed: when it is new, lost
-//! or restored. Reads then fail until every relay has reported what it has.
+//! Epochs. One begins whenever the store may lack something that it has confirmed: when it is lost or
+//! restored. Reads then fail until every relay has reported what it has.
 
 use std::collections::BTreeSet;
 
@@ -35,11 +35,24 @@ pub struct Epoch {
     /// Whether an operator has asked for it.
     #[serde(deserialize_with = "encoding::or_default")]
     pub is_ordered: bool,
+    /// The relays that an operator has named, as those whose disks must refill the store.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub named: BTreeSet<RelayId>,
 }
 
 impl Epoch {
-    /// Begins the epoch `number`, if the present one, or its absence, still has `revision`. It follows
-    /// that one, and the one that its beginner has `remembered`.
+    /// The epoch `number`. It follows the present one, and the one that its beginner has `remembered`.
+    pub fn after(number: u64, present: Option<&Self>, remembered: Option<u64>) -> Self {
+        let remembered =
+            remembered.filter(|&it| present.is_none_or(|present| present.number != it));
+        let stored = present.iter().flat_map(|it| [&it.number].into_iter().chain(&it.earlier));
+        let earlier = remembered.iter().chain(stored).copied().take(MAX_EARLIER).collect();
+        let unfinished = present.filter(|it| !it.is_ready);
+        let named = unfinished.map(|it| it.named.clone()).unwrap_or_default();
+        Self { number, earlier, named, ..Self::default() }
+    }
+
+    /// Begins the epoch `number`, if the present one still has `revision`. It leaves a store without one empty.
     pub fn begin(
         number: u64,
         present: Option<&Self>,
@@ -47,15 +60,17 @@ impl Epoch {
         remembered: Option<u64>,
     ) -> Op {
         // A relay ends an epoch only because of what it remembers.
-        let is_ordered = present.is_some() && remembered.is_none();
-        let remembered =
-            remembered.filter(|&it| present.is_none_or(|present| present.number != it));
-        let stored = present.iter().flat_map(|it| [&it.number].into_iter().chain(&it.earlier));
-        let earlier = remembered.iter().chain(stored).copied().take(MAX_EARLIER).collect();
-        let epoch = Self { number, earlier, is_ordered, ..Self::default() };
-        let mut ops = vec![epoch.put(), put_empty(keys::guard(number))];
-        ops.extend(present.map(|present| Op::Delete(keys::guard(present.number))));
+        let epoch =
+            Self { is_ordered: remembered.is_none(), ..Self::after(number, present, remembered) };
+        let ops = present.map(|_| epoch.replace(present)).unwrap_or_default();
         if_unchanged(keys::EPOCH.into(), revision, ops)
+    }
+
+    /// The writes that put this epoch in the place of the present one.
+    pub fn replace(&self, present: Option<&Self>) -> Vec<Op> {
+        let mut ops = vec![self.put(), put_empty(keys::guard(self.number))];
+        ops.extend(present.map(|present| Op::Delete(keys::guard(present.number))));
+        ops
     }
 
     pub fn put(&self) -> Op {
@@ -66,11 +81,16 @@ impl Epoch {
         roster.iter().map(|(_, record)| record).filter(|it| it.report.epoch == self.number)
     }
 
-    /// The relays that have yet to report: all that the store or any reporter knows of.
+    /// The relays that have yet to report: all that the operator, the store or any reporter knows of.
     pub fn awaited(&self, roster: &Roster) -> BTreeSet<RelayId> {
-        let mut known = roster.those(RelayRecord::may_be_needed);
+        let mut known = &roster.those(RelayRecord::may_be_needed) | &self.named;
         known.extend(self.reporters(roster).flat_map(|record| &record.report.awaits));
         &known - &roster.those(|it| it.report.epoch == self.number && it.report.is_done)
+    }
+
+    /// The named relays that have neither registered in this epoch nor been given up.
+    pub fn still_named(&self, roster: &Roster) -> BTreeSet<RelayId> {
+        &self.named - &roster.those(|it| it.report.epoch == self.number)
     }
 
     /// A relay's record once it has been given up.
@@ -78,14 +98,6 @@ impl Epoch {
         record.state = DiskState::Removed;
         (record.report.epoch, record.report.is_done) = (self.number, true);
         record
-    }
-
-    /// Whether nothing shows that the cluster has ever run before, although most of it has reported.
-    /// A new cluster then need not wait for a listed relay that was never started.
-    pub fn is_of_new_cluster(&self, roster: &Roster) -> bool {
-        let is_blank = |it: &RelayRecord| it.report.epoch == self.number && it.report.is_blank;
-        roster.iter().all(|(_, record)| is_blank(record) && record.report.is_done)
-            && roster.iter().count() > self.awaited(roster).len()
     }
 
     /// The epoch once its rebuild is over.
@@ -99,7 +111,8 @@ impl Epoch {
             is_gone && counts || record.report.is_partial
         };
         let veterans = self.reporters(roster).filter(|record| !record.report.is_blank);
-        let known_before = veterans.flat_map(|record| &record.report.awaits).copied().collect();
+        let remembered = veterans.flat_map(|record| &record.report.awaits);
+        let known_before = remembered.chain(&self.named).copied().collect();
         let missing: BTreeSet<_> =
             roster.iter().filter(is_missing).map(|(relay, _)| relay).collect();
         let (ready_ms, missing) = (wall_clock_ms.max(1), &missing & &known_before);

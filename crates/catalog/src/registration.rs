@@ -3,12 +3,10 @@
 use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::units::Time;
 use panorelay_store::Op;
 
 use crate::interface::{Config, Inventory};
 use crate::keys;
-use crate::params::params;
 use crate::rebuild::Epoch;
 use crate::roster::{DiskState, RelayRecord, Report, Unchecked};
 use crate::unentered::Unentered;
@@ -23,7 +21,7 @@ pub struct Registration {
     wanted: RelayRecord,
     /// Whether the disk has known no epoch and no earlier release.
     is_blank: bool,
-    joined_at: Time,
+    has_joined: bool,
 }
 
 impl Registration {
@@ -36,17 +34,11 @@ impl Registration {
             has_archive: config.has_archive,
             ..RelayRecord::default()
         };
-        Self { relay: config.relay, wanted, is_blank, joined_at: Time::NEVER }
+        Self { relay: config.relay, wanted, is_blank, has_joined: false }
     }
 
     /// Finds out what the relay owes the view's epoch.
-    pub fn join(
-        &mut self,
-        now: Time,
-        view: &View,
-        members: &BTreeSet<RelayId>,
-        inventory: &dyn Inventory,
-    ) {
+    pub fn join(&mut self, view: &View, members: &BTreeSet<RelayId>, inventory: &dyn Inventory) {
         let Some(epoch) = view.epoch() else { return };
         let stored = view.roster.get(self.relay).filter(|stored| {
             stored.report.epoch == epoch.number
@@ -66,7 +58,7 @@ impl Registration {
         let has_served = view.memory.zones.contains_key(&self.relay);
         self.wanted.testimony =
             view.roster.first_testimony(self.relay, self.wanted.disk, has_served);
-        self.joined_at = now;
+        self.has_joined = true;
         if has_takes && inventory.fingerprint().whole() != view.memory.fingerprint && !is_blank {
             self.wanted.unchecked = Unchecked::Takes;
         }
@@ -109,7 +101,7 @@ impl Registration {
 
     /// Whether the disk may have takes that the catalog has not been told of.
     pub fn may_have_unlisted_takes(&self) -> bool {
-        self.joined_at == Time::NEVER || self.wanted.unchecked == Unchecked::Takes
+        !self.has_joined || self.wanted.unchecked == Unchecked::Takes
     }
 
     /// Returns whether that is news.
@@ -144,16 +136,19 @@ impl Registration {
     }
 
     /// What to write next, if anything.
-    pub fn next_write(&self, now: Time, wall_clock_ms: u64, view: &View) -> Option<Op> {
+    pub fn next_write(&self, wall_clock_ms: u64, view: &View) -> Option<Op> {
         let epoch = view.epoch()?;
         let mut unchanged = vec![view.epoch_unchanged()];
         let then = if !self.is_stored(view) {
             let mut ops = view.roster.write([(self.relay, self.wanted.clone())]);
             if epoch.is_ready && self.shows_rebuild_incomplete(view) {
                 ops.push(Epoch { is_ready: false, ..epoch.clone() }.put());
+            } else if !epoch.is_ready && epoch.earlier.is_empty() && view.left.is_some() {
+                // The command that refills a lost store cannot know which epoch that had.
+                ops.push(Epoch { earlier: Vec::from_iter(view.left), ..epoch.clone() }.put());
             }
             ops
-        } else if !epoch.is_ready && self.may_end_rebuild(now, epoch, view) {
+        } else if !epoch.is_ready && epoch.awaited(&view.roster).is_empty() {
             unchanged.push((keys::ROSTER.into(), view.roster.version()));
             let mut finished = epoch.finished(&view.roster, wall_clock_ms);
             // A lost store no longer says where the disks were that it does without.
@@ -172,11 +167,5 @@ impl Registration {
         let is_unknown = |relay: &RelayId| view.roster.get(*relay).is_none();
         let mut others = self.wanted.report.awaits.iter().filter(|&&relay| relay != self.relay);
         self.owes_report() || is_unknown(&self.relay) && others.any(is_unknown)
-    }
-
-    fn may_end_rebuild(&self, now: Time, epoch: &Epoch, view: &View) -> bool {
-        let has_waited = now - self.joined_at >= params().heartbeat * 2.0;
-        epoch.awaited(&view.roster).is_empty()
-            || has_waited && epoch.is_of_new_cluster(&view.roster)
     }
 }

@@ -198,23 +198,6 @@ impl Roster {
         self.those(|it| it.unchecked >= least && it.may_be_needed() && !it.is_down)
     }
 
-    /// Why an empty catalog proves nothing, if it does not. One relay with an empty disk cannot tell a
-    /// new cluster from one whose store was lost.
-    pub fn lone_disk_warning(&self) -> Option<String> {
-        let disks = self.those(|it| it.disk.is_some()).len();
-        (disks < 2 && self.iter().all(|(_, it)| it.report.is_blank)).then(|| {
-            "the catalog is new, and has heard from at most one disk, which was empty: if this \
-             cluster has recorded before, start a relay that has its old disk, and otherwise a \
-             second one that keeps recordings"
-                .into()
-        })
-    }
-
-    /// The same as a reason to fail, which a cluster that keeps no recordings at all does not have.
-    pub fn lone_disk_doubt(&self) -> Option<String> {
-        self.lone_disk_warning().filter(|_| self.iter().any(|(_, it)| it.disk.is_some()))
-    }
-
     /// The record of a holder's relay, unless that disk has been replaced or given up.
     pub fn of_holder(&self, holder: Holder) -> Option<&RelayRecord> {
         let record = self.get(holder.relay)?;

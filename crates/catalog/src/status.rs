@@ -95,8 +95,6 @@ pub struct Status {
     pub counts: Counts,
     /// Whether those were made since a relay last came or went, and since each went through its disk.
     pub is_audited: bool,
-    /// Whether it is empty, and too few disks have reported to tell a new cluster from a lost catalog.
-    pub may_be_lost: bool,
 }
 
 impl Status {
@@ -104,7 +102,6 @@ impl Status {
         let Some(epoch) = epoch else {
             return Self { state: State::Rebuilding, ..Self::default() };
         };
-        let lone_disk = roster.lone_disk_warning().filter(|_| audit.counts.takes == 0);
         Self {
             state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
             epoch: Some(epoch.number),
@@ -113,12 +110,10 @@ impl Status {
                 .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             drained: roster.those(|record| record.state == DiskState::Drained),
-            doubt: doubt::first(&Scope::All, epoch, roster, audit.misses_takes)
-                .or(lone_disk.clone()),
+            doubt: doubt::first(&Scope::All, epoch, roster, audit.misses_takes),
             counts: audit.counts,
             is_audited: audit.counted_for == Some((epoch.number, roster.version()))
                 && roster.checking(Unchecked::Copies).is_empty(),
-            may_be_lost: lone_disk.is_some(),
         }
     }
 
@@ -126,7 +121,6 @@ impl Status {
     pub fn is_clean(&self) -> bool {
         self.state == State::Ready
             && self.is_audited
-            && !self.may_be_lost
             && self.doubt.is_none()
             && self.counts.short_takes == 0
     }

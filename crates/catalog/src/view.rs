@@ -77,6 +77,8 @@ pub struct View {
     pub roster: Roster,
     epoch: Option<Epoch>,
     epoch_revision: Revision,
+    /// The epoch that the relay had known before it joined this one.
+    pub left: Option<u64>,
     /// Whether the store has no epoch, or has gone back within one.
     needs_epoch: bool,
     /// The revision and version of the store's tally, when it was last read.
@@ -91,6 +93,7 @@ impl View {
             memory,
             roster,
             epoch: None,
+            left: None,
             epoch_revision,
             needs_epoch: false,
             stored_tally,
@@ -123,7 +126,7 @@ impl View {
         Op::If { unchanged: vec![(guard, Revision::ABSENT)], then: Vec::new(), otherwise: ops }
     }
 
-    /// Begins an epoch, if the store needs one.
+    /// Begins an epoch, if the store has gone back. One that is empty stays so.
     pub fn begin_epoch(&self, number: u64) -> Option<Op> {
         let (present, remembered) = (self.epoch.as_ref(), self.memory.position.epoch);
         self.needs_epoch.then(|| Epoch::begin(number, present, self.epoch_revision, remembered))
@@ -204,6 +207,7 @@ impl View {
         (self.epoch, self.epoch_revision) = (epoch, results.revision_of(keys::EPOCH));
         self.needs_epoch = !is_new || self.has_left(number, results)?;
         if !self.needs_epoch {
+            self.left = self.memory.position.epoch;
             self.memory.position = Position { epoch: number, ..Position::default() };
             self.absorb(self.memory.position, results)?;
         }

@@ -91,7 +91,9 @@ impl Roster {
     /// Stores that the present term is witnessed. The transaction must write no relay's record.
     pub fn write_verdict(&self) -> Option<Op> {
         let term = self.term.filter(|_| !self.is_witnessed())?;
-        let ops = vec![Op::Put(keys::WITNESSED.into(), encode(&term)), put_empty(keys::ROSTER)];
+        let mut ops = vec![Op::Put(keys::WITNESSED.into(), encode(&term)), put_empty(keys::ROSTER)];
+        // A refresh in the same transaction compares the earlier revision, and so would skip the new verdict.
+        ops.push(Op::Get(keys::WITNESSED.into()));
         Some(if_unchanged(keys::WITNESSED.into(), self.verdict.revision, ops))
     }
 }
@@ -126,7 +128,9 @@ impl Witness {
     /// Whether a listing should wait, since relays are about to be heard or to be marked as down.
     pub fn is_worth_waiting(&self, now: Time, roster: &Roster) -> bool {
         let is_recent = |(_, since)| now - since < params().relay_timeout * 2.0;
-        (self.unwitnessed.is_some_and(is_recent) || roster.awaits_testimony())
+        // A listing's own reply may be the first to show the term.
+        let seen = self.unwitnessed.filter(|&(term, _)| Some(term) == roster.term);
+        (seen.is_none_or(is_recent) || roster.awaits_testimony())
             && roster.missing_witnesses().is_some()
     }
 

@@ -18,7 +18,7 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 use crate::catalog::Location;
-use crate::catalog::folder::{self, Folder};
+use crate::catalog::{self, Folder};
 use crate::failure::{Outcome, bad_input, report};
 use crate::logging;
 use crate::options::{self, Roots};
@@ -136,19 +136,19 @@ impl Args {
         &self,
         keys: &Arc<Keys>,
         saving: &Saving,
+        stop: &Stop,
     ) -> anyhow::Result<Option<Arc<Directory>>> {
-        let Some(mut store) = self.store.open(false)? else { return Ok(None) };
+        if !self.store.is_given() {
+            return Ok(None);
+        }
         if self.address().is_unspecified() {
             return Err(bad_input(format!("relays cannot dial {}: give --advertise", self.listen)));
         }
         let tag = options::cluster_tag(&self.keys)?;
         let file = saving.spool.as_ref().map(|it| it.folder().join(format!("calls-{tag}.jsonl")));
-        if let Some(calls) = file.clone() {
-            let stamp = calls.with_file_name(format!("cluster-{tag}.json"));
-            let kept =
-                Folder { stamp, calls, others: Vec::new(), recorder: None, is_relays: false };
-            (store, _) = folder::admit(kept, &self.store, store, Default::default())?;
-        }
+        let stamp = file.as_ref().map(|it| it.with_file_name(format!("cluster-{tag}.json")));
+        let store = self.store.open(false)?;
+        let (store, _) = catalog::admit(&Folder::State(stamp), &self.store, store, stop)?;
         Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?.in_cluster(None))))
     }
 
@@ -198,7 +198,7 @@ pub fn run(args: Args) -> Outcome {
     let entries = Entries::follow(&args.relay).map_err(bad_input)?;
     let identity = args.identity()?.unwrap_or_else(Identity::self_signed);
     let saving = args.spool.saving(None)?;
-    let directory = args.directory(&keys, &saving)?;
+    let directory = args.directory(&keys, &saving, &stop)?;
     let (known, trust) =
         (directory.clone(), args.roots.trust_for(&entries.addresses(), &args.pin)?);
     if !args.pin.is_empty() {

@@ -14,6 +14,7 @@ fn start(files: [&str; 3], encode: fn(&str) -> Vec<u8>) -> Result<String, String
     let arguments = "relay --config settings --keys keys --members members --port 0 --http-port 0";
     let mut command = Command::new(env!("CARGO_BIN_EXE_panorelay"));
     command.args(arguments.split(' ')).args(["--threads", "1"]).current_dir(&folder);
+    command.args(["--catalog", "catalog"]).env("STATE_DIRECTORY", folder.path());
     let mut relay = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let line = BufReader::new(relay.stdout.take().unwrap()).lines().next();
     relay.kill().unwrap();

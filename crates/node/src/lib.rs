@@ -3,6 +3,7 @@
 //! A [`relay`] is one [`runner`] for each shard, a recorder and an [`http`] server.
 
 pub mod clock_poll;
+pub mod founding;
 pub mod http;
 pub mod local;
 pub mod pins;

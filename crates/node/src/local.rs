@@ -17,10 +17,10 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::http::Client;
 use crate::keys::Keys;
-use crate::ports;
 use crate::relay::{RelayStatus, write_members};
 use crate::store::StoreServer;
 use crate::tls::{Trust, self_signed_pem};
+use crate::{founding, ports};
 
 /// What a supervised relay reads on its standard input, to start losing all its packets.
 pub const ISOLATE: &str = "isolate";
@@ -57,8 +57,8 @@ pub struct Plan {
     pub egress: Rate,
     /// Whether the cluster makes itself a key, and so asks for tokens.
     pub keyed: bool,
-    /// The URL of an etcd for them to meet in. Without one, they share a static list, and this
-    /// process keeps their catalog.
+    /// The URL of an etcd for them to meet in, where their cluster has been founded. Without one, they
+    /// share a static list, and this process keeps their catalog.
     pub etcd: Option<String>,
     /// More arguments for every `panorelay relay`.
     pub arguments: Vec<OsString>,
@@ -331,7 +331,11 @@ impl LocalCluster {
     /// Starts a relay afresh on its old ports, killing it first if need be.
     pub fn restart(&mut self, relay: usize) -> io::Result<()> {
         self.kill(relay)?;
+        let cluster = self.members[relay].cluster.clone();
         (self.processes[relay], self.members[relay]) = self.launch(relay)?;
+        if self.members[relay].cluster != cluster {
+            self.list()?;
+        }
         self.await_ready(relay)
     }
 
@@ -340,11 +344,13 @@ impl LocalCluster {
         self.catalog = None;
     }
 
-    /// Serves the embedded catalog from whatever its folder now holds.
+    /// Serves the embedded catalog from whatever its folder now holds, and fills it if that is nothing.
     pub fn start_catalog(&mut self) -> io::Result<()> {
         self.stop_catalog();
-        self.catalog = self.plan.catalog().map(|it| StoreServer::start(&it)).transpose()?;
-        Ok(())
+        let Some(catalog) = self.plan.catalog() else { return Ok(()) };
+        self.catalog = Some(StoreServer::start(&catalog)?);
+        let relays = 0..self.plan.relays.max(self.members.len());
+        founding::prepare(&catalog, &Vec::from_iter(relays.map(|it| self.plan.recordings(it))))
     }
 
     /// Has every relay exit by itself, as when its supervisor is gone, and waits a moment for that.

@@ -24,6 +24,9 @@ impl fmt::Display for RelayId {
 pub struct Member {
     /// The relay's id.
     pub id: RelayId,
+    /// The ids of its cluster, if it knew them when it started. They are text, since a double would round them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cluster: Vec<String>,
     /// Where other relays and operators reach it.
     pub host: IpAddr,
     /// Where cameras and viewers do, if that differs, as behind NAT.
@@ -60,6 +63,12 @@ pub struct Member {
 }
 
 impl Member {
+    /// Whether both are of one cluster, as far as they say.
+    pub fn may_share_cluster_with(&self, other: &Self) -> bool {
+        let is_unknown = self.cluster.is_empty() || other.cluster.is_empty();
+        is_unknown || self.cluster.iter().any(|id| other.cluster.contains(id))
+    }
+
     /// Whether both are in one zone of one region.
     pub fn shares_zone_with(&self, other: &Self) -> bool {
         // Bytewise, since the library's comparison is slow for the empty names of most clusters.
@@ -86,6 +95,7 @@ impl Member {
         let (zone, region) = Default::default();
         Self {
             id,
+            cluster: Vec::new(),
             host,
             public_host: None,
             ports,

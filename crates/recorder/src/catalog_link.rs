@@ -24,8 +24,6 @@ pub(crate) struct DiskFacts {
 pub(crate) struct CatalogLink {
     pub disk_facts: Option<DiskFacts>,
     catalog: Option<Catalog>,
-    /// A member that uses another catalog, if any is known to.
-    pub stranger: Option<RelayId>,
     /// Whether it has been given anything since it was last polled.
     has_input: bool,
     /// The work that the store has yet to be given.
@@ -55,16 +53,6 @@ impl CatalogLink {
     /// The boot of a relay, if the catalog shows that it runs.
     pub fn presence(&self, now: Time, relay: RelayId) -> Option<u64> {
         self.catalog.as_ref()?.presence(now, relay)
-    }
-
-    /// Why listings may lack takes that the catalog cannot know of, if they may.
-    pub fn doubt(&self) -> Option<String> {
-        self.stranger.map(|relay| {
-            format!(
-                "relay {relay} uses another catalog, and what it saves is not listed here: give \
-                 all relays the same, or take it off the member list"
-            )
-        })
     }
 
     /// Tells the catalog what has changed on the disk, and returns what it has to say.

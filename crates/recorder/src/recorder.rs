@@ -1,13 +1,12 @@
 //! A relay's recorder: it joins the parts, and is all that a driver sees of them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use panorelay_catalog::{Catalog, Config, Drain, State};
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::Net;
-use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::member::Member;
 use panorelay_proto::recording::{CameraId, Incarnation, Key};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
@@ -76,17 +75,6 @@ impl Recorder {
             archiver: Archiver::default(),
             catalog: CatalogLink::default(),
         }
-    }
-
-    /// The epoch of its catalog and the relays that are running by that, if it answers.
-    pub fn catalog_users(&self) -> Option<(u64, BTreeSet<RelayId>)> {
-        let catalog = self.catalog.get().filter(|it| it.is_reachable())?;
-        Some((catalog.epoch()?, catalog.running()))
-    }
-
-    /// Names a member that uses another catalog, or none. Reads fail while there is one.
-    pub fn set_other_catalog(&mut self, user: Option<RelayId>) {
-        self.catalog.stranger = user;
     }
 
     /// Replaces the member list. Until it has had one, it neither lists takes nor uses the catalog.

@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use panorelay_node::local::{FLUSH, Process, VARIABLE_PREFIX};
-use panorelay_node::ports;
 use panorelay_node::recording::{Archive, ArchiveUser};
 use panorelay_node::relay::write_members;
 use panorelay_node::store::StoreServer;
+use panorelay_node::{founding, ports};
 use panorelay_proto::member::{Member, RelayId};
 
 use crate::config::Config;
@@ -79,9 +79,11 @@ impl Relays {
         let catalog = folder.path("catalog");
         let _catalog = StoreServer::start(&catalog)
             .with_context(|| format!("cannot open the catalog {}", catalog.display()))?;
+        let disks = Vec::from_iter((0..RELAYS).map(|id| folder.path(&format!("recordings-{id}"))));
+        founding::prepare(&catalog, &disks).context("cannot prepare the catalog")?;
         let first_http_port = ports::reserve(RELAYS)?;
         let mut relays = Vec::new();
-        for id in 0..RELAYS {
+        for (id, recordings) in (0..RELAYS).zip(disks) {
             let flags = format!(
                 "relay --supervised --log warn --copies 2 --id {id} --threads {SHARDS} --port {} \
                  --http-port {} --proxy-port {https_port} --listen {} --advertise {} \
@@ -97,7 +99,6 @@ impl Relays {
             add("--catalog", catalog.clone().into());
             add("--keys", folder.path("keys").into());
             add("--certificate", certificate.into());
-            let recordings = folder.path(&format!("recordings-{id}"));
             let default_archive = || folder.path("archive").into();
             let archive: OsString = config.archive.clone().map_or_else(default_archive, Into::into);
             ensure_same(&archive.to_string_lossy(), RelayId(id.into()), &recordings)?;

@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 use crate::transaction::{Op, StoreError};
 
 /// The most operations, or comparisons, in one list. A nested list may have only as many as the
-/// lists around it leave over: 100 [`Op::If`]s may have 28 each. This is etcd's `--max-txn-ops`.
-pub const MAX_OPS: usize = 128;
+/// lists around it leave over: 100 [`Op::If`]s may have 27 each. This is etcd's `--max-txn-ops`, less
+/// the one by which a node makes sure that the store is its cluster's.
+pub const MAX_OPS: usize = 127;
 /// The most bytes of keys and values in a request. etcd's `--max-request-bytes` is 1.5 MiB, which
 /// also counts the framing and the cluster's prefix.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;

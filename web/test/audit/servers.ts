@@ -50,6 +50,7 @@ export class Servers {
     nft("add table ip lab; add chain ip lab in { type filter hook input priority 0; }");
     writeFileSync(join(folder, "keys"), execFileSync(BINARY, ["key"]));
     writeFileSync(join(folder, "members"), "");
+    execFileSync(BINARY, ["catalog", "init", "--catalog", join(folder, "catalog")]);
     this.env = {
       ...process.env,
       PANORELAY_RELAY: this.ids.map((id) => `127.0.0.1:${this.ports(id)[0]}`).join(),

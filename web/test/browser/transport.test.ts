@@ -1,6 +1,9 @@
 /** Chromium against real relays, as far as the units. */
 
 import { randomInt } from "node:crypto";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import type { Browser } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { keepUnits } from "./devices";
@@ -41,9 +44,11 @@ test("WebTransport opens, sends a gaze, and gets that gaze's units", async () =>
 /** Starts a relay with `--one-port`, which takes no port 0. The kernel's own choices lie above these. */
 async function startOnOnePort(): Promise<number> {
   const port = randomInt(22_000, 32_000);
-  const relay = new Program(
-    `relay --one-port --threads 4 --port ${port} --http-port ${port}`.split(" "),
-  );
+  const catalog = mkdtempSync(join(tmpdir(), "panorelay-"));
+  onTestFinished(() => rmSync(catalog, { recursive: true, force: true }));
+  await new Program(["catalog", "init", "--catalog", catalog]).printed(/Founded/);
+  const flags = `--one-port --threads 4 --port ${port} --http-port ${port}`;
+  const relay = new Program(["relay", ...flags.split(" "), "--catalog", catalog]);
   onTestFinished(() => relay.stop());
   return relay.printed(/"http_port"/).then(
     () => port,

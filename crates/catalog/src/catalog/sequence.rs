@@ -68,7 +68,7 @@ impl Catalog {
     fn work(&mut self, now: Time, wall_clock_ms: u64, inventory: &dyn Inventory) -> Vec<Op> {
         if !std::mem::replace(&mut self.schedule.has_joined, true) {
             let members = self.members.clone().unwrap_or_default();
-            self.registration.join(now, &self.view, &members, inventory);
+            self.registration.join(&self.view, &members, inventory);
             if self.registration.may_have_unlisted_takes() {
                 self.scan.begin_with_new_takes(inventory, &self.view.memory.fingerprint_parts);
             }
@@ -97,7 +97,7 @@ impl Catalog {
             self.schedule.hurry(now);
         }
         self.deliver(output);
-        match self.registration.next_write(now, wall_clock_ms, &self.view) {
+        match self.registration.next_write(wall_clock_ms, &self.view) {
             Some(write) => ops.push(write),
             None => ops.extend(self.witness.verdict(now, &self.view.roster)),
         }
@@ -221,7 +221,7 @@ impl Catalog {
             || self.may_begin_handover()
             || self.lease.is_free() && self.view.is_ready()
             || self.witness.verdict(now, &self.view.roster).is_some()
-            || self.registration.next_write(now, 0, &self.view).is_some()
+            || self.registration.next_write(0, &self.view).is_some()
         {
             self.schedule.hurry(now);
         }

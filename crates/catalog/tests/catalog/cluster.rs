@@ -87,6 +87,9 @@ pub struct Cluster {
     boots: u64,
 }
 
+/// The id of every cluster.
+pub const ID: u64 = 1;
+
 impl Cluster {
     /// Relays with new disks that have yet to run, in the zones that the letters name.
     pub fn unstarted(zones: &str, has_archive: bool) -> Self {
@@ -97,12 +100,14 @@ impl Cluster {
         let members: Vec<_> = (0..).zip(zones.chars()).map(member).collect();
         let start =
             |(boot, member)| Relay::start(member, &members, Disk::new(boot), boot, has_archive, 3);
+        let mut store = MemoryStore::default();
+        store.transact(&Overview::default().init([ID, u64::MAX], 0).unwrap()).unwrap();
         Self {
             now: Time(0),
             relays: (1..).zip(&members).map(start).collect(),
             boots: members.len() as u64,
             members,
-            store: MemoryStore::default(),
+            store,
             is_store_up: true,
             replicas: 3,
             latency: TimeDelta::ms(10),
@@ -352,6 +357,20 @@ impl Cluster {
 
     pub fn status(&mut self) -> Status {
         self.overview().status()
+    }
+
+    /// Empties the store, and has it restored. The operator names no relay, so they must remember each other.
+    pub fn lose_store(&mut self) {
+        self.store = MemoryStore::default();
+        self.restore(&[]);
+    }
+
+    /// As `panorelay catalog restore` does.
+    pub fn restore(&mut self, relays: &[u32]) {
+        self.boots += 1;
+        let relays = relays.iter().copied().map(RelayId).collect();
+        let ops = self.overview().restore(&[ID].into(), &relays, [0, self.boots]).unwrap();
+        assert!(took_effect(&self.store.transact(&ops).unwrap()));
     }
 
     pub fn rebuild(&mut self) {

@@ -1,7 +1,6 @@
 //! When a relay may go.
 
 use panorelay_catalog::{Drain, State};
-use panorelay_store::MemoryStore;
 
 use crate::cluster::Cluster;
 
@@ -48,7 +47,7 @@ fn a_rebuild_waits_for_a_relay_that_drained_unless_two_others_took_its_frames() 
         run_until_drained(&mut cluster, 0);
         cluster.relays.iter_mut().for_each(|it| it.catalog.set_members(&cluster.members[1..]));
         cluster.run(2.0);
-        cluster.store = MemoryStore::default();
+        cluster.lose_store();
         cluster.run(5.0);
         assert_eq!(cluster.status().state, state);
     }
@@ -91,7 +90,7 @@ fn a_rebuild_does_not_wait_for_a_relay_that_was_given_up_and_is_still_on_a_membe
     cluster.kill(3);
     cluster.remove_relay(3);
     cluster.run(15.0);
-    cluster.store = Default::default();
+    cluster.lose_store();
     cluster.restart(0);
     cluster.run(10.0);
     assert_eq!(cluster.status().state, State::Ready);

@@ -185,7 +185,8 @@ impl Trial {
                 Default::default(),
             )),
             Fault::LoseStore => {
-                (cluster.store, self.has_lost_store) = (MemoryStore::default(), true)
+                cluster.lose_store();
+                self.has_lost_store = true;
             }
             Fault::RestoreAndRebuild => {
                 (cluster.store, self.has_lost_store) = (self.backup.0.clone(), true);

@@ -2,7 +2,6 @@
 
 use panorelay_catalog::admin::Fate::{self, Deleted, Kept, Withheld};
 use panorelay_catalog::admin::{FoundTombstone, settle_withheld};
-use panorelay_catalog::cluster_id::put_ids;
 use panorelay_catalog::{CatalogError, Scope};
 use panorelay_proto::recording::{Manifest, VisitTag};
 use panorelay_store::{Applied, Op};
@@ -12,7 +11,6 @@ use crate::cluster::{Cluster, manifest};
 /// A cluster that has imported a take after 10 s. One of 979a6056 names no `source`.
 fn with_import(source: Option<u64>) -> (Cluster, Manifest) {
     let mut cluster = Cluster::new("aaa");
-    cluster.store.transact(&put_ids(&[1].into(), Default::default(), 0)).unwrap();
     cluster.run(9.0);
     let visit = source.map(|_| VisitTag { cluster: source, ..VisitTag::default() });
     let take = Manifest { saved: (0..30).into(), visit, ..manifest("tour", 1) };
@@ -62,7 +60,7 @@ fn a_deletion_holds_only_for_what_came_after_it_and_is_then_kept_on_disks() {
 #[test]
 fn a_rebuild_does_not_pass_for_the_import() {
     let (mut cluster, take) = with_import(None);
-    cluster.store = Default::default();
+    cluster.lose_store();
     assert!(fate(&mut cluster, &take, 15_000).is_err());
     cluster.run(10.0);
     assert_eq!(fate(&mut cluster, &take, 15_000), Ok(Kept));
@@ -70,7 +68,7 @@ fn a_rebuild_does_not_pass_for_the_import() {
 
 fn fate_after_a_loss(source: Option<u64>) -> Fate {
     let (mut cluster, take) = with_import(source);
-    cluster.store = Default::default();
+    cluster.lose_store();
     cluster.run(10.0);
     fate(&mut cluster, &take, 5000).unwrap()
 }
@@ -114,6 +112,7 @@ fn a_tombstone_waits_until_a_new_catalog_knows_what_the_archive_has() {
     (take.saved, take.archived.frames) = ((0..3).into(), (0..3).into());
     take.close(3);
     cluster.archive.as_mut().unwrap().insert(take.key(), take.clone());
+    cluster.lose_store();
     let mut fates = Vec::new();
     for _ in 0..1000 {
         cluster.run(0.01);
@@ -145,7 +144,7 @@ fn the_date_of_an_import_that_has_been_listed_outlasts_the_catalog() {
         let (mut cluster, take) = with_import(source);
         cluster.relays[0].catalog.list(cluster.now, Scope::All, None, 10);
         cluster.run(10.0);
-        cluster.store = Default::default();
+        cluster.lose_store();
         cluster.run(10.0);
         assert_eq!(
             [15_000, 5000].map(|ms| fate(&mut cluster, &take, ms)),
@@ -157,7 +156,7 @@ fn the_date_of_an_import_that_has_been_listed_outlasts_the_catalog() {
 #[test]
 fn the_date_of_a_tagged_takes_import_outlasts_the_catalog_without_any_listing() {
     let (mut cluster, take) = with_import(Some(2));
-    cluster.store = Default::default();
+    cluster.lose_store();
     cluster.run(10.0);
     assert_eq!(fate(&mut cluster, &take, 15_000), Ok(Kept));
 }

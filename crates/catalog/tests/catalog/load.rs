@@ -74,6 +74,7 @@ fn a_hundred_thousand_takes_are_rebuilt_listed_and_scanned_at_a_bounded_cost() {
         take.close(3);
         cluster.relays.iter_mut().for_each(|relay| relay.disk.write(&take, &take.saved));
     }
+    cluster.lose_store();
     (0..2).for_each(|relay| cluster.restart(relay));
     measure(&mut cluster, "rebuild", |cluster| {
         while cluster.status().state != State::Ready {

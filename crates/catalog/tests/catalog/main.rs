@@ -4,6 +4,7 @@ mod auditing;
 mod cluster;
 mod draining;
 mod exploring;
+mod founding;
 mod importing;
 mod load;
 mod rebuilding;

@@ -4,7 +4,7 @@ use panorelay_catalog::{CatalogError, Event, Scope, State};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_store::{MemoryStore, Op};
+use panorelay_store::Op;
 
 use crate::cluster::{Cluster, manifest};
 
@@ -32,7 +32,7 @@ fn after_a_loss_reads_wait_for_every_remembered_relay_and_saving_does_not() {
     let take = cluster.record("hall", [0, 1]);
     [0, 1].into_iter().for_each(|relay| cluster.kill(relay));
     cluster.run(1.0);
-    cluster.store = MemoryStore::default();
+    cluster.lose_store();
     for relay in [2, 3] {
         cluster.restart(relay);
         cluster.relays[relay].catalog.set_members(&cluster.members[2..]);
@@ -53,7 +53,7 @@ fn after_a_loss_reads_wait_for_every_remembered_relay_and_saving_does_not() {
 fn reads_fail_after_a_rebuild_without_two_disks_until_their_loss_is_accepted() {
     let mut cluster = Cluster::new("aaaa");
     let hall = cluster.record("hall", [0, 1]);
-    cluster.store = MemoryStore::default();
+    cluster.lose_store();
     cluster.wipe(0);
     cluster.kill(1);
     cluster.run(2.0);
@@ -80,7 +80,7 @@ fn an_unended_take_is_doubted_after_a_rebuild_on_two_new_disks_until_an_operator
     cluster.run(1.0);
     cluster.save(&mut take, 9..30, [0, 1]);
     cluster.run(1.0);
-    cluster.store = MemoryStore::default();
+    cluster.lose_store();
     (0..2).for_each(|relay| cluster.wipe(relay));
     cluster.run(5.0);
     let doubt = cluster.page(2, Scope::All, None).unwrap().doubt;
@@ -144,6 +144,7 @@ fn an_upgrade_owes_what_old_manifests_call_saved_and_all_else_that_can_be_decode
     let lost = Manifest { saved: (0..9).into(), doubted_end: Some(9), ..manifest("lost", 1) };
     [&open, &ended].into_iter().for_each(|take| cluster.relays[0].disk.write(take, &frames));
     cluster.relays[1].disk.write(&lost, &FrameSet::default());
+    cluster.lose_store();
     (0..3).for_each(|relay| cluster.restart(relay));
     cluster.kill(0);
     cluster.run(10.0);
@@ -181,7 +182,7 @@ fn disks_that_cannot_be_read_stay_listed_and_report_to_a_rebuild_once_they_can()
     }
     cluster.run(3.0);
     assert_eq!(cluster.holders(0, &take), [0, 1]);
-    cluster.store = MemoryStore::default();
+    cluster.lose_store();
     cluster.run(3.0);
     assert!(cluster.page(0, Scope::All, None).unwrap().doubt.is_some());
 
@@ -226,6 +227,7 @@ fn the_first_relay_to_be_upgraded_waits_for_those_that_its_member_list_has_as_go
         cluster.kill(relay);
         (cluster.members[relay].draining, cluster.members[relay].capacity) = (true, Rate::ZERO);
     }
+    cluster.lose_store();
     cluster.restart(0);
     cluster.run(5.0);
     assert_eq!(cluster.status().awaited, [RelayId(1), RelayId(2)].into());
@@ -268,7 +270,7 @@ fn a_relay_that_finds_a_new_catalog_ready_still_awaits_the_relays_that_it_rememb
     cluster.run(2.0);
     (0..3).for_each(|relay| cluster.kill(relay));
     cluster.run(0.1);
-    cluster.store = MemoryStore::default();
+    cluster.lose_store();
     cluster.wipe(3);
     cluster.relays[3].catalog.set_members(&cluster.members[3..]);
     cluster.run(4.0);
@@ -298,8 +300,7 @@ fn an_imported_log_that_cannot_be_read_fails_the_reads_that_would_leave_it_out()
 
 #[test]
 fn a_folder_from_before_the_last_rebuild_begins_no_other() {
-    let lose_store = |cluster: &mut Cluster| cluster.store = MemoryStore::default();
-    for rebuild in [Cluster::rebuild, lose_store] {
+    for rebuild in [Cluster::rebuild, Cluster::lose_store] {
         let mut cluster = Cluster::new("aaaa");
         cluster.run(2.0);
         let backup = cluster.relays[0].disk.clone();
@@ -334,24 +335,4 @@ fn an_unreadable_tombstone_whose_record_an_earlier_release_removed_fails_no_list
     (0..3).for_each(|relay| cluster.restart(relay));
     cluster.run(20.0);
     assert_eq!(cluster.page(1, Scope::All, None).unwrap().doubt, None);
-}
-
-#[test]
-#[should_panic(expected = "the listing is short, and does not say so")]
-fn known_issue_members_that_saved_to_another_catalog_and_stopped_are_not_missed() {
-    let mut cluster = Cluster::unstarted("aaaaa", false);
-    (0..3).for_each(|relay| cluster.kill(relay));
-    cluster.run(1.0);
-    let mut take = manifest("hall", 1);
-    cluster.save(&mut take, 0..30, [3, 4]);
-    cluster.run(10.0);
-    assert_eq!(cluster.told[&take.key()], (0..30).into());
-    (3..5).for_each(|relay| cluster.kill(relay));
-    cluster.run(1.0);
-    cluster.store = Default::default();
-    cluster.relays[..3].iter_mut().for_each(|relay| relay.runs_from = cluster.now);
-    cluster.run(10.0);
-    let page = cluster.page(0, Scope::All, None);
-    let is_short = page.is_ok_and(|it| it.takes.is_empty() && it.doubt.is_none());
-    assert!(!is_short, "the listing is short, and does not say so");
 }

@@ -1,60 +1,27 @@
 //! The flags that say where the catalog is: in etcd, or in a folder.
 
-use std::collections::BTreeSet;
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use panorelay_node::etcd::{self, Tls, Uri};
+use panorelay_node::founding::Address;
 use panorelay_node::store::StoreClient;
-use serde::{Deserialize, Serialize};
 
 use super::process;
 use crate::failure::bad_input;
 
-/// Where a catalog is, without the means to reach it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Address {
-    Etcd { urls: BTreeSet<String>, cluster: String },
-    Folder(PathBuf),
-}
-
-impl Address {
-    /// Whether both are the same place, although members of etcd may have come or gone.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Etcd { urls, cluster }, Self::Etcd { urls: others, cluster: name }) => {
-                cluster == name && !urls.is_disjoint(others)
-            }
-            _ => self == other,
-        }
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Etcd { urls, cluster } => {
-                write!(out, "{} with --cluster {cluster}", Vec::from_iter(urls.clone()).join(","))
-            }
-            Self::Folder(path) => write!(out, "{}", path.display()),
-        }
-    }
-}
-
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "etcd and the catalog")]
 pub struct Location {
-    // Lets relays on several machines record, and join and leave without an edit to each one's list.
-    // No failover waits for it. Off because it is one more service to run. Turn it on for any cluster
-    // of several machines that records. See journal/membership.md and journal/catalog.md.
+    // Lets relays on several machines form a cluster, and join and leave without an edit to each
+    // one's list. No failover waits for it. Off because it is one more service to run. Turn it on for
+    // any cluster of several machines. See journal/membership.md and journal/catalog.md.
     /// The etcd in which the relays meet and keep their catalog. Give all its members' URLs, with
     /// commas
     #[arg(long, global = true, value_name = "URL", value_delimiter = ',', value_parser = url)]
     etcd: Vec<Uri>,
-    // Lets relays on one machine record without etcd, which has no figure. Off because only the
-    // operator knows a disk that lasts. Turn it on with --recordings. See journal/catalog-stores.md.
+    // Lets relays on one machine do without etcd, which has no figure. Off because only the operator
+    // knows a disk that lasts. Turn it on if there is no etcd. See journal/catalog-stores.md.
     /// Without etcd: the catalog's folder. Give all relays the same, on one machine
     #[arg(long, global = true, value_name = "DIR", conflicts_with = "etcd")]
     catalog: Option<PathBuf>,
@@ -87,27 +54,33 @@ impl Location {
         !self.etcd.is_empty()
     }
 
-    /// The store, if one is named. A folder is made if need be, and a process is started to serve it
+    /// Whether it is any place at all.
+    pub fn is_given(&self) -> bool {
+        self.is_etcd() || self.catalog.is_some()
+    }
+
+    /// The store, which must be named. A folder is made if need be, and a process is started to serve it
     /// unless a supervisor does that.
-    pub fn open(&self, is_supervised: bool) -> anyhow::Result<Option<StoreClient>> {
+    pub fn open(&self, is_supervised: bool) -> anyhow::Result<StoreClient> {
         let Some(folder) = &self.catalog else {
-            return Ok(self.is_etcd().then(|| StoreClient::etcd(&self.etcd_config(None))));
+            let client = self.is_etcd().then(|| StoreClient::etcd(&self.etcd_config(None)));
+            return client.ok_or_else(|| bad_input("give --config, --etcd or --catalog"));
         };
         let client = match is_supervised {
             true => StoreClient::local(folder, || ()),
             false => StoreClient::local(folder, process::starter(folder)?),
         };
         let blame = |error| format!("cannot keep the catalog in {}: {error}", folder.display());
-        client.map(Some).map_err(|error| bad_input(blame(error)))
+        client.map_err(|error| bad_input(blame(error)))
     }
 
-    /// The store, which must be named and exist: a misspelt folder would pass for an empty catalog.
+    /// The store, which must exist, so that a misspelt folder is not made.
     pub fn open_existing(&self) -> anyhow::Result<StoreClient> {
         let is_missing = |folder: &&Path| !panorelay_node::store::exists(folder);
         if let Some(folder) = self.catalog.as_deref().filter(is_missing) {
             return Err(bad_input(format!("there is no catalog in {}", folder.display())));
         }
-        self.open(false)?.ok_or_else(|| bad_input("give --config, --etcd or --catalog"))
+        self.open(false)
     }
 
     /// Where the store is. One must be named and open.

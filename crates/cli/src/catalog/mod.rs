@@ -1,7 +1,8 @@
 //! `panorelay catalog`: looks after the record of what is saved. It works on the store itself, so no
 //! relay need be running.
 
-pub mod folder;
+mod admission;
+mod former;
 mod location;
 mod process;
 
@@ -10,17 +11,18 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use panorelay_catalog::State;
-use panorelay_catalog::admin::{Overview, settle_withheld, took_effect};
+use panorelay_catalog::admin::{Overview, settle_withheld};
+use panorelay_catalog::cluster_id;
+use panorelay_node::clock::calendar_ms;
+use panorelay_node::founding;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 
+pub use self::admission::{Folder, admit};
 pub use self::location::Location;
 use crate::failure::{Outcome, bad_input};
-
-/// Relays that come and go change the catalog between a command's read and its write.
-const ATTEMPTS: usize = 20;
 
 /// Look after the catalog, which is the cluster's record of what is saved
 #[derive(clap::Args)]
@@ -36,6 +38,20 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Task {
+    /// Found a new cluster in an empty catalog. Run this once, and never for a cluster that has run before
+    Init,
+    /// Refill a lost catalog from the relays' disks, or take in the folders of a release that gave no id
+    Restore {
+        /// The cluster's id, which its relays name when they find the catalog empty [default: the
+        /// catalog's own, or else a new one]
+        #[arg(long, value_name = "ID", value_delimiter = ',')]
+        id: Vec<u64>,
+        /// The numbers of all relays that keep recordings. Reads wait until each has reported its disk
+        #[arg(value_name = "RELAY", required = true)]
+        relays: Vec<u32>,
+    },
+    /// Print the id of the catalog's cluster
+    Id,
     /// Have every relay report all that it holds. Run this after restoring the catalog from a backup
     Rebuild,
     /// Give up the disk of a relay that will never return. Reads of frames that only it had then fail
@@ -45,11 +61,6 @@ enum Task {
     },
     /// Let reads go on although the catalog may lack recordings whose disks or objects are gone
     AcceptLoss,
-    /// Say that the folders of a cluster whose catalog was lost or left behind are this cluster's own
-    Join {
-        /// That cluster's id, which its relays name when they refuse to start
-        id: u64,
-    },
     /// Bring back a call's imported takes that are withheld because their source has deleted them
     Keep {
         /// The call's name
@@ -67,6 +78,26 @@ enum Task {
 
 pub fn run(args: Args) -> Outcome {
     match args.task {
+        Task::Init => {
+            let store = args.location.open(false)?;
+            let init =
+                |it: &Overview| it.init(founding::random()?, calendar_ms()).map_err(bad_input);
+            founding::change(&store, init)?;
+            println!("Founded cluster {}. Its relays can now start.", id_of(&store)?);
+        }
+        Task::Restore { id, relays } => {
+            let store = args.location.open(false)?;
+            let (ids, relays) =
+                (id.into_iter().collect(), relays.into_iter().map(RelayId).collect());
+            founding::change(&store, |overview| {
+                overview.restore(&ids, &relays, founding::random()?).map_err(bad_input)
+            })?;
+            println!(
+                "Restoring cluster {}. `panorelay status` names the relays that have yet to report.",
+                id_of(&store)?
+            );
+        }
+        Task::Id => println!("{}", id_of(&args.location.open_existing()?)?),
         Task::Rebuild => {
             change(&args.location, |overview| Ok(overview.rebuild(fastrand::u64(..))))?;
             println!("Rebuilding. `panorelay status` names the relays that have yet to report.");
@@ -76,14 +107,6 @@ pub fn run(args: Args) -> Outcome {
             println!("Removed relay {id}. `panorelay status` shows when its copies are made anew.");
         }
         Task::AcceptLoss => accept_loss(&args.location)?,
-        Task::Join { id } => {
-            let store = args.location.open_existing()?;
-            if let Err(doubt) = read_used(&store) {
-                tracing::warn!("unless the cluster is moving to an empty catalog: {doubt}");
-            }
-            folder::share_ids(&store, &mut [id].into(), false)?;
-            println!("Relays with folders of cluster {id} can now start, and bring their calls.");
-        }
         Task::Keep { call } => settle(&args.location, &call, true)?,
         Task::Discard { call } => settle(&args.location, &call, false)?,
         Task::Serve { folder } => process::serve(&folder)?,
@@ -115,8 +138,8 @@ fn accept_loss(location: &Location) -> anyhow::Result<()> {
 /// Keeps or deletes a call's withheld takes.
 fn settle(location: &Location, call: &CallName, keeps: bool) -> anyhow::Result<()> {
     let store = location.open_existing()?;
-    read_used(&store)?;
-    let takes = settle_withheld(call, keeps, folder::on(&store))?;
+    id_of(&store)?;
+    let takes = settle_withheld(call, keeps, |ops| anyhow::Ok(store.transact_blocking(ops)?))?;
     if takes.is_empty() {
         bail!("no take of {call} is withheld");
     }
@@ -124,26 +147,29 @@ fn settle(location: &Location, call: &CallName, keeps: bool) -> anyhow::Result<(
     Ok(())
 }
 
-fn read_used(store: &StoreClient) -> anyhow::Result<Overview> {
-    let overview = Overview::read(store.transact_blocking(Overview::ops())?)?;
-    if overview.status().epoch.is_none() {
-        return Err(bad_input(
-            "no relay has used this catalog: give the relays' own --cluster, or their --config",
-        ));
-    }
-    Ok(overview)
+fn id_of(store: &StoreClient) -> anyhow::Result<String> {
+    let overview = founding::overview(store)?;
+    ensure_filled(&overview)?;
+    Ok(cluster_id::list(&overview.ids()))
 }
 
-/// Reads the catalog, and writes what `plan` makes of it unless it has changed meanwhile.
+fn ensure_filled(overview: &Overview) -> anyhow::Result<()> {
+    if overview.ids().is_empty() {
+        return Err(bad_input(
+            "this catalog has no cluster: give the relays' own --cluster or their --config, or fill \
+             it with `panorelay catalog init` or `panorelay catalog restore`",
+        ));
+    }
+    Ok(())
+}
+
+/// Writes what `plan` makes of a cluster's catalog.
 fn change(
     location: &Location,
     mut plan: impl FnMut(&Overview) -> anyhow::Result<Vec<Op>>,
 ) -> anyhow::Result<()> {
-    let store = location.open_existing()?;
-    for _ in 0..ATTEMPTS {
-        if took_effect(&store.transact_blocking(plan(&read_used(&store)?)?)?) {
-            return Ok(());
-        }
-    }
-    bail!("the catalog keeps changing: try again")
+    founding::change(&location.open_existing()?, |overview| {
+        ensure_filled(overview)?;
+        plan(overview)
+    })
 }

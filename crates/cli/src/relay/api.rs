@@ -19,8 +19,6 @@ pub struct Files {
     pub calls: Option<PathBuf>,
     pub exports: Option<PathBuf>,
     pub usage: Option<PathBuf>,
-    /// Whether the catalog has yet to show that they are not another cluster's.
-    pub may_be_foreign: bool,
 }
 
 /// Reads `--links-url`.
@@ -31,10 +29,10 @@ pub fn links_url(text: &str) -> Result<String, &'static str> {
 }
 
 /// Has the keys obey the calls that are on disk, before any viewer can come. Returns what makes the
-/// API's routes, of which a relay without keys or a catalog has none. That also starts the `reporter`.
+/// API's routes, of which a relay without keys has none. That also starts the `reporter`.
 pub fn prepare(
     settings: &mut Settings,
-    Files { calls, exports, usage, may_be_foreign }: Files,
+    Files { calls, exports, usage }: Files,
     reporter: Arc<OnceLock<Arc<Reporter>>>,
     roots: &Roots,
     links_url: Option<String>,
@@ -46,9 +44,8 @@ pub fn prepare(
     };
     let directory = settings.catalog.clone().zip(settings.keys.clone()).map(open).transpose()?;
     settings.grouping = Some(grouping(directory.clone()));
-    directory.iter().filter(|_| may_be_foreign).for_each(|it| it.withhold_changes());
     if webhook.is_some() && directory.is_none() {
-        return Err(bad_input("--webhook needs --keys, and --etcd or --catalog"));
+        return Err(bad_input("--webhook needs --keys"));
     }
     let store = settings.catalog.clone();
     let (keys, trust, mut trust_flags) =

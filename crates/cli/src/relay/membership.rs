@@ -9,8 +9,10 @@ use panorelay_proto::member::{Member, RelayId};
 use tokio::sync::oneshot;
 
 use crate::catalog::Location;
-use crate::catalog::folder::MEMBERS;
 use crate::failure::bad_input;
+
+/// Where a relay keeps the last known members among its recordings.
+const MEMBERS: &str = "members.jsonl";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Membership")]

@@ -6,6 +6,7 @@ mod membership;
 mod secrets;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -16,7 +17,6 @@ use std::{env, io, thread};
 use anyhow::{bail, ensure};
 use panorelay_media::test_clip;
 use panorelay_node::http::Page;
-use panorelay_node::recording::tombstones::ClusterIds;
 use panorelay_node::recording::{Archive, ArchiveError, ArchiveUser, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::store::StoreClient;
@@ -27,7 +27,7 @@ use panorelay_recorder::Redundancy;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
-use crate::catalog::folder::{self, Folder};
+use crate::catalog::{self, Folder};
 use crate::failure::{Outcome, bad_input};
 use crate::signals::{ASK_EVERY, Stop};
 use crate::{logging, options};
@@ -35,8 +35,8 @@ use crate::{logging, options};
 /// The files of `web/dist`, as they were when this was compiled.
 const PAGE: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
 
-const NO_CATALOG: &str = "--recordings needs a catalog of what is saved: give all relays the same \
-    --catalog DIR if they are on one machine, or else --etcd";
+const NO_CATALOG: &str = "a relay needs its cluster's catalog: give all relays the same --catalog DIR \
+    if they are on one machine, or else --etcd. `panorelay catalog init` founds a new cluster there";
 const UNARCHIVED: &str = "stopping while the archive lacks some of what is on this relay's disk";
 
 /// How long it may take after both waits of a drain, within the 50 s of `deploy/panorelay.service`.
@@ -98,8 +98,7 @@ pub struct Args {
     // Lets the relay hold recordings. Off because only the operator knows a disk that lasts, and
     // recorded calls took 2.25 times the CPU at best. Turn it on, on at least two relays, before
     // any call is to be recorded. See journal/recording-two-copies.md and journal/archive.md.
-    /// Keep recordings in this folder, which no other relay may use. It needs --etcd or --catalog
-    /// [default: refuse to record]
+    /// Keep recordings in this folder, which no other relay may use. [default: refuse to record]
     #[arg(long, value_name = "DIR")]
     recordings: Option<PathBuf>,
     // Gains room for whatever else uses the disk, which has no figure. Off because a full relay
@@ -192,8 +191,7 @@ fn state_folder() -> Option<PathBuf> {
 }
 
 impl Args {
-    /// Also says whether the relay's folder may yet turn out to be another cluster's.
-    fn settings(&self) -> anyhow::Result<(Settings, bool)> {
+    fn settings(&self, stop: &Stop) -> anyhow::Result<Settings> {
         let host = self.advertise.unwrap_or(self.listen);
         if host.is_unspecified() {
             return Err(bad_input(format!("others cannot dial {host}: give --advertise")));
@@ -205,20 +203,20 @@ impl Args {
         let (ports, recorder_port) = self.ports(listed.as_ref())?;
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
         let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
-        let catalog = self.membership.store.open(self.supervised)?;
-        if catalog.is_none() && self.recordings.is_some() {
+        let keys = self.secrets.keys(self.listen)?;
+        if !self.membership.store.is_given() {
             return Err(bad_input(NO_CATALOG));
         }
         if let (None, Some(folder)) = (&self.archive, &self.recordings) {
             Archive::ensure_not_needed(folder).map_err(bad_input)?;
         }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
-        let ids = ClusterIds::default();
-        let store = store.map(|store| store.in_cluster(ids.clone()));
-        let (catalog, may_be_foreign) =
-            catalog.map(|catalog| self.admit_folder(catalog, ids)).transpose()?.unzip();
-        let settings = Settings {
+        let identity = self.secrets.identity(self.certificate_file().as_deref())?;
+        let (catalog, ids) = self.catalog(stop)?;
+        let store = store.map(|store| store.in_cluster(ids.iter().copied().collect()));
+        Ok(Settings {
             member: Member {
+                cluster: ids.iter().map(u64::to_string).collect(),
                 zone: self.zone.clone(),
                 region: self.region.clone(),
                 recorder_port,
@@ -228,45 +226,31 @@ impl Args {
             },
             listen: self.listen,
             http_port: listed_http.map_or(self.http_port, |web| web.http_port),
-            identity: self.secrets.identity(self.certificate_file().as_deref())?,
+            identity,
             name: self.secrets.name.clone(),
             trust: self.secrets.roots.trust()?,
-            keys: self.secrets.keys(self.listen)?,
+            keys,
             strategy: self.strategy,
             floor: self.floor,
             page: self.page()?,
             grouping: None,
             sync_log: self.sync_log.clone(),
             redundancy: self.copies,
-            catalog,
+            catalog: Some(catalog),
             store,
             decisions: self.decisions_file()?,
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
-        };
-        Ok((settings, may_be_foreign.unwrap_or(false)))
+        })
     }
 
-    /// Makes sure that what the relay has kept is of the catalog's cluster.
-    fn admit_folder(
-        &self,
-        catalog: StoreClient,
-        ids: ClusterIds,
-    ) -> anyhow::Result<(StoreClient, bool)> {
-        let stamp = self.lasting_path("cluster", ".json")?;
-        let Some((stamp, calls)) = stamp.zip(self.lasting_path("calls", ".jsonl")?) else {
-            return Ok((catalog, false));
+    /// The catalog, once it is safe to start on what the relay has kept, and the ids of its cluster.
+    fn catalog(&self, stop: &Stop) -> anyhow::Result<(StoreClient, BTreeSet<u64>)> {
+        let folder = match &self.recordings {
+            Some(path) => Folder::Recordings(path, RelayId(self.id)),
+            None => Folder::State(self.lasting_path("cluster", ".json")?),
         };
-        let mut others = Vec::new();
-        for (stem, extension) in [("decisions", ".json"), ("usage", ".d"), ("mp4-exports", "")] {
-            others.extend(self.lasting_path(stem, extension)?);
-        }
-        let recorder = self.recordings.as_ref().map(|_| RelayId(self.id));
-        folder::admit(
-            Folder { stamp, calls, others, recorder, is_relays: true },
-            &self.membership.store,
-            catalog,
-            ids,
-        )
+        let location = &self.membership.store;
+        catalog::admit(&folder, location, location.open(self.supervised)?, stop)
     }
 
     /// Where a self-signed certificate is kept. On loopback it is needed only beside recordings,
@@ -361,7 +345,7 @@ impl Args {
 pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
     panorelay_node::private::new_files();
-    let (mut settings, may_be_foreign) = args.settings()?;
+    let mut settings = args.settings(&stop)?;
     if let Some(folder) = &args.recordings {
         panorelay_node::private::folder(folder);
     }
@@ -369,8 +353,7 @@ pub fn run(args: Args) -> Outcome {
     let (calls, exports) =
         (args.lasting_path("calls", ".jsonl")?, args.lasting_path("mp4-exports", "")?);
     let (usage, reporter) = (args.lasting_path("usage", ".d")?, Arc::new(OnceLock::new()));
-    let (files, roots) =
-        (api::Files { calls, exports, usage, may_be_foreign }, &args.secrets.roots);
+    let (files, roots) = (api::Files { calls, exports, usage }, &args.secrets.roots);
     let api = api::prepare(
         &mut settings,
         files,

@@ -209,8 +209,9 @@ fn a_chain_that_is_mended_around_the_same_certificate_is_shown_without_a_restart
 fn a_relay_that_signs_its_own_certificate_has_the_same_after_a_restart() {
     let folder = TempDir::new().unwrap();
     let recordings = folder.path().join("recordings");
+    let catalog = crate::live_call::founded(&folder.path().join("catalog"));
     let start = || {
-        let arguments = format!("--recordings {0} --catalog {0}-catalog", recordings.display());
+        let arguments = format!("--recordings {} {catalog}", recordings.display());
         let (_relay, member) = Process::relay(&arguments);
         member.web.unwrap().certificate_hash.unwrap()
     };
@@ -227,10 +228,11 @@ fn a_relay_that_records_nothing_keeps_its_certificate_too() {
     let keys = folder.path().join("keys");
     std::fs::write(&keys, Keys::generate()).unwrap();
     let ports = "--listen 0.0.0.0 --advertise 127.0.0.1 --port 0 --http-port 0 --threads 1";
+    let catalog = crate::live_call::founded(&folder.path().join("catalog"));
     let start = || {
         let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_panorelay"));
         command.env("STATE_DIRECTORY", folder.path().join("state"));
-        let arguments = format!("relay {ports} --keys {}", keys.display());
+        let arguments = format!("relay {ports} --keys {} {catalog}", keys.display());
         let member: Value =
             serde_json::from_str(&Process::spawn(&mut command, &arguments).line()).unwrap();
         member["web"]["certificate_hash"].as_str().unwrap().to_owned()

@@ -197,7 +197,10 @@ fn a_recording_made_across_a_killed_holder_and_a_killed_store_outlives_every_rel
 #[test]
 fn wrong_credentials_stop_a_relay_at_its_start_and_a_store_that_is_down_does_not() {
     let mut s3 = S3::new();
-    let arguments = format!("relay --port 0 --http-port 0 --threads 1 --archive {LOCATION}");
+    let folder = TempDir::new().unwrap();
+    let catalog = crate::live_call::founded(folder.path());
+    let arguments =
+        format!("relay --port 0 --http-port 0 --threads 1 --archive {LOCATION} {catalog}");
     let output = Command::new(PROGRAM)
         .envs(s3.variables("wrong"))
         .args(arguments.split(' '))

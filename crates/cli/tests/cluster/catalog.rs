@@ -8,7 +8,9 @@ use std::process::{Command, Output};
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::{Record, read_fetched};
 use panorelay_node::relay::{ClusterStatus, write_members};
+use panorelay_node::store::StoreClient;
 use panorelay_proto::units::Rate;
+use panorelay_store::{List, Op, Outcome};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -107,11 +109,7 @@ impl Site {
     }
 
     fn administer(&self, task: &str) {
-        let output = self.run(&format!(
-            "catalog {task} --etcd {} {}",
-            self.etcd.url(),
-            self.etcd.arguments()
-        ));
+        let output = self.etcd.administer(task);
         assert!(output.status.success(), "{output:?}");
     }
 
@@ -179,7 +177,7 @@ fn a_lost_catalog_fails_reads_until_every_relay_has_reported_or_is_removed() {
     site.becomes_safe(2);
     site.each([0, 1], LocalCluster::kill);
     site.etcd.process = None;
-    site.etcd.start("empty");
+    site.etcd.lose_and_restore(3);
     assert!(site.fetch(2, "").is_err());
     site.status_comes_to_say(2, "reads wait for relays 0, 1");
     site.cluster.restart(0).unwrap();
@@ -200,40 +198,60 @@ fn a_relay_that_was_down_does_not_undo_the_removal_of_another() {
     site.cluster.restart(0).unwrap();
     site.becomes_safe(0);
     assert!(site.status(0).catalog.is_none_or(|it| it.down.iter().all(|relay| relay.0 != 1)));
+    site.status_comes_to_say(0, "2 of 2");
     site.cluster.wipe(0).unwrap();
     assert_eq!(site.fetch(2, ""), Ok(frames));
 }
 
-/// Nothing within its reach shows that the cluster has run before.
-fn leave_a_lone_empty_relay(site: &mut Site) {
+#[test]
+fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_does_not_start_a_cluster() {
+    let (mut site, frames) = Site::recorded();
     site.cluster.kill(1).unwrap();
     site.cluster.wipe(0).unwrap();
     fs::remove_file(site.cluster.plan().folder.join("members-0.jsonl")).unwrap();
-    site.etcd.process = None;
     site.etcd.start("empty");
-    site.cluster.restart(0).unwrap();
-    site.status_comes_to_say(0, "start a relay that has its old disk");
-    eventually("the audit ends", || site.status(0).catalog.is_some_and(|it| it.is_audited));
-}
-
-#[test]
-fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_fails_its_listing() {
-    let (mut site, _) = Site::recorded();
-    leave_a_lone_empty_relay(&mut site);
-    let listed = site.run(&format!("recording list --relay {}", site.cluster.entries()[0]));
-    let has_take = String::from_utf8_lossy(&listed.stdout).contains("yard");
-    assert!(has_take || !listed.status.success(), "the take is not listed");
-}
-
-#[test]
-fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_says_that_it_cannot_know() {
-    let (mut site, frames) = Site::recorded();
-    leave_a_lone_empty_relay(&mut site);
+    let (log, Site { cluster, etcd }) = (site.cluster.plan().folder.join("relay-0.log"), &mut site);
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.restart(0).unwrap());
+        let said = || fs::read_to_string(&log).unwrap();
+        eventually("it names the way out", || said().contains("panorelay catalog restore"));
+        assert_eq!(etcd.administer("id").status.code(), Some(2), "it has filled the catalog");
+        etcd.restore(2);
+    });
+    site.status_comes_to_say(0, "reads wait for relay 1");
+    assert!(
+        !site
+            .run(&format!("recording list --relay {}", site.cluster.entries()[0]))
+            .status
+            .success()
+    );
     assert!(!site.status(0).recordings_are_safe);
-    let listed = site.run(&format!("recording list --relay {}", site.cluster.entries()[0]));
-    assert!(String::from_utf8_lossy(&listed.stderr).contains("the catalog is new"), "{listed:?}");
     site.cluster.restart(1).unwrap();
     site.comes_to_fetch(0, frames);
+}
+
+#[test]
+fn running_relays_leave_a_lost_catalog_empty_and_name_the_command_that_refills_it() {
+    let (mut site, frames) = Site::recorded();
+    site.etcd.start("empty");
+    let camera = site.camera();
+    site.syncs_more([0, 1]);
+    site.cluster.restart(1).unwrap();
+    let advice = format!("panorelay catalog restore --id {}", site.etcd.id);
+    (0..2).for_each(|relay| site.status_comes_to_say(relay, &advice));
+    assert!(site.fetch(0, "").is_err());
+    let keys = StoreClient::etcd(&site.etcd.config())
+        .transact_blocking(vec![Op::List(List::under("", 1))]);
+    assert!(matches!(&keys.unwrap().outcomes[..], [Outcome::Listed(it)] if it.entries.is_empty()));
+
+    // An operator who founds a cluster by mistake can still restore the old one.
+    site.administer("init");
+    site.status_comes_to_say(0, "the catalog is of cluster");
+    assert!(site.fetch(0, "").is_err());
+    site.etcd.restore(2);
+    site.comes_to_fetch(0, frames + finish(camera));
+    assert_eq!(site.etcd.administer("init").status.code(), Some(2));
+    assert_eq!(site.etcd.administer("restore --id 1 0").status.code(), Some(2));
 }
 
 #[test]
@@ -265,7 +283,7 @@ fn an_upgrade_waits_for_relays_that_are_listed_as_gone() {
     let plan = site.cluster.plan();
     fs::remove_file(plan.recordings(0).join("catalog-memory")).unwrap();
     write_members(&plan.folder.join("members-0.jsonl"), &members).unwrap();
-    site.etcd.start("empty");
+    site.etcd.lose_and_restore(1);
     site.cluster.restart(0).unwrap();
     site.status_comes_to_say(0, "reads wait for relay 1");
     site.cluster.restart(1).unwrap();
@@ -439,10 +457,12 @@ fn recordings_are_not_called_safe_while_a_member_of_etcd_is_dead() {
 }
 
 #[test]
-fn a_recording_relay_without_a_catalog_says_so_and_changes_nothing() {
+fn a_relay_without_a_catalog_says_so_and_changes_nothing() {
     let folder = TempDir::new().unwrap();
     for (arguments, complaint) in [
         ("relay --recordings .", "--catalog DIR"),
+        ("relay", "panorelay catalog init"),
+        ("catalog init", "--config"),
         ("catalog rebuild --catalog .", "there is no catalog in"),
         ("catalog rebuild", "--config"),
     ] {
@@ -460,6 +480,7 @@ fn the_catalog_is_found_by_a_relays_settings_file() {
     let root = folder.path().display();
     let settings = format!("id = 7\ncatalog = '{root}/catalog'\nrecordings = '{root}/disk'\n");
     fs::write(folder.path().join("relay.toml"), settings).unwrap();
+    assert!(Process::start(&format!("catalog init --config {root}/relay.toml")).succeeds());
     let _relay = Process::relay(&format!("--config {root}/relay.toml"));
     let remove = |id| {
         let arguments = format!("catalog remove-relay {id} --config {root}/relay.toml");
@@ -475,5 +496,5 @@ fn a_cluster_that_does_not_exist_is_not_rebuilt() {
     let (url, arguments) = (site.etcd.url(), site.etcd.arguments());
     let output = site.run(&format!("catalog rebuild --cluster misspelt --etcd {url} {arguments}"));
     assert_eq!(output.status.code(), Some(2));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("no relay has used"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has no cluster"), "{output:?}");
 }

@@ -75,7 +75,7 @@ fn bad_input_gets_one_line_and_status_2() {
         ("up --relays 0", "--relays"),
         ("up --frobnicate", "--frobnicate"),
         ("relay --members /no/such/file", "/no/such/file"),
-        ("relay --certificate /no/such/file", "/no/such/file"),
+        ("relay --etcd http://127.0.0.1:1 --certificate /no/such/file", "/no/such/file"),
         ("relay --port 65535 --threads 2", "--port"),
         ("relay --listen 0.0.0.0 --advertise 127.0.0.1", "--keys"),
         ("relay --keys /dev/null", "expected 1 to 8 keys"),

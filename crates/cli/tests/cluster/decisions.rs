@@ -3,7 +3,7 @@
 mod room;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use panorelay_node::keys::Keys;
@@ -15,7 +15,7 @@ use panorelay_proto::wire::{Hello, Message, Reason};
 use tempfile::TempDir;
 
 use crate::http::Fallback;
-use crate::live_call::{CALL, CAMERA, PROGRAM, Process, entries, eventually};
+use crate::live_call::{CALL, CAMERA, PROGRAM, Process, entries, eventually, founded};
 
 /// A token for the call, under the keys in this file.
 fn token(keys: &Path, right: &str) -> String {
@@ -89,12 +89,12 @@ fn a_relay_without_recordings_keeps_the_lock_too_and_no_other_cluster_of_its_use
     let folder = TempDir::new().unwrap();
     let [state, keys, other] = ["state", "keys", "other"].map(|it| folder.path().join(it));
     [&keys, &other].iter().for_each(|file| fs::write(file, Keys::generate()).unwrap());
+    [&keys, &other].iter().for_each(|file| _ = founded(&file.with_extension("catalog")));
     let start = |keys: &Path| {
-        let arguments =
-            format!("relay --port 0 --http-port 0 --threads 1 --keys {}", keys.display());
-        let mut relay =
-            Process::spawn(Command::new(PROGRAM).env("STATE_DIRECTORY", &state), &arguments);
-        let member: Member = serde_json::from_str(&relay.line()).unwrap();
+        let catalog = keys.with_extension("catalog");
+        let arguments = format!("--keys {} --catalog {}", keys.display(), catalog.display());
+        let mut command = Command::new(PROGRAM);
+        let (relay, member) = Process::relay_by(command.env("STATE_DIRECTORY", &state), &arguments);
         let camera = camera(keys, &member.endpoint(0).address.to_string());
         (member, [relay, camera])
     };
@@ -102,9 +102,15 @@ fn a_relay_without_recordings_keeps_the_lock_too_and_no_other_cluster_of_its_use
     let (member, processes) = start(&keys);
     let guide = lock(&member, hello(&keys, "guide"));
     let files = || fs::read_dir(&state).into_iter().flatten().flatten();
-    let is_saved = || files().any(|it| it.path().extension().is_some_and(|it| it == "json"));
+    let is_decisions = |path: PathBuf| {
+        path.extension().is_some_and(|it| it == "json")
+            && path.to_string_lossy().contains("/decisions-")
+    };
+    let is_saved = || files().any(|it| is_decisions(it.path()));
     eventually("the relay has saved the lock", is_saved);
     drop((guide, processes));
+    // Only the relay's own file is left to keep the lock.
+    fs::remove_dir_all(keys.with_extension("catalog")).unwrap();
 
     for (keys, refusal) in [(&other, None), (&keys, Some(Reason::Locked))] {
         let (member, _processes) = start(keys);

@@ -1,6 +1,6 @@
 //! A real etcd for the tests' relays.
 
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::live_call::{LiveCall, eventually};
+use crate::live_call::{LiveCall, PROGRAM, eventually};
 use crate::pki::Authority;
 
 /// One etcd, which lets in only clients whose certificates its authority has signed.
@@ -22,16 +22,29 @@ pub struct Etcd {
     /// For clients, then for its peers.
     ports: [u16; 2],
     pub folder: TempDir,
+    /// The id of the cluster that was founded in it.
+    pub id: String,
 }
 
 impl Etcd {
+    /// One in which a cluster has been founded.
     pub fn new() -> Self {
+        let mut etcd = Self::empty();
+        eventually("the cluster has an id", || {
+            etcd.administer("init");
+            etcd.id = String::from_utf8(etcd.administer("id").stdout).unwrap().trim().into();
+            !etcd.id.is_empty()
+        });
+        etcd
+    }
+
+    pub fn empty() -> Self {
         let folder = TempDir::new().unwrap();
         let authority = Authority::new(folder.path().join("ca.pem"));
         authority.sign("127.0.0.1", &folder.path().join("etcd.pem"));
         authority.sign("relay", &folder.path().join("relay.pem"));
         let ports = [(); 2].map(|()| panorelay_node::ports::reserve(1).unwrap());
-        let mut etcd = Self { process: None, ports, folder };
+        let mut etcd = Self { process: None, ports, folder, id: String::new() };
         etcd.start("data");
         etcd
     }
@@ -53,6 +66,24 @@ impl Etcd {
         command.args(arguments.split(' ')).current_dir(&self.folder).stderr(Stdio::null());
         let child = command.stdout(Stdio::null()).spawn().expect("`make test` installs etcd");
         self.process = Some(local::Process(child));
+    }
+
+    /// Runs a `panorelay catalog` command.
+    pub fn administer(&self, task: &str) -> Output {
+        let arguments = format!("catalog {task} --etcd {} {}", self.url(), self.arguments());
+        Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap()
+    }
+
+    /// Starts it without its data, and has the disks of so many relays refill the catalog.
+    pub fn lose_and_restore(&mut self, relays: usize) {
+        self.start("empty");
+        self.restore(relays);
+    }
+
+    pub fn restore(&self, relays: usize) {
+        let relays = Vec::from_iter((0..relays).map(|it| it.to_string())).join(" ");
+        let task = format!("restore --id {} {relays}", self.id);
+        eventually("the restore begins", || self.administer(&task).status.success());
     }
 
     pub fn signal(&self, signal: Signal) {

@@ -147,8 +147,7 @@ fn an_office_of_two_hundred_behind_one_address_gets_in() {
 fn a_relay_without_files_to_spare_tells_a_viewer_so_and_still_answers_requests() {
     let mut limited = Command::new("sh");
     limited.args(["-c", "ulimit -n 256 && exec \"$@\"", "sh", PROGRAM]);
-    let mut relay = Process::spawn(&mut limited, "relay --port 0 --http-port 0 --threads 1");
-    let member: Member = serde_json::from_str(&relay.line()).unwrap();
+    let (_relay, member) = Process::relay_by(&mut limited, "--id 0");
     let others = (0..192).map(|nth| upgrade(&member, [127, 0, 0, 2 + nth], "Host: localhost"));
     let others = Vec::from_iter(others);
     assert!(others.iter().all(|(status, _)| status == "101"));

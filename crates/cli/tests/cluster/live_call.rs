@@ -3,6 +3,7 @@
 //! These tests wait for things to happen, and never say how soon: `panorelay bench` judges that.
 
 use std::io::{self, BufRead, BufReader, Lines};
+use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -40,11 +41,20 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Founds a cluster in a folder, and returns the flag that names that as the catalog.
+pub fn founded(folder: &Path) -> String {
+    let flag = format!("--catalog {}", folder.display());
+    assert!(Process::start(&format!("catalog init {flag}")).succeeds());
+    flag
+}
+
 /// A `panorelay` command, killed when dropped.
 pub struct Process {
     pub child: Child,
     lines: Lines<BufReader<ChildStdout>>,
     started: Instant,
+    /// The folder of a lone relay's catalog.
+    catalog: Option<TempDir>,
 }
 
 impl Process {
@@ -58,13 +68,24 @@ impl Process {
             lines: BufReader::new(child.stdout.take().unwrap()).lines(),
             child,
             started: Instant::now(),
+            catalog: None,
         }
     }
 
     /// A relay that belongs to no local cluster, on free ports.
     pub fn relay(arguments: &str) -> (Self, Member) {
-        let mut relay =
-            Self::start(&format!("relay --port 0 --http-port 0 --threads 1 {arguments}"));
+        Self::relay_by(&mut Command::new(PROGRAM), arguments)
+    }
+
+    /// As [`Self::relay`]. Unless the arguments name a catalog, it gets a new cluster of its own.
+    pub fn relay_by(command: &mut Command, arguments: &str) -> (Self, Member) {
+        let has_catalog =
+            ["--catalog", "--etcd", "--config"].iter().any(|it| arguments.contains(it));
+        let catalog = (!has_catalog).then(|| TempDir::new().unwrap());
+        let own = catalog.as_ref().map(|it| founded(it.path())).unwrap_or_default();
+        let line = format!("relay --port 0 --http-port 0 --threads 1 {arguments} {own}");
+        let mut relay = Self::spawn(command, line.trim());
+        relay.catalog = catalog;
         let member = serde_json::from_str(&relay.line()).unwrap();
         (relay, member)
     }

@@ -99,7 +99,7 @@ fn nobody_is_dropped_when_etcd_returns_with_no_lease_left() {
 
     etcd.process = None;
     all_say(&live, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
-    etcd.start("empty");
+    etcd.lose_and_restore(3);
     live.cluster.add(1).unwrap();
     agree(&live, 0..4, 4);
     viewer.goes_on();

@@ -92,6 +92,8 @@ fn a_flag_outranks_a_variable_and_that_the_file() {
     let file = "id = 1\nzone = 'file'\nthreads = 3\nport = 0\nhttp-port = 0\nlog-format = 'json'";
     let (mut command, _file) =
         relay(file, &[("PANORELAY_ID", "2"), ("PANORELAY_ZONE", "variable")]);
+    let folder = tempfile::tempdir().unwrap();
+    command.args(crate::live_call::founded(folder.path()).split(' '));
     command.args(["--id", "3"]).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut relay = local::Process(command.spawn().unwrap());
     let printed = BufReader::new(relay.0.stdout.take().unwrap()).lines().next();
@@ -116,6 +118,7 @@ fn a_switch_can_be_set_in_the_file() {
 
         let (mut command, _file) =
             relay(&format!("{switch} = false\nport = 0\nhttp-port = 0"), &[]);
+        command.args(["--etcd", "http://127.0.0.1:1"]);
         let mut relay = local::Process(command.stdout(Stdio::piped()).spawn().unwrap());
         let printed = BufReader::new(relay.0.stdout.take().unwrap()).lines().next();
         serde_json::from_str::<Member>(&printed.unwrap().unwrap()).unwrap();

@@ -43,11 +43,12 @@ fn a_client_without_a_call_keeps_up_while_every_relay_gets_a_new_certificate() {
     fs::write(&list, "").unwrap();
     fs::write(folder.path().join("keys"), &key).unwrap();
     let ports = [(); 2].map(|()| reserve(2).unwrap());
+    let catalog = crate::live_call::founded(&folder.path().join("catalog"));
     let start = |id: usize| {
         let mut relay = Process::spawn(
             Command::new(PROGRAM).env("STATE_DIRECTORY", folder.path()),
             &format!(
-                "relay --id {id} --port {} --http-port 0 --threads 1 --members {root}/members --keys {root}/keys",
+                "relay --id {id} --port {} --http-port 0 --threads 1 --members {root}/members --keys {root}/keys {catalog}",
                 ports[id]
             ),
         );

@@ -383,8 +383,7 @@ fn a_relay_that_has_no_member_list_yet_does_not_say_that_there_are_no_recordings
     let folder = TempDir::new().unwrap();
     let members = folder.path().join("members");
     fs::write(&members, "").unwrap();
-    let (_relay, member) =
-        Process::relay(&format!("--members {0} --catalog {0}.catalog", members.display()));
+    let (_relay, member) = Process::relay(&format!("--members {}", members.display()));
     let list = || {
         let arguments = format!("recording list --relay {}", member.endpoint(0).address);
         Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap()

@@ -13,9 +13,7 @@ use crate::live_call::{PROGRAM, Process, ask, eventually};
 
 #[test]
 fn a_relay_under_nohup_outlasts_its_terminal() {
-    let arguments = "relay --port 0 --http-port 0 --threads 1";
-    let mut relay = Process::spawn(Command::new("nohup").arg(PROGRAM), arguments);
-    let member = serde_json::from_str(&relay.line()).unwrap();
+    let (relay, member) = Process::relay_by(Command::new("nohup").arg(PROGRAM), "--id 0");
     // A relay that heeded them would end at once at the second.
     for _ in 0..10 {
         relay.signal(Signal::HUP);

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::process::Command;
 
 use panorelay_node::ports;
 use panorelay_node::relay::{ClusterStatus, write_members};
@@ -15,7 +14,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::etcd::Etcd;
-use crate::live_call::{PROGRAM, Process, eventually};
+use crate::live_call::{Process, eventually, founded};
 
 const KEYS: [&str; 6] = ["a", "a/1", "a/2", "a/ü", "a0", "b/1"];
 
@@ -124,7 +123,7 @@ fn term(store: &StoreClient) -> Term {
 
 #[test]
 fn etcd_begins_a_later_term_at_each_start() {
-    let mut etcd = Etcd::new();
+    let mut etcd = Etcd::empty();
     let store = StoreClient::etcd(&etcd.config());
     put(&store, "a", b"1");
     let first = term(&store);
@@ -138,7 +137,7 @@ fn etcd_begins_a_later_term_at_each_start() {
 #[test]
 fn etcd_answers_random_transactions_as_the_model_does() {
     eventually("an etcd answers them all", || {
-        let etcd = Etcd::new();
+        let etcd = Etcd::empty();
         let store = StoreClient::etcd(&etcd.config());
         eventually("etcd starts", || store.transact_blocking(Vec::new()).is_ok());
         // A new etcd is at revision 1, and a new model at 0.
@@ -151,7 +150,7 @@ fn etcd_answers_random_transactions_as_the_model_does() {
 
 #[test]
 fn a_guarded_read_adds_nothing_to_etcds_log_whichever_branch_it_takes() {
-    let etcd = Etcd::new();
+    let etcd = Etcd::empty();
     let store = StoreClient::etcd(&etcd.config());
     put(&store, "a", b"1");
     let log_length = || etcd.request("maintenance/status", &json!({}))["raftIndex"].clone();
@@ -172,7 +171,7 @@ fn a_guarded_read_adds_nothing_to_etcds_log_whichever_branch_it_takes() {
 
 #[test]
 fn a_full_etcd_takes_a_plain_put_if_it_takes_a_conditional_one() {
-    let etcd = Etcd::new();
+    let etcd = Etcd::empty();
     let store = StoreClient::etcd(&etcd.config());
     put(&store, "a", b"1");
     etcd.request("maintenance/alarm", &json!({ "action": "ACTIVATE", "alarm": "NOSPACE" }));
@@ -205,7 +204,7 @@ fn the_embedded_store_answers_random_transactions_as_the_model_does() {
 
 #[test]
 fn a_dead_member_of_etcd_is_passed_over_and_a_paused_etcd_is_given_up_on() {
-    let etcd = Etcd::new();
+    let etcd = Etcd::empty();
     let mut config = etcd.config();
     let dead = format!("https://127.0.0.1:{}", ports::reserve(1).unwrap());
     config.urls.insert(0, dead.parse().unwrap());
@@ -261,47 +260,28 @@ fn a_running_relay_moves_to_a_new_catalog_if_the_folder_is_removed() {
 }
 
 #[test]
-fn status_names_a_member_that_was_given_another_catalog() {
+fn relays_of_two_clusters_do_not_work_together_although_one_list_has_them_all() {
     let folder = TempDir::new().unwrap();
     let (root, members) = (folder.path().display(), folder.path().join("members"));
     fs::write(&members, "").unwrap();
-    let relays = [(0, "right"), (1, "right"), (2, "wrong")].map(|(id, catalog)| {
+    let [right, wrong] = ["right", "wrong"].map(|it| founded(&folder.path().join(it)));
+    let relays = [(0, &right), (1, &right), (2, &wrong), (3, &wrong)].map(|(id, catalog)| {
         Process::relay(&format!(
-            "--id {id} --members {root}/members --recordings {root}/{id} --catalog {root}/{catalog}"
+            "--id {id} --members {root}/members --recordings {root}/{id} {catalog}"
         ))
     });
-    write_members(&members, &relays.each_ref().map(|(_, member)| member.clone())).unwrap();
-    let port = relays[0].1.web.as_ref().unwrap().http_port;
-    let mut status = ClusterStatus::default();
-    eventually("the catalog is clean, and relay 2 is named", || {
-        let arguments = format!("status --json --http 127.0.0.1:{port}");
-        let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
-        status = serde_json::from_slice(&output.stdout).unwrap_or_default();
-        let named = status.relays.iter().map(|it| it.troubles.concat().contains("another catalog"));
-        named.eq([false, false, true]) && status.catalog.as_ref().is_some_and(|it| it.is_clean())
-    });
-    assert!(!status.recordings_are_safe);
-    let list = format!("recording list --relay {}", relays[0].1.endpoint(0).address);
-    let list = || Command::new(PROGRAM).args(list.split(' ')).output().unwrap();
-    eventually("listings fail, and say why", || {
-        let output = list();
-        let said = String::from_utf8(output.stderr).unwrap();
-        !output.status.success() && said.contains("relay 2 uses another catalog")
-    });
-    write_members(&members, &[0, 1].map(|relay| relays[relay].1.clone())).unwrap();
-    eventually("they succeed without that member", || list().status.success());
-}
-
-#[test]
-fn status_shows_a_relay_without_a_catalog_as_ready() {
-    let (_relay, member) = Process::relay("--id 0");
-    // Its recorder looks for a catalog only once it is running.
-    let list = format!("recording list --relay {}", member.endpoint(0).address);
-    assert!(!Process::start(&list).succeeds());
-    eventually("it is ready", || {
-        let trust = panorelay_node::tls::Trust::loopback();
-        let status = crate::live_call::ask(&member, "/status", trust).unwrap();
-        let status: ClusterStatus = serde_json::from_str(&status).unwrap();
-        status.relays[0].health == panorelay_node::relay::Health::Ready
-    });
+    let mut lines = relays.each_ref().map(|(_, member)| member.clone());
+    let ask = |relay: usize, path| {
+        crate::live_call::ask(&relays[relay].1, path, panorelay_node::tls::Trust::loopback())
+    };
+    // Relay 3 was of the first cluster before it was given a new disk and the wrong catalog.
+    lines[3].cluster = lines[0].cluster.clone();
+    write_members(&members, &lines).unwrap();
+    for (relay, expected) in [(0, vec![0, 1, 3]), (2, vec![2])] {
+        eventually("it has read the list", || ask(relay, "/ready").is_ok());
+        let status: ClusterStatus = serde_json::from_str(&ask(relay, "/status").unwrap()).unwrap();
+        assert_eq!(Vec::from_iter(status.relays.iter().map(|it| it.id.0)), expected);
+    }
+    let status: ClusterStatus = serde_json::from_str(&ask(0, "/status").unwrap()).unwrap();
+    assert!(!status.recordings_are_safe && ask(3, "/ready").is_err());
 }

@@ -25,6 +25,9 @@ const TIMEOUT_US: Range<i64> = 500_000..1_500_000;
 /// How long after it was sent a request that the relay has given up on may still land.
 const LATE_US: Range<i64> = 500_000..8_000_000;
 
+/// The cluster's id.
+const ID: u64 = 1;
+
 /// One thread of one run of a relay.
 #[derive(Clone, Copy)]
 struct Asker {
@@ -67,6 +70,7 @@ impl Store {
             regions: Regions::of(&scenario.cluster),
             rng: stream(scenario.seed, "store", 0),
         };
+        store.found();
         for (number, (during, fault)) in scenario.catalog_faults().enumerate() {
             if fault.kind == CatalogFaultKind::Restore {
                 store
@@ -75,6 +79,11 @@ impl Store {
             store.plan(during.end, Step::ComeBack(number));
         }
         store
+    }
+
+    /// Does what `panorelay catalog init` does.
+    fn found(&mut self) {
+        self.run(&Overview::default().init([ID, 0], 0).expect("the store is empty"));
     }
 
     /// Takes the relays' new requests, and does what is due.
@@ -183,6 +192,12 @@ impl Store {
             self.contents = self.backups.remove(&number).unwrap_or_default();
         } else if fault.kind != CatalogFaultKind::Flaky {
             self.contents.restart();
+        }
+        if self.overview().ids().is_empty() {
+            // The operator runs `panorelay catalog restore`, and leaves it to the relays to remember each other.
+            let random = [ID, number as u64 + 1];
+            let ops = self.overview().restore(&[ID].into(), &Default::default(), random);
+            self.run(&ops.expect("the store is empty"));
         }
         if fault.rebuild {
             let ops = self.overview().rebuild(self.rng.u64(..));

@@ -28,7 +28,7 @@ const AT_ONCE: usize = 128;
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// Every member, whether or not it answered.
+    /// Every member, whether or not it answered, but for those that are silent and have been given up.
     pub relays: Vec<RelayLine>,
     /// Every call in which a relay has any part.
     pub calls: Vec<CallLine>,
@@ -131,7 +131,7 @@ pub struct LoneCopy {
 }
 
 impl Control {
-    pub(super) fn peer_client(&self) -> Client {
+    fn peer_client(&self) -> Client {
         let token = authority(&self.keys).peer_token();
         Client { trust: self.trust.clone(), token, timeout: TIMEOUT }
     }
@@ -148,23 +148,26 @@ impl Control {
         let (mut answers, silent_etcd) = join(answers, silent).await;
         answers.push((self.status().await.map_err(io::Error::other), this));
         answers.sort_by_key(|(_, member)| member.id);
-        let catalog = OptionFuture::from(self.catalog.as_ref().map(catalog_status)).await;
+        let overview = OptionFuture::from(self.catalog.as_ref().map(overview)).await;
+        // The member list keeps a lost relay for minutes, in case it still serves someone.
+        let removed = overview.iter().flatten().next().map(Overview::removed).unwrap_or_default();
+        answers.retain(|(answer, member)| answer.is_ok() || !removed.contains(&member.id));
+        let catalog = overview.map(|it| it.map(|it| it.status()).unwrap_or_default());
         ClusterStatus::of(&answers, catalog, silent_etcd.unwrap_or_default())
     }
 }
 
 /// It is read anew, since a relay's own copy could be from before a disk was replaced.
-async fn catalog_status(store: &StoreClient) -> catalog::Status {
+async fn overview(store: &StoreClient) -> Option<Overview> {
     let read = async || Overview::read(store.transact(Overview::ops()).await.ok()?).ok();
     // The first request may have gone to a member of etcd that has just died.
-    let overview = match read().await {
+    match read().await {
         None => read().await,
         overview => overview,
-    };
-    overview.map(|it| it.status()).unwrap_or_default()
+    }
 }
 
-pub(super) async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
+async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
     let port = member.web.as_ref().ok_or(io::Error::other("no HTTP port is listed"))?.http_port;
     Ok(serde_json::from_str(&client.get((member.host, port).into(), "/status/relay").await?)?)
 }

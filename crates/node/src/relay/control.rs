@@ -60,7 +60,19 @@ impl Control {
     }
 
     /// Replaces the member list. The relay counts itself in, as it really is, whatever that says.
-    pub fn set_members(&self, listed: Vec<Member>) {
+    ///
+    /// Relays of another cluster are left out. A list that has this very relay in another is that cluster's, and
+    /// is not used at all.
+    pub fn set_members(&self, mut listed: Vec<Member>) {
+        let this = self.member();
+        let strangers =
+            Vec::from_iter(listed.extract_if(.., |it| !it.may_share_cluster_with(&this)));
+        for Member { id, .. } in &strangers {
+            tracing::error!(relay = %id, "a listed relay is of another cluster, so it is not used");
+        }
+        if strangers.iter().any(|it| it.id == this.id) {
+            return;
+        }
         self.members.send_modify(|members| {
             *members = listed.into();
             self.apply_members(members);

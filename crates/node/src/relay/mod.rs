@@ -7,7 +7,6 @@ mod event_log;
 mod memory;
 mod metrics;
 mod one_port;
-mod other_catalogs;
 mod shard;
 mod status;
 mod usage;
@@ -187,7 +186,6 @@ impl Relay {
         let content = (settings.page, runtime.block_on(async { extend(&control) })?);
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
-        vital::task("other catalogs", other_catalogs::watch(Arc::downgrade(&control)));
         vital::task("wall clock", control.keep_time());
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
         drop(entered);

@@ -181,10 +181,7 @@ impl Recorder {
             CatalogEvent::Remember(memory) => {
                 self.takes.requests.push(DiskRequest::Remember(memory))
             }
-            CatalogEvent::Listed(query, mut page) => {
-                if let Ok(page) = &mut page {
-                    page.doubt = self.catalog.doubt().or(page.doubt.take());
-                }
+            CatalogEvent::Listed(query, page) => {
                 self.inbound.listings.on_catalog(query, page);
                 self.server(now, net).advance_listings();
             }

@@ -262,7 +262,8 @@ fn outlasts_later_tombstones(is_from_backup: bool) -> bool {
     }
     assert!(on_disk(&site, 0).len() <= 12, "no tombstone has been forgotten");
     site.kill(2);
-    (site.store, site.relays[2].disk) = (Default::default(), old_disk);
+    site.lose_catalog();
+    site.relays[2].disk = old_disk;
     site.start(2);
     site.run(20.0);
     site.listing().kept().count() == 0

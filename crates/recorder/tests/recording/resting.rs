@@ -23,7 +23,7 @@ fn site_with_a_retired_take(loses_catalog: bool) -> Site {
     site.run(RETIRED_AFTER_S + 200.0);
     assert!(!is_audited(&site));
     if loses_catalog {
-        site.store = Default::default();
+        site.lose_catalog();
         site.run(20.0);
     }
     site
@@ -141,7 +141,7 @@ fn a_retired_take_that_is_lost_with_the_catalog_is_missed_aloud_until_it_is_give
     site.archive = MemoryArchive::default();
     // Neither a later take nor a second loss of the catalog makes up for it.
     for number in [4_000_000, 5_000_000] {
-        site.store = Default::default();
+        site.lose_catalog();
         site.start_all();
         site.begin_take(TakeId(number), &[0, 1]);
         site.record(3.0);
@@ -164,7 +164,7 @@ fn a_retired_take_that_is_lost_with_the_catalog_is_missed_aloud_until_it_is_give
 fn a_rebuild_misses_no_retired_take_that_the_archive_has_or_has_erased() {
     let mut site = site_with_a_counted_take();
     for _ in 0..2 {
-        site.store = Default::default();
+        site.lose_catalog();
         site.run(20.0);
         assert!(!site.listing().may_hide_takes() && site.is_status_clean());
         site.operate(Task::Delete, "").unwrap();
@@ -175,7 +175,8 @@ fn a_rebuild_misses_no_retired_take_that_the_archive_has_or_has_erased() {
 #[should_panic(expected = "a take is missed in silence")]
 fn known_issue_a_take_that_is_lost_with_the_catalog_before_it_is_counted_is_not_missed() {
     let mut site = site_with_a_retired_take(false);
-    (site.store, site.archive) = Default::default();
+    site.lose_catalog();
+    site.archive = Default::default();
     site.run(20.0);
     assert!(site.listing().may_hide_takes(), "a take is missed in silence");
 }

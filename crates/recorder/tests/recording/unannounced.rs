@@ -157,8 +157,7 @@ fn relays_that_die_while_the_catalog_is_in_reach_fail_no_read() {
 }
 
 #[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_majority_of_empty_disks_passes_for_a_new_cluster() {
+fn a_majority_of_empty_disks_does_not_pass_for_a_new_cluster() {
     let mut site = Site::new(3);
     site.record(3.0);
     site.kill_camera();
@@ -166,7 +165,10 @@ fn known_issue_a_majority_of_empty_disks_passes_for_a_new_cluster() {
     site.store = Default::default();
     site.replace_disks(&[0, 1]);
     site.run(10.0);
-    assert!(site.listing().may_hide_takes(), "a take is missed in silence");
+    assert!(site.operate(Task::List, "").is_err(), "a take is missed in silence");
+    site.restore_catalog(&[1], &[0, 1, 2]);
+    site.run(10.0);
+    assert!(site.operate(Task::List, "").is_err(), "a take is missed in silence");
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use panorelay_proto::recording::Manifest;
 use panorelay_reader::{AdminError, Task};
 use panorelay_recorder::{DiskRequest, MemoryDisk};
-use panorelay_store::MemoryStore;
 
 use crate::checks::{assert_missed_aloud, assert_stays_whole, assert_whole};
 use crate::site::Site;
@@ -23,7 +22,7 @@ pub fn upgrade(site: &mut Site, age: impl Fn(&mut Manifest)) {
         disk.boot();
         site.relays[relay].disk = disk;
     }
-    site.store = MemoryStore::default();
+    site.lose_catalog();
     site.start_all();
 }
 

@@ -1,7 +1,6 @@
 //! While the catalog is out of reach or lost, all goes on but confirming and reading.
 
 use panorelay_reader::{Finding, Task};
-use panorelay_store::MemoryStore;
 
 use crate::checks::{assert_stays_whole, assert_whole};
 use crate::repair::recorded;
@@ -119,7 +118,11 @@ fn a_catalog_that_is_lost_or_put_back_is_rebuilt_with_every_take_and_every_delet
         site.operate(Task::Delete, "").unwrap();
         site.begin_call("yard".parse().unwrap(), &[2, 3]);
         site.record(3.0);
-        site.store = if is_backup { backup } else { MemoryStore::default() };
+        if is_backup {
+            site.store = backup;
+        } else {
+            site.lose_catalog();
+        }
         if is_announced {
             site.rebuild_catalog();
         }

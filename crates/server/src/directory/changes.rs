@@ -13,19 +13,11 @@ pub(super) struct Changes {
     /// It has every change that the catalog had at this time.
     pub level_at: Option<Instant>,
     pub relays: Vec<Member>,
-    /// Whether its disk's calls may be another cluster's, until it has first been level.
-    pub may_be_foreign: bool,
 }
 
 impl Default for Changes {
     fn default() -> Self {
-        Self {
-            start: fastrand::u64(1..),
-            names: Vec::new(),
-            level_at: None,
-            relays: Vec::new(),
-            may_be_foreign: false,
-        }
+        Self { start: fastrand::u64(1..), names: Vec::new(), level_at: None, relays: Vec::new() }
     }
 }
 

@@ -54,18 +54,10 @@ pub(crate) struct Cursor {
 pub(crate) type ChangePage = (Vec<(CallName, Call)>, Cursor);
 
 impl Directory {
-    /// Keeps its calls from other nodes until it has reached the catalog, which shows whose they are.
-    pub fn withhold_changes(&self) {
-        self.changes.lock().may_be_foreign = true;
-    }
-
     /// The records that another node may lack.
     pub(crate) fn changes_after(&self, cursor: Cursor) -> ChangePage {
         let has_calls = self.keys.has_calls();
         let changes = self.changes.lock();
-        if changes.may_be_foreign && changes.level_at.is_none() {
-            return (Vec::new(), Cursor::default());
-        }
         let behind =
             cursor.behind_ms.map_or(Duration::MAX, Duration::from_millis).saturating_add(TIMEOUT);
         let old = changes.names.partition_point(|(at, _)| at.elapsed() > behind);

@@ -51,7 +51,7 @@ impl Recordings {
         problems.extend(foreign.iter().map(|(id, count)| {
             format!(
                 "{count} old recordings in the archive are kept, since another cluster has made them: \
-                 if this one has replaced it, run `panorelay catalog join {id}`"
+                 if this one has replaced it, add {id} to its ids with `panorelay catalog restore --id`"
             )
         }));
         problems.extend((unclaimed > 0).then(|| {

@@ -18,10 +18,15 @@ pub const CATALOG_MEMORY: &str = "catalog-memory";
 
 /// What a folder says of itself at the start. Call it before anything else is written there.
 pub(super) fn identify(folder: &Path, relay: RelayId) -> io::Result<DiskEvent> {
-    let is_ours = |path: PathBuf| path.ends_with(DISK) || log::segment_of(&path).is_some();
-    let is_new = fs::read_dir(folder)?.all(|entry| entry.is_ok_and(|it| !is_ours(it.path())));
+    let is_new = is_new(folder)?;
     let (id, memory) = (disk_id(folder, relay)?, read_if_there(&folder.join(CATALOG_MEMORY))?);
     Ok(DiskEvent::Named { id, is_new, memory })
+}
+
+/// Whether no relay has kept recordings in a folder.
+pub fn is_new(folder: &Path) -> io::Result<bool> {
+    let is_ours = |path: PathBuf| path.ends_with(DISK) || log::segment_of(&path).is_some();
+    Ok(fs::read_dir(folder)?.all(|entry| entry.is_ok_and(|it| !is_ours(it.path()))))
 }
 
 /// Reads the folder's id, or else makes and syncs one. A folder that was another relay's gets a new

@@ -18,7 +18,6 @@ mod store;
 mod sync_log;
 #[cfg(test)]
 mod tests;
-pub mod tombstones;
 mod workers;
 
 pub use archive::{Archive, ArchiveError, ArchiveUser};

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use panorelay_proto::recording::{Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, Unit, checksum};
-use serde::Serialize;
 
 use super::crc;
 
@@ -78,8 +77,8 @@ pub(super) struct Encoded {
 }
 
 impl Encoded {
-    /// The record of a manifest, or of anything that has its fields.
-    pub fn manifest(manifest: &impl Serialize, mark: Option<Mark>, synced_bytes: u64) -> Self {
+    /// The record of a manifest.
+    fn manifest(manifest: &Manifest, mark: Option<Mark>, synced_bytes: u64) -> Self {
         let mut own = vec![0; HEAD_BYTES];
         serde_json::to_writer(&mut own, manifest).expect("a manifest has only string keys");
         let sum = checksum(&own[HEAD_BYTES..]);

@@ -78,8 +78,9 @@ pub fn start(
     catalog: Option<StoreClient>,
     mut egress: EgressBucket,
 ) -> io::Result<(Running<RecorderThreads>, Tap)> {
-    if store.is_none() {
-        recorder.set_diskless(NO_FOLDER);
+    match &store {
+        Some(store) => recorder.set_cluster_ids(store.cluster.clone()),
+        None => recorder.set_diskless(NO_FOLDER),
     }
     let sockets = sockets.into_iter().map(|socket| socket.behind(egress.socket_gate())).collect();
     let runner = WithWorkers::start(recorder, sockets, &transport.clone().bulk())?;
@@ -90,7 +91,6 @@ pub fn start(
     let (tell_disk_event, answers) = mailbox(&runner);
     let (tell_archive_event, archive_answers) = mailbox(&runner);
     let (tell_reply, replies) = mailbox(&runner);
-    let (cluster, mut ids_due) = (store.as_ref().and_then(|it| it.cluster.clone()), Time(0));
     let index = store.as_ref().map(Store::index);
     let archive = archive.map(|it| ArchiveService::start(it, index.clone(), tell_archive_event));
     let archive = archive.transpose()?;
@@ -101,10 +101,6 @@ pub fn start(
     let mut doubt = None;
     let running = runner.spawn("recorder", move |now, recorder, net| {
         recorder.set_wall_clock(now, clock::calendar_ms());
-        if let Some(ids) = cluster.as_ref().filter(|_| now >= ids_due) {
-            recorder.set_cluster_ids(ids.get());
-            ids_due = now + TimeDelta::ms(100);
-        }
         for event in answers.try_iter() {
             if !index.as_ref().is_some_and(|it| it.was_dropped(&event)) {
                 log(now, &event, &mut quiet_until);

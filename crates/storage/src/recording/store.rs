@@ -4,7 +4,7 @@ mod direct;
 mod dirty;
 mod load;
 mod marks;
-mod sifting;
+mod origin;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -17,12 +17,12 @@ use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 
 use self::direct::Tail;
 use self::dirty::{Buffers, Dirty, write_and_sync};
+use self::origin::Origins;
 use super::identity;
 use super::index::{Index, Position};
 use super::record::{Mark, Record, write_records};
 use super::sorted_map::SortedMap;
 use super::sync_log::SyncLog;
-use super::tombstones::{ClusterIds, Sifting};
 
 /// A log goes on in a new file once its last has this size. Whole files are removed.
 pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
@@ -59,10 +59,10 @@ struct UnreadTake {
 pub struct Store {
     index: Index,
     relay: RelayId,
-    /// Without it, every tombstone holds.
-    pub(super) cluster: Option<ClusterIds>,
-    /// Only while logs are being loaded.
-    sifting: Option<Sifting>,
+    /// The ids of its cluster, which its recorder tells cameras and peers.
+    pub(super) cluster: Vec<u64>,
+    /// Without it, every log counts as its own.
+    origins: Option<Origins>,
     /// The directory itself, locked: two relays on one directory would be one copy, not two.
     directory: File,
     limit_bytes: u64,
@@ -115,8 +115,8 @@ impl Store {
         Ok(Self {
             index: Index::new(&path),
             relay: RelayId(0),
-            cluster: None,
-            sifting: None,
+            cluster: Vec::new(),
+            origins: None,
             directory,
             limit_bytes: config.limit_bytes.unwrap_or(u64::MAX),
             used_bytes: 0,
@@ -145,9 +145,9 @@ impl Store {
         Self { relay, ..self }
     }
 
-    /// Has it name this cluster in its tombstones, and doubt those of any other.
-    pub fn in_cluster(self, ids: ClusterIds) -> Self {
-        Self { cluster: Some(ids), ..self }
+    /// Says which ids its folder is stamped with.
+    pub fn in_cluster(self, cluster: Vec<u64>) -> Self {
+        Self { cluster, ..self }
     }
 
     /// Has large writes bypass the page cache, where the file system can do that.
@@ -397,13 +397,12 @@ impl Store {
     /// Leaves nothing of a take's log but a manifest. Whenever the power fails, a manifest is there.
     fn replace(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
         let (key, fresh) = (manifest.key(), self.index.directory.join(NEW_MANIFEST));
-        // Should the other segments outlast it, they must still fit its mark.
-        let mark = self.mark_for(&key)?;
+        // Should the other segments outlast it, they must still fit its mark. A tombstone has no use for
+        // them, and must show that it is this folder's.
+        let own = self.derived_mark(&key).filter(|_| manifest.deleted);
+        let mark = own.map_or_else(|| self.mark_for(&key), Ok)?;
         let file = File::create(&fresh)?;
-        let record = match self.cluster.as_ref().filter(|_| manifest.deleted) {
-            Some(cluster) => cluster.sign(&manifest, mark),
-            None => Record::Manifest(manifest).encode_marked(Some(mark), 0),
-        };
+        let record = Record::Manifest(manifest).encode_marked(Some(mark), 0);
         let bytes = record.size();
         write_records(&file, &[record])?;
         file.sync_data()?;

@@ -1,8 +1,8 @@
 //! The store on a real file system, with its files cut and damaged at every byte.
 
 mod names;
+mod origins;
 mod recovery;
-mod tombstones;
 
 use std::fs;
 use std::sync::Arc;

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use panorelay_catalog::cluster_id::{fenced, unfenced};
 use panorelay_store::{Applied, Op, Reply, Request, StoreError, check_limits};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -14,16 +15,19 @@ use super::etcd::EtcdStore;
 use super::local::LocalStore;
 use panorelay_membership::etcd::Config;
 
-/// How long a transaction waits for a client that is held back.
-const RELEASE_WAIT: Duration = Duration::from_millis(500);
+/// How long a transaction waits for a gate that is shut.
+const GATE_WAIT: Duration = Duration::from_millis(500);
+const NOT_OURS: &str = "it is empty, or another cluster's";
+
+/// The cluster whose store a node's transactions are for, or why they cannot be run at present.
+pub type Gate = watch::Sender<Result<u64, String>>;
 
 /// A handle on the store. It connects by itself, and never repeats a transaction.
 #[derive(Clone)]
 pub struct StoreClient {
     backend: Arc<Backend>,
     trouble: watch::Sender<Option<String>>,
-    /// Whether it may run transactions, if it was [held back](Self::held_back).
-    is_released: Option<watch::Receiver<bool>>,
+    gate: Option<Gate>,
 }
 
 enum Backend {
@@ -47,25 +51,13 @@ impl StoreClient {
     }
 
     fn new(backend: Backend) -> Self {
-        Self { backend: Arc::new(backend), trouble: watch::Sender::new(None), is_released: None }
+        Self { backend: Arc::new(backend), trouble: watch::Sender::new(None), gate: None }
     }
 
-    /// A handle on the same store, for which that is out of reach until the function is called.
-    pub fn held_back(&self) -> (Self, impl FnOnce() + Send + use<>) {
-        let (release, is_released) = watch::channel(false);
-        let held = Self { is_released: Some(is_released), ..self.clone() };
-        (held, move || _ = release.send_replace(true))
-    }
-
-    async fn await_release(&self) -> Result<(), StoreError> {
-        let is_held = |it: &&watch::Receiver<bool>| !*it.borrow();
-        let Some(mut released) = self.is_released.as_ref().filter(is_held).cloned() else {
-            return Ok(());
-        };
-        if let Ok(Ok(_)) = timeout(RELEASE_WAIT, released.wait_for(|&it| it)).await {
-            return Ok(());
-        }
-        Err(StoreError::Unavailable(self.trouble().unwrap_or("it has yet to answer".into())))
+    /// A handle on the same store, whose transactions do nothing unless that is the store of the cluster which
+    /// the gate names. One that finds it empty or another's shuts the gate, and its owner must open that again.
+    pub fn behind(&self, gate: Gate) -> Self {
+        Self { gate: Some(gate), ..self.clone() }
     }
 
     /// Returns at once. `tell` is called later, exactly once, on a thread that it must not block.
@@ -79,7 +71,22 @@ impl StoreClient {
     /// Runs a transaction, or gives up on it within a few seconds.
     pub async fn transact(&self, ops: Vec<Op>) -> Result<Applied, StoreError> {
         check_limits(&ops)?;
-        self.await_release().await?;
+        let Some(gate) = &self.gate else { return self.run(ops).await };
+        timeout(GATE_WAIT, gate.subscribe().wait_for(Result::is_ok)).await.ok();
+        let id = gate.borrow().clone().map_err(StoreError::Unavailable)?;
+        unfenced(self.run(fenced(id, ops)).await?).ok_or_else(|| {
+            gate.send_if_modified(|state| {
+                let is_open = state.is_ok();
+                if is_open {
+                    *state = Err(NOT_OURS.into());
+                }
+                is_open
+            });
+            StoreError::Unavailable(NOT_OURS.into())
+        })
+    }
+
+    async fn run(&self, ops: Vec<Op>) -> Result<Applied, StoreError> {
         let result = match &*self.backend {
             Backend::Etcd(store) => store.transact(ops).await,
             Backend::Local(store) => store.transact(ops).await,
@@ -107,6 +114,7 @@ impl StoreClient {
 
     /// Why the latest transaction got no answer, if it got none.
     pub fn trouble(&self) -> Option<String> {
-        self.trouble.borrow().clone()
+        let shut = || self.gate.as_ref()?.borrow().clone().err();
+        self.trouble.borrow().clone().or_else(shut)
     }
 }

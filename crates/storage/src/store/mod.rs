@@ -11,7 +11,7 @@ mod link;
 mod local;
 mod server;
 
-pub use client::StoreClient;
+pub use client::{Gate, StoreClient};
 pub use server::{StoreServer, exists};
 
 use std::sync::LazyLock;

@@ -138,7 +138,7 @@ fn calls_and_revocations_outlast_the_loss_of_etcd_and_a_restart_of_every_relay()
     assert!(!service.watch(text(&token)).succeeds());
     assert_eq!(service.request(0, "GET calls/site", &NONE).0, 503);
 
-    service.etcd.start("empty");
+    service.etcd.lose_and_restore(3);
     eventually("the catalog has the call again", || {
         service.ask(2, "GET calls", NONE);
         service.cluster.wipe(2).unwrap();
@@ -158,7 +158,7 @@ fn a_relay_that_missed_changes_does_not_undo_them_in_an_empty_etcd() {
     service.wait_for_disks("Yard", 2);
     service.etcd.signal(Signal::KILL);
     (0..2).for_each(|relay| service.cluster.kill(relay).unwrap());
-    service.etcd.start("empty");
+    service.etcd.lose_and_restore(3);
     service.cluster.restart(2).unwrap();
     let change = json!({ "max_viewers": 5 });
     eventually("it names the rebuild", || {

@@ -27,7 +27,7 @@ fn the_owners_lock_outlasts_the_loss_of_etcd() {
     service.etcd.signal(Signal::KILL);
     // Its router would write the lock again.
     service.cluster.kill(0).unwrap();
-    service.etcd.start("empty");
+    service.etcd.lose_and_restore(3);
     service.cluster.restart(0).unwrap();
     assert_eq!(service.ask(1, "GET calls/site", NONE)["locked"], true);
 }
@@ -137,7 +137,7 @@ fn the_owners_lock_outlasts_the_loss_of_etcd_together_with_a_relays_folder() {
     (0..3).for_each(|relay| _ = service.ask(relay, "GET calls", NONE));
     service.etcd.signal(Signal::KILL);
     service.cluster.wipe(0).unwrap();
-    service.etcd.start("empty");
+    service.etcd.lose_and_restore(3);
     service.cluster.restart(0).unwrap();
     (0..3).for_each(|relay| assert_eq!(service.ask(relay, "GET calls/site", NONE)["locked"], true));
 }

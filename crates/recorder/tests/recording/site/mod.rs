@@ -10,6 +10,7 @@ mod wires;
 
 use std::sync::Arc;
 
+use panorelay_catalog::admin::Overview;
 use panorelay_client::camera::{Config, Output, SpooledTake, Uploader};
 use panorelay_proto::access::{Authority, Open};
 use panorelay_proto::call::CallName;
@@ -157,6 +158,13 @@ pub fn unit(track: Track, frame: Frame) -> Arc<Unit> {
     Arc::new(Unit::hollow(Header { take, track, frame, parent, captured, size: 1000, checksum }))
 }
 
+/// A store in which a cluster with this id has been founded.
+pub fn founded(id: u64) -> MemoryStore {
+    let mut store = MemoryStore::default();
+    store.transact(&Overview::default().init([id, u64::MAX], 0).unwrap()).unwrap();
+    store
+}
+
 impl Site {
     /// So many relays, and a camera that is filming and saves to the first two.
     pub fn new(relays: usize) -> Self {
@@ -198,7 +206,7 @@ impl Site {
             apart: Vec::new(),
             cuts: Vec::new(),
             held_up: None,
-            store: MemoryStore::default(),
+            store: founded(1),
             catalog_down: false,
             comparisons: 0,
             serial: relays as u64,

@@ -144,6 +144,21 @@ impl Site {
         assert!(took_effect(&self.store.transact(&ops).unwrap()));
     }
 
+    /// Empties the store, and has it restored. The operator names no relay, so they must remember each other.
+    pub fn lose_catalog(&mut self) {
+        let ids = self.overview().ids();
+        self.store = Default::default();
+        self.restore_catalog(&Vec::from_iter(ids), &[]);
+    }
+
+    /// As `panorelay catalog restore` does.
+    pub fn restore_catalog(&mut self, ids: &[u64], relays: &[u32]) {
+        let (ids, relays) =
+            (ids.iter().copied().collect(), relays.iter().copied().map(RelayId).collect());
+        let ops = self.overview().restore(&ids, &relays, [1, self.next_serial()]).unwrap();
+        assert!(took_effect(&self.store.transact(&ops).unwrap()));
+    }
+
     /// As `panorelay catalog rebuild` does.
     pub fn rebuild_catalog(&mut self) {
         let ops = self.overview().rebuild(self.next_serial());

@@ -65,7 +65,7 @@ impl Calendar {
 
     /// The store is lost, and rebuilt from the disks.
     pub fn lose_catalog(&mut self) {
-        self.site.store = Default::default();
+        self.site.lose_catalog();
         self.site.run(3.0);
         self.store_call();
         self.site.run(7.0);

@@ -1,16 +1,16 @@
 //! Expiry in clusters that share an archive.
 
-use panorelay_catalog::cluster_id::{get_ids, put_ids, read_ids};
 use panorelay_proto::recording::Manifest;
-use panorelay_recorder::{ArchiveRequest, Upload};
+use panorelay_recorder::{ArchiveMode, ArchiveRequest, Upload};
 
 use super::*;
+use crate::site::founded;
 
 fn cluster(id: u64) -> Calendar {
-    let mut calendar = Calendar::new(Site::with_archive(3));
-    let ops = put_ids(&[id].into(), Default::default(), 0);
-    calendar.site.store.transact(&ops).unwrap();
-    calendar
+    Calendar::new(Site::prepared(3, |site| {
+        site.archive_mode = ArchiveMode::Durable;
+        site.store = founded(id);
+    }))
 }
 
 fn left_by_expiry(calendar: &mut Calendar) -> usize {
@@ -132,8 +132,7 @@ fn known_issue_an_old_take_does_not_expire_if_the_catalog_was_rebuilt_before_the
 
 #[test]
 fn an_imported_take_expires_once_it_is_archived_even_if_the_catalog_is_lost() {
-    let mut source = Calendar::new(Site::new(3));
-    source.site.store.transact(&put_ids(&[2].into(), Default::default(), 0)).unwrap();
+    let mut source = Calendar::new(Site::prepared(3, |site| site.store = founded(2)));
     source.begin(0);
     source.site.record(1.0);
     source.site.run(10.0);
@@ -157,8 +156,8 @@ fn a_cluster_that_is_joined_with_a_visits_maker_expires_it() {
     lost.site.record(1.0);
     lost.site.run(60.0);
     new.site.archive = lost.site.archive;
-    let ids = [2, new.visits()[0].maker.unwrap()].into();
-    let (_, revision) = read_ids(new.site.store.transact(&get_ids()).unwrap()).unwrap();
-    new.site.store.transact(&put_ids(&ids, revision, 0)).unwrap();
+    let maker = new.visits()[0].maker.unwrap();
+    new.site.restore_catalog(&[2, maker], &[]);
+    new.site.run(5.0);
     assert_eq!(left_by_expiry(&mut new), 0);
 }

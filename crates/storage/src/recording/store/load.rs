@@ -69,7 +69,7 @@ impl Store {
     /// Tries again whatever could not be read. Returns the takes with the frames that this adds.
     pub(in crate::recording) fn reload(&mut self) -> Vec<(Manifest, FrameSet)> {
         let listed = if self.is_listed { Ok(()) } else { self.list() };
-        if let Err(error) = listed.and_then(|()| self.begin_sifting()) {
+        if let Err(error) = listed {
             tracing::error!("cannot read {}: {error}", self.index.directory.display());
             return Vec::new();
         }
@@ -84,7 +84,7 @@ impl Store {
                 None => {}
             }
         }
-        self.finish_sifting();
+        self.finish_origins();
         takes
     }
 
@@ -231,8 +231,9 @@ impl Store {
         let mut tail_bytes = log::LIVE_TAIL_BYTES;
         for &segment in take.segments.iter().rev() {
             let path = self.index.path(key, segment);
-            let found = self.recover((key, segment), &mut log.manifest, tail_bytes);
-            let Some(found) = found.transpose() else { continue };
+            let found = self.check_origin(key, &path).and_then(|()| {
+                log::recover(&path, key, self.derived_mark(key), &mut log.manifest, tail_bytes)
+            });
             let found = found.unwrap_or_else(|error| log::Recovered {
                 bytes: fs::metadata(&path).map_or(0, |it| it.len()),
                 error: Some(error),

@@ -7,6 +7,7 @@ use std::path::Path;
 use panorelay_proto::recording::Key;
 use ring::digest;
 
+use super::origin::{self, Origins};
 use super::{Secret, Store, new_mark};
 use crate::recording::identity;
 use crate::recording::record::Mark;
@@ -14,20 +15,45 @@ use crate::recording::record::Mark;
 const NAME: &str = "marks";
 
 impl Store {
-    /// Reads or makes the secret. Call it before [`Self::load`]. Without one, marks are random.
+    /// Reads or makes the secret. Call it before [`Self::load`]. Without one, marks are random and every log
+    /// counts as the folder's own.
     pub(in crate::recording) fn keep_marks(&mut self) {
-        let path = self.index.directory.join(NAME);
-        match read_or_make(&path) {
-            Ok(secret) => self.secret = Some(secret),
+        let (folder, path) = (&self.index.directory, self.index.directory.join(NAME));
+        let stored = read(&path);
+        let had_secret = matches!(stored, Ok(Some(_)));
+        if !had_secret {
+            // Logs that are there now, or are written during this run, cannot be told by their marks later.
+            fs::remove_file(folder.join(origin::LIST))
+                .and_then(|()| self.directory.sync_all())
+                .ok();
+        }
+        match stored.and_then(|it| it.map_or_else(|| make(&path), Ok)) {
+            Ok(secret) => {
+                self.secret = Some(secret);
+                self.origins = Origins::read(folder, had_secret).ok();
+            }
             Err(error) => tracing::warn!("cannot use {}: {error}", path.display()),
         }
     }
 
     /// The mark that a take's log has, if it was begun under the secret.
     pub(super) fn derived_mark(&self, key: &Key) -> Option<Mark> {
-        let name = key.to_string();
-        let hash = digest::digest(&digest::SHA256, &[&self.secret?, name.as_bytes()].concat());
-        Mark::new(u32::from_be_bytes(*hash.as_ref().first_chunk()?))
+        derive(self.secret, key)
+    }
+
+    /// Fails if a segment is another folder's. It then counts as unreadable, and is left as it is.
+    pub(super) fn check_origin(&mut self, key: &Key, path: &Path) -> io::Result<()> {
+        let Some(origins) = &mut self.origins else { return Ok(()) };
+        origins.check(key, path, |key| derive(self.secret, key))
+    }
+
+    /// Call it when the folder has been read.
+    pub(super) fn finish_origins(&mut self) {
+        let Some(origins) = &mut self.origins else { return };
+        let index = &self.index;
+        let unread = (self.unread.iter())
+            .flat_map(|(key, take)| take.segments.iter().map(move |&it| index.path(key, it)));
+        origins.finish(&index.directory, unread);
     }
 
     /// The mark for a take's next file.
@@ -37,14 +63,21 @@ impl Store {
     }
 }
 
-fn read_or_make(path: &Path) -> io::Result<Secret> {
+fn derive(secret: Option<Secret>, key: &Key) -> Option<Mark> {
+    let hash = digest::digest(&digest::SHA256, &[&secret?, key.to_string().as_bytes()].concat());
+    Mark::new(u32::from_be_bytes(*hash.as_ref().first_chunk()?))
+}
+
+fn read(path: &Path) -> io::Result<Option<Secret>> {
     // A sector that has gone blank is no secret.
     let is_secret = |it: &Secret| it.iter().any(|&byte| byte != it[0]);
-    match fs::read(path).map(|bytes| Secret::try_from(bytes).ok().filter(is_secret)) {
-        Ok(Some(secret)) => return Ok(secret),
-        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-        _ => {}
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => Ok(Secret::try_from(bytes?).ok().filter(is_secret)),
     }
+}
+
+fn make(path: &Path) -> io::Result<Secret> {
     let secret: Secret = identity::random()?;
     let mut file = File::create(path)?;
     file.write_all(&secret)?;

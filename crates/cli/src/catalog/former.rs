@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::Duration;
 
-use panorelay_catalog::cluster_id;
+use panorelay_catalog::admin::{Overview, list_heartbeats};
 use panorelay_node::store::StoreClient;
 use panorelay_store::{Op, Outcome};
 
@@ -22,12 +22,12 @@ pub fn is_alias(present: &StoreClient, former: &StoreClient) -> anyhow::Result<b
 
 /// Whether a catalog has one of these ids, and a relay that runs.
 pub fn is_in_use(store: &StoreClient, ids: &BTreeSet<u64>) -> anyhow::Result<bool> {
-    let read = store.transact_blocking(cluster_id::get_ids())?;
+    let read = store.transact_blocking(Overview::ops())?;
     let now = read.revision;
-    if cluster_id::read_ids(read)?.0.is_disjoint(ids) {
+    if Overview::read(read)?.ids().is_disjoint(ids) {
         return Ok(false);
     }
     thread::sleep(HEARTBEAT_WAIT);
     let has_any = |it: &Outcome| matches!(it, Outcome::Listed(page) if !page.entries.is_empty());
-    Ok(store.transact_blocking(cluster_id::list_heartbeats(now))?.outcomes.iter().any(has_any))
+    Ok(store.transact_blocking(list_heartbeats(now))?.outcomes.iter().any(has_any))
 }
