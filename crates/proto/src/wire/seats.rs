@@ -107,6 +107,9 @@ pub struct Census {
     pub digest: u32,
     /// Whether it hears the camera.
     pub has_camera: bool,
+    /// Whether it has put a live camera out, because the call is ended.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_put_out_camera: bool,
     /// The lock that it knows of, since when it has given no new seat.
     pub lock: Option<LockId>,
     /// The seats that a lock would have to name, if they were asked for.

@@ -30,8 +30,19 @@ impl CallRouter {
             (with_seats.then(|| ledger.held(cx.now)), ledger.knocks(setting))
         });
         let has_camera = self.call.has_heard_camera_since(cx.now - params().absent_after, cx);
+        let has_put_out_camera = self.keeper.has_put_out_camera;
         let (digest, lock) = (self.keeper.decisions.digest(), self.keeper.decisions.lock());
-        Census { digest, has_camera, lock, held, knocking, knocks, places: None, noted: None }
+        Census {
+            digest,
+            has_camera,
+            has_put_out_camera,
+            lock,
+            held,
+            knocking,
+            knocks,
+            places: None,
+            noted: None,
+        }
     }
 
     pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {

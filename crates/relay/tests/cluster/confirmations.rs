@@ -181,6 +181,28 @@ fn an_order_is_not_confirmed_while_both_homes_are_cut_off_within_a_region() {
 }
 
 #[test]
+fn an_end_is_pending_while_a_silent_home_may_have_the_camera_and_not_if_the_other_has_it() {
+    for cut_off in [0, 1, 2] {
+        let mut world = running(4, 1000.0, 4);
+        let (others, ingest) = (crate::locks::not_homes(&world), ingest(&world));
+        let second = (0..4).map(RelayId).find(|it| *it != ingest && !others.contains(it)).unwrap();
+        // To the others, homes that are dead with their camera look as if they were cut off with it.
+        world.kill(ingest);
+        if cut_off > 0 {
+            stop_camera(&mut world);
+        }
+        if cut_off > 1 {
+            world.kill(second);
+        }
+        world.run(3000);
+        assert_eq!(order(&mut world, others[0].0, Some(Order::End)).pending, cut_off > 0);
+        let stranger = knock(&mut world, others[1].0, LINK);
+        world.run(1500);
+        assert_eq!(stranger.refusal(&world), Some(Reason::Ended));
+    }
+}
+
+#[test]
 fn an_order_waits_for_no_relay_that_has_drained_and_not_for_one_other() {
     for (drained, is_pending) in [(2, false), (1, false), (0, true)] {
         let mut world = World::with(5, 1000.0, |it| it.region = (it.id.0 < 2).to_string());

@@ -62,6 +62,14 @@ fn with_the_catalog_down_the_guide_sees_and_undoes_an_old_lock_from_a_relays_fol
     assert!((0..3).all(|relay| knock(&mut world, relay, LINK).is_assigned(&world)));
 }
 
+#[test]
+#[should_panic(expected = "the old lock put the viewer out")]
+fn known_issue_with_the_catalog_down_a_relay_whose_clocks_stood_still_brings_an_old_lock() {
+    let (world, viewer) =
+        start_a_relay_with_an_old_lock(running(3, 1000.0, 0).without_catalog(), 0);
+    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+}
+
 /// Has a guide come, and unlock the call if it is shown as locked. Returns whether it was.
 fn undo_any_lock(world: &mut World) -> bool {
     let guide = join(world, "guide", "gus");

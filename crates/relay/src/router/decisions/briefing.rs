@@ -72,6 +72,9 @@ impl DecisionKeeper {
             }
         }
         call.post(|name| ShardMessage::Briefing(name, news.clone(), None), cx);
+        let has_camera = call.has_heard_camera_since(cx.now - params().absent_after, cx);
+        self.has_put_out_camera =
+            self.decisions.is_ended() && (self.has_put_out_camera || has_camera);
         for (&conn, source) in &call.sources {
             let Some(homes) = &source.homes else { continue };
             if self.decisions.is_ended()

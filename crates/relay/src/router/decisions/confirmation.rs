@@ -22,10 +22,8 @@ impl DecisionKeeper {
     /// Tells the shards that the decisions hold, once they are in effect and stored.
     pub fn confirm_decisions(&mut self, call: &Call, censuses: &Censuses, cx: &mut Context<'_>) {
         let Some(since) = self.confirmation.since else { return };
-        let echoes =
-            Vec::from_iter(censuses.since(since).filter(|it| it.digest == self.decisions.digest()));
         let is_whole = !self.decisions.is_locked() || self.decisions.named_seats().is_some();
-        if is_whole && !self.stored.is_behind && self.are_in_effect(call, &echoes, since, cx) {
+        if is_whole && !self.stored.is_behind && self.are_in_effect(call, censuses, since, cx) {
             let confirmed = self.decisions.clone();
             self.confirmation = Confirmation { confirmed, ..Confirmation::default() };
             call.shards.keys().for_each(|&shard| self.confirm_to(call, shard, cx));
@@ -36,15 +34,15 @@ impl DecisionKeeper {
 
     /// Whether someone here awaits a confirmation that no known camera's home may give.
     pub fn needs_witnesses(&self, call: &Call, now: Time) -> bool {
-        let is_idle = |homes: &Homes| self.is_finished(homes) || self.decisions.is_ended();
         self.is_pending()
             && self.decisions.has_any()
             && self.is_directed(call, now)
-            && call.homes.as_deref().is_none_or(is_idle)
+            && call.homes.as_deref().is_none_or(|homes| self.is_finished(homes))
     }
 
+    /// Whether a take is known to be over. An end voids its tickets too, but may not have reached its camera.
     fn is_finished(&self, homes: &Homes) -> bool {
-        homes.ended || self.decisions.run().follows(homes.take.id)
+        homes.ended || (self.decisions.run().follows(homes.take.id) && !self.decisions.is_ended())
     }
 
     /// Whether a home that has the camera knows the decisions. Every relay that has frames to give then
@@ -53,7 +51,7 @@ impl DecisionKeeper {
     fn are_in_effect(
         &self,
         call: &Call,
-        echoes: &[&Census],
+        censuses: &Censuses,
         since: Time,
         cx: &Context<'_>,
     ) -> bool {
@@ -61,20 +59,25 @@ impl DecisionKeeper {
         let Some(homes) = &call.homes else {
             return !call.may_miss_homes(cx.now) && !may_be_hidden();
         };
-        if call.has_heard_camera_since(since, cx) || echoes.iter().any(|census| census.has_camera) {
+        let is_echo = |(census, at): &&(Census, Time)| {
+            *at >= since && census.digest == self.decisions.digest()
+        };
+        let mut echoes = censuses.latest.values().filter(is_echo).map(|(census, _)| census);
+        if self.has_put_out_camera || echoes.clone().any(|it| it.has_put_out_camera) {
+            return true;
+        }
+        if call.has_heard_camera_since(since, cx) || echoes.any(|it| it.has_camera) {
             let has_frames = call.cache.as_ref().and_then(Cache::newest).is_some();
             return call.shards.is_empty() || (has_frames && call.advanced > since);
         }
-        let informed = echoes.len() + usize::from(call.is_home(cx));
-        let are_all_informed = informed >= homes.relays().count();
         if self.is_finished(homes) {
-            informed > 0 && !may_be_hidden()
-        } else if self.decisions.is_ended() {
-            // A home that knows of an end has put the camera out, and so no longer hears it.
-            are_all_informed || (informed > 0 && !may_be_hidden())
-        } else {
-            are_all_informed && call.links.hears_all_sought(cx.now) && !call.is_live(cx.now)
+            return !may_be_hidden();
         }
+        let is_informed =
+            |home| home == cx.shard.id() || censuses.latest.get(&home).filter(is_echo).is_some();
+        homes.relays().all(is_informed)
+            && (self.decisions.is_ended()
+                || (call.links.hears_all_sought(cx.now) && !call.is_live(cx.now)))
     }
 
     pub fn confirm_to(&self, call: &Call, shard: usize, cx: &mut Context<'_>) {

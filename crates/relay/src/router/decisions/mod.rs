@@ -36,6 +36,8 @@ pub(crate) struct DecisionKeeper {
     pub clock: Option<CallClock>,
     /// Whether the homes should be asked again what they know, as when the decisions have changed.
     pub needs_census: bool,
+    /// Whether the call is ended, and this relay has told a camera so that was live.
+    pub has_put_out_camera: bool,
     /// When they were last handed over to be saved, unless they have changed since.
     saved_at: Option<Time>,
     /// Whether it has heard the catalog or another relay since the call began.
@@ -52,6 +54,7 @@ impl DecisionKeeper {
         Self {
             clock: None,
             needs_census: false,
+            has_put_out_camera: false,
             saved_at: None,
             has_had_company: false,
             clock_sent: now,
