@@ -125,6 +125,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Ingest](ingest.md) | Libraries for RTMP and SRT, one take across a dropout, an adaptive jitter buffer |
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
 | [A pool of ingests](ingest-pool.md) | Offer a stream to one tiler after another |
+| [One log of a stream](one-log.md) | It is kept where it is accepted until it is saved, and lent to tilers |
 | [The tiler's CPU](tiler-cpu.md) | Vector scaling, and a faster loop in OpenH264 |
 | [Motion by gradients](motion-by-gradients.md) | Our own motion search in OpenH264, which codes only what is worth its bits |
 | [Encoding on demand](encoding-on-demand.md) | Levels that nobody wants rest |

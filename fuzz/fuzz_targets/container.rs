@@ -13,10 +13,12 @@ mod demux;
 mod holdback;
 #[path = "../../crates/media/src/jump.rs"]
 mod jump;
-#[path = "../../crates/media/src/input/push/read_ahead.rs"]
-mod read_ahead;
-#[path = "../../crates/media/src/input/push/spill.rs"]
-mod spill;
+#[path = "../../crates/media/src/input/stream_log/position.rs"]
+mod position;
+#[path = "../../crates/media/src/input/stream_log/scratch.rs"]
+mod scratch;
+#[path = "../../crates/media/src/input/stream_log/segments.rs"]
+mod segments;
 #[path = "../../crates/media/src/input/push/timed.rs"]
 mod timed;
 #[path = "../../crates/media/src/input/push/window.rs"]
@@ -28,12 +30,56 @@ use arbitrary::Arbitrary;
 use demux::{Codec, Container, Kind};
 use jump::{Jump, Reading};
 use panorelay_fuzz::{Splice, bounded};
-use read_ahead::Queue;
 use timed::TimedPieces;
 use window::Window;
 
 // The modules above know this one by that name.
 use crate as input;
+
+mod push {
+    pub use crate::holdback::MAX_LAG;
+    pub use crate::timed::{MAX_BYTES, MAX_SKEW, Timed, TimedPieces};
+}
+
+/// A log without its threads and its disk.
+mod stream_log {
+    use std::sync::Arc;
+    use std::time::Instant;
+
+    use crate::demux::Container;
+    use crate::position::{Next, Position};
+    use crate::segments::Segments;
+    use crate::timed::{Timed, TimedPieces};
+
+    pub struct Cursor(Segments, Position);
+
+    impl Cursor {
+        pub fn of_pieces(container: Container, pieces: TimedPieces) -> Self {
+            let mut segments = Segments::default();
+            pieces.for_each(|timed| _ = segments.push(Instant::now(), container, timed.into()));
+            Self(segments, Position::default())
+        }
+
+        pub fn go_to_last_key(&mut self) {
+            if let Some(key) = self.0.last_shown.and_then(|it| self.0.key_for(it)) {
+                self.1 = Position::at(&self.0, key);
+            }
+        }
+
+        pub fn next(&mut self) -> Option<Arc<Timed>> {
+            let Next::Piece(timed) = self.1.advance(&self.0, true) else { return None };
+            Some(timed)
+        }
+
+        pub fn tap(&self) -> &Self {
+            self
+        }
+
+        pub fn announces_sound(&self) -> bool {
+            false
+        }
+    }
+}
 
 /// Some packets of one track, at even steps.
 #[derive(Arbitrary, Debug)]
@@ -79,13 +125,13 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Splice>, Vec<Run>)| {
     splices.iter().for_each(|splice| splice.apply(&mut bytes));
     let rest = bytes.split_off(bytes.len().min(cut.into()));
     bounded(8, || {
-        let pieces = || {
-            let stream = Cursor::new(bytes.clone()).chain(Cursor::new(rest.clone()));
-            TimedPieces::new(container, Box::new(stream), Box::new(|| None))
-        };
-        // Memory is counted only on this thread.
-        pieces().count();
-        let mut window = Window::new(container, Queue::start(pieces()));
+        let stream = Cursor::new(bytes.clone()).chain(Cursor::new(rest.clone()));
+        let pieces = TimedPieces::new(container, Box::new(stream), Box::new(|| None));
+        let mut cursor = stream_log::Cursor::of_pieces(container, pieces);
+        if cut % 2 == 1 {
+            cursor.go_to_last_key();
+        }
+        let mut window = Window::new(container, cursor, Default::default());
         while window.next().is_some() {}
         window.span_s();
         let last = window.times(Kind::Picture).next_back();

@@ -6,9 +6,9 @@
 
 **Cause.** The front forgets what a tiler has taken, and not what it has saved.
 
-**Fix.** None. The bug is open, and an ingest that is started on the lost tiler's spool still saves those frames.
+**Fix.** The front keeps [the stream's log](../one-log.md) until it is saved, and lends what a tiler never saved as a backlog.
 
-**The attempt.** A tiler told its front the time of the stream's oldest picture that was not on two relays. The front kept the stream from the keyframe before that, up to 128 MiB for each camera and 1 GiB in all, and gave it to the next tiler if this one stopped answering.
+**The first attempt.** A tiler told its front the time of the stream's oldest picture that was not on two relays. The front kept the stream from the keyframe before that, up to 128 MiB for each camera and 1 GiB in all, and gave it to the next tiler if this one stopped answering.
 The export then had every picture, unless the camera had left before the tiler was lost.
 
 **Why it was undone.** The next tiler took the old part for the camera's present. We had put that down as a small cost, which was wrong. An independent test of the fixes showed two new bugs.
@@ -18,7 +18,4 @@ The export then had every picture, unless the camera had left before the tiler w
 
 The old bug needs a spool that never returns, loses nothing that was confirmed as saved, and is named by the export. The leak is silent and cannot be taken back.
 
-**What is left to try.** The offer could tell the next tiler where the present begins. That tiler would only record the old part, in a take that is never live, and `seconds` would have to count overlapping takes once.
-Today's overtaking is not enough, since a take is live until the one that overtakes it has begun.
-
-**Test.** The expected failures `known_issue_a_tiler_that_is_lost_with_its_spool_takes_what_it_had_not_saved` and `known_issue_a_tiler_that_is_lost_after_its_camera_has_left_takes_what_it_had_not_saved`.
+**Test.** `a_tiler_that_is_lost_with_its_spool_costs_no_picture` and `nor_does_one_that_is_lost_after_its_camera_has_left`.

@@ -14,8 +14,8 @@ use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{
-    Config, Publisher, RENUMBER_STEP, Refused, Report, Unfinished, combine, new_stream_id,
-    new_take_id,
+    Config, Publisher, RENUMBER_STEP, Refused, Report, StreamDeleted, Unfinished, combine,
+    new_stream_id, new_take_id,
 };
 
 use crate::feed::{Feed, Stream};
@@ -23,6 +23,9 @@ use crate::registry::{Registry, Stop};
 
 /// Longer than any call. The token never leaves the ingest, except to relays.
 const TOKEN_LIFE: Duration = Duration::from_secs(365 * 86_400);
+
+/// How long a call whose stream has been deleted waits for the next.
+const RETURN_WAIT: Duration = Duration::from_secs(3);
 
 /// Starts the thread. It ends with the call, and a panic ends only this call.
 pub fn spawn(registry: Arc<Registry>, call: CallName) -> io::Result<()> {
@@ -91,10 +94,12 @@ fn publish_run(
     }
 }
 
-/// It is no failure if relays hear of a call's end before the ingest does. Unsaved frames give another error.
+/// It is no failure if relays hear of a call's end before the ingest does, or if its recording has been
+/// deleted. Unsaved frames give another error.
 fn unless_ended(outcome: anyhow::Result<()>) -> anyhow::Result<()> {
     match outcome {
         Err(error) if error.downcast_ref().is_some_and(Refused::is_end_of_call) => Ok(()),
+        Err(error) if error.is::<StreamDeleted>() => Ok(()),
         outcome => outcome,
     }
 }
@@ -108,11 +113,12 @@ fn publish_streams(
 ) -> anyhow::Result<Option<Stream>> {
     let (successor, streams) = mpsc::channel();
     let mut last_id = None;
-    for stream in [first].into_iter().chain(streams.try_iter()) {
+    let mut next = Some(first);
+    while let Some(stream) = next.take().or_else(|| streams.try_recv().ok()) {
         if stream.is_silent {
             return Ok(Some(stream));
         }
-        let grant = stream.grant;
+        let (grant, stream_id) = (stream.grant, stream.id().unwrap_or_else(new_stream_id));
         let record = if stream.is_recorded() { RecordMode::Fit } else { RecordMode::Off };
         let format =
             Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
@@ -123,25 +129,33 @@ fn publish_streams(
         // However hard its pictures are to encode, a call cannot take the cores of the others.
         let pool =
             rayon::ThreadPoolBuilder::new().num_threads(grant.cores.ceil() as usize).build()?;
-        pool.install(|| {
+        let outcome = pool.install(|| {
             let settings =
                 Settings { keep_size: registry.config.tiling.keep_size, ..Settings::default() };
             let mut live = LiveEncoder::new(Box::new(feed), format, id, settings, clock::now)?;
             let take = live.encoder().take().clone();
             let publisher = match publisher {
-                Some(publisher) => {
-                    publisher.begin(take, record, publisher.stream()).map(|()| publisher)?
-                }
+                Some(publisher) => publisher.begin(take, record, stream_id).map(|()| publisher)?,
                 None => {
                     let age = TimeDelta::ms(new_take_id().0.saturating_sub(id.0) as i64);
                     publisher.insert(Publisher::start(
-                        Config { age, ..config(registry, call, record) },
+                        Config { age, stream: stream_id, ..config(registry, call, record) },
                         take,
                     )?)
                 }
             };
             publisher.run(live)
-        })?;
+        });
+        match outcome.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            Some(&StreamDeleted { stream }) => {
+                registry.erase_stream(call, stream);
+                // A camera that is still sending comes back at once, with a new stream.
+                next = streams.try_recv().ok().or_else(|| {
+                    Stream::open(registry, call, registry.next_connection(call, RETURN_WAIT)?, None)
+                });
+            }
+            None => outcome?,
+        }
         last_id = last_id.max(publisher.as_ref().and_then(Publisher::renumbered));
     }
     Ok(None)
@@ -154,7 +168,8 @@ fn take_id(registry: &Registry, call: &CallName, stream: &Stream, last: Option<T
     let next = last.map(|TakeId(id)| TakeId(id + 1));
     // The camera may be live elsewhere by now, and a later take would put it out.
     next.filter(|_| is_rest).unwrap_or_else(|| {
-        let heard_ms = || new_take_id().0.saturating_sub(stream.closer.silent_ms());
+        let heard_ms =
+            || new_take_id().0.saturating_sub(stream.closer.silence().as_millis() as u64);
         let sent_ms = stream.closer.sent_until_ms().unwrap_or_else(heard_ms);
         let dated = TakeId(sent_ms.saturating_sub(stream.closer.lapsed_ms()));
         // Above a number that is in the future, a new connection still outranks a stream that has moved.

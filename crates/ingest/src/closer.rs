@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 /// A front gives its tiler up after this long without a word.
@@ -16,22 +18,39 @@ pub const WORD_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Closer {
     reason: watch::Sender<Option<String>>,
     progress: Arc<Mutex<Progress>>,
+    traffic: Arc<Mutex<Traffic>>,
     writer_alive: Weak<()>,
+    began: Instant,
+}
+
+/// What a tiler has made of a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    #[default]
+    Pending,
+    /// It has cores for it, and will tile all that comes.
+    Accepted,
+    /// It has refused it, for lack of cores or since it cannot be decoded.
+    Busy,
+    Unusable,
+    /// The recording of its stream has been deleted.
+    Deleted(StreamId),
+}
+
+/// What has come on a connection.
+#[derive(Default)]
+struct Traffic {
+    /// The room that all of it would take.
+    bytes: usize,
+    written_at: Option<Instant>,
 }
 
 #[derive(Default)]
 struct Progress {
-    written_bytes: u64,
-    /// How long after its start the last of them came.
-    written_after: Duration,
-    written_at: Option<Instant>,
     moved_ms: Option<u64>,
     misdated_take: Option<TakeId>,
-    deleted_s: Option<(f64, f64)>,
-    /// Whether a call of this process has cores for it.
-    is_accepted: bool,
-    /// What a peer says that it has taken, if it goes there, and when it last had it open.
-    taken_bytes: Option<u64>,
+    verdict: Verdict,
+    /// If it goes to a peer: when that last had it open.
     open_ms: Option<u64>,
     /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
     can_move: bool,
@@ -52,26 +71,45 @@ impl Progress {
 
 impl Closer {
     pub fn new(writer_alive: Weak<()>) -> Self {
-        Self { reason: watch::Sender::new(None), progress: Arc::default(), writer_alive }
+        Self {
+            reason: watch::Sender::new(None),
+            progress: Arc::default(),
+            traffic: Arc::default(),
+            writer_alive,
+            began: Instant::now(),
+        }
     }
 
-    /// Counts bytes that came so long after its start.
-    pub fn note_written(&self, bytes: usize, after: Duration) {
-        let mut progress = self.progress.lock();
-        progress.written_bytes += bytes as u64;
-        (progress.written_after, progress.written_at) = (after, Some(Instant::now()));
+    /// One for a tiler's share of this connection. It is closed on its own.
+    pub fn branch(&self) -> Self {
+        Self { traffic: self.traffic.clone(), ..Self::new(self.writer_alive.clone()) }
     }
 
-    /// For how many milliseconds it has brought nothing.
-    pub fn silent_ms(&self) -> u64 {
-        self.progress.lock().written_at.map_or(0, |at| at.elapsed().as_millis() as u64)
+    /// Counts the room of bytes that have just come.
+    pub fn note_written(&self, bytes: usize) {
+        let mut traffic = self.traffic.lock();
+        traffic.bytes += bytes;
+        traffic.written_at = Some(Instant::now());
+    }
+
+    /// The room that all which it has brought would take.
+    pub fn written_bytes(&self) -> usize {
+        self.traffic.lock().bytes
+    }
+
+    fn written_at(&self) -> Option<Instant> {
+        self.traffic.lock().written_at
+    }
+
+    /// For how long it has brought nothing.
+    pub fn silence(&self) -> Duration {
+        self.written_at().unwrap_or(self.began).elapsed()
     }
 
     /// Notes that the peer from which it comes is given a word. One that keeps sending has not given it up.
     pub fn note_word(&self) {
         let (mut progress, now) = (self.progress.lock(), Instant::now());
-        let is_outlived =
-            |it: &Range<Instant>| progress.written_at > Some(it.end + 2 * WORD_TIMEOUT);
+        let is_outlived = |it: &Range<Instant>| self.written_at() > Some(it.end + 2 * WORD_TIMEOUT);
         progress.lapse = progress.lapse_at(now).filter(|it| !is_outlived(it));
         progress.spoke_at = Some(now);
     }
@@ -79,7 +117,7 @@ impl Closer {
     /// By how many milliseconds its last bytes may be older than they seem, since this process had paused.
     pub fn lapsed_ms(&self) -> u64 {
         let progress = self.progress.lock();
-        let lapse = progress.lapse_at(Instant::now()).zip(progress.written_at);
+        let lapse = progress.lapse_at(Instant::now()).zip(self.written_at());
         lapse.map_or(0, |(lapse, at)| at.saturating_duration_since(lapse.start).as_millis() as u64)
     }
 
@@ -99,21 +137,10 @@ impl Closer {
         self.progress.lock().misdated_take
     }
 
-    /// Notes the times of its stream that a deletion covers, if any does.
-    pub fn note_deleted(&self, times_s: Option<(f64, f64)>) {
-        let mut progress = self.progress.lock();
-        progress.deleted_s = times_s.or(progress.deleted_s);
-    }
-
-    /// The latest of those.
-    pub fn deleted_s(&self) -> Option<(f64, f64)> {
-        self.progress.lock().deleted_s
-    }
-
     /// For a stream that has moved: until when its camera is known to have sent it, in milliseconds since 1970.
     pub fn sent_until_ms(&self) -> Option<u64> {
-        let progress = self.progress.lock();
-        Some(progress.moved_ms? + progress.written_after.as_millis() as u64)
+        let written_after = self.written_at().map(|at| at.saturating_duration_since(self.began));
+        Some(self.progress.lock().moved_ms? + written_after.unwrap_or_default().as_millis() as u64)
     }
 
     /// Closes the connection. The first reason given is the one that the camera is told.
@@ -143,21 +170,22 @@ impl Closer {
         self.writer_alive.strong_count() == 0
     }
 
-    /// Notes that the call will tile all that is written.
-    pub fn accept(&self) {
-        self.progress.lock().is_accepted = true;
+    /// Notes what its tiler has made of it. Only a deletion overrules an earlier verdict.
+    pub fn judge(&self, verdict: Verdict) {
+        let own = &mut self.progress.lock().verdict;
+        if *own == Verdict::Pending || matches!(verdict, Verdict::Deleted(_)) {
+            *own = verdict;
+        }
     }
 
-    /// How much of the stream has reached its tiler. None until that has accepted it.
-    pub fn taken_bytes(&self) -> Option<u64> {
-        let progress = self.progress.lock();
-        progress.is_accepted.then_some(progress.written_bytes).or(progress.taken_bytes)
+    pub fn verdict(&self) -> Verdict {
+        self.progress.lock().verdict
     }
 
-    /// Notes what a peer says of that, and when it last had the stream open.
-    pub fn set_peers_word(&self, taken_bytes: Option<u64>, open_ms: u64) {
-        let mut progress = self.progress.lock();
-        (progress.taken_bytes, progress.open_ms) = (taken_bytes, Some(open_ms));
+    /// Notes what a peer has made of it, and when that last had it open.
+    pub fn set_peers_word(&self, verdict: Verdict, open_ms: u64) {
+        self.judge(verdict);
+        self.progress.lock().open_ms = Some(open_ms);
     }
 
     /// That time, in milliseconds since 1970.

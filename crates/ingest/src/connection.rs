@@ -2,14 +2,14 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use panorelay_media::{Container, Provenance, Sequel, StreamLog};
+use panorelay_media::{Container, Sequel, StreamLog};
 use panorelay_proto::unit::TakeId;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 pub use crate::closer::Closer;
 use crate::key::Admission;
@@ -27,8 +27,10 @@ pub const CANNOT_CHECK: &str =
     "the stream key cannot be checked until the ingest has reached the catalog or a relay";
 /// Why one is closed, or refused after a move, whose call has gone on with another.
 pub const REPLACED: &str = "a newer connection has taken over the call";
+/// Why a share is closed whose stream is not to be recorded any further.
+pub const DELETED: &str = "the recording has been deleted";
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
-pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// What each piece counts for at least, so that tiny pieces cannot use up memory either.
 const MIN_PIECE_BYTES: usize = 256;
 
@@ -37,7 +39,7 @@ const MIN_PIECE_BYTES: usize = 256;
 type Piece = (Bytes, Option<OwnedSemaphorePermit>, Option<Duration>);
 
 /// How far a stream may be narrowed to fit the free cores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fit {
     /// Not at all, since another ingest may have more room.
     Full,
@@ -48,7 +50,7 @@ pub enum Fit {
 }
 
 /// The terms on which a stream comes to a tiler.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Offer {
     /// How far it may be narrowed.
     pub fit: Fit,
@@ -57,13 +59,13 @@ pub struct Offer {
     pub moved_ms: Option<u64>,
     /// Its last take, if a wrong clock has numbered that later still.
     pub misdated_take: Option<TakeId>,
-    /// Where in its camera's stream it begins. None if it cannot move.
-    pub provenance: Option<Provenance>,
+    /// Whether it came while the ingest had no copy of the cluster's calls.
+    pub is_unchecked: bool,
 }
 
 impl From<Fit> for Offer {
     fn from(fit: Fit) -> Self {
-        Self { fit, moved_ms: None, misdated_take: None, provenance: None }
+        Self { fit, moved_ms: None, misdated_take: None, is_unchecked: false }
     }
 }
 
@@ -72,34 +74,30 @@ pub struct Writer {
     pieces: mpsc::UnboundedSender<Piece>,
     began: Instant,
     room: Arc<Semaphore>,
-    sent_bytes: Arc<AtomicUsize>,
     pub closer: Closer,
-    reader_alive: watch::Sender<()>,
     _alive: Arc<()>,
 }
 
 /// The call's end.
-pub struct Connection {
+pub struct Connection<T = Content> {
     /// What admitted it.
     pub admission: Admission,
     /// How far it may be narrowed.
     pub fit: Fit,
     /// What the camera sends.
-    pub content: Content,
+    pub content: T,
     /// Cuts the camera off.
     pub closer: Closer,
     /// Whether the one before it was never played. A take of that may then come between.
     pub follows_gap: bool,
     /// Whether it came while the ingest had no copy of the cluster's calls.
     pub is_unchecked: bool,
-    arrived: Arc<Mutex<Option<Duration>>>,
-    sent_bytes: Arc<AtomicUsize>,
 }
 
 /// What a camera sends.
 pub enum Content {
-    /// Its bytes, what they are wrapped in, and where in its stream they begin.
-    Unread(Container, Reader, Option<Provenance>),
+    /// Its bytes, and what they are wrapped in.
+    Unread(Container, Reader),
     /// A stream that is being read as it arrives.
     Read(Box<Sequel>),
 }
@@ -108,100 +106,66 @@ pub enum Content {
 pub struct Reader {
     pieces: mpsc::UnboundedReceiver<Piece>,
     piece: Bytes,
-    _alive: watch::Receiver<()>,
     arrived: Arc<Mutex<Option<Duration>>>,
 }
 
 /// The two ends of a queue of bytes.
 pub fn pipe() -> (Writer, Reader) {
-    let ((sender, pieces), (reader_alive, _alive)) =
-        (mpsc::unbounded_channel(), watch::channel(()));
+    let (sender, pieces) = mpsc::unbounded_channel();
     let alive = Arc::new(());
     let writer = Writer {
         pieces: sender,
-        reader_alive,
         began: Instant::now(),
         room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
-        sent_bytes: Arc::default(),
         closer: Closer::new(Arc::downgrade(&alive)),
         _alive: alive,
     };
-    (writer, Reader { pieces, piece: Bytes::new(), _alive, arrived: Arc::default() })
+    (writer, Reader { pieces, piece: Bytes::new(), arrived: Arc::default() })
 }
 
-/// The two ends of a new connection.
-pub fn pair(container: Container, admission: Admission, offer: Offer) -> (Writer, Connection) {
-    let ((writer, reader), Offer { fit, moved_ms, misdated_take, provenance }) = (pipe(), offer);
-    writer.closer.set_moved_ms(moved_ms);
-    writer.closer.note_misdated_take(misdated_take);
-    let (closer, sent_bytes) = (writer.closer.clone(), writer.sent_bytes.clone());
-    let (arrived, content) =
-        (reader.arrived.clone(), Content::Unread(container, reader, provenance));
-    (
-        writer,
-        Connection {
-            admission,
-            fit,
-            content,
-            closer,
-            follows_gap: false,
-            is_unchecked: false,
-            arrived,
-            sent_bytes,
-        },
-    )
-}
-
-impl Connection {
-    /// Has all that it brings logged from now on, however long it waits for its call.
-    pub fn with_log(self, log: Arc<StreamLog>) -> Self {
-        let arrivals = self.arrivals();
-        Self { content: Content::Read(self.content.read(arrivals, Some(log)).into()), ..self }
-    }
-
-    /// Whether all that it brings is logged.
-    pub fn is_logged(&self) -> bool {
-        matches!(self.content, Content::Read(_))
-    }
-
-    /// Its stream.
-    pub fn read(self) -> Sequel {
-        let arrivals = self.arrivals();
-        self.content.read(arrivals, None)
+impl<T> Connection<T> {
+    pub fn new(admission: Admission, offer: Offer, content: T, closer: Closer) -> Self {
+        let Offer { fit, moved_ms, misdated_take, is_unchecked } = offer;
+        closer.set_moved_ms(moved_ms);
+        closer.note_misdated_take(misdated_take);
+        Self { admission, fit, content, closer, follows_gap: false, is_unchecked }
     }
 
     /// The room that all which the camera has sent would take.
     pub fn sent_bytes(&self) -> usize {
-        self.sent_bytes.load(Ordering::Relaxed)
+        self.closer.written_bytes()
     }
 
-    /// Tells when the bytes that were last read had arrived, unless the camera was being held up.
-    pub fn arrivals(&self) -> impl Fn() -> Option<Duration> + use<> {
-        let arrived = self.arrived.clone();
-        move || *arrived.lock()
+    /// Whether it has brought nothing.
+    pub fn is_empty(&self) -> bool {
+        self.sent_bytes() == 0
+    }
+}
+
+impl Connection {
+    /// The log in the spool that has all which it brings, if there is one.
+    pub fn log(&self) -> Option<&Arc<StreamLog>> {
+        let Content::Read(stream) = &self.content else { return None };
+        stream.account().recorded_log()
+    }
+
+    /// Its stream.
+    pub fn read(self) -> Sequel {
+        match self.content {
+            Content::Unread(container, reader) => {
+                let arrivals = reader.arrivals();
+                Sequel::of_stream(container, reader, arrivals, None)
+            }
+            Content::Read(stream) => *stream,
+        }
     }
 
     /// All its bytes.
     #[cfg(test)]
     pub fn read_to_end(self) -> Vec<u8> {
-        let Content::Unread(_, mut reader, _) = self.content else { panic!("it is being read") };
+        let Content::Unread(_, mut reader) = self.content else { panic!("it is being read") };
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes).map(|_| bytes).unwrap()
-    }
-}
-
-impl Content {
-    fn read(
-        self,
-        arrivals: impl Fn() -> Option<Duration> + Send + 'static,
-        log: Option<Arc<StreamLog>>,
-    ) -> Sequel {
-        match self {
-            Self::Unread(container, reader, provenance) => {
-                Sequel::of_stream(container, reader, arrivals, log, provenance)
-            }
-            Self::Read(stream) => *stream,
-        }
     }
 }
 
@@ -210,8 +174,7 @@ impl Writer {
     /// dropped, so the writer must then stop soon.
     pub async fn write(&self, bytes: Bytes) {
         let size = bytes.len().clamp(MIN_PIECE_BYTES, MAX_QUEUED_BYTES) as u32;
-        self.sent_bytes.fetch_add(size as usize, Ordering::Relaxed);
-        self.closer.note_written(bytes.len(), self.began.elapsed());
+        self.closer.note_written(size as usize);
         let is_held_up = self.room.available_permits() < MAX_QUEUED_BYTES / 16;
         let arrived = (!is_held_up).then(|| self.began.elapsed());
         let permit = tokio::select! {
@@ -231,20 +194,13 @@ impl Writer {
     pub async fn closed(&self) -> String {
         self.closer.closed().await
     }
-
-    /// Ends the stream, waits until its reader has gone, and returns why it was closed.
-    pub async fn finish(self) -> String {
-        let Self { pieces, closer, reader_alive, .. } = self;
-        drop(pieces);
-        reader_alive.closed().await;
-        closer.closed().await
-    }
 }
 
 impl Reader {
-    /// The next bytes, for a task that must not block. None at the end.
-    pub async fn next(&mut self) -> Option<Bytes> {
-        self.pieces.recv().await.map(|(bytes, ..)| bytes)
+    /// Tells when the bytes that were last read had arrived, unless the camera was being held up.
+    pub fn arrivals(&self) -> impl Fn() -> Option<Duration> + use<> {
+        let arrived = self.arrived.clone();
+        move || *arrived.lock()
     }
 }
 

@@ -16,7 +16,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tokio::net::TcpListener;
 
-use crate::pool::link;
+use crate::pool::tiler;
 use crate::registry::Registry;
 use crate::status::{CallState, Status};
 
@@ -29,8 +29,8 @@ pub async fn serve(listener: TcpListener, registry: Arc<Registry>) {
     let probes = Router::new().route("/health", get("ok\n")).route("/ready", get(ready));
     let private = probes
         .clone()
-        .route(link::PATH, get(link::accept))
-        .route(link::HOLD_PATH, get(link::accept_hold))
+        .route(tiler::PATH, get(tiler::accept))
+        .route(tiler::HOLD_PATH, get(tiler::accept_hold))
         .route("/status", get(async |it: Shared, headers| status(&it, &headers).map(Json)))
         .route("/metrics", get(async |it: Shared, headers| status(&it, &headers).map(metrics)));
     let identity = registry.config.identity.clone();

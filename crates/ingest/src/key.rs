@@ -33,7 +33,7 @@ pub struct StreamKey {
     /// The day, counted from 1970, at whose start it stops admitting cameras.
     expiry_day: u16,
     /// What tells it from the call's other keys. It is not in the text. 0 is none.
-    salt: u64,
+    pub(crate) salt: u64,
 }
 
 /// What is known of a call beyond its stream keys.

@@ -3,7 +3,7 @@
 //! A stream passes through, in order:
 //!
 //! - [`rtmp`] or `srt`, on a task for each connection, which learns the [`StreamKey`];
-//! - `pool`, which chooses the ingest that tiles it, if there are several;
+//! - `pool`, which keeps it in a log until it is saved, and chooses the ingest that tiles it;
 //! - `registry`, which admits it and shares out the cores (`capacity`);
 //! - `connection`, a bounded queue of its bytes;
 //! - `feed`, which has ffmpeg decode it, and goes on with the next connection when it drops;

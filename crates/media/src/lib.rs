@@ -8,7 +8,6 @@
 mod adapter;
 mod child;
 mod codec;
-mod deleted_input;
 mod encode;
 mod error;
 mod export;
@@ -32,14 +31,14 @@ mod test_clip;
 mod voices;
 
 pub use codec::{Codec, Decoder};
-pub use deleted_input::Deletion;
 pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
-    Account, Backlog, Balance, Claim, Container, CutPoint, Cutter, Fisheye, Input, InputTakes,
-    LogFolder, LogSetup, Probe, Push, Sequel, StreamLog, Timekeeper, mpegts_loss_mark,
+    Account, Backlog, Balance, Claim, Container, Fisheye, Input, InputTakes, Loan, LogFolder,
+    LogSetup, LogWatch, Probe, Push, Receipt, Sequel, Share, StreamLog, Unconfirmed,
+    mpegts_loss_mark,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::{Lineage, Provenance};

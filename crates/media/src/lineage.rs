@@ -4,7 +4,6 @@
 //! a key (Ed25519), which signs the numbers of the stream's takes.
 
 use std::fmt;
-use std::ops::Range;
 use std::sync::{Mutex, OnceLock};
 
 use bytes::Buf;
@@ -22,15 +21,22 @@ const SIGNATURE_BYTES: usize = 64;
 /// The most takes that one proof names.
 const MAX_TAKES: usize = 16;
 
-/// What each tiler is told of a stream that may move, so that all their takes have one name and one time line.
+/// What each tiler is told of a stream that may move, so that all their takes have one name.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Provenance {
     /// The stream's secret.
-    pub seed: [u8; 32],
-    /// The time of the first keyframe that this tiler gets. None if it gets the stream's start.
-    pub first_key_s: Option<f64>,
-    /// From when until when its recording has been deleted, if an earlier tiler has said so.
-    pub deleted_s: Option<(f64, f64)>,
+    seed: [u8; 32],
+    /// Only in logs of fd232922, whose tilers timed a stream for themselves: the time of the first keyframe that
+    /// this one got, and from when until when the recording had been deleted.
+    pub(crate) first_key_s: Option<f64>,
+    pub(crate) deleted_s: Option<(f64, f64)>,
+}
+
+impl Provenance {
+    /// That of a new stream.
+    pub fn random() -> Self {
+        Self { seed: Lineage::default().seed, first_key_s: None, deleted_s: None }
+    }
 }
 
 /// One stream of an input. It outlasts decoders and takes.
@@ -41,8 +47,6 @@ pub struct Lineage {
     provenance: Option<Provenance>,
     /// What is added to this tiler's times to make the whole stream's.
     shift_s: OnceLock<f64>,
-    /// In the whole stream's times.
-    deleted_s: Mutex<Option<(f64, f64)>>,
     /// Whether a process that has crashed had made frames of it.
     pub(crate) is_resumed: bool,
 }
@@ -70,46 +74,18 @@ impl Lineage {
             takes: Mutex::default(),
             provenance: None,
             shift_s: OnceLock::new(),
-            deleted_s: Mutex::default(),
             is_resumed: false,
         }
     }
 
     /// That of a stream which has yet to be [aligned](Self::align).
     pub(crate) fn of(provenance: Option<Provenance>) -> Self {
-        provenance.map_or_else(Self::default, |it| {
-            Self { provenance, ..Self::with_seed(it.seed) }.with_deleted(it.deleted_s)
-        })
+        provenance.map_or_else(Self::default, |it| Self { provenance, ..Self::with_seed(it.seed) })
     }
 
     /// That of a stream of which a process that has crashed had made frames.
     pub(crate) fn resumed(seed: [u8; 32], shift_s: f64, provenance: Option<Provenance>) -> Self {
         Self { provenance, shift_s: shift_s.into(), is_resumed: true, ..Self::with_seed(seed) }
-    }
-
-    /// The same, with what another process knew to be [deleted](Self::deleted_s).
-    pub(crate) fn with_deleted(self, deleted_s: Option<(f64, f64)>) -> Self {
-        Self { deleted_s: deleted_s.into(), ..self }
-    }
-
-    /// From when until when the last deletion covers it, in the times that all its tilers share.
-    pub fn deleted_s(&self) -> Option<(f64, f64)> {
-        *self.deleted_s.lock().expect("nothing panics with it")
-    }
-
-    /// Notes that a deletion covers these of this tiler's times. Returns the new [`Self::deleted_s`].
-    pub(crate) fn delete(&self, times_s: Range<f64>) -> (f64, f64) {
-        let shared_s = (times_s.start + self.shift_s(), times_s.end + self.shift_s());
-        let mut deleted_s = self.deleted_s.lock().expect("nothing panics with it");
-        let touching = deleted_s.filter(|it| it.0 <= shared_s.1 && shared_s.0 <= it.1);
-        *deleted_s
-            .insert(touching.map_or(shared_s, |it| (it.0.min(shared_s.0), it.1.max(shared_s.1))))
-    }
-
-    /// If a deletion covers this tiler's time: how many more seconds it does.
-    pub(crate) fn deleted_after(&self, time_s: f64) -> Option<f64> {
-        let ((from_s, until_s), time_s) = (self.deleted_s()?, time_s + self.shift_s());
-        (from_s..until_s).contains(&time_s).then_some(until_s - time_s)
     }
 
     /// Takes this tiler's time of a keyframe. Only the first counts.

@@ -8,7 +8,6 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
-use crate::deleted_input::{DeletedInput, Deletion};
 use crate::encode::Content;
 use crate::input::HURRY;
 use crate::{
@@ -110,8 +109,6 @@ pub enum Notice {
     Stalled,
     /// It gives them again, in the same take.
     Resumed,
-    /// The source's picture is from before its recording was deleted, and is left out.
-    Deleted,
     /// Frames leave more slowly than they should play, and no smaller size would help.
     Slow,
     /// The source has lost pictures or sound, of a kind that it had not lost before.
@@ -140,7 +137,6 @@ impl fmt::Display for Notice {
             }
             Self::Stalled => write!(out, "The input has stalled: waiting for it"),
             Self::Resumed => write!(out, "The input is back"),
-            Self::Deleted => write!(out, "Leaving out what was filmed before the deletion"),
             Self::Lost(losses) => write!(out, "Of the input, {losses}"),
             Self::Jump(jump) => write!(out, "In the input, {jump}"),
             Self::Fisheye(guess) => write!(out, "In the input, {guess}"),
@@ -168,8 +164,6 @@ pub struct LiveEncoder {
     stalled: bool,
     is_stopped: bool,
     is_overtaken: bool,
-    deleted: DeletedInput,
-    last_deletion: Box<dyn Fn() -> Option<Deletion> + Send + Sync>,
     losses: Losses,
     jumps: JumpLog,
     fisheye: Option<Fisheye>,
@@ -211,8 +205,6 @@ impl LiveEncoder {
             stalled: false,
             is_stopped: false,
             is_overtaken: false,
-            deleted: DeletedInput::default(),
-            last_deletion: Box::new(|| None),
             losses: Losses::default(),
             jumps: JumpLog::default(),
             fisheye: None,
@@ -233,14 +225,6 @@ impl LiveEncoder {
     /// there for the next take.
     pub fn record_voices(&mut self, inbox: VoiceInbox) {
         self.voices = Some(VoiceQueue::new(inbox, self.pace.interval));
-    }
-
-    /// Leaves out the input that the `last` deletion of its recording covers. That is asked at each frame.
-    pub fn follow_deletions(
-        &mut self,
-        last: impl Fn() -> Option<Deletion> + Send + Sync + 'static,
-    ) {
-        self.last_deletion = Box::new(last);
     }
 
     /// Those of the frame that the last step has given.
@@ -311,7 +295,6 @@ impl LiveEncoder {
             Ok(Advance::Ended)
         };
         let advance = *outcome.as_ref().unwrap_or(&Advance::Ended);
-        (self.last_deletion)().and_then(|it| self.deleted.note(&*self.source, it));
         if matches!(advance, Advance::Stalled | Advance::Ended)
             && self.encoder.holds_sound(&*self.source)
         {
@@ -319,14 +302,7 @@ impl LiveEncoder {
             self.submit_still((self.pace.clock)())?;
         }
         match advance {
-            Advance::Frame => match self.deleted.content(&*self.source) {
-                Some(content) => self.submit(content)?,
-                None => {
-                    // Otherwise the log would keep it as a backlog.
-                    self.claim().into_iter().for_each(Claim::release);
-                    self.notices.extend((!self.is_overtaken).then_some(Notice::Deleted));
-                }
-            },
+            Advance::Frame => self.submit()?,
             Advance::Stalled => {
                 self.stalled = true;
                 self.notices.push_back(Notice::Stalled);
@@ -353,13 +329,11 @@ impl LiveEncoder {
     fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
         self.pending.push_back(Ingredients::default());
         self.captured = captured;
-        let is_deleted = self.deleted.covers_picture(&*self.source);
-        let content = if is_deleted { Content::Blank } else { Content::Still };
-        self.encoder.submit(&*self.source, captured, content)
+        self.encoder.submit(&*self.source, captured, Content::Still)
     }
 
     /// Starts to encode the source's present frame, once it is due.
-    fn submit(&mut self, content: Content) -> Result<(), Error> {
+    fn submit(&mut self) -> Result<(), Error> {
         let clock = self.pace.clock;
         let captured = match self.source.due() {
             // The first frame may have been due before the clock started, which no unit can say.
@@ -382,7 +356,7 @@ impl LiveEncoder {
             self.notices.extend(self.fisheye.map(Notice::Fisheye));
         }
         let began = clock();
-        self.encoder.submit(&*self.source, captured, content)?;
+        self.encoder.submit(&*self.source, captured, Content::Picture)?;
         self.captured = captured;
         let stream_time_s = self.source.stream_time_s();
         self.pending.push_back(Ingredients { claim: self.claim(), voices: 0, stream_time_s });

@@ -49,6 +49,13 @@ pub struct Origin {
     pub jumps: Vec<Jump>,
 }
 
+impl Origin {
+    /// The frame's time, or its picture's if that is earlier. A late frame must not be taken to have the next.
+    pub(crate) fn earliest_s(&self) -> f64 {
+        self.time_s + self.picture_offset_s.min(0.0)
+    }
+}
+
 /// What a recorded frame says of its [`Origin`].
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Mark {

@@ -99,11 +99,6 @@ pub trait Source: Send + Sync {
         Duration::ZERO
     }
 
-    /// Up to which of its times its present stream had arrived at that moment, if that is known.
-    fn arrived_by(&self, _at: Instant) -> Option<f64> {
-        None
-    }
-
     /// What has been lost since this was last asked.
     fn take_losses(&mut self) -> Losses {
         Losses::default()

@@ -39,6 +39,7 @@ impl Outlets {
             if let Output::Deleted { stream: Some(stream), .. } = output {
                 self.deleted.lock().insert(stream);
             }
+            self.claims.lock().on_output(&output);
             match output {
                 Output::Voice(at, voice) => {
                     self.claims.lock().add_voice(at, &voice);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use panorelay_lab::source::Motion;
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::RecordMode;
+use panorelay_proto::recording::{RecordMode, StreamId};
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, USUAL_CHAIN_FRAMES};
@@ -141,12 +141,12 @@ impl Args {
     }
 
     /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C.
-    pub(super) fn start(&self, take: Take) -> anyhow::Result<Publisher> {
+    pub(super) fn start(&self, take: Take, stream: StreamId) -> anyhow::Result<Publisher> {
         let (stop, ends) = (Stop::listen()?, self.duration_s.map(|length| clock::now() + length));
         let should_stop = move || stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends);
         let mut config = self.config(Box::new(should_stop))?;
         config.saving.spool.take_if(|_| self.record.is_none());
-        Publisher::start(config, take)
+        Publisher::start(Config { stream, ..config }, take)
     }
 
     pub(super) fn config(

@@ -7,11 +7,15 @@ use std::sync::mpsc;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_media::{
-    Error, Format, Input, InputTakes, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
+    Error, Format, Input, InputTakes, LiveEncoder, LogSetup, Pace, PreEncodedLoop, Scene, Settings,
+    Source,
 };
 use panorelay_node::clock;
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
-use panorelay_publisher::{Destination, Publisher, Unfinished, combine, new_take_id};
+use panorelay_publisher::{
+    Destination, Publisher, StreamDeleted, Unfinished, combine, new_stream_id, new_take_id,
+};
 
 use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
@@ -47,14 +51,21 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     let destination = Destination::new(&config.entries, &config.token);
     let spool = config.saving.spool.filter(|_| config.record.is_on());
     let max_width = args.width.map_or(usize::MAX, usize::from);
-    let log =
-        spool.map(|it| it.log_stream(&args.call, destination, args.fisheye_fov, max_width, None));
-    let log = log.transpose()?;
-    let input = Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, log)
-        .map_err(|error| match error {
-        Error::Stalled(_) | Error::Io(_) => error.into(),
-        _ => bad_input(error),
-    })?;
+    let stream = config.stream;
+    let setup = LogSetup {
+        stream: Some(stream),
+        fisheye_fov_deg: args.fisheye_fov,
+        first_take: new_take_id(),
+        max_width,
+        ..LogSetup::default()
+    };
+    let log = spool.map(|it| it.log_stream(&args.call, destination, setup, None)).transpose()?;
+    let input =
+        Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, log.clone())
+            .map_err(|error| match error {
+            Error::Stalled(_) | Error::Io(_) => error.into(),
+            _ => bad_input(error),
+        })?;
     let (closing, closed) = mpsc::channel();
     if config.record.is_on() {
         input.account().demand_all(move |balance, _| _ = closing.send(balance.lost));
@@ -66,11 +77,16 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
             say!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
             let width = size.width.min(max_width);
             let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
-            take(args, format(args, width, source.fps())?, Box::new(source), publisher)?;
+            take(args, format(args, width, source.fps())?, Box::new(source), stream, publisher)?;
             next = successor.try_recv().ok();
         }
         Ok(())
     });
+    if let Some(log) =
+        log.filter(|_| outcome.as_ref().is_err_and(anyhow::Error::is::<StreamDeleted>))
+    {
+        log.discard();
+    }
     match closed.try_recv() {
         Ok(lost @ 1..) => combine(outcome, Err(Unfinished::Unrecorded(lost).into())),
         _ => outcome,
@@ -80,7 +96,9 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
 /// Publishes the scene, encoding it as it goes.
 pub fn scene(args: &Args) -> anyhow::Result<()> {
     let format = scene_format(args)?;
-    with_publisher(|publisher| take(args, format, Box::new(Scene::new(format.fps)), publisher))
+    with_publisher(|publisher| {
+        take(args, format, Box::new(Scene::new(format.fps)), new_stream_id(), publisher)
+    })
 }
 
 /// Runs `takes`, the first of which starts the publisher.
@@ -97,6 +115,7 @@ fn take(
     args: &Args,
     format: Format,
     source: Box<dyn Source>,
+    stream: StreamId,
     publisher: &mut Option<Publisher>,
 ) -> anyhow::Result<()> {
     let settings = Settings {
@@ -110,10 +129,10 @@ fn take(
         LiveEncoder::new(source, format, new_take_id().max(TakeId(least)), settings, clock::now)?;
     let take = live.encoder().take().clone();
     let publisher = match publisher {
-        Some(publisher) => publisher
-            .begin(take, args.record.unwrap_or_default(), publisher.stream())
-            .map(|()| publisher)?,
-        None => publisher.insert(args.start(take)?),
+        Some(publisher) => {
+            publisher.begin(take, args.record.unwrap_or_default(), stream).map(|()| publisher)?
+        }
+        None => publisher.insert(args.start(take, stream)?),
     };
     publisher.run(live)
 }
@@ -128,7 +147,7 @@ pub fn pre_encoded(args: &Args, path: &Path) -> anyhow::Result<()> {
         PreEncodedLoop::load(path, &format).map_or_else(|| encode_loop(path, &format), Ok)?;
     let take = stored.take(new_take_id());
     let (mut id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
-    let mut publisher = args.start(take)?;
+    let mut publisher = args.start(take, new_stream_id())?;
     publisher.describe(stored.catalog(id))?;
     let mut frame = 0;
     while publisher.wait_until(clock::now())? {

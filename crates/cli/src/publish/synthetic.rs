@@ -4,7 +4,7 @@ use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
 use panorelay_node::clock;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, TimeDelta};
-use panorelay_publisher::new_take_id;
+use panorelay_publisher::{new_stream_id, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
 
@@ -17,7 +17,7 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
     let new_source =
         |id: TakeId| Source::new(id, footage, Structure::default(), Payload::Random, id.0);
     let mut source = new_source(id);
-    let mut publisher = args.start(source.take().clone())?;
+    let mut publisher = args.start(source.take().clone(), new_stream_id())?;
     let mut started = clock::now();
     loop {
         if let Some(id) = publisher.take_due_number() {

@@ -180,6 +180,7 @@ impl Feed {
                         Advance::Ended
                     });
                 }
+                self.log().into_iter().for_each(|log| log.note_played_out());
                 self.stream.closer.close("the stream has ended");
             }
             Err(error) => {
@@ -202,8 +203,8 @@ impl Source for Feed {
         self.stream.input.has_sound()
     }
 
-    fn arrived_by(&self, at: Instant) -> Option<f64> {
-        self.stream.input.arrived_by(at)
+    fn stream_time_s(&self) -> Option<f64> {
+        self.stream.input.stream_time_s()
     }
 
     fn due(&self) -> Option<Instant> {
@@ -216,7 +217,6 @@ impl Source for Feed {
     }
 
     fn advance(&mut self) -> Result<Advance, Error> {
-        self.stream.closer.note_deleted(self.origin().and_then(|it| it.stream.deleted_s()));
         if self.is_overtaken {
             return self.advance_backlog().or_else(|error| {
                 tracing::warn!(call = %self.call, %error, "the rest of a backlog is left to the spool");

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 
 use panorelay_media::{Error, Input, Push, Size, Source};
 use panorelay_proto::call::CallName;
+use panorelay_proto::recording::StreamId;
+use panorelay_publisher::new_stream_id;
 
 use crate::capacity::Grant;
+use crate::closer::Verdict;
 use crate::connection::{Closer, Connection, Fit, NO_ROOM, WITHDRAWN};
 use crate::key::Admission;
 use crate::registry::{Registry, Stop};
@@ -59,11 +62,12 @@ impl Stream {
         let (closer, admission) = (connection.closer.clone(), connection.admission.clone());
         let opening =
             Opening { registry, call, closer, admission, fit: connection.fit, is_sequel: false };
-        let (arrivals, follows_gap) = (connection.arrivals(), connection.follows_gap);
+        let follows_gap = connection.follows_gap;
         let opened = std::thread::scope(|scope| {
             let ((_running, done), closer) = (mpsc::channel::<()>(), &opening.closer);
             scope.spawn(move || {
-                if is_too_slow(&done, arrivals) {
+                if is_too_slow(&done, closer) {
+                    closer.judge(Verdict::Unusable);
                     registry.give_up(
                         call,
                         closer,
@@ -116,6 +120,8 @@ impl Stream {
                 return None;
             }
         }
+        // Its viewers have been told of an end, so this is no part of the same recording.
+        self.input.log().into_iter().for_each(|log| log.rename(new_stream_id()));
         (registry.stop_of(call) != Some(Stop::End)).then(|| self.sequel(registry, call))?
     }
 
@@ -166,9 +172,14 @@ impl Stream {
         self.admission.records()
     }
 
+    /// The stream that it is part of, if it is recorded.
+    pub fn id(&self) -> Option<StreamId> {
+        self.input.account().setup()?.stream
+    }
+
     /// Whether it can go on in the take of an `earlier` one.
     pub fn can_follow(&self, earlier: &Self) -> bool {
-        let kind = |it: &Self| (it.input.has_sound(), it.grant.fps, it.is_recorded());
+        let kind = |it: &Self| (it.input.has_sound(), it.grant.fps, it.is_recorded(), it.id());
         let has_room = match self.is_sequel {
             true => {
                 self.grant.width <= earlier.grant.width || self.input.can_follow(&earlier.input)
@@ -249,9 +260,16 @@ impl Opening<'_> {
             Ok((input, camera_fps, grant, is_converted))
         });
         let Self { registry, call, closer, admission, is_sequel, .. } = self;
+        closer.judge(match granted {
+            Ok(_) => Verdict::Accepted,
+            // One that has been cut off may have ended before its first picture for that alone.
+            Err(_) if closer.is_closed() => Verdict::Pending,
+            Err(("stream", _)) => Verdict::Unusable,
+            Err(("busy", _)) => Verdict::Busy,
+            Err(_) => Verdict::Pending,
+        });
         let (input, camera_fps, grant, is_converted) =
             granted.map_err(|(cause, why)| registry.give_up(call, &closer, cause, &why)).ok()?;
-        closer.accept();
         Some(Stream {
             is_converted,
             input,
@@ -268,13 +286,13 @@ impl Opening<'_> {
 }
 
 /// Waits until `done` is closed. True if the camera falls silent before that, or takes too long.
-fn is_too_slow(done: &mpsc::Receiver<()>, arrivals: impl Fn() -> Option<Duration>) -> bool {
+fn is_too_slow(done: &mpsc::Receiver<()>, closer: &Closer) -> bool {
     for _ in 0..OPENING_ROUNDS {
-        let before = arrivals();
+        let before = closer.written_bytes();
         if done.recv_timeout(OPENING_TIMEOUT) != Err(mpsc::RecvTimeoutError::Timeout) {
             return false;
         }
-        if arrivals() == before {
+        if closer.written_bytes() == before {
             break;
         }
     }

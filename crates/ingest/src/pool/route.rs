@@ -3,21 +3,22 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use panorelay_proto::access::Authority;
+use panorelay_media::{Loan, Provenance, Sequel, StreamLog};
+use tokio::sync::watch;
+use tokio::time::sleep;
 
-use super::link;
-use super::tail::Tail;
-use crate::connection::{self, Closer, DRAINING, Fit, NO_ROOM, Offer, REPLACED, Reader, Writer};
+use super::backlog::{Backlogs, LOOK_EVERY, PEERS_TRIED};
+use super::link::{self, Declined, Link};
+use super::wire::Purpose;
+use crate::closer::Verdict;
+use crate::connection::{self, Closer, Connection, Content, DRAINING, Fit, NO_ROOM, Offer, Writer};
 use crate::key::Admission;
 use crate::peers::Peer;
 use crate::registry::{Protocol, Refusal, Registry};
 
-/// How many of the peers with the most room are offered a stream.
-const PEERS_TRIED: usize = 3;
-/// How long a stream whose last keyframe is no longer kept may take to bring the next.
-const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
+const ENDED_BY_CAMERA: &str = "the stream has ended";
+const UNANSWERED: &str = "no ingest of the pool that has room answers";
 
 /// Admits a camera that shows a stream key.
 pub fn admit(
@@ -26,21 +27,41 @@ pub fn admit(
     protocol: Protocol,
     address: SocketAddr,
 ) -> Result<Writer, Refusal> {
-    let peers = registry.peers();
-    let has_choice = |admission: &Admission| {
-        !registry.is_draining() && peers.iter().any(|peer| peer.may_take(&admission.key.call))
-    };
-    let Some(admission) = registry.check_key(key).ok().filter(has_choice) else {
-        let writer = registry.admit(key, protocol, address, Fit::Narrowed.into());
-        return writer.inspect_err(|&refusal| registry.refuse(protocol, address, refusal));
-    };
+    let writer = accept(registry, key, protocol, address);
+    writer.inspect_err(|&refusal| registry.refuse(protocol, address, refusal))
+}
+
+fn accept(
+    registry: &Arc<Registry>,
+    key: &str,
+    protocol: Protocol,
+    address: SocketAddr,
+) -> Result<Writer, Refusal> {
+    let is_unchecked = registry.is_unchecked();
+    let admission = registry.check_key(key)?;
+    let call = admission.key.call.clone();
+    let may_move =
+        !registry.is_handing_over() && registry.peers().iter().any(|it| it.may_take(&call));
+    let offer = Offer { is_unchecked, ..Fit::Narrowed.into() };
+    if !may_move && !admission.records() {
+        return registry.admit(key, protocol, address, offer);
+    }
     let (writer, camera) = connection::pipe();
-    let (closer, tail) = (writer.closer.clone(), Tail::new(protocol.container()));
-    registry.add_route(admission.key.call.clone(), closer.clone());
+    let closer = writer.closer.clone();
+    let mut setup = registry.name_stream(&admission, &closer);
+    setup.provenance = may_move.then(Provenance::random);
+    let log = registry.open_log(&admission, setup, is_unchecked)?;
+    let arrivals = camera.arrivals();
+    log.accept(protocol.container(), camera, arrivals);
     let registry = registry.clone();
-    tokio::spawn(
-        Route { registry, admission, protocol, address, camera, closer, tail, hold: None }.run(),
-    );
+    let route =
+        Route { registry, admission, protocol, address, log, closer, offer, may_move, hold: None };
+    route.registry.add_route(call, route.closer.clone(), &route.log);
+    // Without a choice, a camera that is refused hears of that before it sends anything.
+    let first =
+        route.log.lend_live().filter(|_| !may_move).map(|loan| route.lend_here(loan, key, offer));
+    let first = first.transpose().inspect_err(|_| route.registry.remove_route(&route.closer))?;
+    tokio::spawn(route.run(first));
     Ok(writer)
 }
 
@@ -50,9 +71,12 @@ struct Route {
     protocol: Protocol,
     /// The camera's address, its stream, and what cuts it off.
     address: SocketAddr,
-    camera: Reader,
+    log: Arc<StreamLog>,
     closer: Closer,
-    tail: Tail,
+    /// What the next tiler is told.
+    offer: Offer,
+    /// Whether it came while the ingest had peers.
+    may_move: bool,
     /// The draining tiler that has let the stream go, until another has accepted it.
     hold: Option<link::Hold>,
 }
@@ -60,91 +84,174 @@ struct Route {
 /// A tiler to try: a peer, or else this ingest.
 type Choice = (Option<Peer>, Fit);
 
+/// A tiler that has been lent the live stream.
+enum Tiler {
+    /// This ingest. Its loan is left to it for good once it has accepted the stream.
+    Own(Closer, Option<Loan>),
+    Peer(Peer, Link),
+}
+
 /// How a tiler has let go of the stream.
-struct Parting {
-    reason: String,
-    /// The offset up to which it has the stream. None if it never accepted it.
-    taken: Option<u64>,
+enum Parting {
+    /// For good, and the camera is told why.
+    Final(String),
+    /// It has no room, or has gone before it accepted the stream.
+    Passed(Declined),
+    /// It has had the stream, and another is to go on.
+    Moved,
+    /// Its recording has been deleted, and the rest is a new stream.
+    Erased,
+}
+
+/// The search for the next tiler.
+#[derive(Default)]
+struct Search {
+    choices: VecDeque<Choice>,
+    /// How many pieces had come when the last tiler let go. None while the stream has had none.
+    lost_at: Option<u64>,
+    /// Whether any tiler might have had room, and has not answered.
+    is_unanswered: bool,
 }
 
 impl Route {
-    async fn run(mut self) {
-        let reason = self.visit_tilers().await;
-        self.closer.close(&reason);
-        self.registry.remove_route(&self.closer);
+    async fn run(mut self, first: Option<Tiler>) {
+        let (over, is_over) = watch::channel(false);
+        let backlogs = Backlogs {
+            registry: self.registry.clone(),
+            admission: self.admission.clone(),
+            log: self.log.clone(),
+            is_unchecked: self.offer.is_unchecked,
+            is_over,
+        };
+        let live = async {
+            let reason = self.visit_tilers(first).await;
+            self.closer.close(&reason);
+            self.log.end_reservation();
+            self.hold = None;
+            over.send_replace(true);
+        };
+        tokio::join!(live, backlogs.run());
+        self.registry.note_stream(&self.closer, &self.log);
+        // A drain's last step waits only for logs that have begun to close.
+        let Self { registry, closer, log, .. } = self;
+        drop((log, backlogs));
+        registry.remove_route(&closer);
     }
 
     /// Returns what the camera is told in the end.
-    async fn visit_tilers(&mut self) -> String {
-        let (mut offers, mut taken) = (self.offers(Fit::Narrowed, None), None);
-        let (mut moved_ms, mut misdated_take) = (None, None);
+    async fn visit_tilers(&mut self, mut next: Option<Tiler>) -> String {
+        let mut search = Search { choices: self.choices(Fit::Narrowed, None), ..Search::default() };
         loop {
-            let mut lacks_cut_since = None;
-            // The old stream of a camera that has since connected anew must not take the call over.
-            while taken == Some(self.tail.end) || self.tail.cut_from(0).is_none() {
-                if self.tail.is_over {
-                    return "the stream has ended".into();
-                }
-                if self.tail.cut_from(0).is_none() {
-                    let why = "its tiler has gone, and the stream has had no keyframe for too long";
-                    let since = lacks_cut_since.get_or_insert_with(|| {
-                        self.registry.note_dropped(&self.admission.key.call, 0, why);
-                        Instant::now()
-                    });
-                    if !self.tail.expects_cuts() || since.elapsed() > KEYFRAME_WAIT {
-                        return why.into();
+            let mut tiler = match next.take() {
+                Some(tiler) => tiler,
+                None => match self.find_tiler(&mut search).await {
+                    Ok(tiler) => tiler,
+                    Err(reason) => return reason,
+                },
+            };
+            match (self.follow(&mut tiler).await, tiler) {
+                (Parting::Final(reason), tiler) => {
+                    if search.lost_at.is_none() && self.is_refused(tiler.closer().verdict()) {
+                        self.log.discard();
                     }
+                    return reason;
                 }
-                self.tail.trim(0, self.tail.settled());
-                self.read().await;
-            }
-            let (config, was_tiled) = (&self.registry.config, taken.is_some());
-            if self.registry.is_route_ended(&self.closer) {
-                // The camera was accepted, so what it has sent is recorded even if no tiler has had any.
-                return self.give_up(true, connection::ENDED.into()).await;
-            }
-            let Some(key) = self.admission.renew(&*config.keys, &config.terms) else {
-                return self.give_up(was_tiled, connection::WITHDRAWN.into()).await;
-            };
-            let Some((peer, fit)) = offers.pop_front() else {
-                self.registry.refuse(self.protocol, self.address, Refusal::Busy);
-                self.registry
-                    .note_outcome(&self.admission.key.call, Some(Refusal::Busy.to_string()));
-                return self.give_up(was_tiled, Refusal::Busy.to_string()).await;
-            };
-            let offer =
-                Offer { fit, moved_ms, misdated_take, provenance: Some(self.tail.provenance()) };
-            let writer = match &peer {
-                Some(peer) => link::open(peer, &config.keys, &key, self.protocol, offer).await.ok(),
-                None if !self.registry.has_room_for(&self.admission.key.call) => None,
-                None => self.registry.admit(&key, self.protocol, self.address, offer).ok(),
-            };
-            let Some(writer) = writer else { continue };
-            let tiler = writer.closer.clone();
-            let parting = self.feed(writer, peer.as_ref()).await;
-            self.tail.deleted_s = tiler.deleted_s().or(self.tail.deleted_s);
-            // After a pause of this process. Another tiler records the rest, which is too old to go live.
-            let has_rest =
-                parting.taken.is_some_and(|it| it < self.tail.end) && self.admission.records();
-            let may_move = [NO_ROOM, link::LOST].contains(&&*parting.reason)
-                || (parting.reason == REPLACED && has_rest && parting.taken != taken)
-                || (peer.is_some() && parting.reason == DRAINING);
-            if !may_move {
-                return parting.reason;
-            }
-            if parting.taken.is_some() {
-                tracing::info!(call = %self.admission.key.call, why = parting.reason, "moving a camera to another tiler");
-                (offers, taken) = (self.offers(Fit::Any, peer), parting.taken);
-                moved_ms = Some(link::lost_ms(&tiler));
-                let is_live = parting.reason != REPLACED;
-                misdated_take = misdated_take.max(tiler.misdated_take()).filter(|_| is_live);
+                (Parting::Passed(how), _) => search.is_unanswered |= how == Declined::Unanswered,
+                (Parting::Moved, Tiler::Peer(peer, link)) => {
+                    let (call, why) = (&self.admission.key.call, link.tiler.reason());
+                    tracing::info!(%call, why, "moving a camera to another tiler");
+                    self.offer.moved_ms = Some(link::lost_ms(&link.tiler));
+                    self.offer.misdated_take =
+                        self.offer.misdated_take.max(link.tiler.misdated_take());
+                    search.choices = self.choices(Fit::Any, Some(peer));
+                    search.lost_at = Some(self.log.received());
+                }
+                (Parting::Erased | Parting::Moved, _) => {
+                    self.offer.moved_ms = None;
+                    search.choices = self.choices(Fit::Any, None);
+                    search.lost_at = Some(self.log.received());
+                }
             }
         }
     }
 
+    /// Whether a stream that no tiler has accepted is none that could be recorded, or its camera has been told
+    /// in time that there is no room for it.
+    fn is_refused(&self, verdict: Verdict) -> bool {
+        verdict == Verdict::Unusable || (verdict == Verdict::Busy && !self.closer.has_ended())
+    }
+
+    /// Offers the stream until a tiler takes it. Fails with what the camera is told.
+    async fn find_tiler(&mut self, search: &mut Search) -> Result<Tiler, String> {
+        self.registry.set_route_busy(&self.closer, true);
+        loop {
+            if self.registry.is_route_ended(&self.closer) {
+                return Err(connection::ENDED.into());
+            }
+            let config = &self.registry.config;
+            let key =
+                self.admission.renew(&*config.keys, &config.terms).ok_or(connection::WITHDRAWN)?;
+            let call = &self.admission.key.call;
+            let has_ended = self.log.has_ended();
+            if has_ended && search.lost_at.is_some() {
+                return Err(ENDED_BY_CAMERA.into());
+            }
+            // The old stream of a camera that has since connected anew must not take the call over.
+            let is_sending = search.lost_at != Some(self.log.received());
+            let Some(loan) = is_sending.then(|| self.log.lend_live()).flatten() else {
+                if has_ended {
+                    return Err(ENDED_BY_CAMERA.into());
+                }
+                sleep(LOOK_EVERY / 5).await;
+                continue;
+            };
+            let Some((peer, fit)) = search.choices.pop_front() else {
+                drop(loan);
+                return Err(self.give_up(search));
+            };
+            let offer = Offer { fit, ..self.offer };
+            let Some(peer) = peer else {
+                match self.registry.has_room_for(call).then(|| self.lend_here(loan, &key, offer)) {
+                    Some(Ok(tiler)) => return Ok(tiler),
+                    _ => continue,
+                }
+            };
+            // A peer checks the key by its own copy of the calls.
+            let offer = Offer { is_unchecked: false, ..offer };
+            let purpose = Purpose::Live { key, protocol: self.protocol, offer };
+            match link::open(&self.registry, Some(&peer), call, purpose, loan).await {
+                Ok(link) => return Ok(Tiler::Peer(peer, link)),
+                Err(how) => search.is_unanswered |= how == Declined::Unanswered,
+            }
+        }
+    }
+
+    /// Notes that no tiler takes the stream, and returns why.
+    fn give_up(&self, search: &Search) -> String {
+        let busy = Refusal::Busy.to_string();
+        let why = if search.is_unanswered { format!("{busy}, or {UNANSWERED}") } else { busy };
+        self.registry.refuse(self.protocol, self.address, Refusal::Busy);
+        self.registry.note_outcome(&self.admission.key.call, Some(why.clone()));
+        if search.lost_at.is_none() && !search.is_unanswered && self.is_refused(Verdict::Busy) {
+            self.log.discard();
+        }
+        why
+    }
+
+    fn lend_here(&self, loan: Loan, key: &str, offer: Offer) -> Result<Tiler, Refusal> {
+        let (closer, content) =
+            (self.closer.branch(), Content::Read(Sequel::of_loan(&loan).into()));
+        let connection = Connection::new(self.admission.clone(), offer, content, closer.clone());
+        self.registry.take_in(connection, key, self.protocol, self.address)?;
+        Ok(Tiler::Own(closer, Some(loan)))
+    }
+
     /// First all who might tile it at full width, this ingest before the others. Then the same by their room,
     /// with a `looser` fit. The tiler that has just `left` it comes last.
-    fn offers(&self, looser: Fit, left: Option<Peer>) -> VecDeque<Choice> {
+    fn choices(&self, looser: Fit, left: Option<Peer>) -> VecDeque<Choice> {
+        if !self.may_move {
+            return [(None, looser)].into();
+        }
         let (call, own_cores) = (&self.admission.key.call, self.registry.status().free_cores());
         let room = |tiler: &Option<Peer>| match tiler {
             Some(peer) if peer.calls.contains(call) => f64::MAX,
@@ -159,95 +266,87 @@ impl Route {
         tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
         tilers.truncate(PEERS_TRIED);
         tilers.insert(0, None);
-        let mut offers = VecDeque::from_iter(tilers.iter().map(|it| (it.clone(), Fit::Full)));
+        let mut choices = VecDeque::from_iter(tilers.iter().map(|it| (it.clone(), Fit::Full)));
         tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
-        offers.extend(tilers.into_iter().chain(last.into_iter().map(Some)).map(|it| (it, looser)));
-        offers
+        choices.extend(tilers.into_iter().chain(last.into_iter().map(Some)).map(|it| (it, looser)));
+        choices
     }
 
-    /// Gives a tiler the stream from the oldest cut on, until it lets go. A peer that drains gets all up to
-    /// the next keyframe, so that every picture is tiled once.
-    async fn feed(&mut self, writer: Writer, peer: Option<&Peer>) -> Parting {
-        let (tiler, start) =
-            (writer.closer.clone(), self.tail.cut_from(0).cloned().unwrap_or_default());
-        let (mut sent, preface_len) = (start.offset, start.preface.len() as u64);
-        let taken = || Some(start.offset + tiler.taken_bytes()?.saturating_sub(preface_len));
-        let mut last_byte = None;
-        writer.write(start.preface.into()).await;
+    /// Waits until a tiler lets go of the live stream.
+    async fn follow(&mut self, tiler: &mut Tiler) -> Parting {
+        let closer = tiler.closer().clone();
         loop {
-            // The tiler was shown a renewed key, so only this ingest knows when the camera's own is revoked.
-            if !self.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
-                self.closer.close(connection::WITHDRAWN);
+            let (reason, verdict) = (closer.reason(), closer.verdict());
+            if self.registry.take_erasure(&self.closer) {
+                return Parting::Erased;
             }
-            let reason = tiler.reason();
-            let is_moving = peer.is_some() && reason.as_deref() == Some(DRAINING);
-            let next_cut = self.tail.cut_from(sent).filter(|_| is_moving).cloned();
-            let end = if is_moving { self.tail.settled() } else { self.tail.end };
-            let end = next_cut.as_ref().map_or(end, |cut| cut.offset);
-            while let Some(bytes) = self.tail.piece(sent, end) {
-                sent += bytes.len() as u64;
-                writer.write(bytes).await;
-            }
-            self.tail.trim(taken().unwrap_or(0), sent);
-            self.hold.take_if(|_| taken().is_some());
-            if let Some((cut, peer)) = next_cut.zip(peer) {
-                self.hold =
-                    link::hold(peer, &self.registry.config.keys, &self.admission.key.call).await;
-                last_byte = Some(sent + cut.postscript.len() as u64);
-                writer.write(cut.postscript.into()).await;
-                break;
-            }
-            match reason.as_deref() {
-                _ if self.tail.is_over => break,
-                Some(NO_ROOM | link::LOST) => break,
-                // What the camera sends until it has noticed is still passed on.
-                Some(reason) if !is_moving => self.closer.close(reason),
-                _ => {}
+            self.registry.note_stream(&self.closer, &self.log);
+            self.hold.take_if(|_| verdict == Verdict::Accepted);
+            let parting = match tiler {
+                _ if reason.as_deref() == Some(NO_ROOM) => Some(Parting::Passed(Declined::Refused)),
+                Tiler::Own(_, loan) => self.look_at_own(loan, reason.clone(), verdict),
+                Tiler::Peer(peer, link) => {
+                    self.look_at_peer(peer, link, reason.clone(), verdict).await
+                }
+            };
+            if let Some(parting) = parting {
+                return parting;
             }
             tokio::select! {
-                () = self.read() => {}
-                _ = tiler.closed(), if reason.is_none() => {}
+                () = sleep(LOOK_EVERY) => {}
+                _ = closer.closed(), if reason.is_none() => {}
             }
         }
-        let reason = if peer.is_some() {
-            writer.finish().await
-        } else {
-            drop(writer);
-            tiler.closed().await
-        };
-        if last_byte.is_some() && taken() == last_byte {
-            self.tail.skip_to(sent);
-        }
-        let taken = taken().map(|it| it.min(sent));
-        self.tail.trim(taken.unwrap_or(0), sent);
-        Parting { reason, taken }
     }
 
-    async fn read(&mut self) {
-        match self.camera.next().await {
-            Some(bytes) => self.tail.push(bytes),
-            None => self.tail.is_over = true,
+    fn look_at_own(
+        &self,
+        loan: &mut Option<Loan>,
+        reason: Option<String>,
+        verdict: Verdict,
+    ) -> Option<Parting> {
+        if let Some(loan) = loan.take_if(|_| verdict == Verdict::Accepted || reason.is_some()) {
+            loan.keep();
+            self.log.end_reservation();
         }
+        // A drain then goes by the call's own state.
+        let is_lent_out = (loan.is_none() && self.log.has_loans()) || self.log.has_backlog();
+        self.registry.set_route_busy(&self.closer, is_lent_out || reason.is_some());
+        reason.map(Parting::Final)
     }
 
-    /// Cuts the camera off for a reason, which it returns. The rest of a stream that `was_tiled` is recorded from
-    /// this ingest's own spool.
-    async fn give_up(&mut self, was_tiled: bool, reason: String) -> String {
-        self.closer.close(&reason);
-        let call = self.admission.key.call.clone();
-        if !was_tiled || !self.admission.records() || self.registry.config.keys.is_deleted(&call) {
-            return reason;
+    async fn look_at_peer(
+        &mut self,
+        peer: &Peer,
+        link: &Link,
+        reason: Option<String>,
+        verdict: Verdict,
+    ) -> Option<Parting> {
+        let config = &self.registry.config;
+        // The tiler was shown a renewed key, so only this ingest knows when the camera's own is revoked.
+        if !self.admission.holds(&*config.keys, &config.terms) {
+            self.closer.close(connection::WITHDRAWN);
         }
-        let offer = Offer { provenance: Some(self.tail.provenance()), ..Fit::Any.into() };
-        let (writer, rest) =
-            connection::pair(self.protocol.container(), self.admission.clone(), offer);
-        if self.registry.spool_unplayed(rest) {
-            writer.closer.close(&reason);
-            self.feed(writer, None).await;
-        } else {
-            let why = "its tiler has gone, and no other takes it: the end of its stream is lost";
-            self.registry.note_dropped(&call, 0, why);
+        match reason?.as_str() {
+            link::LOST if verdict == Verdict::Accepted => Some(Parting::Moved),
+            link::LOST => Some(Parting::Passed(Declined::Unanswered)),
+            DRAINING if link.task.is_finished() || self.log.has_ended() => Some(Parting::Moved),
+            DRAINING => {
+                link.loan.end_here().then_some(())?;
+                self.hold = link::hold(peer, &config.keys, &self.admission.key.call).await;
+                Some(Parting::Moved)
+            }
+            // What the camera sends until it has noticed is still passed on.
+            reason => Some(Parting::Final(reason.into())),
         }
-        reason
+    }
+}
+
+impl Tiler {
+    fn closer(&self) -> &Closer {
+        match self {
+            Self::Own(closer, _) => closer,
+            Self::Peer(_, link) => &link.tiler,
+        }
     }
 }

@@ -1,36 +1,17 @@
 //! How what a call has lost reaches its status, and fails a drain.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use panorelay_media::Account;
 use panorelay_proto::call::CallName;
 use panorelay_publisher::Unfinished;
 
-use super::{Registry, State};
+use super::{Registry, State, now};
 use crate::connection::Connection;
 
 const UNPLAYED: &str = "some pictures that had arrived were neither played nor kept in the spool";
 const TOO_MANY: &str =
     "the camera has connected more often than its streams could be played: one is dropped";
-
-impl State {
-    fn note_loss(&mut self, call: &CallName, why: &str) {
-        let loss = format!("{call}: {why}");
-        if self.status.draining && !self.losses.contains(&loss) {
-            self.losses.push(loss);
-        }
-    }
-
-    fn note_dropped(&mut self, call: &CallName, pictures: u64, why: &str) {
-        tracing::warn!(%call, "{why}");
-        self.note_loss(call, why);
-        self.status.calls.entry(call.clone()).or_default().dropped += pictures;
-        if let Some(running) = self.running.get_mut(call) {
-            running.troubles.loss = Some((Instant::now(), why.into()));
-        }
-    }
-}
 
 impl Registry {
     /// Has each picture of a stream that is never played be recorded from the spool, or else count as dropped.
@@ -49,25 +30,20 @@ impl Registry {
 
     /// Lets go of a connection for which there is no room among those that wait.
     pub(super) fn discard(self: &Arc<Self>, state: &mut State, connection: Connection) {
-        if connection.sent_bytes() > 0 {
-            if !connection.is_logged() {
-                state.note_dropped(&connection.admission.key.call, 0, TOO_MANY);
+        if !connection.is_empty() {
+            if connection.log().is_none() {
+                let call = &connection.admission.key.call;
+                tracing::warn!(%call, "{TOO_MANY}");
+                state.calls.note_dropped(now(), call, 0, TOO_MANY);
             }
             self.skip(connection);
         }
     }
 
-    /// Has a connection that no tiler will play recorded from the spool. False if that cannot take it.
-    pub fn spool_unplayed(self: &Arc<Self>, connection: Connection) -> bool {
-        let call = connection.admission.key.call.clone();
-        let logged = self.log(&call, connection).ok().filter(Connection::is_logged);
-        logged.map(|it| self.skip(it)).is_some()
-    }
-
     /// Has a thread read a closed connection that will never be played, into its account and its log.
     pub(super) fn skip(self: &Arc<Self>, connection: Connection) {
         let (registry, call) = (self.clone(), connection.admission.key.call.clone());
-        let why = if connection.is_logged() { UNPLAYED } else { TOO_MANY };
+        let why = if connection.log().is_some() { UNPLAYED } else { TOO_MANY };
         std::thread::spawn(move || {
             let stream = connection.read();
             registry.count_unplayed(&call, stream.account(), why);
@@ -77,35 +53,36 @@ impl Registry {
 
     /// Notes that some of what a camera sent will never be saved, which makes a drain fail.
     pub fn note_loss(&self, call: &CallName, why: &str) {
-        self.state.lock().note_loss(call, why);
+        self.calls().note_loss(call, why);
     }
 
     /// The same, for the error with which a publisher has ended.
     pub fn note_failure(&self, call: &CallName, error: &anyhow::Error) {
-        let state = &mut *self.state.lock();
-        state.note_loss(call, &format!("{error:#}"));
-        if state.status.draining && error.downcast_ref().is_some_and(Unfinished::is_kept) {
-            state.timed_out.push(call.clone());
+        let mut calls = self.calls();
+        calls.note_loss(call, &format!("{error:#}"));
+        if calls.status.draining && error.downcast_ref().is_some_and(Unfinished::is_kept) {
+            calls.timed_out.push(call.clone());
         }
     }
 
     /// Whether the drain has already waited in vain for relays to save a call's frames.
     pub fn has_timed_out(&self, call: &CallName) -> bool {
-        self.state.lock().timed_out.contains(call)
+        self.calls().timed_out.contains(call)
     }
 
     /// Logs, counts and tells of pictures that are lost.
     pub fn note_dropped(&self, call: &CallName, pictures: u64, why: &str) {
-        self.state.lock().note_dropped(call, pictures, why);
+        tracing::warn!(%call, "{why}");
+        self.calls().note_dropped(now(), call, pictures, why);
     }
 
     /// Notes that the drain has cut a camera off without reading all that had come from it.
     pub fn note_unread(&self, peer: std::net::SocketAddr) {
-        self.state.lock().losses.push(format!("not all that {peer} had sent was read"));
+        self.calls().losses.push(format!("not all that {peer} had sent was read"));
     }
 
     /// What has been lost during the drain.
     pub fn losses(&self) -> Vec<String> {
-        self.state.lock().losses.clone()
+        self.calls().losses.clone()
     }
 }

@@ -84,7 +84,7 @@ async fn a_stream_that_lost_its_tiler_before_its_camera_connected_here_is_refuse
 async fn a_draining_tiler_takes_back_a_stream_that_no_other_has_taken() {
     let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
     flap(&registry, &key, 1).await;
-    registry.state.lock().running.get_mut(&call).unwrap().stop = Some(Stop::HandOver);
+    registry.calls().running.get_mut(&call).unwrap().stop = Some(Stop::HandOver);
     let offer = Offer { moved_ms: Some(clock::calendar_ms()), ..Fit::Any.into() };
     assert!(registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer).is_ok());
     assert_eq!(registry.stop_of(&call), None);

@@ -21,8 +21,8 @@ impl Registry {
             }
             thread::sleep(LOOK_EVERY);
         }
-        let state = &mut *self.state.lock();
-        let Some(running) = state.running.get_mut(call) else { return };
+        let calls = &mut *self.calls();
+        let Some(running) = calls.running.get_mut(call) else { return };
         for mut connection in mem::take(&mut running.pending) {
             if !mem::take(&mut connection.is_unchecked) || self.upholds(connection.admission.text())
             {
@@ -32,8 +32,8 @@ impl Registry {
             let why = if self.config.keys.has_calls() { WITHDRAWN } else { CANNOT_CHECK };
             tracing::warn!(%call, why, "stream given up");
             connection.closer.close(why);
-            state.status.calls.entry(call.clone()).or_default().problem = Some(why.into());
-            *state.status.refusals.entry("key").or_default() += 1;
+            calls.status.calls.entry(call.clone()).or_default().problem = Some(why.into());
+            *calls.status.refusals.entry("key").or_default() += 1;
             if connection.admission.records() {
                 self.skip(connection);
             }
@@ -41,7 +41,7 @@ impl Registry {
     }
 
     fn has_lost_camera(&self, call: &CallName) -> bool {
-        self.state.lock().running.get(call).is_none_or(|it| it.closer.has_ended())
+        self.calls().running.get(call).is_none_or(|it| it.closer.has_ended())
     }
 
     /// Whether the key of an unchecked connection has turned out to be good.
@@ -61,7 +61,8 @@ mod tests {
     use panorelay_publisher::{Spool, encode_backlogs};
 
     use super::*;
-    use crate::connection::{Fit, Writer};
+    use crate::connection::Writer;
+    use crate::pool::route;
     use crate::registry::Protocol;
     use crate::{CallTerms, testing};
 
@@ -94,7 +95,7 @@ mod tests {
             });
             config.keys.set_has_calls(false);
             let (text, peer) = (key.sign(&*config.keys), ([127, 0, 0, 1], 1).into());
-            let camera = registry.admit(&text, Protocol::Rtmp, peer, Fit::Narrowed.into()).unwrap();
+            let camera = route::admit(&registry, &text, Protocol::Rtmp, peer).unwrap();
             (Self { registry, call: key.call, salt, is_closed, spool, _folder: folder }, camera)
         }
 
@@ -115,12 +116,15 @@ mod tests {
         }
     }
 
-    #[test]
-    fn only_a_key_that_turns_out_to_be_good_goes_live() {
+    #[tokio::test(flavor = "multi_thread")]
+    async fn only_a_key_that_turns_out_to_be_good_goes_live() {
         for is_replaced in [false, true] {
             let (case, camera) = Case::new();
             case.learn(is_replaced);
             assert_eq!(case.goes_live(), !is_replaced);
+            if is_replaced {
+                camera.closed().await;
+            }
             assert_eq!(camera.closer.reason().as_deref(), is_replaced.then_some(WITHDRAWN));
         }
     }
@@ -146,7 +150,7 @@ mod tests {
         case
     }
 
-    #[tokio::test]
+    #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "it stays in the spool")]
     async fn known_issue_a_later_close_keeps_an_unchecked_stream_in_the_spool() {
         let case = drained_with_a_stream().await;
@@ -155,7 +159,7 @@ mod tests {
         assert!(case.records_backlog(), "it stays in the spool");
     }
 
-    #[tokio::test]
+    #[tokio::test(flavor = "multi_thread")]
     async fn a_drain_leaves_the_stream_in_the_spool_and_it_is_recorded_only_with_a_good_key() {
         let case = drained_with_a_stream().await;
         assert!(!case.records_backlog());

@@ -90,10 +90,6 @@ pub(crate) enum Content {
     Picture,
     /// That picture once more, in silence.
     Still,
-    /// Grey, with the present sound.
-    Sound,
-    /// Grey, in silence.
-    Blank,
 }
 
 /// Encodes one take, on as many threads as the rayon pool has in which it is made.
@@ -250,7 +246,7 @@ impl SphereEncoder {
         captured: Time,
         content: Content,
     ) -> Result<(), Error> {
-        let (raw, frame) = (Arc::new(self.paint(source, captured, content)), self.next);
+        let (raw, frame) = (Arc::new(self.paint(source, captured)), self.next);
         let (done, results) = mpsc::channel();
         let mut orders = [None; 4];
         for (rung, controller) in self.controllers.iter_mut().enumerate() {
@@ -280,8 +276,7 @@ impl SphereEncoder {
             }
         }
         let id = UnitId { track: Track::SOUND, frame };
-        let sound =
-            self.encode_sound(source, matches!(content, Content::Still | Content::Blank))?;
+        let sound = self.encode_sound(source, matches!(content, Content::Still))?;
         let sound = sound.map(|bytes| Unit::seal(self.take.id, id, None, captured, bytes));
         self.pending.push_back(Pending { raw, results, done: Vec::new(), sound });
         self.next += 1;
@@ -357,7 +352,7 @@ impl SphereEncoder {
         (mean / detail(&self.base_mse[tile.index()])).log(PLAIN_RATIO).clamp(0.0, 1.0)
     }
 
-    fn paint(&mut self, source: &dyn Source, captured: Time, content: Content) -> RawFrame {
+    fn paint(&mut self, source: &dyn Source, captured: Time) -> RawFrame {
         let (format, layout) = (self.format, self.take.layout);
         self.spares.retain(|spare| spare.tiles[0].size() == format.tile(Tile(0)));
         let mut raw = self.spares.pop().unwrap_or_else(|| RawFrame {
@@ -369,10 +364,7 @@ impl SphereEncoder {
         let whole = raw.whole.size();
         let cells = raw.tiles.par_iter_mut().with_max_len(1).enumerate().map(|(index, picture)| {
             let tile = Tile(index as u8);
-            match content {
-                Content::Picture | Content::Still => source.paint(tile, picture),
-                Content::Sound | Content::Blank => *picture = Picture::new(picture.size()),
-            }
+            source.paint(tile, picture);
             let (corner, size) = whole.cell(layout.rect(tile));
             let mut cell = Picture::new(size);
             cell.scale_from(picture);

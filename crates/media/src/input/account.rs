@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use super::push::{Balance, Books};
-use super::stream_log::StreamLog;
+use super::stream_log::{LogSetup, StreamLog};
 
 /// Is given a closed account's balance, and how many of its lost pictures were never among an input's losses.
 type OnClose = Box<dyn FnOnce(Balance, u64) + Send + Sync>;
@@ -12,14 +12,24 @@ type OnClose = Box<dyn FnOnce(Balance, u64) + Send + Sync>;
 #[derive(Default)]
 pub struct Account {
     pub(super) books: Arc<Books>,
-    /// None unless the stream is kept on disk until takes have it.
+    /// None if ffmpeg opens the input itself.
     pub(super) log: Option<Arc<StreamLog>>,
     on_close: OnceLock<OnClose>,
 }
 
 impl Account {
-    pub(super) fn new(books: Arc<Books>, log: Option<Arc<StreamLog>>) -> Arc<Self> {
-        Arc::new(Self { books, log, on_close: OnceLock::new() })
+    pub(super) fn new(books: Arc<Books>, log: Arc<StreamLog>) -> Arc<Self> {
+        Arc::new(Self { books, log: Some(log), on_close: OnceLock::new() })
+    }
+
+    /// The log of its stream, if that is kept on disk until takes have it.
+    pub fn recorded_log(&self) -> Option<&Arc<StreamLog>> {
+        self.log.as_ref().filter(|log| log.is_recorded())
+    }
+
+    /// How its stream is recorded, unless ffmpeg opens the input itself.
+    pub fn setup(&self) -> Option<LogSetup> {
+        self.log.as_ref().map(|log| log.setup())
     }
 
     /// How it stands.
@@ -43,10 +53,10 @@ impl Account {
 impl Drop for Account {
     fn drop(&mut self) {
         let Some(on_close) = self.on_close.take() else { return };
-        if let Some(log) = self.log.as_ref().filter(|_| self.balance().waiting > 0) {
+        if let Some(log) = self.recorded_log().filter(|_| self.balance().waiting > 0) {
             log.leave_rest();
         }
-        self.books.close(self.log.as_ref().is_some_and(|log| log.problem().is_none()));
+        self.books.close(self.recorded_log().is_some_and(|log| log.problem().is_none()));
         on_close(self.balance(), self.books.take_lost());
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! FLV or MPEG-TS is taken apart (`demux`), timed (`clock`) and only then decoded (`push`, `decode`). Any other input is
 //! decoded first, and then timed by the same clock (`retime`). Either way the `timeline` makes frames of it,
-//! on a thread of their own (`reader`), and `playback` gives them out at their pace. Until it is in a take, a
-//! recorded stream is also on disk (`stream_log`). Its `account` says what has become of each picture.
+//! on a thread of their own (`reader`), and `playback` gives them out at their pace. Between the clock and the
+//! decoders it is in its `stream_log`. Its `account` says what has become of each picture.
 
 mod account;
 mod clock;
@@ -27,10 +27,12 @@ mod timeline;
 
 pub use self::account::Account;
 pub use self::decode::{Fisheye, Probe};
-pub use self::demux::{Container, CutPoint, Cutter, mpegts_loss_mark};
+pub use self::demux::{Container, mpegts_loss_mark};
 pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::Push;
-pub use self::push::{Balance, Timekeeper};
-pub use self::stream_log::{Backlog, Claim, LogFolder, LogSetup, StreamLog};
+pub use self::push::Balance;
+pub use self::stream_log::{
+    Backlog, Claim, Loan, LogFolder, LogSetup, LogWatch, Receipt, Share, StreamLog, Unconfirmed,
+};
 pub use self::take::{Input, Sequel};
 pub use self::takes::InputTakes;

@@ -1,6 +1,7 @@
 //! Starts an input: one that has a name, or a stream whose bytes pass through our hands.
 
 use std::io::Read;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,14 +15,14 @@ use super::local::{Local, Supply, repeats};
 use super::playback::Playback;
 use super::pull::Pull;
 use super::push::{
-    Books, Pump, Queue, Remainder, Study, Thinning, TimedPieces, Window, decoded_s, undecoded,
+    Books, Pump, Remainder, Study, Thinning, TimedPieces, Window, decoded_s, undecoded,
 };
 use super::reader::Timing;
 use super::retime::Retimer;
-use super::stream_log::{Backlog, StreamLog};
+use super::stream_log::{Backlog, Cursor, Loan, LogSetup, Share, StreamLog};
 use super::take::{Input, Sequel};
 use super::timeline::Plan;
-use crate::{Error, Lineage, Picture, Provenance};
+use crate::{Error, Lineage, Picture};
 
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
@@ -102,24 +103,21 @@ impl Input {
 
     /// Starts to decode what a crash has left in a `log`.
     pub fn of_backlog(backlog: &Backlog, log: Arc<StreamLog>) -> Result<Self, Error> {
-        let (after, pictures_s) = (backlog.after.as_ref(), backlog.pictures_s());
+        let (after, pictures_s) = (backlog.after.as_ref(), &backlog.pictures_s);
         let stream = match after {
             Some(it) => Lineage::resumed(it.lineage_seed, it.shift_s, backlog.setup.provenance),
             None => Lineage::of(backlog.setup.provenance),
         };
-        let stream = stream.with_deleted(backlog.deleted_s);
         after.inspect(|it| stream.note(it.take.id));
-        let start = after.map_or(i64::MIN, |_| undecoded(pictures_s.start + ROUNDING_S));
-        let books = Books::of(start..undecoded(pictures_s.end - ROUNDING_S));
-        let window = Window::new(backlog.container, Queue::replay(backlog.pieces(), books));
-        let account = Account::new(window.queue.tap().books().clone(), Some(log));
-        let mut remainder = Remainder::new(window, 0, Ledger::of_stream(stream.into()));
-        remainder.ledger.from_s = Some(pictures_s.start);
-        remainder.ledger.resumes_s =
-            after.filter(|_| backlog.follows_kept_frames()).map(|it| it.kept_s);
-        remainder.handover =
-            backlog.until_s.map(|sound_s| Handover { picture_s: pictures_s.end, sound_s });
-        let push = Push::resume(Sequel { remainder, account, supply: Supply::Live })?;
+        let cursor = log.replay(backlog.container, backlog.pieces());
+        let part = Part { pictures_s: pictures_s.clone(), resumes_s: backlog.resumes_s };
+        let mut sequel = Sequel::of_part(backlog.container, cursor, log, stream, part);
+        let half_frame_s = after.map_or(0.0, |it| it.half_frame_s());
+        sequel.remainder.handover = (pictures_s.end < f64::MAX).then_some(Handover {
+            picture_s: pictures_s.end,
+            sound_s: pictures_s.end + half_frame_s,
+        });
+        let push = Push::resume(sequel)?;
         let fps = backlog.fps()?.unwrap_or(push.found().fps);
         let mut input =
             Push { fisheye_fov_deg: backlog.setup.fisheye_fov_deg, ..push }.decode(fps)?;
@@ -148,50 +146,82 @@ impl Input {
     }
 }
 
+/// The pictures of a stream that one reader is to play, and where the frames end that it goes straight on from.
+struct Part {
+    pictures_s: Range<f64>,
+    resumes_s: Option<f64>,
+}
+
 impl Sequel {
     /// Starts to read a whole stream, as [`Push::probe_timed`] does, and waits for none of it.
-    /// One that may move between tilers has a `provenance`.
     pub fn of_stream(
         container: Container,
         stream: impl Read + Send + 'static,
         arrived: impl Fn() -> Option<Duration> + Send + 'static,
         log: Option<Arc<StreamLog>>,
-        provenance: Option<Provenance>,
     ) -> Self {
-        // Its front and all its tilers must give it the same times, so those depend on its bytes alone.
-        let arrived = move || arrived().filter(|_| provenance.is_none());
-        let pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
-        Self::of_pieces(container, pieces, log, provenance)
+        Self::of_pieces(
+            container,
+            TimedPieces::new(container, Box::new(stream), Box::new(arrived)),
+            log,
+        )
     }
 
-    /// The same for a file or a pipe. A file outlasts a crash, so it is not logged.
+    /// The same for a file or a pipe. A file outlasts a crash, so it is not written to the log's folder.
     fn of_local(local: Local, log: Option<Arc<StreamLog>>) -> Self {
         let (longest_gap_s, Local { container, supply, bytes }) = (local.longest_gap_s(), local);
         let pieces =
             TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(longest_gap_s);
-        let mut whole =
-            Self::of_pieces(container, pieces, log.filter(|_| supply == Supply::Pipe), None);
+        let mut whole = Self::of_pieces(container, pieces, log.filter(|_| supply == Supply::Pipe));
         // A file's sound is played from its start, however late its pictures begin.
         whole.remainder.window.owed = (supply == Supply::File).then_some(i64::MIN);
         Self { supply, ..whole }
     }
 
-    fn of_pieces(
+    fn of_pieces(container: Container, pieces: TimedPieces, log: Option<Arc<StreamLog>>) -> Self {
+        let log = log.unwrap_or_else(|| StreamLog::in_memory(LogSetup::default()));
+        let (cursor, stream) =
+            (log.receive(container, pieces), Lineage::of(log.setup().provenance));
+        let all = Part { pictures_s: f64::MIN..f64::MAX, resumes_s: None };
+        Self::of_part(container, cursor, log, stream, all)
+    }
+
+    /// Starts to read a share that another process lends over a `link`, into a `log` of its own.
+    pub fn of_link(share: &Share, link: impl Read + Send + 'static, log: Arc<StreamLog>) -> Self {
+        Self::of_share(share, log.borrow(share, link), log)
+    }
+
+    /// A share that a log of this process lends.
+    pub fn of_loan(loan: &Loan) -> Self {
+        Self::of_share(loan.share(), loan.cursor(), loan.log().clone())
+    }
+
+    fn of_share(share: &Share, cursor: Cursor, log: Arc<StreamLog>) -> Self {
+        let part = Part { pictures_s: share.pictures_s.clone(), resumes_s: share.resumes_s };
+        Self::of_part(share.container, cursor, log, Lineage::of(share.setup.provenance), part)
+    }
+
+    fn of_part(
         container: Container,
-        mut pieces: TimedPieces,
-        log: Option<Arc<StreamLog>>,
-        provenance: Option<Provenance>,
+        cursor: Cursor,
+        log: Arc<StreamLog>,
+        stream: Lineage,
+        Part { pictures_s, resumes_s }: Part,
     ) -> Self {
-        pieces.log = log.as_ref().map(|log| Box::new(log.appender(container, provenance)) as _);
-        let window = Window::new(container, Queue::start(pieces));
-        let ledger = Ledger::of_stream(Lineage::of(provenance).into());
-        let account = Account::new(window.queue.tap().books().clone(), log);
-        Self { remainder: Remainder::new(window, 0, ledger), account, supply: Supply::Live }
+        let from_s = Some(pictures_s.start).filter(|&it| it > 0.0);
+        let start = from_s.map_or(i64::MIN, |it| undecoded(it + ROUNDING_S));
+        let books = Arc::new(Books::of(start..undecoded(pictures_s.end - ROUNDING_S)));
+        cursor.tap().enter_in(&books);
+        let mut ledger = Ledger::of_stream(stream.into());
+        ledger.from_s = from_s;
+        ledger.resumes_s = resumes_s;
+        let remainder = Remainder::new(Window::new(container, cursor, books.clone()), 0, ledger);
+        Self { remainder, account: Account::new(books, log), supply: Supply::Live }
     }
 
     /// Reads it to its end, into its account and its log, without decoding it.
     pub fn skip(mut self) {
-        while self.remainder.window.queue.next().is_some() {}
+        while self.remainder.window.cursor.next().is_some() {}
     }
 }
 
@@ -225,7 +255,7 @@ impl Push {
         arrived: impl Fn() -> Option<Duration> + Send + 'static,
         log: Option<Arc<StreamLog>>,
     ) -> Result<Self, Error> {
-        Self::resume(Sequel::of_stream(container, stream, arrived, log, None))
+        Self::resume(Sequel::of_stream(container, stream, arrived, log))
     }
 
     /// Probes the rest of a stream.

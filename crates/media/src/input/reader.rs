@@ -43,7 +43,7 @@ impl Reader {
                 std::mem::take(&mut self.timeline.losses);
             for time_s in self.timeline.thinned_s.drain(..) {
                 if let Timing::Pumped(pump) = &self.timing {
-                    pump.tap.books().settle_decoded(undecoded(time_s), Fate::Thinned);
+                    pump.books.settle_decoded(undecoded(time_s), Fate::Thinned);
                 }
             }
             if let Some(frame) = frame {

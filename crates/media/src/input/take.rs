@@ -16,7 +16,6 @@ use super::playback::Playback;
 use super::push::{Fate, Pump, Remainder, decoded_s, undecoded};
 use super::stream_log::StreamLog;
 use super::timeline::Frame;
-use crate::deleted_input::USUAL_DELAY;
 use crate::remap::Remap;
 use crate::sound::Sample;
 use crate::{Advance, Error, Format, Losses, Origin, Picture, Size, Source};
@@ -269,14 +268,10 @@ impl Source for Input {
         self.has_sound
     }
 
-    fn arrived_by(&self, at: Instant) -> Option<f64> {
-        let books = &self.account.books;
-        match self.supply {
-            Supply::Live => books.arrived_by(at).map(decoded_s),
-            // It may be a file, whose later pictures have only been read ahead.
-            Supply::Pipe => books.arrived_by(at).min(books.due_by(at)).map(decoded_s),
-            Supply::File => None,
-        }
+    fn stream_time_s(&self) -> Option<f64> {
+        let Origin { stream, time_s, .. } = &self.frame.origin;
+        let offset_s = self.account.log.as_ref().map_or(0.0, |log| log.setup().offset_s);
+        Some(offset_s + time_s + stream.shift_s())
     }
 
     fn due(&self) -> Option<Instant> {
@@ -316,7 +311,7 @@ impl Source for Input {
         let Some(playback) = &mut self.playback else { return Ok(Advance::Ended) };
         let waited = playback.wait();
         // What a failure has left in the decoder still waits in the log, unless another would fail too.
-        let is_final = || self.account.log.is_none() || playback.process.lacks_memory();
+        let is_final = || self.account.recorded_log().is_none() || playback.process.lacks_memory();
         if waited.as_ref().map_or_else(|_| is_final(), |it| *it == Advance::Ended) {
             playback.pump.iter().for_each(|pump| pump.see(None));
         }
@@ -338,11 +333,9 @@ impl Source for Input {
             }
             playback.recycle(std::mem::replace(&mut self.picture, picture));
         }
-        let deleted_s = self.frame.origin.stream.deleted_after(self.frame.origin.time_s);
-        // Nobody will see such a frame, so it need not wait for its time.
-        if deleted_s.is_none_or(|rest_s| rest_s < 2.0 * USUAL_DELAY.as_secs_f64()) {
-            self.due = playback.wait_until_due();
-        }
+        let played_s = self.frame.origin.earliest_s() + 0.5 / self.fps;
+        self.account.log.iter().for_each(|log| log.note_played(played_s));
+        self.due = playback.wait_until_due();
         if let Cut::Remaps(_, format, size) = self.cut
             && size != self.picture.size()
         {
@@ -374,7 +367,7 @@ impl Source for Input {
     }
 
     fn log(&self) -> Option<&Arc<StreamLog>> {
-        self.account.log.as_ref()
+        self.account.recorded_log()
     }
 
     fn end_after_backlog(&mut self) -> bool {

@@ -79,8 +79,8 @@ impl Source for InputTakes {
         self.input.has_sound()
     }
 
-    fn arrived_by(&self, at: Instant) -> Option<f64> {
-        self.input.arrived_by(at)
+    fn stream_time_s(&self) -> Option<f64> {
+        self.input.stream_time_s()
     }
 
     fn due(&self) -> Option<Instant> {

@@ -242,10 +242,7 @@ impl Timeline {
             self.has_ended || self.sound.end_s()? - from_s > Soundtrack::MAX_HELD_S / 2.0;
         let until_s = self.pictures.front().map(|it| it.0).or(is_overdue.then_some(f64::MAX))?;
         self.sound.between(from_s, until_s - 1.5 / self.plan.fps).next()?;
-        let (time_s, picture) = self.before.as_mut()?;
-        if self.ledger.stream.deleted_after(*time_s).is_some() {
-            *picture = Picture::new(picture.size());
-        }
+        self.before.as_ref()?;
         self.next_s = Some(from_s);
         Some(())
     }

@@ -22,6 +22,13 @@ const LAPS: u32 = 50;
 /// What is sent at once.
 const BACKLOG_MS: u32 = 25_000;
 
+/// A unit of H.264 with a message of so many bytes, after its length. The demuxer would drop a unit of filler.
+pub fn side_data(bytes: usize) -> Vec<u8> {
+    let size = [vec![0xff; bytes / 255], vec![(bytes % 255) as u8]].concat();
+    let unit = [&[6, 3], &size[..], &vec![0xff; bytes], &[0x80]].concat();
+    [&(unit.len() as u32).to_be_bytes()[..], &unit].concat()
+}
+
 /// Sends a stream, at its own pace after the backlog, until `end_ms`.
 fn send(
     listener: &TcpListener,
@@ -32,8 +39,7 @@ fn send(
 ) {
     let (mut socket, header) = (listener.accept().unwrap().0, flv([]));
     socket.write_all(&header).unwrap();
-    let filler =
-        [&(padding as u32 + 2).to_be_bytes()[..], &[12], &vec![0xff; padding], &[0x80]].concat();
+    let filler = side_data(padding);
     let mut caught_up = None;
     for mut tag in clip.iter().cloned().take_while(|it| it.ms < end_ms.load(Ordering::Relaxed)) {
         if let Some(since_ms) = tag.ms.checked_sub(BACKLOG_MS) {
@@ -41,7 +47,7 @@ fn send(
                 + Duration::from_millis(since_ms.into());
             thread::sleep(due.saturating_duration_since(Instant::now()));
         }
-        if tag.kind == PICTURE && !tag.is_header() {
+        if tag.kind == PICTURE && !tag.is_header() && padding > 0 {
             tag.body.extend(&filler);
         }
         sent_ms.store(tag.ms, Ordering::Relaxed);
@@ -118,5 +124,5 @@ fn a_rate_that_has_risen_since_the_newest_keyframe_does_not_end_the_stream() {
 
 #[test]
 fn a_backlog_may_be_larger_than_what_is_kept_in_memory() {
-    jumps_and_is_whole("-g 10", 1 << 20);
+    jumps_and_is_whole("-g 10", 1_000_000);
 }

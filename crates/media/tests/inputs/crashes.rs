@@ -1,6 +1,6 @@
 //! What a stream's log keeps through a crash, and what it does about a disk that fails.
 
-use std::io::{self, Cursor, Read};
+use std::io::{self, Cursor, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{
-    Backlog, Claim, Container, Deletion, Input, InputTakes, LogFolder, LogSetup, Provenance, Push,
-    Sequel, Step, StreamLog, VoiceInbox,
+    Backlog, Claim, Container, Input, InputTakes, LogFolder, LogSetup, Push, Sequel, Step,
+    StreamLog, VoiceInbox,
 };
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 use tempfile::TempDir;
@@ -19,10 +20,16 @@ use crate::TIMEOUT;
 use crate::camera::{AAC, Played, Recording, SOUND, Tag, flv, tags};
 use crate::endings::{encoder, recorded};
 use crate::late_sound::speech;
-use crate::moves::{gaps, shares, tiled};
+use crate::moves::{Link, gaps, shares, tiled};
 
-const SETUP: LogSetup =
-    LogSetup { fisheye_fov_deg: None, first_take: TakeId(7), max_width: 384, provenance: None };
+const SETUP: LogSetup = LogSetup {
+    stream: None,
+    offset_s: 0.0,
+    fisheye_fov_deg: None,
+    first_take: TakeId(7),
+    max_width: 384,
+    provenance: None,
+};
 
 /// A folder that stays as a crash would leave it.
 #[derive(Clone)]
@@ -85,6 +92,10 @@ struct Process {
 
 impl Process {
     fn new() -> Self {
+        Self::with(SETUP)
+    }
+
+    fn with(setup: LogSetup) -> Self {
         let ((sender, closed), (is_full, synced, is_spent)) = (mpsc::channel(), Default::default());
         let folder = Folder {
             folder: TempDir::new().unwrap().into(),
@@ -93,23 +104,23 @@ impl Process {
             is_spent,
             closed: sender,
         };
-        Self { log: StreamLog::start(folder.clone(), SETUP).unwrap(), folder, closed }
+        Self { log: StreamLog::start(folder.clone(), setup).unwrap(), folder, closed }
     }
 
     fn receive(&self, tags: impl IntoIterator<Item = Tag>) -> Sequel {
-        self.receive_from(tags, None)
-    }
-
-    fn receive_from(
-        &self,
-        tags: impl IntoIterator<Item = Tag>,
-        front: Option<Provenance>,
-    ) -> Sequel {
         let (sender, is_read) = mpsc::channel();
         let bytes = Cursor::new(flv(tags)).chain(Silence(sender));
-        let stream =
-            Sequel::of_stream(Container::Flv, bytes, || None, Some(self.log.clone()), front);
+        let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(self.log.clone()));
         is_read.recv_timeout(TIMEOUT).map(|()| stream).unwrap()
+    }
+
+    /// A tiler, and the share that it has received.
+    fn of_tiler((records, share): Link) -> (Self, Sequel) {
+        let (process, (sender, is_read)) =
+            (Self::with(LogSetup { provenance: share.setup.provenance, ..SETUP }), mpsc::channel());
+        let bytes = Cursor::new(records.concat()).chain(Silence(sender));
+        let stream = Sequel::of_link(&share, bytes, process.log.clone());
+        is_read.recv_timeout(TIMEOUT).map(|()| (process, stream)).unwrap()
     }
 
     /// The takes that the next process makes.
@@ -177,8 +188,8 @@ fn each_picture_is_exported_once_whether_or_not_the_log_had_heard_of_the_last_ke
 fn a_backlog_of_a_stream_that_had_moved_keeps_its_place_among_the_other_tilers_takes() {
     for kept in [0, 20] {
         let mut shares = shares(&tags(30, AAC), &[0..50, 30..130, 120..180]);
-        let ((tags, provenance), process) = (shares.remove(1), Process::new());
-        let (mut takes, stream) = (tiled(shares), process.receive_from(tags, Some(provenance)));
+        let (process, stream) = Process::of_tiler(shares.remove(1));
+        let mut takes = tiled(shares);
         let begun = Some(stream).filter(|_| kept > 0).map(|it| first_take(it, kept));
         let (own, claims) = begun.unwrap_or_default();
         claims.into_iter().take(kept).for_each(Claim::release);
@@ -285,7 +296,7 @@ fn a_log_is_given_up_only_once_its_takes_have_kept_its_stream() {
 fn a_stream_that_is_left_to_its_log_is_recorded_from_there() {
     let (process, bytes) = (Process::new(), Cursor::new(flv(tags(30, "-an"))));
     let (log, is_spent) = (Some(process.log.clone()), process.folder.is_spent.clone());
-    let stream = Sequel::of_stream(Container::Flv, bytes, || None, log, None);
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, log);
     stream.account().demand_all(|balance, _| assert_eq!((balance.waiting, balance.lost), (180, 0)));
     stream.skip();
     assert_eq!(Played::exported(&process.crash(), 30).0.pictures, Vec::from_iter(0..180));
@@ -295,13 +306,12 @@ fn a_stream_that_is_left_to_its_log_is_recorded_from_there() {
 #[test]
 fn a_backlog_in_a_group_of_pictures_that_fills_several_segments_is_recorded() {
     let (process, mut tags) = (Process::new(), tags(30, "-an -g 180"));
-    let filler =
-        [&(1_u32 << 20).to_be_bytes()[..], &[12], &vec![0xff; (1 << 20) - 2], &[0x80]].concat();
+    let filler = crate::backlog::side_data(1_000_000);
     tags.iter_mut()
         .filter(|tag| (1000..3300).contains(&tag.ms))
         .for_each(|tag| tag.body.extend(&filler));
     let bytes = Cursor::new(flv(tags));
-    let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()), None);
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()));
     let (mut takes, claims) = first_take(stream, 160);
     claims.into_iter().take(160).for_each(Claim::release);
     takes.extend(process.crash());
@@ -377,7 +387,7 @@ fn what_comes_after_a_stop_is_not_read() {
     let (sent, (bytes, mut camera)) = (tags(30, "-an"), io::pipe().unwrap());
     let mut parts = sent.into_iter().map(|tag| flv([tag]).split_off(13));
     let mut send = |part: Vec<u8>| io::Write::write_all(&mut camera, &part);
-    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, None);
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None);
     [flv([])].into_iter().chain(parts.by_ref().take(90)).try_for_each(&mut send).unwrap();
     let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
     input.hurry(240.0);
@@ -425,8 +435,7 @@ fn a_backlog_has_the_sound_before_its_first_picture_even_if_none_comes() {
         tags.retain(|tag| tag.kind == SOUND || !(1990..back_ms).contains(&tag.ms));
         // The stream ends, since a decoder would hold its last pictures back for as long as it is open.
         let (process, bytes) = (Process::new(), Cursor::new(flv(tags)));
-        let stream =
-            Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()), None);
+        let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()));
         let (mut takes, claims) = first_take(stream, 68);
         claims.into_iter().take(68).for_each(Claim::release);
         takes.extend(process.crash());
@@ -450,49 +459,47 @@ fn a_backlog_of_an_open_stream_has_the_sound_before_its_first_picture() {
 }
 
 #[test]
-fn a_crash_brings_no_deleted_picture_back_for_voices_or_as_a_backlog() {
-    for has_backlog in [true, false] {
-        let process = Process::new();
-        let bytes = Cursor::new(flv(tags(30, "-an")));
-        let stream =
-            Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()), None);
-        eventually(|| stream.account().balance().received == 180);
-        let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
-        input.hurry(240.0);
-        let (mut live, mut claims) = (encoder(input, 10, || Time(0)), Vec::new());
-        let after = Instant::now();
-        recorded(&mut live, |live, _, frames| {
-            claims.extend(live.take_ingredients().claim);
-            if frames >= 20 {
-                live.follow_deletions(move || {
-                    Some(Deletion { after, heard_at: after, is_of_visit: true })
-                });
-                if has_backlog {
-                    live.stop();
-                }
-            }
-        });
-        drop(live);
-        speech().for_each(|voice| claims[0].log_voice(TimeDelta::secs(7.0), &voice));
-        claims.into_iter().for_each(Claim::release);
-        let (played, _) = Played::exported(&process.crash(), 30);
-        assert!(played.powers.iter().any(|&it| it > 0.02));
-        assert!(played.pictures.iter().all(|it| !(1..180).contains(it)), "{:?}", played.pictures);
-    }
+fn a_crash_brings_nothing_of_a_deleted_stream_back_and_keeps_what_came_after_it() {
+    let (process, (bytes, mut camera)) = (Process::new(), io::pipe().unwrap());
+    let mut tags = tags(30, "-an -bf 0");
+    let later = tags.split_off(tags.iter().position(|tag| tag.ms > 3310).unwrap());
+    process.log.accept(Container::Flv, bytes, || None);
+    let loan = process.log.lend_live().unwrap();
+    camera.write_all(&flv(tags)).unwrap();
+    eventually(|| process.log.received() >= 99);
+    let (_, claims) = first_take(Sequel::of_loan(&loan), 20);
+    speech().for_each(|voice| claims[0].log_voice(TimeDelta::secs(7.0), &voice));
+    let (first, stream) = (process.log.received() as usize, StreamId::new(b"second"));
+    process.log.begin_anew(stream, TakeId(50));
+    claims.into_iter().for_each(Claim::release);
+    camera.write_all(&flv(later)[13..]).unwrap();
+    drop((loan, camera));
+    eventually(|| process.log.has_ended());
+    let folder = process.folder.clone();
+    let (played, _) = Played::exported(
+        &process.crash_and(|| {
+            let found = Backlog::find(folder.path()).unwrap();
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.setup.stream)), [Some(stream)]);
+            assert!(found[0].earlier_take().is_none() && found[0].voices.is_empty());
+        }),
+        30,
+    );
+    assert_eq!(played.pictures, Vec::from_iter(first..180));
 }
 
 #[test]
-fn the_deletion_of_one_take_leaves_the_rest_of_its_stream_to_the_next() {
-    for is_of_visit in [false, true] {
-        let bytes = Cursor::new(flv(tags(30, "-an")));
-        let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, None);
-        eventually(|| stream.account().balance().received == 180);
-        let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
-        input.hurry(240.0);
-        let (mut live, after) = (encoder(input, 10, || Time(0)), Instant::now());
-        live.follow_deletions(move || Some(Deletion { after, heard_at: after, is_of_visit }));
-        assert!(recorded(&mut live, |live, _, _| _ = live.cut()).1.is_empty());
-        let (_, frames) = recorded(live.successor(TakeId(11)).unwrap(), |_, _, _| ());
-        assert_eq!(frames.len(), if is_of_visit { 0 } else { 179 });
-    }
+fn what_a_log_of_fd232922_has_noted_as_deleted_is_not_recorded() {
+    let process = Process::new();
+    let (_, claims) = first_take(process.receive(tags(30, "-an -bf 0")), 20);
+    claims.into_iter().take(20).for_each(Claim::release);
+    let folder = process.folder.path().to_owned();
+    let takes = process.crash_and(|| {
+        // The take's file begins with the time of the first picture that it has not kept.
+        let take = std::fs::read(folder.join("10.take")).unwrap();
+        let until_s = f64::from_be_bytes(*take.first_chunk().unwrap()) + 79.5 / 30.0;
+        let times_s = [f64::MIN, until_s].map(f64::to_le_bytes).concat();
+        let head = [16, panorelay_proto::unit::checksum(&times_s)].map(u32::to_be_bytes).concat();
+        std::fs::write(folder.join("deleted"), [head, times_s].concat()).unwrap();
+    });
+    assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter(100..180));
 }

@@ -130,7 +130,7 @@ fn a_files_sound_is_recorded_to_its_last_sample_without_a_frame_more() {
 #[test]
 fn a_recorded_take_that_is_stopped_has_every_picture_that_had_arrived() {
     let (bytes, mut camera) = std::io::pipe().unwrap();
-    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, None);
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None);
     let sent = tags(30, "-an").into_iter().filter(|tag| tag.ms < 4000);
     std::io::Write::write_all(&mut camera, &flv(sent)).unwrap();
     stream.account().demand_all(|it, _| assert_eq!((it.published, it.lost), (120, 0)));

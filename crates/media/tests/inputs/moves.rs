@@ -1,51 +1,109 @@
 //! The export of a stream that has moved from one tiler to another.
 
-use std::io::Cursor;
+use std::io::{self, Cursor, Read};
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use panorelay_media::{
-    Container, Cutter, Event, Exported, Provenance, Push, Sequel, Timekeeper, VoiceInbox,
-    VoiceQueue,
+    Container, Event, Exported, Input, InputTakes, Loan, LogSetup, Provenance, Push, Sequel, Share,
+    StreamLog, VoiceInbox, VoiceQueue,
 };
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::camera::{AAC, PICTURE, Played, Recording, SOUND, Tag, flv, tags};
+use crate::camera::{AAC, Played, Recording, SOUND, Tag, flv, tags};
 use crate::endings::{encoder, recorded};
 use crate::late_sound::speech;
 
-/// Where a picture is among the tags, counted in the order of decoding.
-fn place(tags: &[Tag], picture: usize) -> usize {
-    let mut places =
-        (0..tags.len()).filter(|&at| tags[at].kind == PICTURE && !tags[at].is_header());
-    places.nth(picture).unwrap_or(tags.len())
+/// What a link carries to a tiler, record by record.
+pub type Link = (Vec<Vec<u8>>, Share);
+
+/// The log of a stream that may move.
+fn front() -> Arc<StreamLog> {
+    StreamLog::in_memory(LogSetup { provenance: Some(Provenance::random()), ..LogSetup::default() })
 }
 
-/// What a front gives the tilers that get these pictures. Each share begins with a keyframe.
-pub fn shares(tags: &[Tag], pictures: &[Range<usize>]) -> Vec<(Vec<Tag>, Provenance)> {
-    let (mut timekeeper, bytes) = (Timekeeper::new(Container::Flv), flv(tags.to_vec()));
-    let offset = |picture| flv(tags[..place(tags, picture)].to_vec()).len();
-    for end in pictures.iter().map(|it| offset(it.start)).chain([bytes.len()]) {
-        timekeeper.push(&bytes[timekeeper.offset() as usize..end]);
-        timekeeper.mark_cut();
+fn link(loan: &Loan) -> Link {
+    (loan.records().collect(), loan.share().clone())
+}
+
+fn is_picture(record: &[u8]) -> bool {
+    // After the record's kind, length, checksum and label, a flag says whether it is sound.
+    record.get(11) == Some(&0)
+}
+
+/// Where a picture is among the records, counted in the order of decoding.
+fn place(records: &[Vec<u8>], picture: usize) -> usize {
+    let mut places = (0..records.len()).filter(|&at| is_picture(&records[at]));
+    places.nth(picture).unwrap_or(records.len())
+}
+
+/// Links that carry only these pictures of a stream, and then break. Each begins with a keyframe.
+pub fn shares(tags: &[Tag], pictures: &[Range<usize>]) -> Vec<Link> {
+    let (log, (open, pause)) = (front(), Pause::new());
+    log.accept(Container::Flv, pause.chain(Cursor::new(flv(tags.to_vec()))), || None);
+    let loan = log.lend_live().unwrap();
+    drop(open);
+    let (records, share) = link(&loan);
+    let part =
+        |it: &Range<usize>| records[place(&records, it.start)..place(&records, it.end)].to_vec();
+    pictures.iter().map(|it| (part(it), share.clone())).collect()
+}
+
+/// A camera that says when all that it has sent has been read, and then waits until it is told to go on.
+struct Pause(Sender<()>, Receiver<()>);
+
+impl Pause {
+    fn new() -> ((Receiver<()>, Sender<()>), Self) {
+        let ((is_read, reached), (open, is_open)) = (mpsc::channel(), mpsc::channel());
+        ((reached, open), Self(is_read, is_open))
     }
-    let share = |&Range { start, end }: &Range<usize>| {
-        let headers = tags.iter().filter(|tag| tag.is_header());
-        let own = headers.chain(&tags[place(tags, start)..place(tags, end)]);
-        (own.cloned().collect(), timekeeper.provenance(offset(start) as u64))
-    };
-    pictures.iter().map(share).collect()
 }
 
-/// The take of each tiler.
-pub fn tiled(shares: Vec<(Vec<Tag>, Provenance)>) -> Recording {
-    let take = |((tags, provenance), id)| {
-        let bytes = Cursor::new(flv(tags));
-        let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, Some(provenance));
-        let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
-        input.hurry(240.0);
-        recorded(encoder(input, id, || Time(0)), |_, _, _| ())
-    };
-    shares.into_iter().zip(100..).map(take).collect()
+impl Read for Pause {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        _ = self.0.send(());
+        _ = self.1.recv();
+        Ok(0)
+    }
+}
+
+/// The links to a tiler that drains when so many hundredths of a stream have come, and to the next.
+fn handed_over(container: Container, mut bytes: Vec<u8>, percent: usize) -> Vec<Link> {
+    let rest = Cursor::new(bytes.split_off(bytes.len() * percent / 100));
+    let (log, (start, first), (middle, second)) = (front(), Pause::new(), Pause::new());
+    log.accept(container, first.chain(Cursor::new(bytes)).chain(second).chain(rest), || None);
+    let draining = log.lend_live().unwrap();
+    let records = draining.records();
+    drop(start);
+    middle.0.recv().unwrap();
+    assert!(draining.end_here());
+    let next = log.lend_live().unwrap();
+    drop(middle);
+    vec![(records.collect(), draining.share().clone()), link(&next)]
+}
+
+fn decoded((records, share): Link, fps: f64) -> Input {
+    let stream =
+        Sequel::of_link(&share, Cursor::new(records.concat()), StreamLog::in_memory(share.setup));
+    let mut input = Push::resume(stream).unwrap().decode(fps).unwrap();
+    input.hurry(240.0);
+    input
+}
+
+/// The takes of each tiler.
+pub fn tiled(links: Vec<Link>) -> Recording {
+    let mut takes = Recording::new();
+    for (link, first_id) in links.into_iter().zip((100..).step_by(100)) {
+        let (mut next, mut id) = (Some(decoded(link, 30.0)), first_id);
+        while let Some(mut input) = next {
+            input.hurry(240.0);
+            let (source, later) = InputTakes::new(input, Some(30.0), None, crate::TIMEOUT);
+            takes.push(recorded(encoder(source, id, || Time(0)), |_, _, _| ()));
+            (next, id) = (later.try_recv().ok(), id + 1);
+        }
+    }
+    takes
 }
 
 /// The gap that is named before each take but the first, in tenths of a second.
@@ -118,45 +176,30 @@ fn a_tone_does_not_crackle_while_two_takes_overlap() {
 }
 
 #[test]
-fn a_tiler_times_a_stream_as_its_front_does_however_slowly_that_arrives() {
-    let (tags, provenance) = shares(&tags(60, "-an"), &[0..360, 0..360]).remove(0);
-    let empty: Box<dyn std::io::Read + Send> = Box::new(Cursor::new(flv([])));
-    let bytes = tags.into_iter().fold(empty, |all, tag| {
-        Box::new(std::io::Read::chain(all, Cursor::new(flv([tag]).split_off(13))))
+fn the_next_tiler_goes_on_with_the_next_picture_wherever_that_is_in_its_group() {
+    let encodings = ["-bf 0", "-bf 3 -b_strategy 0", "-x264-params open-gop=1:bframes=3:b-adapt=0"];
+    crate::pushed::each(encodings, |encoding| {
+        let bytes = flv(tags(30, &format!("{AAC} {encoding}")));
+        for percent in [45, 52, 67] {
+            let takes = tiled(handed_over(Container::Flv, bytes.clone(), percent));
+            let (played, written) = Played::exported(&takes, 30);
+            assert_eq!(played.pictures[..180], Vec::from_iter(0..180), "{encoding} {percent}");
+            assert_eq!(takes[0].1.len() + takes[1].1.len(), played.pictures.len());
+            assert_eq!(gaps(&written), [Some(0.0)]);
+            played.hears(1..12);
+        }
     });
-    let reads = std::cell::Cell::new(0);
-    let at_half_speed =
-        move || Some(std::time::Duration::from_millis(33 * reads.replace(reads.get() + 1)));
-    let stream = Sequel::of_stream(Container::Flv, bytes, at_half_speed, None, Some(provenance));
-    assert_eq!(Push::resume(stream).unwrap().found().fps, 60.0);
-}
-
-#[test]
-fn a_keyframe_that_still_waits_for_the_clock_is_placed_after_the_gap_before_it() {
-    let mut tags = tags(30, AAC);
-    tags.retain(|tag| tag.kind != PICTURE || !(2000..4990).contains(&tag.ms));
-    let key_s = |tags: &[Tag]| shares(tags, &[0..60, 60..61])[1].1.first_key_s.unwrap();
-    let (early_s, final_s) = (key_s(&tags[..=place(&tags, 61)]), key_s(&tags));
-    assert!((early_s - final_s).abs() < 0.02, "{early_s} {final_s}");
 }
 
 #[test]
 fn each_side_of_a_cut_gets_the_sound_of_its_pictures_however_early_or_late_that_is_sent() {
     for late_ms in [-800, 3000] {
-        let mut tags = tags(30, AAC);
+        let mut tags = tags(30, &format!("{AAC} -t 10"));
         let delay_ms = |tag: &Tag| if tag.kind == SOUND { late_ms } else { 0 };
         tags.sort_by_key(|tag| (!tag.is_header(), tag.ms as i32 + delay_ms(tag)));
-        let bytes = flv(tags.clone());
-        let cut = Cutter::new(Container::Flv).push(&bytes).remove(4);
-        let (before, after) = bytes.split_at(cut.offset as usize);
-        let sides = [[before, &cut.postscript].concat(), [&cut.preface, after].concat()];
-        for tag in tags.into_iter().filter(|tag| tag.kind == SOUND) {
-            let (ms, sent) = (tag.ms, flv([tag]).split_off(13));
-            assert!(
-                sides[usize::from(ms >= 4000)].windows(sent.len()).any(|it| it == sent),
-                "{late_ms}: {ms}"
-            );
-        }
+        let (played, _) = Played::exported(&tiled(handed_over(Container::Flv, flv(tags), 65)), 30);
+        played.shows(0..300);
+        played.hears(1..20);
     }
 }
 
@@ -183,11 +226,9 @@ fn mpeg_ts_can_be_cut_although_it_sends_its_parameter_sets_only_once() {
     let clip = crate::camera::clip(30, "-an -bf 0 -x264-params intra-refresh=1 -f flv");
     std::fs::write(&file, clip).unwrap();
     let bytes = crate::ffmpeg(&format!("-i {} -c copy -f mpegts -", file.path().display()));
-    let cuts = Cutter::new(Container::MpegTs).push(&bytes);
-    assert_eq!(cuts.len(), 6);
-    let rest = [&cuts[2].preface, &bytes[cuts[2].offset as usize..]].concat();
-    let played = Played::pushed(Container::MpegTs, rest, 30);
-    assert!(played.pictures.ends_with(&Vec::from_iter(90..180)), "{played:?}");
+    let links = handed_over(Container::MpegTs, bytes, 80);
+    assert!(links[1].0.len() < links[0].0.len(), "the second begins at the start");
+    assert_eq!(Played::exported(&tiled(links), 30).0.pictures, Vec::from_iter(0..180));
 }
 
 #[test]
@@ -208,13 +249,10 @@ fn known_issue_a_tone_can_click_where_another_tiler_takes_over() {
 fn a_tilers_short_first_take_is_not_displaced_by_the_stills_that_end_the_last_tilers() {
     let tags = tags(30, &format!("{AAC} -bf 0"));
     let mut shares = shares(&tags, &[0..75, 60..180]);
-    let (own, provenance) = shares.remove(1);
-    shares[0].0.retain(|tag| tag.kind == SOUND || tag.ms < tags[place(&tags, 60)].ms);
-    let mut takes = tiled(shares);
-    let bytes = Cursor::new(flv(own));
-    let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, Some(provenance));
-    let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
-    input.hurry(240.0);
+    let (own, last) = (shares.remove(1), place(&shares[0].0, 60));
+    let later = shares[0].0.split_off(last);
+    shares[0].0.extend(later.into_iter().filter(|it| !is_picture(it)));
+    let (mut takes, input) = (tiled(shares), decoded(own, 30.0));
     let mut live = encoder(input, 200, || Time(0));
     takes.push(recorded(&mut live, |live, _, frames| _ = frames >= 1 && live.cut()));
     let mut live = live.successor(panorelay_proto::unit::TakeId(5000)).unwrap();
@@ -233,16 +271,13 @@ fn a_rise_of_the_rate_costs_an_export_no_picture_and_adds_no_time() {
             "-vf select=gt(t\\,2.99)+not(mod(n\\,{step})) -fps_mode passthrough -enc_time_base:v 1:1000"
         );
         let tags = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same -bf 0 {slow}"));
-        let provenance = is_pooled.then(|| Timekeeper::new(Container::Flv).provenance(0));
         let bytes = Cursor::new(flv(tags));
-        let push =
-            Push::resume(Sequel::of_stream(Container::Flv, bytes, || None, None, provenance))
-                .unwrap();
+        let stream = Sequel::of_stream(Container::Flv, bytes, || None, is_pooled.then(front));
+        let push = Push::resume(stream).unwrap();
         let (mut next, mut takes) = (push.decode(f64::from(30 / step)).ok(), Vec::new());
         while let Some(mut input) = next {
             input.hurry(240.0);
-            let (source, later) =
-                panorelay_media::InputTakes::new(input, None, None, crate::TIMEOUT);
+            let (source, later) = InputTakes::new(input, None, None, crate::TIMEOUT);
             takes.push(recorded(
                 encoder(source, 100 + takes.len() as u64, || Time(0)),
                 |_, _, _| (),

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpListener;
 
-use panorelay_media::{Advance, Container, Cutter, Format, Input, Picture, Push, Source};
+use panorelay_media::{Advance, Container, Format, Input, Picture, Push, Source};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 
 use crate::TIMEOUT;
@@ -202,7 +202,6 @@ fn slices_in_tags_of_their_own_are_one_picture() {
         slices.map(|unit| Tag { body: [&tag.body[..5], unit].concat(), ..tag }).collect()
     };
     let sent = flv(tags(30, &format!("{AAC} -slices 3")).into_iter().flat_map(apart));
-    assert_eq!(Cutter::new(Container::Flv).push(&sent).len(), 6);
     let played = Played::pushed(Container::Flv, sent, 30);
     assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
     played.hears(1..12);

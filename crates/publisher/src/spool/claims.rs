@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use panorelay_media::{Backlog, Claim, Ingredients, StreamLog};
+use panorelay_client::camera::Output;
+use panorelay_media::{Backlog, Claim, Ingredients, StreamLog, Unconfirmed};
 use panorelay_proto::room::Voice;
 use panorelay_proto::unit::{Frame, Header, TakeId, Unit};
 use panorelay_proto::units::Time;
@@ -36,11 +37,22 @@ struct Held {
     voices: Vec<Heard>,
 }
 
+/// A frame whose input a front may still be keeping.
+struct Unsaved {
+    frame: Frame,
+    /// None while it is only in memory.
+    kept: Option<Unconfirmed>,
+    /// Whether it is saved, or has been named as lost.
+    is_done: bool,
+}
+
 /// One camera's claims.
 #[derive(Default)]
 pub(crate) struct Claims {
     /// Each take's frames that are only in memory, oldest first.
     frames: BTreeMap<TakeId, VecDeque<Held>>,
+    /// Each take's logged frames from the oldest on that is not saved, in order.
+    unsaved: BTreeMap<TakeId, VecDeque<Unsaved>>,
     /// The voices that no frame carries yet, oldest first.
     voices: VecDeque<Heard>,
     /// The newest take, and the capture time and claim of its last frame. New voices are logged beside that.
@@ -60,6 +72,8 @@ impl Claims {
     pub fn add_frame(&mut self, units: &[Unit], Ingredients { claim, voices, .. }: Ingredients) {
         let Some(header) = units.first().map(|unit| unit.header) else { return };
         if let Some(claim) = &claim {
+            let unsaved = Unsaved { frame: header.frame, kept: None, is_done: false };
+            self.unsaved.entry(header.take).or_default().push_back(unsaved);
             self.problem = claim.log().problem().or(self.problem.take());
             if self.newest.as_ref().is_none_or(|(take, ..)| *take <= header.take) {
                 self.newest = Some((header.take, header.captured, claim.clone()));
@@ -100,15 +114,40 @@ impl Claims {
         self.voices.drain(..).for_each(|heard| heard.release());
     }
 
+    /// Notes the frames that the camera says to be saved, or lost.
+    pub fn on_output(&mut self, output: &Output) {
+        let (take, frames) = match *output {
+            Output::Saved { take, frame, .. } => (take, frame..frame + 1),
+            Output::GaveUp { take, ref frames } => (take, frames.clone()),
+            _ => return,
+        };
+        let Some(unsaved) = self.unsaved.get_mut(&take) else { return };
+        let first = unsaved.partition_point(|it| it.frame < frames.start);
+        let done = unsaved.range_mut(first..).take_while(|it| it.frame < frames.end);
+        done.for_each(|it| it.is_done = true);
+    }
+
     /// Releases the frames of each take that come before its `first_in_memory`. That is none for a take that is done.
     pub fn release(&mut self, first_in_memory: impl Fn(TakeId) -> Option<Frame>) {
         self.frames.retain(|&take, frames| {
             let end = first_in_memory(take).unwrap_or(Frame::MAX);
-            while let Some(Held { claim, voices, .. }) = frames.pop_front_if(|it| it.frame < end) {
+            while let Some(Held { frame, claim, voices }) = frames.pop_front_if(|it| it.frame < end)
+            {
                 voices.iter().for_each(Heard::release);
-                claim.into_iter().for_each(Claim::release);
+                let kept = claim.map(Claim::release_unconfirmed);
+                if let Some(unsaved) = self.unsaved.get_mut(&take)
+                    && let Ok(nth) = unsaved.binary_search_by_key(&frame, |it| it.frame)
+                {
+                    unsaved[nth].kept = kept;
+                }
             }
             !frames.is_empty()
+        });
+        self.unsaved.retain(|&take, frames| {
+            while let Some(saved) = frames.pop_front_if(|it| it.is_done && it.kept.is_some()) {
+                saved.kept.into_iter().for_each(Unconfirmed::confirm);
+            }
+            !frames.is_empty() && first_in_memory(take).is_some()
         });
     }
 }

@@ -18,7 +18,7 @@ use panorelay_media::{
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{RecordMode, TakeSecret};
+use panorelay_proto::recording::{RecordMode, StreamId, TakeSecret};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
@@ -35,10 +35,11 @@ use super::take::Destination;
 use super::unchecked;
 use crate::config::Config;
 use crate::ending::{Unfinished, combine};
-use crate::new_take_id;
 use crate::report::Report;
 
 const EXTENSION: &str = "stream";
+/// The take that is made of a backlog is numbered at most this much above the one that it follows.
+const MAX_REST_STEP: u64 = 80;
 
 /// The spool has no room for more of a backlog's frames.
 #[derive(Debug, thiserror::Error)]
@@ -54,14 +55,13 @@ enum StateFile {
 }
 
 impl Spool {
-    /// Begins the log of a stream that is to be recorded at up to `max_width`. It does not wait for the disk.
+    /// Begins the log of a stream that is to be recorded. It does not wait for the disk.
     /// With an `unchecked_key`, a backlog is encoded only once that has been [found good](Self::check_keys).
     pub fn log_stream(
         &self,
         call: &CallName,
         destination: Destination,
-        fisheye_fov_deg: Option<f32>,
-        max_width: usize,
+        setup: LogSetup,
         unchecked_key: Option<String>,
     ) -> io::Result<Arc<StreamLog>> {
         let name =
@@ -69,9 +69,31 @@ impl Spool {
         let path = self.folder().join(call.as_str()).join(name);
         let folder =
             NewLog { spool: self.clone(), path, destination, unchecked_key, lock: OnceLock::new() };
-        let setup =
-            LogSetup { fisheye_fov_deg, first_take: new_take_id(), max_width, provenance: None };
         StreamLog::start(folder, setup)
+    }
+
+    /// Whether nothing waits here of a `log` that has been closed, of its `takes`, or of those that are made of its
+    /// backlogs. What has been set aside and named does not wait. Nor does a log with a key that is not good, once
+    /// keys `can_be_checked`.
+    pub fn has_saved(
+        &self,
+        call: &CallName,
+        log: &Path,
+        takes: &[TakeId],
+        can_be_checked: bool,
+    ) -> bool {
+        let is_named =
+            self.set_aside.lock().contains(log) || (can_be_checked && unchecked::is_marked(log));
+        // A backlog's take is in the spool before its log goes, so the log is looked at first.
+        let is_own =
+            |number: u64| takes.iter().any(|it| (it.0..=it.0 + MAX_REST_STEP).contains(&number));
+        let is_gone = is_named || log.try_exists().is_ok_and(|exists| !exists);
+        let folders = match list(&self.folder().join(call.as_str())) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return false,
+            folders => folders.unwrap_or_default(),
+        };
+        let number = |path: &PathBuf| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
+        is_gone && !folders.iter().filter_map(number).any(is_own)
     }
 }
 
@@ -229,7 +251,7 @@ fn encode_backlog(
     let claims = Claims::of_backlog(backlog, &log, now);
     live.record_voices(VoiceInbox::of_backlog(backlog, now));
     let continues = backlog.earlier_take().map(|take| take.id).or_else(|| continued_by(folder));
-    spool_take(config, live, continues, spool, claims)
+    spool_take(config, live, backlog.setup.stream, continues, spool, claims)
 }
 
 /// Locks a log, unless another process has it, is still making it, or has removed it.
@@ -275,6 +297,7 @@ fn encoder(backlog: &Backlog, input: Input) -> anyhow::Result<LiveEncoder> {
 fn spool_take(
     config: &Config,
     mut live: LiveEncoder,
+    stream: Option<StreamId>,
     continues: Option<TakeId>,
     mut spool: CallSpool,
     mut claims: Claims,
@@ -286,7 +309,7 @@ fn spool_take(
         take: Take { sound: true, ..live.encoder().take().clone() },
         secret: TakeSecret::new(Keys::generate().as_bytes()),
         record: RecordMode::Fit,
-        stream: None,
+        stream,
     };
     let mut uploader = Uploader::new(clock::now(), &camera);
     continues.into_iter().for_each(|take| uploader.continue_take(take));

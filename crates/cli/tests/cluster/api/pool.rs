@@ -8,6 +8,12 @@ use rustix::process::Signal;
 use super::*;
 use crate::cameras::{ffmpeg, shaded, shades_of};
 
+/// Waits until ingests' spools have nothing of `site`.
+fn await_saving(service: &Service, ingests: &[&str]) {
+    let is_empty = |name: &&str| !service.etcd.folder.path().join(name).join("site").exists();
+    eventually("the spools are saved", || ingests.iter().all(is_empty));
+}
+
 impl Service {
     fn recorded_key(&self, call: &str) -> String {
         text(&self.ask(0, "POST calls", json!({ "name": call, "record": true }))["stream_key"])
@@ -22,6 +28,13 @@ impl Service {
             || self.ask(1, &format!("GET recordings?call={call}"), NONE)["recordings"].clone();
         eventually("its recording ends", || each(&recordings(), "ended") == [true]);
         recordings()[0]["seconds"].as_f64().unwrap()
+    }
+
+    /// The shades of the recording of `site`.
+    fn exported_shades(&self) -> Vec<u8> {
+        let movie = self.etcd.folder.path().join("site.mp4").display().to_string();
+        assert!(self.start(&format!("recording export site -o {movie}"), &self.token).succeeds());
+        shades_of(&movie)
     }
 
     fn pool<const N: usize>(&self, cores: [u32; N]) -> [Ingest; N] {
@@ -134,7 +147,7 @@ fn a_call_outlives_tilers_that_die_or_hang_on_one_connection_of_its_camera() {
 #[test]
 fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_connection() {
     let service = Service::new();
-    let ([old, new, tiler, spare], key) =
+    let ([old, new, tiler, _spare], key) =
         (service.pool_with([0, 0, 8, 4], 600), service.recorded_key("site"));
     let stale = camera(PATTERN, &old.url("rtmp", &key));
     tiler.saves_more("site");
@@ -147,10 +160,12 @@ fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_c
     old.process.signal(Signal::CONT);
     assert!(complaint(stale).contains("a newer connection"));
     tiler.saves_more("site");
-    let rest = || spare.status()["calls"]["site"].clone();
-    eventually("what it held is recorded", || {
-        rest()["state"] == "ended" && rest()["saved"].as_u64() > Some(30)
-    });
+    // The front had about 8 s of it that its tiler never got.
+    await_saving(&service, &["ingest0", "ingest3"]);
+    let recordings = service.ask(0, "GET recordings", NONE)["recordings"].clone();
+    let frames = tiler.status()["calls"]["site"]["frames"].as_f64().unwrap();
+    let seconds: f64 = each(&recordings, "seconds").iter().filter_map(Value::as_f64).sum();
+    assert!(seconds * 10.0 > frames + 30.0, "what it held is not recorded: {frames} {recordings}");
     let takes = &service.ask(0, "GET recordings", NONE)["recordings"][0]["takes"];
     assert!(takes.as_array().unwrap().is_sorted_by_key(Value::as_u64), "{takes}");
     tiler.saves_more("site");
@@ -235,8 +250,7 @@ fn drain_keeps_all(encoding: &str, codec: &str) {
 }
 
 #[test]
-#[should_panic(expected = "pictures are missing")]
-fn known_issue_a_tiler_that_is_lost_with_its_spool_takes_what_it_had_not_saved() {
+fn a_tiler_that_is_lost_with_its_spool_costs_no_picture() {
     let mut service = Service::new();
     let [front, lost, second] = service.pool([0, 8, 2]);
     let picture = shaded("30+mod(N\\,200)");
@@ -249,10 +263,8 @@ fn known_issue_a_tiler_that_is_lost_with_its_spool_takes_what_it_had_not_saved()
     relays.for_each(|relay| service.cluster.restart(relay).unwrap());
     second.saves_more("site");
     drop(pushing);
-    eventually("the call ends", || second.status()["calls"]["site"]["state"] == "ended");
-    let movie = service.etcd.folder.path().join("site.mp4").display().to_string();
-    assert!(service.start(&format!("recording export site -o {movie}"), &service.token).succeeds());
-    let shades = shades_of(&movie);
+    await_saving(&service, &["ingest0"]);
+    let shades = service.exported_shades();
     assert!(
         shades.windows(2).all(|it| !(12..188).contains(&it[0].abs_diff(it[1]))),
         "pictures are missing: {shades:?}"
@@ -274,8 +286,7 @@ fn a_call_that_is_ended_just_behind_its_camera_saves_every_picture() {
 }
 
 #[test]
-#[should_panic(expected = "pictures are missing")]
-fn known_issue_a_tiler_that_is_lost_after_its_camera_has_left_takes_what_it_had_not_saved() {
+fn nor_does_one_that_is_lost_after_its_camera_has_left() {
     let mut service = Service::new();
     let [front, lost, _second] = service.pool([0, 8, 2]);
     let pushing = camera(PATTERN, &front.url("rtmp", &service.recorded_key("site")));
@@ -289,10 +300,8 @@ fn known_issue_a_tiler_that_is_lost_after_its_camera_has_left_takes_what_it_had_
     let frames = call()["frames"].as_u64().unwrap();
     drop(lost);
     relays.for_each(|relay| service.cluster.restart(relay).unwrap());
-    let movie = service.etcd.folder.path().join("site.mp4").display().to_string();
-    let export = format!("recording export site -o {movie}");
-    eventually("it is exported", || service.start(&export, &service.token).succeeds());
-    assert!(shades_of(&movie).len() as u64 >= frames, "pictures are missing");
+    await_saving(&service, &["ingest0"]);
+    assert!(service.exported_shades().len() as u64 >= frames, "pictures are missing");
 }
 
 #[test]
@@ -331,24 +340,21 @@ fn after_a_deletion(deletion: impl FnOnce(&Service, Ingest, &Ingest)) -> Vec<u8>
     second.saves_more("site");
     drop(pushing);
     eventually("the call ends", || second.status()["calls"]["site"]["state"] == "ended");
-    let movie = service.etcd.folder.path().join("site.mp4").display().to_string();
-    assert!(service.start(&format!("recording export site -o {movie}"), &service.token).succeeds());
-    shades_of(&movie)
+    service.exported_shades()
 }
 
 #[test]
 fn a_new_tiler_does_not_record_the_deleted_pictures_that_it_needs_to_decode() {
-    let shades = after_a_deletion(|service, tiler, _| {
-        tiler.process.signal(Signal::STOP);
+    let shades = after_a_deletion(|service, tiler, front| {
+        [front, &tiler].iter().for_each(|it| it.process.signal(Signal::STOP));
         assert!(service.start("recording delete site", &service.token).succeeds());
-        tiler.process.signal(Signal::CONT);
+        [front, &tiler].iter().for_each(|it| it.process.signal(Signal::CONT));
     });
     assert!(shades.iter().all(|&it| it > 100), "deleted pictures are back: {shades:?}");
 }
 
 #[test]
-#[should_panic(expected = "deleted pictures are back")]
-fn known_issue_a_new_tiler_records_what_was_deleted_while_the_stream_had_none() {
+fn nor_does_it_record_what_was_deleted_while_the_stream_had_none() {
     let shades = after_a_deletion(|service, tiler, front| {
         front.process.signal(Signal::STOP);
         drop(tiler);
@@ -359,14 +365,15 @@ fn known_issue_a_new_tiler_records_what_was_deleted_while_the_stream_had_none() 
 }
 
 #[test]
-fn a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next() {
+fn a_camera_moves_at_the_end_of_a_long_group_of_pictures_without_a_loss() {
     let service = Service::new();
     let [front, first, second] = service.pool_with([0, 8, 2], 600);
     let url = front.url("rtmp", &service.recorded_key("site"));
-    // Each group of pictures has 150 MB.
-    let padded = "-b:v 200M -minrate 200M -maxrate 200M -bufsize 20M -x264-params nal-hrd=cbr";
+    // All pictures have one size.
+    let padded = "-b:v 2M -minrate 2M -maxrate 2M -bufsize 200k -x264-params nal-hrd=cbr";
     let clip = ffmpeg(&format!(
-        "-f lavfi -i {PATTERN} -t 9 -c:v libx264 -preset ultrafast {padded} -g 60 -f flv -"
+        "-f lavfi -i {} -t 9 -c:v libx264 -preset ultrafast {padded} -g 60 -f flv -",
+        shaded("20+mod(N\\,25)*8")
     ));
     let mut pushing = raw_camera(&url);
     let mut send =
@@ -375,9 +382,12 @@ fn a_camera_whose_last_keyframe_is_no_longer_kept_moves_at_its_next() {
     send(start);
     eventually("it has all that", || first.status()["calls"]["site"]["frames"].as_u64() > Some(54));
     drop(first);
-    eventually("the front notes a loss", || !front.status()["calls"]["site"].is_null());
     send(rest);
     eventually("it is saved", || second.status()["calls"]["site"]["saved"].as_u64() > Some(20));
+    drop(pushing.0.stdin.take());
+    await_saving(&service, &["ingest0"]);
+    let numbers = service.exported_shades().into_iter().map(|it| usize::from(it - 16) / 8);
+    assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..90).map(|it| it % 25)));
 }
 
 #[test]
@@ -433,8 +443,7 @@ fn a_front_records_what_it_holds_when_the_key_is_replaced_between_two_tilers() {
 }
 
 #[test]
-#[should_panic(expected = "the recording is split")]
-fn known_issue_an_end_between_two_tilers_splits_the_recording() {
+fn an_end_between_two_tilers_does_not_split_the_recording() {
     assert_eq!(
         each(&after_an_order_between_tilers("end"), "id").len(),
         1,
@@ -459,6 +468,32 @@ fn an_end_cuts_off_a_camera_that_is_between_two_tilers() {
     rustix::process::kill_process(pid, Signal::CONT).unwrap();
     eventually("the camera is cut off", || !pushing.is_running());
     drop(second);
+}
+
+#[test]
+fn a_stream_that_no_tiler_answers_for_is_recorded_by_its_front() {
+    let service = Service::new();
+    let [front, tiler] = service.pool([0, 8]);
+    let url = front.url("rtmp", &service.recorded_key("site"));
+    let clip = ffmpeg(&format!("-f lavfi -i {PATTERN} -frames 20 -c:v libx264 -f flv -"));
+    tiler.process.signal(Signal::STOP);
+    let mut pushing = raw_camera(&url);
+    pushing.0.stdin.take().unwrap().write_all(&clip).unwrap();
+    eventually("it is accepted", || service.etcd.folder.path().join("ingest0/site").exists());
+    await_saving(&service, &["ingest0"]);
+    assert_eq!(service.exported_shades().len(), 20);
+}
+
+#[test]
+fn a_draining_ingest_passes_new_cameras_on() {
+    let service = Service::new();
+    let [draining, idle] = service.pool([2, 2]);
+    let _first = camera(PATTERN, &draining.url("rtmp", &service.recorded_key("site")));
+    draining.saves_more("site");
+    draining.process.signal(Signal::TERM);
+    eventually("it drains", || draining.status()["draining"] == true);
+    let _second = camera(PATTERN, &draining.url("rtmp", &service.recorded_key("yard")));
+    idle.saves_more("yard");
 }
 
 /// A camera that sends the bytes of FLV that it is given.

@@ -118,8 +118,10 @@ fn a_backlog_that_does_not_fit_the_spool_is_named_as_a_problem() {
     let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
     let ingest = ingest(&cluster, &spool, " --spool-gb 0.005");
     let url = ingest.url("rtmp", &cluster.key("hall"));
-    let padded = "-b:v 8M -minrate 8M -maxrate 8M -bufsize 1M -x264-params nal-hrd=cbr";
-    ffmpeg(&format!("-f lavfi -i {} -c:v libx264 {padded} -g 10 -f flv {url}", ramp()));
+    let noisy = format!("{},noise=alls=100:allf=t", ramp());
+    ffmpeg(&format!(
+        "-f lavfi -i {noisy} -c:v libx264 -preset ultrafast -b:v 8M -g 10 -f flv {url}"
+    ));
     ingest.finds_problem("hall", "a crash would lose input that is not encoded yet");
     ingest.saves_more("hall");
     ingest.finds_problem("hall", "(--spool-gb)");

@@ -41,6 +41,8 @@ pub struct ByteStream {
     role: Option<Role>,
     unit: Vec<u8>,
     preface: Preface,
+    /// The parameter sets that came with the latest sequence header, with their start codes.
+    parameter_sets: Vec<u8>,
     /// The latest timestamps, whether no picture has had them, and whether a sequence header has followed them.
     stamps: Option<Stamps>,
     are_stamps_new: bool,
@@ -53,8 +55,6 @@ pub struct ByteStream {
     /// Whether those have called for a new decoder an odd number of times.
     is_renewed: bool,
     packetizer: Packetizer,
-    /// Whether the present PES packet has had a slice, and if so whether that needs no other picture.
-    pub slice: Option<bool>,
 }
 
 impl ByteStream {
@@ -68,8 +68,9 @@ impl ByteStream {
         if *codec != self.codec {
             pieces.extend(self.finish());
             (self.codec, self.picture, self.preface) = (codec.clone(), None, Preface::default());
+            self.parameter_sets.clear();
         }
-        (self.slice, self.has_own_header) = (None, false);
+        self.has_own_header = false;
         if stamps.is_some() {
             if stamps != self.picture {
                 pieces.extend(self.release());
@@ -148,16 +149,6 @@ impl ByteStream {
         self.release()
     }
 
-    /// Whether a picture has begun of which it has yet to give a piece.
-    pub fn holds_picture(&self) -> bool {
-        self.opening.is_some()
-    }
-
-    /// Whether the present PES packet has had a sequence header.
-    pub fn has_own_header(&self) -> bool {
-        self.has_own_header
-    }
-
     fn is_hevc(&self) -> bool {
         self.codec.id == transport::HEVC
     }
@@ -184,7 +175,6 @@ impl ByteStream {
         let role = starts::role(self.is_hevc(), head);
         self.has_own_header |= starts::is_sequence_header(self.is_hevc(), head);
         if role.is_slice() {
-            self.slice.get_or_insert(starts::is_intra(self.is_hevc(), head));
             if role == Role::FirstSlice {
                 // A keyframe that is still held has yet to say whether pictures have fields.
                 pieces.extend(self.release());
@@ -215,9 +205,22 @@ impl ByteStream {
     fn begin_picture(&mut self, stamps: Stamps, slice: &[u8]) {
         let (is_hevc, preface) = (self.is_hevc(), std::mem::take(&mut self.preface));
         let entry = preface.entry(is_hevc, slice);
-        // Some cameras repeat their parameter sets in packets of their own, before whichever picture is next.
-        let is_key = preface.has_sequence_header(is_hevc)
-            && (self.has_own_header || entry != Entry::Predicted);
+        let has_header = preface.has_sequence_header(is_hevc);
+        // Pictures after a mere intra picture of H.264 may need some from before it.
+        let is_idr = if is_hevc { entry == Entry::Intra } else { slice[0] & 0x1f == 5 };
+        let is_entry =
+            is_idr || preface.units().any(|unit| starts::is_recovery_point(is_hevc, unit));
+        if has_header {
+            let sets = preface.units().filter(|unit| starts::is_parameter_set(is_hevc, unit));
+            self.parameter_sets =
+                sets.flat_map(|unit| [&[0], &START_CODE[..], unit].concat()).collect();
+        } else if is_entry {
+            // Some cameras send them only once, and no decoder could otherwise begin here.
+            self.data.extend(&self.parameter_sets);
+        }
+        // Others repeat them in packets of their own, before whichever picture is next.
+        let is_key = (has_header && (self.has_own_header || entry != Entry::Predicted))
+            || (is_entry && !self.parameter_sets.is_empty());
         self.damage.see_picture(stamps.0, entry, starts::is_first_slice(is_hevc, slice));
         for unit in preface.units() {
             self.data.extend([&[0], &START_CODE[..], unit].concat());

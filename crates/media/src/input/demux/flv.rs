@@ -112,10 +112,6 @@ impl Demuxer for Flv {
         self.slices.release()
     }
 
-    fn holds_picture(&self) -> bool {
-        self.slices.holds_picture()
-    }
-
     fn take_damaged(&mut self, stamp: i64) -> u32 {
         self.damage.take(stamp)
     }

@@ -2,16 +2,15 @@
 //! of sound, with timestamps of our choosing. What the packets hold is left to ffmpeg.
 
 mod byte_stream;
-mod cuts;
 mod damage;
 mod duration;
 mod flv;
 mod flv_tag;
 mod flv_track;
 mod h264;
+mod keys;
 mod matroska;
 mod mpegts;
-mod parameter_sets;
 mod pes;
 mod piece;
 mod preface;
@@ -19,7 +18,6 @@ mod slices;
 mod starts;
 mod transport;
 
-pub use self::cuts::{CutPoint, Cutter};
 pub use self::flv::coded_pictures;
 pub use self::h264::{CodedPicture, ColourStatement, Orientation};
 pub use self::piece::{Codec, Container, Demuxer, Kind, Piece, SECOND};

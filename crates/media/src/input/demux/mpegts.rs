@@ -58,52 +58,7 @@ pub struct MpegTs {
     held: [Option<(Piece, Vec<u8>)>; 2],
 }
 
-/// What a transport packet is part of.
-pub enum Role {
-    Programs,
-    Map,
-    /// Whether it is a keyframe is None until that is known.
-    Picture {
-        is_key: Option<bool>,
-        is_intra: bool,
-    },
-    Sound {
-        is_whole: bool,
-    },
-    Other,
-}
-
-/// When the PES packet that begins in a transport packet is shown, if it says.
-pub fn shown_at(packet: &[u8; PACKET_BYTES]) -> Option<i64> {
-    pes::timestamps(&packet[payload_at(packet)?..])?.map(|(decoding, later)| decoding + later)
-}
-
 impl MpegTs {
-    pub fn is_hevc(&self) -> bool {
-        self.picture.as_ref().is_some_and(|it| it.codec.id == HEVC)
-    }
-
-    /// Follows a packet without keeping its pieces. Also says whether it is the first of what it is part of.
-    pub fn skim(&mut self, packet: &[u8; PACKET_BYTES]) -> (Role, bool) {
-        self.take(*packet, &mut Vec::new());
-        let (pid, slice) = (pid_of(&packet[1..]), self.pictures.slice);
-        let is_of = |track: &Option<Track>| track.as_ref().is_some_and(|it| it.pid == pid);
-        let is_scanned = self.picture.as_ref().is_some_and(|it| matches!(it.codec.id, H264 | HEVC));
-        let role = match pid {
-            0 => Role::Programs,
-            _ if Some(pid) == self.map_pid => Role::Map,
-            _ if is_of(&self.picture) && is_scanned => Role::Picture {
-                is_key: slice.map(|_| self.pictures.has_own_header()),
-                is_intra: slice == Some(true),
-            },
-            _ if is_of(&self.sound) => {
-                Role::Sound { is_whole: self.held[Kind::Sound as usize].is_none() }
-            }
-            _ => Role::Other,
-        };
-        (role, packet[1] & 0x40 != 0)
-    }
-
     fn take(&mut self, packet: [u8; PACKET_BYTES], pieces: &mut Vec<Piece>) -> Option<()> {
         if transport::is_erroneous(&packet) {
             self.picture.as_mut()?.is_marked = true;
@@ -261,10 +216,6 @@ impl Demuxer for MpegTs {
             self.take(*packet, pieces);
         }
         pieces.extend(self.pictures.release_unless_key());
-    }
-
-    fn holds_picture(&self) -> bool {
-        self.pictures.holds_picture()
     }
 
     fn take_damaged(&mut self, stamp: i64) -> u32 {

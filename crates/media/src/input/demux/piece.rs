@@ -79,11 +79,6 @@ pub trait Demuxer: Send {
         None
     }
 
-    /// Whether a picture has begun of which it has yet to give a piece.
-    fn holds_picture(&self) -> bool {
-        false
-    }
-
     /// How many pictures had been found damaged or lost when one began. To be asked for each in turn, by its timestamp.
     fn take_damaged(&mut self, stamp: i64) -> u32;
 

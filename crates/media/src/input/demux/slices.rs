@@ -52,8 +52,4 @@ impl SliceJoiner {
         piece.bytes = matroska::cluster(Kind::Picture, piece.is_key, shown, &[first, &slices]);
         Some(piece)
     }
-
-    pub fn holds_picture(&self) -> bool {
-        self.held.is_some()
-    }
 }

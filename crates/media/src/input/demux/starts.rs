@@ -51,11 +51,6 @@ impl Role {
     }
 }
 
-/// Whether a unit is a slice of a picture that an earlier slice has begun.
-pub fn is_later_slice(is_hevc: bool, unit: &[u8]) -> bool {
-    role(is_hevc, unit) == Role::LaterSlice
-}
-
 /// Whether a unit is the first slice of a picture.
 pub fn is_first_slice(is_hevc: bool, unit: &[u8]) -> bool {
     role(is_hevc, unit) == Role::FirstSlice

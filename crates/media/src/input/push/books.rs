@@ -3,12 +3,11 @@
 //! A picture is entered when it arrives, and waits until something says where it has gone. So one that any stage
 //! drops without a word is found all the same. Each is known by the time at which it is to be shown.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Instant;
 
-use crate::input::demux::{Kind, Piece, SECOND};
+use crate::input::demux::SECOND;
 
 /// How much a timestamp may have been rounded on its way.
 pub const ROUNDING: i64 = SECOND / 500;
@@ -16,8 +15,6 @@ pub const ROUNDING: i64 = SECOND / 500;
 pub const DISORDER: i64 = SECOND / 4;
 /// A picture that frames have passed by so much will not come, even from the stream's next decoder.
 const OVERDUE: i64 = 5 * SECOND;
-/// The most pieces whose arrivals are remembered: some minutes' worth.
-const MAX_ARRIVALS: usize = 1 << 15;
 
 /// How many pictures of a stream have arrived, and where they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,10 +46,6 @@ struct Entries {
     /// The times of the pictures that count.
     times: Range<i64>,
     waiting: BTreeSet<i64>,
-    /// When each of the latest pieces arrived, if it was the newest then.
-    arrivals: VecDeque<(Instant, i64)>,
-    first_arrival: Option<(Instant, i64)>,
-    newest_picture: i64,
     /// Where each part begins that is played beside the others, and its newest picture that a frame has.
     parts: BTreeMap<i64, i64>,
     balance: Balance,
@@ -85,17 +78,12 @@ impl Default for Books {
 impl Books {
     /// Those of a stream of which other takes have all but these times.
     pub fn of(times: Range<i64>) -> Self {
-        let ((waiting, arrivals, balance, told), parts) =
-            (Default::default(), [(i64::MIN, i64::MIN)].into());
         Self(Mutex::new(Entries {
             times,
-            waiting,
-            arrivals,
-            first_arrival: None,
-            newest_picture: 0,
-            parts,
-            balance,
-            told,
+            waiting: BTreeSet::new(),
+            parts: [(i64::MIN, i64::MIN)].into(),
+            balance: Balance::default(),
+            told: 0,
         }))
     }
 
@@ -106,34 +94,11 @@ impl Books {
         entries.balance.received += u64::from(is_new);
     }
 
-    /// Notes the moment at which a piece has arrived.
-    pub fn note_arrival(&self, piece: &Piece) {
-        let (Some(mut time), entries) = (piece.time, &mut *self.lock()) else { return };
-        // No stray timestamp may pass pictures off as old that are yet to come.
-        if piece.kind == Kind::Picture {
-            time += piece.shown_after.min(SECOND);
-            entries.newest_picture = time.max(entries.newest_picture);
-        }
-        let time = time.min(entries.newest_picture + DISORDER);
-        if entries.arrivals.back().is_none_or(|&(_, newest)| newest < time) {
-            if entries.arrivals.len() == MAX_ARRIVALS {
-                entries.arrivals.pop_front();
-            }
-            entries.arrivals.push_back((Instant::now(), time));
-            entries.first_arrival.get_or_insert((Instant::now(), time));
-        }
-    }
-
-    /// Up to which of its times the stream is known to have arrived by a moment.
-    pub fn arrived_by(&self, at: Instant) -> Option<i64> {
-        let arrivals = &self.lock().arrivals;
-        Some(arrivals[arrivals.partition_point(|it| it.0 <= at).checked_sub(1)?].1)
-    }
-
-    /// How far the stream would have come by a moment, if it had arrived in real time.
-    pub fn due_by(&self, at: Instant) -> Option<i64> {
-        let (began, time) = self.lock().first_arrival?;
-        Some(time + (at.checked_duration_since(began)?.as_secs_f64() * SECOND as f64) as i64)
+    /// Has no picture count from this one on, since those are another tiler's, or deleted.
+    pub fn end_before(&self, time: i64) {
+        let entries = &mut *self.lock();
+        entries.times.end = entries.times.end.min(time);
+        entries.balance.received -= entries.waiting.split_off(&time).len() as u64;
     }
 
     /// Notes the fate of a picture that has not come out of its decoder.

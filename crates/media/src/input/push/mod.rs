@@ -1,25 +1,23 @@
 //! A live stream's untrusted bytes, on their way to the child processes that decode them.
 //!
-//! They become pieces with times (`timed`), which wait for their decoder (`read_ahead`, `spill`). The
-//! `window` keeps enough of the past for a decoder to start with (`study`), and the `pump` feeds it.
+//! They become pieces with times (`timed`), which wait in the stream's log. A decoder's `window` on that has
+//! enough of the past to start with (`study`), and the `pump` feeds it.
 
 mod books;
 mod holdback;
 mod pump;
-mod read_ahead;
-mod spill;
 mod study;
 mod tally;
 mod thinning;
 mod timed;
-mod timekeeper;
+mod times;
 mod window;
 
 pub use self::books::{Balance, Books, Fate};
-pub use self::pump::{Pump, Remainder, decoded_s, undecoded};
-pub use self::read_ahead::Queue;
+pub use self::holdback::MAX_LAG;
+pub use self::pump::{Pump, Remainder};
 pub use self::study::Study;
 pub use self::thinning::Thinning;
-pub use self::timed::{Continuation, MAX_BYTES, PieceLog, Timed, TimedPieces};
-pub use self::timekeeper::Timekeeper;
+pub use self::timed::{Continuation, MAX_BYTES, MAX_SKEW, Timed, TimedPieces, ticks};
+pub use self::times::{decoded_s, undecoded};
 pub use self::window::Window;

@@ -5,18 +5,20 @@
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
+use super::books::Books;
 use super::holdback::{Holdback, MAX_LAG};
-use super::read_ahead::Tap;
 use super::tally::Tally;
 use super::thinning::Thinning;
 use super::timed::{MAX_SKEW, seconds, ticks};
+use super::times::{decoded_s, undecoded};
 use super::window::Window;
 use crate::Jump;
-use crate::input::decode::{Packet, TIME_OFFSET_S};
+use crate::input::decode::Packet;
 use crate::input::demux::{Container, Kind, Piece, SECOND};
 use crate::input::ledger::{Handover, Ledger};
+use crate::input::stream_log::Tap;
 
 /// How far back a sequel starts to join the sound that has been heard. Earlier sound had stopped.
 const MAX_REWIND: i64 = 2 * SECOND;
@@ -50,6 +52,7 @@ impl Remainder {
 pub struct Pump {
     pub container: Container,
     pub tap: Tap,
+    pub books: Arc<Books>,
     /// The time before which the pictures are another decoder's.
     from: i64,
     thinning: Option<Thinning>,
@@ -71,16 +74,6 @@ struct Notes {
     ledger: Ledger,
 }
 
-/// The timestamp with which a piece of this time leaves the decoder.
-pub fn decoded_s(time: i64) -> f64 {
-    seconds(time) + TIME_OFFSET_S
-}
-
-/// The time of a piece that leaves the decoder with this timestamp.
-pub fn undecoded(time_s: f64) -> i64 {
-    ticks(time_s - TIME_OFFSET_S)
-}
-
 impl Pump {
     /// One for a decoder that may leave pictures out.
     pub fn new(
@@ -92,7 +85,8 @@ impl Pump {
         let tally = Tally::new(thinning.map(|it| ticks(it.spacing_s())));
         Self {
             container: window.container,
-            tap: window.queue.tap().clone(),
+            tap: window.cursor.tap().clone(),
+            books: window.books.clone(),
             from: undecoded(from_s),
             thinning,
             is_offering: AtomicBool::default(),
@@ -118,8 +112,8 @@ impl Pump {
 
     /// The stream from its newest picture on, for a second decoder.
     pub fn fork(&self, ledger: Ledger) -> Option<Remainder> {
-        let queue = self.tap.fork()?;
-        Some(Remainder::new(Window::new(self.container, queue), self.tap.newest()?, ledger))
+        let window = Window::new(self.container, self.tap.fork()?, self.books.clone());
+        Some(Remainder::new(window, self.tap.newest()?, ledger))
     }
 
     /// Has this decoder's share end where that one's begins.
@@ -128,17 +122,24 @@ impl Pump {
         self.tap.end_at(undecoded(handover.sound_s));
     }
 
+    /// Where another decoder's share begins, or else another tiler's.
     pub fn handover(&self) -> Option<Handover> {
-        self.notes().handover
+        let of_tiler =
+            self.tap.share_end_s().map(|(picture_s, sound_s)| Handover { picture_s, sound_s });
+        self.notes()
+            .handover
+            .into_iter()
+            .chain(of_tiler)
+            .min_by(|a, b| a.picture_s.total_cmp(&b.picture_s))
     }
 
     /// Whether the decoder has been left before the end of its share.
     pub fn has_sequel(&self) -> bool {
-        let Notes { sequel, handover, .. } = &*self.notes();
+        let handover = self.handover();
         let is_ours = |it: &Remainder| {
             handover.is_none_or(|end| decoded_s(it.from) + 1.0 / it.window.fps < end.picture_s)
         };
-        sequel.as_ref().is_some_and(is_ours)
+        self.notes().sequel.as_ref().is_some_and(is_ours)
     }
 
     /// What is left of that share, once the decoder has ended.
@@ -163,7 +164,8 @@ impl Pump {
 
     /// Notes what has come out of the decoder, or that it has ended well, and enters what it has left out.
     pub fn see(&self, packet: Option<&Packet>) {
-        let Notes { tally, handover, .. } = &mut *self.notes();
+        let handover = self.handover();
+        let tally = &mut self.notes().tally;
         match packet {
             Some(&Packet::Picture(time_s, _)) => tally.see_picture(undecoded(time_s)),
             Some(&Packet::Sound(time_s, _)) => tally.see_sound(undecoded(time_s)),
@@ -171,7 +173,7 @@ impl Pump {
         }
         let share = self.from..handover.map_or(i64::MAX, |it| undecoded(it.picture_s));
         for (time, fate) in tally.take_missing().into_iter().filter(|it| share.contains(&it.0)) {
-            self.tap.books().settle(time, fate);
+            self.books.settle(time, fate);
         }
     }
 

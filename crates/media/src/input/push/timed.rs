@@ -27,14 +27,8 @@ pub struct Timed {
     pub jump: Option<Jump>,
 }
 
-/// Is given a stream's pieces, each with its place in the stream.
-pub trait PieceLog: Send {
-    /// Takes one that has to wait for later ones, with the camera's own timestamp.
-    fn add_untimed(&self, number: u64, piece: &Piece);
-
-    /// Takes each once it has its time.
-    fn add_timed(&self, number: u64, timed: &Timed);
-}
+/// Is given each piece that has to wait for later ones, with its number and the camera's own timestamp.
+pub type OnWaiting = Box<dyn Fn(u64, &Piece) + Send>;
 
 /// Reads a stream.
 pub struct TimedPieces {
@@ -51,13 +45,12 @@ pub struct TimedPieces {
     /// Pieces that wait for the clock, each with whether the clock has been told of it.
     waiting: VecDeque<(Piece, bool)>,
     waiting_bytes: usize,
-    waiting_pictures: u64,
     /// How many pictures have been damaged or lost on their way, and are in no jump yet.
     damaged: u32,
     /// The time of the last picture that was placed.
     picture_time: Option<i64>,
     shown_after: i64,
-    pub log: Option<Box<dyn PieceLog>>,
+    pub log: Option<OnWaiting>,
     /// How many pieces have been timed, and how many of those that wait the log has.
     timed: u64,
     logged_waiting: usize,
@@ -76,7 +69,6 @@ impl TimedPieces {
             clock: Clock::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
-            waiting_pictures: 0,
             damaged: 0,
             picture_time: None,
             shown_after: 0,
@@ -97,20 +89,6 @@ impl TimedPieces {
     /// One that is [given](Self::push) its bytes.
     pub fn without_reader(container: Container) -> Self {
         Self::new(container, Box::new(io::empty()), Box::new(|| None))
-    }
-
-    /// How many pictures have begun, and have no time yet.
-    pub fn untimed_pictures(&self) -> u64 {
-        self.waiting_pictures + u64::from(self.demuxer.holds_picture())
-    }
-
-    /// The times that the pictures which wait for the clock would get, if the stream ended now.
-    pub fn foreseen_times(&self) -> impl Iterator<Item = i64> {
-        let mut clock = self.clock.clone();
-        let told = self.waiting.iter().filter(|(_, is_told)| *is_told);
-        told.filter_map(move |(piece, _)| {
-            clock.pop(false).filter(|_| piece.kind == Kind::Picture).map(|it| ticks(it.time_s))
-        })
     }
 
     /// Whether the camera has said that it will send sound.
@@ -151,7 +129,6 @@ impl TimedPieces {
         if let Some(stamp_s) = stamp_s {
             let (kind, length_s) = (piece.kind, piece.length.map(seconds));
             self.clock.push(Packet { kind, stamp_s, length_s, arrived_s });
-            self.waiting_pictures += u64::from(kind == Kind::Picture);
         }
         self.waiting_bytes += piece.weight();
         self.waiting.push_back((piece, stamp_s.is_some()));
@@ -161,7 +138,7 @@ impl TimedPieces {
         let Some(log) = &self.log else { return };
         let first = self.timed + self.logged_waiting as u64;
         for (number, (piece, _)) in (first..).zip(self.waiting.range(self.logged_waiting..)) {
-            log.add_untimed(number, piece);
+            log(number, piece);
         }
         self.logged_waiting = self.waiting.len();
     }
@@ -172,7 +149,6 @@ impl TimedPieces {
         let placed = if self.waiting.front()?.1 { Some(self.clock.pop(can_wait)?) } else { None };
         let (mut piece, _) = self.waiting.pop_front()?;
         self.waiting_bytes -= piece.weight();
-        self.waiting_pictures -= u64::from(placed.is_some() && piece.kind == Kind::Picture);
         // In whole milliseconds, which every container keeps.
         let (mut time, fps) =
             (placed.map(|it| ticks((it.time_s * 1e3).round() / 1e3)), self.clock.fps());
@@ -189,7 +165,6 @@ impl TimedPieces {
         self.container.restamp(&mut piece);
         let jump = placed.and_then(|it| it.jump.or_else(|| self.take_damage()));
         let timed = Timed { piece, fps, jump };
-        self.log.iter().for_each(|log| log.add_timed(self.timed, &timed));
         (self.timed, self.logged_waiting) = (self.timed + 1, self.logged_waiting.saturating_sub(1));
         Some(timed)
     }

@@ -1,12 +1,14 @@
-//! A pushed stream with its recent past, from which a decoder can be started at any moment.
+//! One decoder's view of its stream's log: its cursor, and which of the pieces behind that it could be started
+//! again with. The pieces themselves are the log's.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::read_ahead::Queue;
+use super::books::Books;
 use super::timed::{MAX_BYTES, MAX_SKEW, Timed};
 use crate::Jump;
 use crate::input::demux::{Container, Kind, Piece, SECOND};
+use crate::input::stream_log::Cursor;
 
 /// With this many packets of sound, the first is whole.
 const FIRST_SOUNDS: usize = 2;
@@ -27,9 +29,11 @@ pub struct Window {
     pub fps: f64,
     /// The jumps among the pieces, each after its time, until they are taken.
     pub jumps: Vec<(i64, Jump)>,
-    pub queue: Queue,
-    unread: VecDeque<Piece>,
-    kept: VecDeque<Piece>,
+    pub cursor: Cursor,
+    /// Those of the stream, which all its decoders share.
+    pub books: Arc<Books>,
+    unread: VecDeque<Arc<Timed>>,
+    kept: VecDeque<Arc<Timed>>,
     kept_bytes: usize,
     /// For each kind, among how many of the newest pieces all that are kept of it lie.
     depths: [usize; 2],
@@ -42,7 +46,7 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(container: Container, queue: Queue) -> Self {
+    pub fn new(container: Container, cursor: Cursor, books: Arc<Books>) -> Self {
         let (lag, owed, fps, jumps, unread) = Default::default();
         let (kept, kept_bytes, depths, arrivals, swept, codecs) = Default::default();
         Self {
@@ -51,7 +55,8 @@ impl Window {
             owed,
             fps,
             jumps,
-            queue,
+            cursor,
+            books,
             unread,
             kept,
             kept_bytes,
@@ -64,13 +69,14 @@ impl Window {
 
     /// Waits for the next piece, and keeps it. None at the end of the stream.
     pub fn next(&mut self) -> Option<&Piece> {
-        let piece = self.unread.pop_front().or_else(|| self.read())?;
+        let timed = self.unread.pop_front().or_else(|| self.read())?;
+        let piece = &timed.piece;
         if piece.time.is_some() {
             match &mut self.codecs[piece.kind as usize] {
                 Some((id, count)) if *id == piece.codec.id => *count += 1,
                 codec => {
                     *codec = Some((piece.codec.id, 1));
-                    self.forget_other_codecs(&piece);
+                    self.forget_other_codecs(piece);
                 }
             }
         }
@@ -78,21 +84,21 @@ impl Window {
         while self.kept_bytes > MAX_BYTES
             && let Some(oldest) = self.kept.pop_front()
         {
-            self.kept_bytes -= oldest.weight();
+            self.kept_bytes -= oldest.piece.weight();
         }
         for (kind, depth) in self.depths.iter_mut().enumerate() {
             *depth += usize::from(*depth > 0 || kind == piece.kind as usize);
         }
         self.arrivals += 1;
-        self.kept.push_back(piece);
-        self.kept.back()
+        self.kept.push_back(timed);
+        self.kept().next_back()
     }
 
-    fn read(&mut self) -> Option<Piece> {
-        let Timed { piece, fps, jump } = self.queue.next()?;
-        self.fps = fps;
-        self.jumps.extend(piece.time.zip(jump));
-        Some(piece)
+    fn read(&mut self) -> Option<Arc<Timed>> {
+        let timed = self.cursor.next()?;
+        self.fps = timed.fps;
+        self.jumps.extend(timed.piece.time.zip(timed.jump));
+        Some(timed)
     }
 
     /// Looks only at the newest pieces, since a camera can change a codec with every packet.
@@ -100,18 +106,18 @@ impl Window {
         let kind = new.kind as usize;
         let from = self.kept.len().saturating_sub(self.depths[kind]);
         self.retain(from, |_, old| old.kind != new.kind || old.codec.id == new.codec.id);
-        let first = self.kept.range(from..).position(|old| old.kind == new.kind);
+        let first = self.kept.range(from..).position(|old| old.piece.kind == new.kind);
         self.depths[kind] = first.map_or(0, |first| self.kept.len() - from - first);
     }
 
     /// Forgets some of the pieces `from` a place on.
     fn retain(&mut self, from: usize, keep: impl Fn(usize, &Piece) -> bool) {
         self.swept += self.kept.len() - from;
-        for (place, piece) in (from..).zip(self.kept.split_off(from)) {
-            if keep(place, &piece) {
-                self.kept.push_back(piece);
+        for (place, timed) in (from..).zip(self.kept.split_off(from)) {
+            if keep(place, &timed.piece) {
+                self.kept.push_back(timed);
             } else {
-                self.kept_bytes -= piece.weight();
+                self.kept_bytes -= timed.piece.weight();
             }
         }
     }
@@ -124,13 +130,11 @@ impl Window {
     /// Forgets what is not needed to decode from `time` on.
     pub fn forget_before(&mut self, time: i64) {
         let is_by = |piece: &Piece, kind, time| piece.time_of(kind).is_some_and(|it| it <= time);
-        let picture = self.kept.iter().rposition(|it| it.is_key && is_by(it, Kind::Picture, time));
-        let sound = self
-            .kept
-            .iter()
-            .rposition(|it| is_by(it, Kind::Sound, self.owed.unwrap_or(time).min(time)));
+        let picture = self.kept().rposition(|it| it.is_key && is_by(it, Kind::Picture, time));
+        let sound =
+            self.kept().rposition(|it| is_by(it, Kind::Sound, self.owed.unwrap_or(time).min(time)));
         // Sound that lags may all be earlier, and a decoder needs some to start with.
-        let latest = self.kept.iter().enumerate().rev().filter(|(_, it)| it.kind == Kind::Sound);
+        let latest = self.kept().enumerate().rev().filter(|(_, it)| it.kind == Kind::Sound);
         let recent = latest.filter(|(_, it)| it.time.is_some_and(|it| it >= time - MAX_SKEW));
         let sound = recent.take(LEADING_SOUNDS).last().map_or(sound, |(at, _)| sound.min(Some(at)));
         let firsts = [picture, sound].map(Option::unwrap_or_default);
@@ -142,37 +146,37 @@ impl Window {
     pub fn unread_pictures_after(&mut self, time: i64) {
         let is_later = |piece: &Piece| piece.time_of(Kind::Picture).is_some_and(|it| it > time);
         // A decoder cannot start without one.
-        let first = self.kept.iter().position(|piece| piece.is_key).map_or(0, |key| key + 1);
-        let Some(at) = self.kept.iter().skip(first).position(is_later) else { return };
+        let first = self.kept().position(|piece| piece.is_key).map_or(0, |key| key + 1);
+        let Some(at) = self.kept().skip(first).position(is_later) else { return };
         let later = self.kept.split_off(first + at).into_iter();
         let (mut pictures, sounds): (VecDeque<_>, _) =
-            later.partition(|it| it.kind == Kind::Picture);
-        self.kept_bytes -= pictures.iter().map(Piece::weight).sum::<usize>();
+            later.partition(|it| it.piece.kind == Kind::Picture);
+        self.kept_bytes -= pictures.iter().map(|it| it.piece.weight()).sum::<usize>();
         self.kept.extend(sounds);
         pictures.append(&mut self.unread);
         self.unread = pictures;
     }
 
     /// The pieces that are kept, oldest first.
-    pub fn kept(&self) -> impl DoubleEndedIterator<Item = &Piece> {
-        self.kept.iter()
+    pub fn kept(&self) -> impl DoubleEndedIterator<Item = &Piece> + ExactSizeIterator {
+        self.kept.iter().map(|timed| &timed.piece)
     }
 
     /// The times of the packets of one kind that are kept.
     pub fn times(&self, kind: Kind) -> impl DoubleEndedIterator<Item = i64> {
-        self.kept.iter().filter_map(move |piece| piece.time_of(kind))
+        self.kept().filter_map(move |piece| piece.time_of(kind))
     }
 
     /// The time from the earliest packet that is kept to the latest.
     pub fn span_s(&self) -> f64 {
-        let times = || self.kept.iter().filter_map(|piece| piece.time);
+        let times = || self.kept().filter_map(|piece| piece.time);
         times().max().zip(times().min()).map_or(0, |(last, first)| last - first) as f64
             / SECOND as f64
     }
 
     /// The time of the oldest keyframe that is kept.
     pub fn first_key(&self) -> Option<i64> {
-        self.kept.iter().find(|piece| piece.is_key)?.time
+        self.kept().find(|piece| piece.is_key)?.time
     }
 
     /// The codec of the newest packets of one kind, if enough have come to decode.
@@ -183,13 +187,13 @@ impl Window {
 
     /// Whether the camera has said that it sends sound, and too little has come.
     pub fn awaits_sound(&self) -> bool {
-        self.queue.tap().announces_sound() && self.codec_id(Kind::Sound).is_none()
+        self.cursor.tap().announces_sound() && self.codec_id(Kind::Sound).is_none()
     }
 
     /// What is kept, as a stream of its own, and whether that has sound. None without a picture.
     pub fn replay(&mut self) -> Option<(Vec<u8>, bool)> {
         let from_first_packet = |kind| {
-            let pieces = self.kept.iter().filter(move |piece| piece.kind == kind);
+            let pieces = self.kept().filter(move |piece| piece.kind == kind);
             pieces.skip_while(|piece| piece.time.is_none())
         };
         let codec = |kind| from_first_packet(kind).next().map(|piece| Arc::clone(&piece.codec));
@@ -202,7 +206,7 @@ impl Window {
         let (mut leading, mut rest) =
             (self.container.header(&picture, sound.as_deref()), Vec::new());
         let mut packets = [0; 2];
-        for piece in self.kept.iter().filter(|it| it.kind == Kind::Picture || sound.is_some()) {
+        for piece in self.kept().filter(|it| it.kind == Kind::Picture || sound.is_some()) {
             packets[piece.kind as usize] += usize::from(piece.time.is_some());
             match (piece.kind, packets[piece.kind as usize]) {
                 (_, 0) => {}
@@ -219,11 +223,12 @@ mod tests {
     use std::io::{self, Cursor, Read};
     use std::process::Command;
 
-    use super::super::timed::TimedPieces;
     use super::*;
+    use crate::input::push::TimedPieces;
 
     fn window(container: Container, stream: Box<dyn Read + Send>) -> Window {
-        Window::new(container, Queue::start(TimedPieces::new(container, stream, Box::new(|| None))))
+        let pieces = TimedPieces::new(container, stream, Box::new(|| None));
+        Window::new(container, super::Cursor::of_pieces(container, pieces), Arc::default())
     }
 
     #[test]

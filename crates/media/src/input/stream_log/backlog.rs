@@ -10,8 +10,9 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 
+use super::coverage::{Coverage, Gap};
 use super::files::{self, Label, LogSetup, MARGIN_S, SEGMENT, Stretch};
-use crate::input::demux::{Container, Kind};
+use crate::input::demux::{Container, Kind, Piece};
 use crate::input::push::{Continuation, Timed, decoded_s};
 
 /// A part of a logged stream that no take has kept.
@@ -25,10 +26,10 @@ pub struct Backlog {
     pub(in crate::input) container: Container,
     /// The take that it follows, if the stream had one yet.
     pub(in crate::input) after: Option<Stretch>,
-    /// Where the next take begins, if there is one.
-    pub(in crate::input) until_s: Option<f64>,
-    /// What a deletion covers of its stream.
-    pub(in crate::input) deleted_s: Option<(f64, f64)>,
+    /// The times of its pictures.
+    pub(in crate::input) pictures_s: Range<f64>,
+    /// Where the kept frames end from which it goes straight on, if there are such.
+    pub(in crate::input) resumes_s: Option<f64>,
     /// All those of the log, by their times.
     segments: BTreeMap<i64, PathBuf>,
 }
@@ -37,35 +38,33 @@ impl Backlog {
     /// All those of the log in a folder, in order.
     pub fn find(folder: &Path) -> io::Result<Vec<Self>> {
         let Some((container, setup)) = files::read_setup(folder)? else { return Ok(Vec::new()) };
-        let (stretches, segments) = (Stretch::read_all(folder)?, files::list(folder, SEGMENT)?);
-        let mut used = Vec::from_iter(stretches.iter().map(|it| it.take.id));
-        let deleted_s =
-            files::read_deleted(folder)?.or(setup.provenance.and_then(|it| it.deleted_s));
-        let (mut found, mut kept_s) = (Vec::new(), f64::MIN);
-        for nth in 0..stretches.len().max(1) {
-            // A take may begin with times that an earlier one has kept.
-            kept_s = stretches.get(nth).map_or(kept_s, |it| it.kept_s.max(kept_s));
-            let after = stretches.get(nth).map(|it| Stretch { kept_s, ..it.clone() });
-            let mut take = after.as_ref().map_or(setup.first_take, |it| it.take.id);
+        let segments = files::list(folder, SEGMENT)?;
+        let stretches = Stretch::read_all(folder)?.into_iter().map(|it| (it.take.id, it)).collect();
+        let mut coverage = Coverage { stretches, settled: files::read_settled(folder)? };
+        let deleted_s = deleted_s(folder, &setup, &coverage, &segments)?;
+        deleted_s.iter().for_each(|it| _ = coverage.settle(it.clone()));
+        let mut used = Vec::from_iter(coverage.stretches.keys().copied());
+        let (mut gaps, mut found) = (coverage.gaps().into_iter().peekable(), Vec::new());
+        while let Some(Gap { pictures_s, after, resumes_s }) = gaps.next() {
+            let next = after.as_ref().map(|it| TakeId(it.take.id.0 + it.skipped_numbers));
+            let mut take = next.unwrap_or(setup.first_take);
             while used.contains(&take) {
                 take.0 += 1;
             }
-            let (until_s, segments) =
-                (stretches.get(nth + 1).map(|it| it.from_s), segments.clone());
             let mut backlog = Self {
                 setup,
                 take,
                 voices: Vec::new(),
                 container,
                 after,
-                until_s,
-                deleted_s,
-                segments,
+                pictures_s: pictures_s.start.max(0.0)..pictures_s.end,
+                resumes_s,
+                segments: segments.clone(),
             };
-            if until_s.is_none() {
-                backlog.add_voices(files::read_voices(folder)?)?;
+            if gaps.peek().is_none() {
+                backlog.add_voices(files::read_voices(folder)?, deleted_s.clone())?;
             }
-            if backlog.has_picture(backlog.pictures_s())? || backlog.has_lasting_sound()? {
+            if backlog.has_picture(backlog.pictures_s.clone())? || backlog.has_lasting_sound()? {
                 used.push(take);
                 found.push(backlog);
             }
@@ -85,22 +84,22 @@ impl Backlog {
         self.after.as_ref().map(|it| &it.take)
     }
 
-    /// Whether the take that it follows has kept any frame of this stream.
+    /// Whether it goes straight on from frames that are kept.
     pub(crate) fn follows_kept_frames(&self) -> bool {
-        self.after.as_ref().is_some_and(|it| it.kept_s > it.from_s)
+        self.resumes_s.is_some()
     }
 
     /// Whether it may well have no picture that can be decoded: it is only the last moment of its stream,
     /// or that had never given one.
     pub fn may_be_empty(&self) -> io::Result<bool> {
-        let Range { start, end } = self.pictures_s();
+        let Range { start, end } = self.pictures_s;
         Ok(self.after.is_none() || !self.has_picture(start + MARGIN_S..end)?)
     }
 
     /// The frame rate of the take that it follows, raised by as much as the camera's has risen since.
     pub(in crate::input) fn fps(&self) -> io::Result<Option<f64>> {
         let Some(after) = &self.after else { return Ok(None) };
-        let (times_s, mut before, mut highest) = (self.pictures_s(), None, 0.0_f64);
+        let (times_s, mut before, mut highest) = (&self.pictures_s, None, 0.0_f64);
         for timed in self.pieces() {
             let Timed { piece, fps, .. } = timed?;
             match piece.time_of(Kind::Picture).map(decoded_s) {
@@ -114,22 +113,27 @@ impl Backlog {
         Ok(Some(after.take.fps.max(risen.unwrap_or(0.0))))
     }
 
-    /// The times of its pictures.
-    pub(in crate::input) fn pictures_s(&self) -> Range<f64> {
-        let Some(after) = &self.after else { return 0.0..f64::MAX };
-        let half_frame_s = 0.5 / after.take.fps;
-        after.kept_s - half_frame_s..self.until_s.map_or(f64::MAX, |it| it - half_frame_s)
-    }
-
-    /// Voices need a frame, so the last picture is shown once more if there is no other.
-    fn add_voices(&mut self, voices: Vec<(f64, Voice)>) -> io::Result<()> {
-        let needs_still = !voices.is_empty() && !self.has_picture(self.pictures_s())?;
-        let still_s = needs_still.then(|| self.shown_s().last()).flatten().transpose()?;
-        let Some(after) = &mut self.after else { return Ok(()) };
-        if let Some(still_s) = still_s {
-            (after.kept_s, after.encoded_s) = (still_s, f64::MIN);
+    /// Voices need a frame, so the last picture is shown once more if there is no other, unless it is `deleted_s`.
+    fn add_voices(
+        &mut self,
+        voices: Vec<(f64, Voice)>,
+        deleted_s: Option<Range<f64>>,
+    ) -> io::Result<()> {
+        let Some(half_frame_s) = self.after.as_ref().map(Stretch::half_frame_s) else {
+            return Ok(());
+        };
+        if !voices.is_empty() && !self.has_picture(self.pictures_s.clone())? {
+            let mut shown_s = self.shown_s().collect::<io::Result<Vec<_>>>()?;
+            shown_s.retain(|&it| it < self.pictures_s.end);
+            let is_kept = |it: &f64| deleted_s.as_ref().is_none_or(|times| !times.contains(it));
+            if let Some(still_s) = shown_s.pop().filter(is_kept) {
+                self.pictures_s.start = still_s - half_frame_s;
+                self.resumes_s = self.resumes_s.and(Some(still_s));
+                self.after.iter_mut().for_each(|it| it.encoded_s = f64::MIN);
+            }
         }
-        let relative = |(time_s, voice)| (TimeDelta::secs(time_s - after.kept_s), voice);
+        let first_s = self.pictures_s.start + half_frame_s;
+        let relative = |(time_s, voice)| (TimeDelta::secs(time_s - first_s), voice);
         self.voices = voices.into_iter().map(relative).collect();
         Ok(())
     }
@@ -141,7 +145,7 @@ impl Backlog {
 
     /// Whether sound goes on after the kept frames for longer than it may merely outlast its pictures.
     fn has_lasting_sound(&self) -> io::Result<bool> {
-        let Range { start, end } = self.pictures_s();
+        let Range { start, end } = self.pictures_s;
         let is_own = |it: &Timed| {
             it.piece
                 .time_of(Kind::Sound)
@@ -163,9 +167,12 @@ impl Backlog {
     pub(in crate::input) fn pieces(
         &self,
     ) -> impl Iterator<Item = io::Result<Timed>> + Send + use<> {
-        let Range { start: from_s, end: end_s } = self.pictures_s();
-        let mut earlier = self.segments.iter().filter(|it| decoded_s(*it.0) + MARGIN_S < from_s);
-        let first = earlier.rfind(|(_, path)| begins_with_key(path)).map(|(time, _)| time);
+        let Range { start: from_s, end: end_s } = self.pictures_s;
+        let earlier = self.segments.iter().filter(|it| decoded_s(*it.0) + MARGIN_S < from_s);
+        let mut keys = earlier.rev().filter_map(|(time, path)| Some((time, first_key(path)?)));
+        let first = keys.next().map(|(time, key)| {
+            keys.take(self.container.keys_before(&key)).last().map_or(time, |(earlier, _)| earlier)
+        });
         let later = self.segments.range(first.unwrap_or(&i64::MIN)..);
         let needed = later.take_while(|it| decoded_s(*it.0) - MARGIN_S < end_s);
         let paths = Vec::from_iter(needed.map(|(_, path)| path.clone()));
@@ -189,10 +196,28 @@ impl Backlog {
     }
 }
 
-fn begins_with_key(segment: &Path) -> bool {
+/// The first picture of a segment, if that is a keyframe.
+fn first_key(segment: &Path) -> Option<Piece> {
     let records = read_segment(segment).into_iter().flatten();
     let mut pieces = records.filter(|(label, _)| label.is_timed).map(|(_, timed)| timed.piece);
-    pieces.find(|it| it.time_of(Kind::Picture).is_some()).is_some_and(|it| it.is_key)
+    pieces.find(|it| it.time_of(Kind::Picture).is_some()).filter(|it| it.is_key)
+}
+
+/// The pictures that a log of fd232922 has noted as deleted, in its own times.
+fn deleted_s(
+    folder: &Path,
+    setup: &LogSetup,
+    coverage: &Coverage,
+    segments: &BTreeMap<i64, PathBuf>,
+) -> io::Result<Option<Range<f64>>> {
+    let shared_s = files::read_deleted(folder)?.or(setup.provenance.and_then(|it| it.deleted_s));
+    let Some((from_s, until_s)) = shared_s else { return Ok(None) };
+    let of_first_key = || {
+        let own_s = decoded_s(segments.values().find_map(|it| first_key(it))?.time?);
+        Some(setup.provenance?.first_key_s? - own_s)
+    };
+    let shift_s = coverage.stretches.values().next().map(|it| it.shift_s).or_else(of_first_key);
+    Ok(Some(from_s - shift_s.unwrap_or(0.0)..until_s - shift_s.unwrap_or(0.0)))
 }
 
 fn read_segment(path: &Path) -> Vec<io::Result<(Label, Timed)>> {

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::room::{ParticipantId, Voice};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, checksum};
@@ -21,20 +23,28 @@ use crate::{Jump, Provenance, Reading};
 pub const MARGIN_S: f64 = 1.5;
 pub const SEGMENT: &str = "pieces";
 pub const VOICES: &str = "voices";
-pub const DELETED: &str = "deleted";
+pub const SETTLED: &str = "settled.json";
+/// Logs of fd232922 name the times that a deletion covers in this file.
+const DELETED: &str = "deleted";
 pub const SETUP: &str = "setup.json";
-const STRETCH: &str = "take";
+pub const STRETCH: &str = "take";
 
 /// What another process must know in order to record a logged stream.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct LogSetup {
+    /// The stream that it is part of. None if that is not recorded, and in logs of fd232922.
+    #[serde(default)]
+    pub stream: Option<StreamId>,
+    /// What is added to its times to make that stream's, which may have had other connections.
+    #[serde(default)]
+    pub offset_s: f64,
     /// The field of view with which its pictures are stitched, if they are dual fisheye.
     pub fisheye_fov_deg: Option<f32>,
     /// The number of its take, if it crashes before it has one.
     pub first_take: TakeId,
     /// The most pixels around that take's horizon.
     pub max_width: usize,
-    /// That of a stream which may move between tilers. It is filled in when the stream begins.
+    /// That of a stream which may move between tilers.
     pub provenance: Option<Provenance>,
 }
 
@@ -77,6 +87,11 @@ pub struct Label {
     pub is_timed: bool,
 }
 
+impl Label {
+    /// That of a piece which has its time, and is in no folder.
+    pub const UNNUMBERED: Self = Self { number: 0, is_timed: true };
+}
+
 /// What a segment has before a piece's bytes.
 #[derive(Serialize, Deserialize)]
 struct PieceHead<'a> {
@@ -109,6 +124,17 @@ pub fn encode_piece(label: Label, piece: &Piece, fps: f64, jump: Option<Jump>) -
         jump: jump.map(|it| (it.is_sound, it.size_s, it.reading)),
     };
     encode(&head, &piece.bytes)
+}
+
+/// Some pieces that have their times, as a segment.
+pub fn encode_segment(pieces: &[Arc<Timed>]) -> Vec<u8> {
+    let encode = |it: &Arc<Timed>| encode_piece(Label::UNNUMBERED, &it.piece, it.fps, it.jump);
+    pieces.iter().map(encode).collect::<Vec<_>>().concat()
+}
+
+/// The file of the segment with this name.
+pub fn segment_path(folder: &Path, name: i64) -> PathBuf {
+    folder.join(format!("{name}.{SEGMENT}"))
 }
 
 /// Takes the next piece of a segment.
@@ -160,12 +186,14 @@ pub fn read_voices(folder: &Path) -> io::Result<Vec<(f64, Voice)>> {
     Ok(voices.into())
 }
 
-/// The record of the times of a stream that a deletion covers.
-pub fn encode_deleted(times_s: (f64, f64)) -> Vec<u8> {
-    encode(&times_s, &[])
+/// The pictures that need no recording from a log, if it says. One that a power cut has torn names none.
+pub fn read_settled(folder: &Path) -> io::Result<Option<Vec<Range<f64>>>> {
+    let path = folder.join(SETTLED);
+    let bytes = path.try_exists()?.then(|| fs::read(path)).transpose()?;
+    Ok(bytes.map(|json| serde_json::from_slice(&json).unwrap_or_default()))
 }
 
-/// The last of those in a log.
+/// The times that a log of fd232922 has last noted as deleted, in those that all its tilers shared.
 pub fn read_deleted(folder: &Path) -> io::Result<Option<(f64, f64)>> {
     let bytes = read_or_empty(&folder.join(DELETED))?;
     let mut rest = &bytes[..];
@@ -181,6 +209,9 @@ pub struct Stretch {
     pub lineage_seed: [u8; 32],
     #[serde(default)]
     pub shift_s: f64,
+    /// How many numbers above its own another process may give to takes of the same pictures.
+    #[serde(default)]
+    pub skipped_numbers: u64,
     pub from_s: f64,
     /// Where those of its frames end that are in the spool, or on two relays.
     #[serde(skip)]
@@ -191,6 +222,15 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    pub fn half_frame_s(&self) -> f64 {
+        0.5 / self.take.fps
+    }
+
+    /// The pictures that it has kept.
+    pub fn pictures_s(&self) -> Range<f64> {
+        self.from_s - self.half_frame_s()..self.kept_s - self.half_frame_s()
+    }
+
     pub fn path(&self, folder: &Path) -> PathBuf {
         folder.join(format!("{}.{STRETCH}", self.take.id.0))
     }
@@ -208,7 +248,7 @@ impl Stretch {
         [self.kept_s, self.encoded_s].map(f64::to_be_bytes).concat()
     }
 
-    /// Those of a log, in the order of the stream. A file that a crash has left empty is of no take.
+    /// Those of a log. A file that a crash has left empty is of no take.
     pub fn read_all(folder: &Path) -> io::Result<Vec<Self>> {
         let mut all = Vec::new();
         for path in list(folder, STRETCH)?.into_values() {
@@ -218,7 +258,6 @@ impl Stretch {
                 all.push(Self { kept_s, encoded_s, ..serde_json::from_slice(json)? });
             }
         }
-        all.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
         Ok(all)
     }
 }

@@ -1,21 +1,22 @@
-//! What a stream and its takes tell a log. None of it waits for the disk.
+//! A log as its threads share it. Nothing here waits for the disk.
 
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use panorelay_proto::room::Voice;
-use panorelay_proto::take::Take;
+use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::TimeDelta;
 
 use super::backlog::Backlog;
-use super::files::{self, Label, LogSetup, Stretch};
+use super::files::LogSetup;
+use super::segments::Place;
+use super::share::Receipt;
+use super::state::State;
 use super::writer::{Entry, LogFolder, Writer};
-use crate::input::demux::{Container, Kind, Piece};
-use crate::input::push::{MAX_BYTES, PieceLog, Timed, decoded_s};
-use crate::{Jump, Origin, Provenance};
+use crate::Provenance;
+use crate::input::push::{Books, MAX_BYTES};
 
 /// How far the disk may be behind before that is a problem, and how long a process that ends waits for it.
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,55 +25,135 @@ const SLOW_DISK: &str = "the spool's disk does not keep up";
 /// How many of this process's logs have ended, and have yet to be closed.
 static CLOSING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
-/// What a log's thread and those who give it entries know of each other.
-#[derive(Default)]
-struct Health {
-    queued_bytes: usize,
-    /// When the entry that is being written was queued.
+/// What a log's threads know of each other, beside its rules.
+pub(super) struct Inner {
+    pub state: State,
+    /// The accounts that each new picture is entered in.
+    pub books: Vec<Weak<Books>>,
+    /// Why the stream, or a segment on disk, could not be read to its end.
+    pub failure: Option<io::Error>,
+    /// The bytes that wait for the writer, and when the entry that it is writing was queued.
+    pub queued_bytes: usize,
     writing_since: Option<Instant>,
-    /// The time of the newest picture that has arrived.
-    newest_s: f64,
-    /// Why the log lacks some of the stream, and up to when it may. None once takes have kept all that.
+    /// Whether a piece of the newest segment has been left out.
+    is_skipping: bool,
+    /// Why the folder lacks some of the stream, and up to when it may. None once takes have kept all that.
     hole: Option<(String, f64)>,
     /// Whether the stream's reader has left it before its end.
     is_left: bool,
+    /// How many frames are kept, and may yet be said to be saved.
+    pub unconfirmed: usize,
+    /// Whether its owners have all let go, and whether its folder has been closed since.
+    pub is_dropped: bool,
+    is_closed: bool,
+    /// The way to the writer, if it has one.
+    entries: Option<Sender<(Instant, Entry)>>,
 }
 
-/// The way to a log's thread. An entry that is none ends that.
-#[derive(Clone)]
-struct Queue {
-    entries: Sender<Option<(Instant, Entry)>>,
-    health: Arc<Mutex<Health>>,
-}
+impl Inner {
+    /// Queues an entry for the writer. A piece is left out if that is far behind.
+    pub fn write(&mut self, entry: Entry) {
+        if self.queued_bytes >= MAX_BYTES && matches!(entry, Entry::Piece(..)) {
+            self.hole = Some((SLOW_DISK.into(), self.state.newest_s()));
+            if !std::mem::replace(&mut self.is_skipping, true) {
+                self.write(Entry::Skipped);
+            }
+        } else if let Some(entries) = &self.entries {
+            self.is_skipping &= !matches!(entry, Entry::Segment(_));
+            self.queued_bytes += entry.len();
+            _ = entries.send((Instant::now(), entry));
+        }
+    }
 
-impl Queue {
-    fn send(&self, entry: Entry) {
-        lock(&self.health).queued_bytes += entry.len();
-        _ = self.entries.send(Some((Instant::now(), entry)));
+    fn erase(&mut self, setup: LogSetup) {
+        self.state.erase(setup);
+        self.books.drain(..).filter_map(|it| it.upgrade()).for_each(|it| it.end_before(i64::MIN));
+        self.is_left = false;
+    }
+
+    /// Queues the entries that the rules have made.
+    pub fn flush(&mut self) {
+        std::mem::take(&mut self.state.entries).into_iter().for_each(|entry| self.write(entry));
     }
 }
 
-/// The log of a stream that is being recorded. It ends when this is dropped, with all [claims](Claim) on it.
-pub struct StreamLog {
-    queue: Queue,
-    setup: LogSetup,
+/// What stays of a log for as long as any of its threads does.
+pub(super) struct Shared {
+    inner: Mutex<Inner>,
+    changed: Condvar,
+    pub folder: Option<PathBuf>,
 }
 
+impl Shared {
+    fn new(setup: LogSetup, writing: Option<(PathBuf, Sender<(Instant, Entry)>)>) -> Arc<Self> {
+        let (folder, entries) = writing.unzip();
+        let inner = Inner {
+            state: State::new(setup, folder.is_some()),
+            books: Vec::new(),
+            failure: None,
+            queued_bytes: 0,
+            writing_since: None,
+            is_skipping: false,
+            hole: None,
+            is_left: false,
+            unconfirmed: 0,
+            is_dropped: false,
+            is_closed: false,
+            entries,
+        };
+        Arc::new(Self { inner: Mutex::new(inner), changed: Condvar::new(), folder })
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.inner.lock().expect("nothing panics with it")
+    }
+
+    /// Waits for the next change, or for a moment.
+    pub fn wait<'a>(&self, inner: MutexGuard<'a, Inner>) -> MutexGuard<'a, Inner> {
+        self.changed.wait_timeout(inner, Duration::from_secs(1)).expect("nothing panics with it").0
+    }
+
+    /// Makes a change that other threads or the folder may be waiting for.
+    pub fn change<T>(&self, change: impl FnOnce(&mut Inner) -> T) -> T {
+        let mut inner = self.lock();
+        let outcome = change(&mut inner);
+        inner.flush();
+        drop(inner);
+        self.wake();
+        outcome
+    }
+
+    pub fn wake(&self) {
+        self.changed.notify_all();
+    }
+}
+
+/// The log of a stream. Its folder is closed when this is dropped, with all [claims](super::Claim) on it.
+pub struct StreamLog(pub(super) Arc<Shared>);
+
 impl StreamLog {
-    /// Begins or continues a log.
+    /// Begins the log of a stream that is not recorded.
+    pub fn in_memory(setup: LogSetup) -> Arc<Self> {
+        Arc::new(Self(Shared::new(setup, None)))
+    }
+
+    /// Begins or continues the log of a recorded stream.
     pub fn start(folder: impl LogFolder, setup: LogSetup) -> io::Result<Arc<Self>> {
-        let ((entries, received), folder) = (mpsc::channel(), Arc::new(folder));
-        let queue = Queue { entries, health: Arc::default() };
-        let (health, told) = (queue.health.clone(), queue.health.clone());
+        let (entries, received) = mpsc::channel();
+        let shared = Shared::new(setup, Some((folder.path().into(), entries)));
+        let (folder, told) = (Arc::new(folder), Arc::downgrade(&shared));
         let writer = Writer::new(folder.clone(), move |error| {
-            let health = &mut *lock(&told);
-            health.hole =
-                Some((format!("the spool's disk fails to sync: {error}"), health.newest_s));
+            let Some(shared) = told.upgrade() else { return };
+            let inner = &mut *shared.lock();
+            let why = format!("the spool's disk fails to sync: {error}");
+            inner.hole = Some((why, inner.state.newest_s()));
         })?;
+        let log = Arc::new(Self(shared.clone()));
         thread::Builder::new().name("stream log".into()).spawn(move || {
-            write_all(writer, &received, &health);
-            let is_left = lock(&health).is_left;
-            if is_left || Backlog::is_left_in(folder.path()) {
+            write_all(writer, &received, &shared);
+            let is_left = shared.lock().is_left;
+            let is_left = is_left || Backlog::is_left_in(folder.path());
+            if is_left {
                 // Whoever records the rest needs the folder's lock, which a last sync may still hold.
                 while Arc::strong_count(&folder) > 1 {
                     thread::sleep(Duration::from_millis(10));
@@ -81,152 +162,154 @@ impl StreamLog {
                 folder.close();
             }
             drop(folder);
-            *lock(&CLOSING.0) -= 1;
+            shared.change(|inner| (inner.is_left, inner.is_closed) = (is_left, true));
+            *CLOSING.0.lock().expect("nothing panics with it") -= 1;
             CLOSING.1.notify_all();
         })?;
-        Ok(Arc::new(Self { queue, setup }))
+        Ok(log)
     }
 
     /// Waits a few seconds at most until the logs that have ended are closed. A process does so before it
     /// exits, since a log that is left counts as a crash.
     pub fn await_closing() {
-        drop(CLOSING.1.wait_timeout_while(lock(&CLOSING.0), DISK_TIMEOUT, |count| *count > 0));
+        let count = CLOSING.0.lock().expect("nothing panics with it");
+        drop(CLOSING.1.wait_timeout_while(count, DISK_TIMEOUT, |count| *count > 0));
+    }
+
+    /// How its stream is recorded.
+    pub fn setup(&self) -> LogSetup {
+        self.0.lock().state.setup
+    }
+
+    /// Whether it is kept in a folder.
+    pub fn is_recorded(&self) -> bool {
+        self.0.folder.is_some()
     }
 
     /// Why a crash would now lose some of the stream that has arrived, if it would.
     pub fn problem(&self) -> Option<String> {
-        let health = lock(&self.queue.health);
-        let is_slow = health.writing_since.is_some_and(|since| since.elapsed() > DISK_TIMEOUT);
-        health.hole.as_ref().map(|(why, _)| why.clone()).or(is_slow.then(|| SLOW_DISK.into()))
+        let inner = self.0.lock();
+        let is_slow = inner.writing_since.is_some_and(|since| since.elapsed() > DISK_TIMEOUT);
+        inner.hole.as_ref().map(|(why, _)| why.clone()).or(is_slow.then(|| SLOW_DISK.into()))
     }
 
     /// Has all that no take has kept be recorded as after a crash, however little that is.
-    pub(in crate::input) fn leave_rest(&self) {
-        lock(&self.queue.health).is_left = true;
+    pub fn leave_rest(&self) {
+        self.0.lock().is_left = true;
+    }
+
+    /// Has nothing more of it recorded, since its stream has been refused or deleted.
+    pub fn discard(&self) {
+        self.0.change(|inner| {
+            inner.erase(inner.state.setup);
+            inner.state.settle(f64::MIN..f64::MAX);
+        });
+    }
+
+    /// Erases its stream, whose recording has been deleted, and ends all its readers and loans. What the camera
+    /// sends from now on is this new `stream`, which is reserved for a [live tiler](Self::lend_live).
+    pub fn begin_anew(&self, stream: StreamId, first_take: TakeId) {
+        self.0.change(|inner| {
+            let old = inner.state.setup;
+            let provenance = old.provenance.map(|_| Provenance::random());
+            inner.state.reserve(true);
+            inner.erase(LogSetup { stream: Some(stream), first_take, provenance, ..old });
+        });
+    }
+
+    /// Has what the camera sends from now on be a new `stream`, since its call has ended meanwhile.
+    pub fn rename(&self, stream: StreamId) {
+        self.0.change(|inner| {
+            inner.state.rename(LogSetup { stream: Some(stream), ..inner.state.setup })
+        });
     }
 
     /// Notes that a kept frame carries the oldest of its voices that none did.
     pub fn release_voice(&self) {
-        self.queue.send(Entry::VoiceKept);
+        self.0.lock().write(Entry::VoiceKept);
     }
 
-    /// Notes what a deletion covers of its stream, so that a crash does not bring that back.
-    pub(crate) fn note_deleted(&self, times_s: (f64, f64)) {
-        self.queue.send(Entry::Deleted(times_s));
+    /// Notes that the pictures before this time have been given to an encoder.
+    pub(in crate::input) fn note_played(&self, until_s: f64) {
+        self.0.lock().state.note_played(until_s);
     }
 
-    /// Begins its stream.
-    pub(in crate::input) fn appender(
-        &self,
-        container: Container,
-        provenance: Option<Provenance>,
-    ) -> Appender {
-        self.queue.send(Entry::Begin(container, LogSetup { provenance, ..self.setup }));
-        Appender(self.queue.clone())
+    /// Notes that its live decoder has given its last frame.
+    pub fn note_played_out(&self) {
+        self.0.lock().state.note_played_out();
     }
 
-    /// Notes that a take has begun to encode the frame of this origin.
-    pub(crate) fn claim(self: &Arc<Self>, take: &Take, origin: &Origin) -> Claim {
-        // A frame that is later than its picture must not be taken to have the next.
-        let from_s = origin.time_s + origin.picture_offset_s.min(0.0);
-        let until_s = from_s + 1.0 / take.fps;
-        self.queue.send(Entry::Encoded(Box::new(Stretch {
-            take: take.clone(),
-            lineage_seed: origin.stream.seed(),
-            shift_s: origin.stream.shift_s(),
-            from_s,
-            kept_s: from_s,
-            encoded_s: until_s,
-        })));
-        Claim { log: self.clone(), take: take.id, from_s, until_s }
+    /// What follows it without keeping it open.
+    pub fn watch(&self) -> LogWatch {
+        LogWatch(self.0.clone())
     }
 }
 
 impl Drop for StreamLog {
     fn drop(&mut self) {
-        *lock(&CLOSING.0) += 1;
-        _ = self.queue.entries.send(None);
+        self.0.change(|inner| {
+            inner.is_dropped = true;
+            inner.is_closed = inner.entries.is_none();
+            *CLOSING.0.lock().expect("nothing panics with it") += usize::from(!inner.is_closed);
+            inner.entries = None;
+        });
     }
 }
 
-fn write_all(
-    mut writer: Writer,
-    entries: &Receiver<Option<(Instant, Entry)>>,
-    health: &Mutex<Health>,
-) {
-    while let Ok(Some((queued_at, entry))) = entries.recv() {
-        lock(health).writing_since = Some(queued_at);
+/// Follows the log of a share, until its lender needs to hear no more.
+pub struct LogWatch(Arc<Shared>);
+
+impl LogWatch {
+    /// Its folder, if it has one.
+    pub fn folder(&self) -> Option<&Path> {
+        self.0.folder.as_deref()
+    }
+
+    /// Whether this process makes no more frames of it, and will hear of no more that are saved.
+    pub fn is_over(&self) -> bool {
+        let inner = self.0.lock();
+        inner.is_closed && inner.unconfirmed == 0
+    }
+
+    /// Whether it is over, and what it had received is all in takes or in its folder.
+    pub fn has_kept_all(&self) -> bool {
+        let inner = self.0.lock();
+        let has_takes = inner.state.takes().len() > 1;
+        let is_kept = if inner.is_left { inner.hole.is_none() } else { has_takes };
+        inner.is_closed && inner.unconfirmed == 0 && is_kept
+    }
+
+    /// The numbers that its takes have, and just below which those of its backlogs will be.
+    pub fn takes(&self) -> Vec<TakeId> {
+        self.0.lock().state.takes()
+    }
+
+    /// What its lender has yet to hear. The spool `is_clear` once it has saved all that the log [has
+    /// kept](Self::has_kept_all).
+    pub fn receipt(&self, is_clear: bool) -> Receipt {
+        self.0.lock().state.receipt(is_clear)
+    }
+}
+
+fn write_all(mut writer: Writer, entries: &Receiver<(Instant, Entry)>, shared: &Shared) {
+    for (queued_at, entry) in entries {
+        shared.lock().writing_since = Some(queued_at);
         let (len, is_piece) = (entry.len(), matches!(entry, Entry::Piece(..)));
-        let is_release = matches!(entry, Entry::Kept(..));
+        let may_mend = matches!(entry, Entry::Stretch(..) | Entry::Settled(..));
         let failure = writer.write(entry).err().map(|error| error.to_string());
-        let health = &mut *lock(health);
-        (health.writing_since, health.queued_bytes) = (None, health.queued_bytes - len);
+        let inner = &mut *shared.lock();
+        inner.writing_since = None;
+        inner.queued_bytes -= len;
+        if let Some(name) = writer.take_whole() {
+            inner.state.store(name, Place::Folder);
+            shared.wake();
+        }
         if failure.is_some() || (is_piece && !writer.is_open()) {
-            let why = health.hole.take().map(|(why, _)| why).or(failure);
-            health.hole = why.map(|why| (why, health.newest_s));
-        } else if is_release && writer.is_open() {
-            health.hole.take_if(|(_, until_s)| *until_s < writer.kept_until_s());
+            let why = inner.hole.take().map(|(why, _)| why).or(failure);
+            inner.hole = why.map(|why| (why, inner.state.newest_s()));
+        } else if may_mend && writer.is_open() && inner.hole.is_some() {
+            let kept_s = inner.state.kept_until_s();
+            inner.hole.take_if(|(_, until_s)| *until_s < kept_s);
         }
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics with it")
-}
-
-/// Adds a stream's pieces to its log.
-pub struct Appender(Queue);
-
-impl Appender {
-    fn append(&self, label: Label, piece: &Piece, fps: f64, jump: Option<Jump>) {
-        let time = piece.time_of(Kind::Picture).filter(|_| label.is_timed);
-        let mut health = lock(&self.0.health);
-        health.newest_s = time.map_or(health.newest_s, decoded_s);
-        if health.queued_bytes >= MAX_BYTES {
-            health.hole = Some((SLOW_DISK.into(), health.newest_s));
-            return;
-        }
-        drop(health);
-        let record = files::encode_piece(label, piece, fps, jump);
-        self.0.send(Entry::Piece(label, record, time.map(|time| (time, piece.is_key))));
-    }
-}
-
-impl PieceLog for Appender {
-    fn add_untimed(&self, number: u64, piece: &Piece) {
-        self.append(Label { number, is_timed: false }, piece, 0.0, None);
-    }
-
-    fn add_timed(&self, number: u64, Timed { piece, fps, jump }: &Timed) {
-        self.append(Label { number, is_timed: true }, piece, *fps, *jump);
-    }
-}
-
-/// Keeps the input of one frame in its log, until the frame would itself outlast the process.
-#[derive(Clone)]
-pub struct Claim {
-    log: Arc<StreamLog>,
-    take: TakeId,
-    from_s: f64,
-    until_s: f64,
-}
-
-impl Claim {
-    /// Its log.
-    pub fn log(&self) -> &Arc<StreamLog> {
-        &self.log
-    }
-
-    /// Says that its frame, and each earlier one of the take, is in the spool or on two relays.
-    pub fn release(self) {
-        self.log.queue.send(Entry::Kept(self.take, self.until_s));
-    }
-
-    /// Logs a voice that has arrived so long `after` its frame's capture, until that is
-    /// [released](StreamLog::release_voice).
-    pub fn log_voice(&self, after: TimeDelta, voice: &Voice) {
-        self.log
-            .queue
-            .send(Entry::Voice(files::encode_voice(self.from_s + after.as_secs(), voice)));
     }
 }

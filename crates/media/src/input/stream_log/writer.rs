@@ -1,21 +1,19 @@
-//! Writes a log's files, and removes what takes have kept.
+//! Writes a log's files.
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use panorelay_proto::unit::TakeId;
+use serde::Serialize;
 
-use super::files::{self, DELETED, Label, LogSetup, MARGIN_S, SEGMENT, SETUP, Stretch, VOICES};
+use super::files::{self, Label, LogSetup, SETTLED, SETUP, STRETCH, Stretch, VOICES};
 use super::syncer::Syncer;
-use crate::input::demux::{Container, SECOND};
-use crate::input::push::{MAX_BYTES, decoded_s};
-
-/// For how long a keyframe is kept for the pictures that depend on it. Some streams have only one.
-const MAX_GROUP: i64 = 300 * SECOND;
+use crate::input::demux::Container;
+use crate::input::push::Timed;
 
 /// Where a log is. Only the log's own threads call it, so it may wait for its disk.
 pub trait LogFolder: Send + Sync + 'static {
@@ -37,52 +35,53 @@ pub trait LogFolder: Send + Sync + 'static {
 
 /// Something to write.
 pub enum Entry {
+    /// The stream begins, or has another name from now on.
     Begin(Container, LogSetup),
-    /// A piece's record. A timed one that begins a picture has its time, and whether that is a keyframe.
-    Piece(Label, Vec<u8>, Option<(i64, bool)>),
-    /// A take has begun to encode one more frame.
-    Encoded(Box<Stretch>),
-    /// A take's frames up to this time would outlast the process.
-    Kept(TakeId, f64),
+    /// The segment with this name begins.
+    Segment(i64),
+    Piece(Label, Arc<Timed>),
+    /// A piece has been left out, since the disk does not keep up.
+    Skipped,
+    /// The segment with this name is no longer needed.
+    Remove(i64),
+    /// A take has come further.
+    Stretch(Box<Stretch>),
+    /// All pictures that need no recording.
+    Settled(Vec<Range<f64>>),
     Voice(Vec<u8>),
     VoiceKept,
-    /// A deletion covers the stream between these times.
-    Deleted((f64, f64)),
+    /// The takes and the voices so far have been deleted.
+    Erase,
 }
 
 impl Entry {
     /// The bytes of the stream, or of a voice, that it holds.
     pub fn len(&self) -> usize {
         match self {
-            Self::Piece(_, record, _) | Self::Voice(record) => record.len(),
+            Self::Piece(_, timed) => timed.piece.weight(),
+            Self::Voice(record) => record.len(),
             _ => 0,
         }
     }
 }
 
-/// A file of pieces.
-struct Segment {
-    path: PathBuf,
-    /// The times of its first picture and its last.
-    times: Range<i64>,
-    bytes: u64,
-    /// The time of the keyframe that its first picture depends on.
-    key: i64,
-}
-
 pub struct Writer {
     folder: Arc<dyn LogFolder>,
     syncer: Syncer,
-    /// What `setup.json` is to hold, until it does.
+    /// What `setup.json` and `settled.json` are to hold, until they do.
     setup: Option<(Container, LogSetup)>,
-    segments: Vec<Segment>,
-    /// The file of the last of those, while it is being added to.
-    open: Option<File>,
+    settled: Option<Vec<Range<f64>>>,
+    /// The size of each segment's file, by its name.
+    segments: BTreeMap<i64, u64>,
+    /// The name and the file of the last, while it lacks nothing.
+    open: Option<(i64, File)>,
+    /// The name of the segment that has just become whole.
+    whole: Option<i64>,
     /// The number of the next piece to be timed.
     next_timed: u64,
     /// The records of the pieces that wait for the clock. Each segment begins with them.
     untimed: VecDeque<(u64, Vec<u8>)>,
-    stretches: BTreeMap<TakeId, (File, Stretch)>,
+    stretches: BTreeMap<TakeId, File>,
     /// How many of the voices that it was given no kept frame carries.
     voices: usize,
 }
@@ -99,34 +98,68 @@ impl Writer {
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => on_failed_sync(error),
             _ => {}
         })?;
-        let (setup, segments, open, next_timed, untimed, stretches, voices) = Default::default();
-        Ok(Self { folder, syncer, setup, segments, open, next_timed, untimed, stretches, voices })
+        Ok(Self {
+            folder,
+            syncer,
+            setup: None,
+            settled: None,
+            segments: BTreeMap::new(),
+            open: None,
+            whole: None,
+            next_timed: 0,
+            untimed: VecDeque::new(),
+            stretches: BTreeMap::new(),
+            voices: 0,
+        })
     }
 
-    /// Fails if a crash would now lose what the entry holds. Pieces are then left out up to a keyframe.
+    /// Fails if a crash would now lose what the entry holds. Pieces are then left out up to the next segment.
     pub fn write(&mut self, entry: Entry) -> io::Result<()> {
         match entry {
             Entry::Begin(container, setup) => {
                 self.setup = Some((container, setup));
-                self.begin_segment(0, true)
+                // Pieces may wait for the clock before the first has a time.
+                if self.next_timed == 0 { self.begin_segment(0) } else { self.prepare() }
             }
-            Entry::Piece(label, record, picture) => self.add_piece(label, record, picture),
-            Entry::Encoded(frame) => self.note_encoded(*frame),
-            Entry::Kept(take, until_s) => self.extend(take, |it| &mut it.kept_s, until_s),
+            // The stream's first segment is begun with the log.
+            Entry::Segment(0) => Ok(()),
+            Entry::Segment(name) => {
+                self.whole = self.open.take().map(|(last, _)| last);
+                self.begin_segment(name)
+            }
+            Entry::Piece(label, timed) => self.add_piece(label, &timed),
+            Entry::Skipped => {
+                self.open = None;
+                Ok(())
+            }
+            Entry::Remove(name) => {
+                self.segments.remove(&name);
+                self.open.take_if(|(open, _)| *open == name);
+                _ = fs::remove_file(files::segment_path(self.folder.path(), name));
+                Ok(())
+            }
+            Entry::Stretch(stretch) => self.note_take(&stretch),
+            Entry::Settled(all) => {
+                self.settled = Some(all);
+                self.write_notes()
+            }
             Entry::Voice(record) => {
                 self.voices += 1;
-                self.appendable(VOICES)?.write_all(&record)
-            }
-            Entry::Deleted(times_s) => {
-                self.appendable(DELETED)?.write_all(&files::encode_deleted(times_s))
+                self.voices_file()?.write_all(&record)
             }
             Entry::VoiceKept if self.voices == 1 => {
                 self.voices = 0;
-                self.appendable(VOICES)?.set_len(0)
+                self.voices_file()?.set_len(0)
             }
             Entry::VoiceKept => {
                 self.voices = self.voices.saturating_sub(1);
-                self.appendable(VOICES)?.write_all(&files::encode_voice_kept())
+                self.voices_file()?.write_all(&files::encode_voice_kept())
+            }
+            Entry::Erase => {
+                self.voices = 0;
+                self.voices_file()?.set_len(0)?;
+                self.stretches.clear();
+                files::list(self.folder.path(), STRETCH)?.values().try_for_each(fs::remove_file)
             }
         }
     }
@@ -136,118 +169,90 @@ impl Writer {
         self.open.is_some()
     }
 
-    /// Up to when takes have kept the stream, but for what lies between one take and the next.
-    pub fn kept_until_s(&self) -> f64 {
-        self.kept(MARGIN_S).first().map_or(f64::MIN, |part| part.end)
+    /// The name of the segment whose file the last entry has completed.
+    pub fn take_whole(&mut self) -> Option<i64> {
+        self.whole.take()
     }
 
-    fn add_piece(
-        &mut self,
-        Label { number, is_timed }: Label,
-        record: Vec<u8>,
-        picture: Option<(i64, bool)>,
-    ) -> io::Result<()> {
-        if !is_timed {
+    fn add_piece(&mut self, label: Label, Timed { piece, fps, jump }: &Timed) -> io::Result<()> {
+        let record = files::encode_piece(label, piece, *fps, *jump);
+        if !label.is_timed {
             let written = self.append(&record);
-            self.untimed.push_back((number, record));
+            self.untimed.push_back((label.number, record));
             return written;
         }
-        while self.untimed.pop_front_if(|(earlier, _)| *earlier <= number).is_some() {}
-        if std::mem::replace(&mut self.next_timed, number + 1) != number {
-            self.open = None;
-        }
-        if let Some((time, is_key)) = picture {
-            let last = self.segments.last_mut();
-            let is_young = last.as_ref().is_some_and(|it| time - it.times.start < SECOND);
-            match last.filter(|it| it.bytes <= MAX_BYTES as u64 && (is_young || !is_key)) {
-                Some(last) if self.open.is_some() => last.times.end = time,
-                Some(_) => {}
-                None => self.begin_segment(time, is_key)?,
-            }
-        }
+        while self.untimed.pop_front_if(|(earlier, _)| *earlier <= label.number).is_some() {}
+        self.next_timed = label.number + 1;
         self.append(&record)
     }
 
     fn append(&mut self, record: &[u8]) -> io::Result<()> {
         // After a failure the segment stays closed, since nothing could be found behind a torn record.
-        if let Some((mut file, segment)) = self.open.take().zip(self.segments.last_mut()) {
+        if let Some((name, mut file)) = self.open.take() {
             file.write_all(record)?;
-            segment.bytes += record.len() as u64;
-            self.syncer.add(&segment.path);
-            self.open = Some(file);
+            *self.segments.entry(name).or_default() += record.len() as u64;
+            self.syncer.add(&files::segment_path(self.folder.path(), name));
+            self.open = Some((name, file));
         }
         Ok(())
     }
 
-    fn begin_segment(&mut self, time: i64, is_key: bool) -> io::Result<()> {
-        self.open = None;
-        let key = self.segments.last().filter(|_| !is_key).map_or(time, |it| it.key);
-        let kept = self.kept(0.0);
-        let is_spent = |segment: &Segment| {
-            let [start_s, end_s] = [segment.times.start, segment.times.end].map(decoded_s);
-            kept.iter().any(|it| it.start + MARGIN_S < start_s && end_s + MARGIN_S < it.end)
-        };
-        let unspent = self.segments.iter().filter(|it| !is_spent(it));
-        let needed = unspent.map(|it| (it.key, it.times.start)).chain([(key, time)]);
-        let needed = Vec::from_iter(needed.map(|(key, start)| key.max(start - MAX_GROUP)..start));
-        let is_unneeded = |it: &mut Segment| {
-            is_spent(it) && !needed.iter().any(|times| times.contains(&it.times.start))
-        };
-        self.segments.extract_if(.., is_unneeded).for_each(|it| _ = fs::remove_file(it.path));
-        self.folder.prepare(self.segments.iter().map(|it| it.bytes).sum())?;
-        let folder = self.folder.path();
-        if let Some(setup) = self.setup {
-            fs::write(folder.join(SETUP), serde_json::to_vec(&setup)?)?;
+    fn prepare(&mut self) -> io::Result<()> {
+        self.folder.prepare(self.segments.values().sum())?;
+        self.write_notes()
+    }
+
+    /// Writes `settled.json` and `setup.json`, if they have changed.
+    fn write_notes(&mut self) -> io::Result<()> {
+        if let Some(settled) = &self.settled {
+            self.replace(SETTLED, settled)?;
+            self.settled = None;
+        }
+        if let Some(setup) = &self.setup {
+            self.replace(SETUP, setup)?;
+            let folder = self.folder.path();
             fs::read_dir(folder)?.flatten().for_each(|file| self.syncer.add(&file.path()));
             folder.ancestors().take(3).for_each(|above| self.syncer.add(above));
             self.setup = None;
         }
-        let path = folder.join(format!("{time}.{SEGMENT}"));
-        self.open = Some(File::create(&path)?);
-        self.syncer.add(folder);
-        self.segments.push(Segment { path, times: time..time, bytes: 0, key });
+        Ok(())
+    }
+
+    fn replace(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let (path, new) = (self.folder.path().join(name), self.folder.path().join("note.new"));
+        fs::write(&new, serde_json::to_vec(value)?)?;
+        if path.exists() {
+            // A power cut must not leave an empty file in place of a whole one.
+            self.folder.sync(&new)?;
+        }
+        fs::rename(new, &path)?;
+        path.ancestors().take(2).for_each(|it| self.syncer.add(it));
+        Ok(())
+    }
+
+    fn begin_segment(&mut self, name: i64) -> io::Result<()> {
+        self.prepare()?;
+        let path = files::segment_path(self.folder.path(), name);
+        self.open = Some((name, File::create(path)?));
+        self.syncer.add(self.folder.path());
         self.append(&Vec::from_iter(self.untimed.iter().flat_map(|it| it.1.iter().copied())))
     }
 
-    /// The parts of the stream that takes have kept, in order. Two are joined if no more than half a frame and
-    /// `slack_s` lies between them. Nothing before the first take is needed.
-    fn kept(&self, slack_s: f64) -> Vec<Range<f64>> {
-        let mut parts = Vec::<Range<f64>>::new();
-        for (_, Stretch { take, from_s, kept_s, .. }) in self.stretches.values() {
-            match parts.last_mut() {
-                Some(last) if *from_s < last.end + 0.5 / take.fps + slack_s => {
-                    last.end = last.end.max(*kept_s);
-                }
-                Some(_) => parts.push(*from_s..*kept_s),
-                None => parts.push(f64::MIN..*kept_s),
+    fn note_take(&mut self, stretch: &Stretch) -> io::Result<()> {
+        let folder = self.folder.path();
+        match self.stretches.entry(stretch.take.id) {
+            btree_map::Entry::Occupied(file) => stretch.update(file.get())?,
+            btree_map::Entry::Vacant(new) => {
+                new.insert(stretch.create(folder)?);
+                self.syncer.add(folder);
             }
         }
-        parts
+        self.syncer.add(&stretch.path(folder));
+        Ok(())
     }
 
-    fn note_encoded(&mut self, frame: Stretch) -> io::Result<()> {
-        let (take, until_s) = (frame.take.id, frame.encoded_s);
-        if let btree_map::Entry::Vacant(new) = self.stretches.entry(take) {
-            new.insert((frame.create(self.folder.path())?, frame));
-            self.syncer.add(self.folder.path());
-        }
-        self.extend(take, |it| &mut it.encoded_s, until_s)
-    }
-
-    /// Moves one of the two ends of a take's stretch on.
-    fn extend(
-        &mut self,
-        take: TakeId,
-        end_s: fn(&mut Stretch) -> &mut f64,
-        until_s: f64,
-    ) -> io::Result<()> {
-        let Some((file, stretch)) = self.stretches.get_mut(&take) else { return Ok(()) };
-        *end_s(stretch) = until_s.max(*end_s(stretch));
-        stretch.update(file).map(|()| self.syncer.add(&stretch.path(self.folder.path())))
-    }
-
-    fn appendable(&self, name: &str) -> io::Result<File> {
-        let path = self.folder.path().join(name);
+    fn voices_file(&self) -> io::Result<File> {
+        let path = self.folder.path().join(VOICES);
         path.ancestors().take(2).for_each(|it| self.syncer.add(it));
         File::options().create(true).append(true).open(path)
     }

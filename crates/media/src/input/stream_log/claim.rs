@@ -1,0 +1,90 @@
+//! What a take tells the log of its input, frame by frame.
+
+use std::sync::Arc;
+
+use panorelay_proto::room::Voice;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::TimeDelta;
+
+use super::files::{self, Stretch};
+use super::log::{Shared, StreamLog};
+use super::writer::Entry;
+use crate::Origin;
+
+/// Keeps the input of one frame in its log, until the frame would itself outlast the process.
+#[derive(Clone)]
+pub struct Claim {
+    log: Arc<StreamLog>,
+    take: TakeId,
+    from_s: f64,
+    until_s: f64,
+}
+
+impl StreamLog {
+    /// Notes that a take has begun to encode the frame of this origin.
+    pub(crate) fn claim(self: &Arc<Self>, take: &Take, origin: &Origin) -> Claim {
+        let from_s = origin.earliest_s();
+        let until_s = from_s + 1.0 / take.fps;
+        let stretch = Stretch {
+            take: take.clone(),
+            lineage_seed: origin.stream.seed(),
+            shift_s: origin.stream.shift_s(),
+            skipped_numbers: 0,
+            from_s,
+            kept_s: from_s,
+            encoded_s: until_s,
+        };
+        self.0.change(|inner| inner.state.note_encoded(stretch));
+        Claim { log: self.clone(), take: take.id, from_s, until_s }
+    }
+}
+
+impl Claim {
+    /// Its log.
+    pub fn log(&self) -> &Arc<StreamLog> {
+        &self.log
+    }
+
+    /// Says that its frame, and each earlier one of the take, is in the spool or on two relays.
+    pub fn release(self) {
+        self.release_unconfirmed();
+    }
+
+    /// The same, for a frame of which it may yet be heard that it is saved.
+    pub fn release_unconfirmed(self) -> Unconfirmed {
+        let Self { log, take, until_s, .. } = self;
+        log.0.change(|inner| {
+            inner.state.note_kept(take, until_s);
+            inner.unconfirmed += 1;
+        });
+        Unconfirmed { log: log.0.clone(), take, until_s }
+    }
+
+    /// Logs a voice that has arrived so long `after` its frame's capture, until that is
+    /// [released](StreamLog::release_voice).
+    pub fn log_voice(&self, after: TimeDelta, voice: &Voice) {
+        let record = files::encode_voice(self.from_s + after.as_secs(), voice);
+        self.log.0.lock().write(Entry::Voice(record));
+    }
+}
+
+/// A frame that outlasts its process, but perhaps not its machine. A front keeps its input until it is saved.
+pub struct Unconfirmed {
+    log: Arc<Shared>,
+    take: TakeId,
+    until_s: f64,
+}
+
+impl Unconfirmed {
+    /// Says that it, and each earlier frame of its take, is saved or has been named as lost.
+    pub fn confirm(self) {
+        self.log.lock().state.note_saved(self.take, self.until_s);
+    }
+}
+
+impl Drop for Unconfirmed {
+    fn drop(&mut self) {
+        self.log.lock().unconfirmed -= 1;
+    }
+}

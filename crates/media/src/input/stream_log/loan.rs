@@ -1,0 +1,128 @@
+//! A share of a log, while a tiler has it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::cursor::Cursor;
+use super::log::StreamLog;
+use super::share::{Receipt, Record, Share};
+use super::state::ReaderId;
+
+impl StreamLog {
+    /// Lends the reserved stream from where its last tiler has stopped, or from its present if that is long ago.
+    /// None until a decoder could begin there.
+    pub fn lend_live(self: &Arc<Self>) -> Option<Loan> {
+        let (reader, share) = self.0.change(|inner| inner.state.lend_live(Instant::now()))?;
+        Some(Loan { log: self.clone(), reader, share: share.into() })
+    }
+
+    /// Lends the oldest pictures that are not saved, and that no tiler has or will get live.
+    pub fn lend_backlog(self: &Arc<Self>) -> Option<Loan> {
+        let (reader, share) = self.0.lock().state.lend_backlog()?;
+        Some(Loan { log: self.clone(), reader, share: share.into() })
+    }
+
+    /// Has no more of it go to a live tiler than has been lent. The rest is still read, as a backlog.
+    pub fn end_reservation(&self) {
+        self.0.change(|inner| inner.state.reserve(false));
+    }
+
+    /// Takes back all shares that tilers in other processes have.
+    pub fn end_loans(&self) {
+        self.0.change(|inner| inner.state.end_loans());
+    }
+
+    /// How many pieces have arrived.
+    pub fn received(&self) -> u64 {
+        self.0.lock().state.segments.count
+    }
+
+    /// Whether no more will.
+    pub fn has_ended(&self) -> bool {
+        self.0.lock().state.has_ended
+    }
+
+    /// Whether there is a backlog to lend.
+    pub fn has_backlog(&self) -> bool {
+        self.0.lock().state.backlog().is_some()
+    }
+
+    /// Whether a tiler in another process still has a share.
+    pub fn has_loans(&self) -> bool {
+        self.0.lock().state.has_loans()
+    }
+}
+
+/// A share that a tiler has. What is not saved of it when this is dropped becomes a backlog.
+pub struct Loan {
+    log: Arc<StreamLog>,
+    reader: ReaderId,
+    share: Box<Share>,
+}
+
+impl Loan {
+    /// What the tiler is told first.
+    pub fn share(&self) -> &Share {
+        &self.share
+    }
+
+    pub(in crate::input) fn log(&self) -> &Arc<StreamLog> {
+        &self.log
+    }
+
+    /// Reads the share. Call it, or [`Self::records`], only once.
+    pub(in crate::input) fn cursor(&self) -> Cursor {
+        Cursor::new(&self.log.0, self.reader)
+    }
+
+    /// What a link carries of the share. Each step waits for the stream.
+    pub fn records(&self) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+        let mut cursor = Some(self.cursor());
+        let mut has_told_end = self.share.pictures_s.end < f64::MAX;
+        std::iter::from_fn(move || {
+            let piece = cursor.as_mut()?.next();
+            let tap = cursor.as_ref()?.tap().clone();
+            let mut inner = tap.log.lock();
+            let end_s = inner.state.loan_end_s(tap.reader).filter(|_| !has_told_end);
+            let announces_sound = inner.state.announces_sound;
+            let is_whole = inner.state.position(tap.reader).is_some() && inner.failure.is_none();
+            drop(inner);
+            has_told_end |= end_s.is_some();
+            let record = match piece {
+                Some(timed) => Record::of_piece(&timed, announces_sound),
+                None => cursor.take().filter(|_| is_whole).map(|_| Record::of_whole())?,
+            };
+            Some(match end_s {
+                Some(end_s) => [Record::of_end(end_s), record].concat(),
+                None => record,
+            })
+        })
+    }
+
+    /// Has a live share end with the pictures that have come, so that the next tiler goes on from there. False
+    /// if that must wait for a keyframe.
+    pub fn end_here(&self) -> bool {
+        self.log.0.change(|inner| inner.state.end_loan_here(self.reader))
+    }
+
+    /// Takes in what the tiler has made of the share.
+    pub fn note(&self, receipt: Receipt) {
+        self.log.0.change(|inner| inner.state.note_receipt(self.reader, receipt));
+    }
+
+    /// Leaves the share for good to a tiler in this process, whose takes the log hears of by itself.
+    pub fn keep(self) {
+        self.log.0.lock().state.keep_loan(self.reader);
+    }
+
+    /// Takes the share back.
+    pub fn end(&self) {
+        self.log.0.change(|inner| inner.state.end_loan(self.reader));
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.end();
+    }
+}

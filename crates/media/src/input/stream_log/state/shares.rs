@@ -1,0 +1,54 @@
+//! What a log knows of the shares that it has lent, and of the one that it has been lent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use panorelay_proto::unit::TakeId;
+
+/// The number of a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReaderId(pub(super) u64);
+
+/// A share that a tiler has.
+pub struct Loan {
+    pub pictures_s: Range<f64>,
+    /// Whether the tiler is in this process, so that its takes are this log's own.
+    pub is_own: bool,
+}
+
+/// The loans of a log, each known by its reader.
+#[derive(Default)]
+pub struct Lent {
+    pub loans: BTreeMap<ReaderId, Loan>,
+    /// Whether the stream is read even while nobody has a loan.
+    pub is_lender: bool,
+    /// The newest live one.
+    pub live: Option<ReaderId>,
+    /// From where on the stream is reserved for the next live tiler, while it may need one.
+    pub live_from_s: Option<f64>,
+    pub backlogs: u64,
+}
+
+impl Lent {
+    /// Ends all loans. The stream begins anew at a picture.
+    pub fn erase(&mut self, from_s: f64) {
+        self.loans.clear();
+        self.live_from_s = self.live_from_s.and(Some(from_s));
+    }
+}
+
+/// How a log's own takes stand.
+#[derive(Default)]
+pub struct Borrowed {
+    /// Where its share ends, once that is known.
+    pub until_s: Option<f64>,
+    /// Whether all of the share has come.
+    pub is_whole: bool,
+    pub played_s: Option<f64>,
+    /// Whether its newest decoder has given its last frame.
+    pub is_played_out: bool,
+    /// Where each take's saved frames end.
+    pub saved_s: BTreeMap<TakeId, f64>,
+    /// The takes of which the lender knows all that.
+    pub reported: BTreeSet<TakeId>,
+}

@@ -1,0 +1,58 @@
+# One log of a stream
+
+## The problem
+
+Five buffers each held part of a stream: a queue for each decoder, its spill to temporary files, a window of the recent past, a front's tail of raw bytes, and the log on disk.
+Each had its own rule for what to forget, and nobody asked whether a picture was *saved*.
+
+- A front forgot what its tiler had taken. A tiler without relays that was then lost [took 107 pictures with it](bugs/a-lost-tiler-took-its-unsaved-frames.md).
+- A front dropped a stream that it had accepted, if no tiler answered.
+- A front and each of its tilers timed the stream separately, and had to agree. A second parser found where the raw bytes could be cut. Most bugs of moves were in those two.
+- A deletion was [a range of times](deletions-in-the-stream.md) that had to reach every copy, and did not.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| Keep the front's tail of bytes back to the saved time, and give it to the next tiler | [Built earlier, and undone](bugs/a-lost-tiler-took-its-unsaved-frames.md). Old pictures went live, and it held only 128 MiB |
+| The same on disk, beside the tail | Not built. It adds a sixth buffer, and keeps both clocks |
+| **One log of timed pieces, written where the stream is accepted, with a cursor for each reader** | Chosen |
+| Only the front has a log, and tilers keep nothing | Not built. A tiler needs the present in order to jump over a backlog, and a place for voices. Its own log also outlasts the loss of the front |
+| Send the unsaved stretch ahead of the live stream on one link | Not built. Live viewers would wait for it: an outage of a minute is 450 MB at 8K |
+| Let the front encode every backlog | Kept as the last resort. A front may have few cores |
+
+## The design
+
+The front takes the stream apart and times it once. The link carries timed pieces, in the records that the log has on disk. So a tiler has no clock, and a share can begin at any picture:
+its reader starts at the keyframe before, and leaves out what comes earlier, as a backlog after a crash always has.
+
+A tiler keeps its share in a log of the same kind. Five times a second it says how far each take is *saved*, and how far it has played. The front writes that where a lone ingest writes how far its own takes are kept.
+So a front's crash needs no rule of its own.
+
+The front needs no list of what to send again. A picture is covered by a take, lent to a tiler, reserved for the next live tiler, or else it is a backlog.
+A backlog goes on a link of its own into a tiler's spool, and is recorded from there by the code for crashes, which has no way to go live. The tiler answers once its spool is clear of it.
+
+A deletion erases the log, ends all its loans and renames it. Only the pictures since the last keyframe stay, for decoding.
+
+## What each change gave
+
+| Change | Before | After |
+|---|---|---|
+| Trimming at the saved time, and backlogs | A tiler that was lost after 8 s without relays cost 107 pictures | None |
+| The log is written before any tiler is sought | A stream that no tiler answered for was dropped | It is recorded |
+| One clock | A pool's tilers could not use arrival times, and a move waited for a keyframe | They can, and it does not |
+
+The front now writes each recorded stream to its disk, which is 7.5 MB/s for an 8K camera. That cost was not measured on a real disk. A tiler's death adds a short take, for the half second between saved and played.
+
+## Wrong guesses
+
+- **A frame's claim also said how far its take was kept.** Merging the claims of a take by their maximum marked every encoded frame as kept. An old test of power cuts caught it before it was committed.
+- **One earlier keyframe was not enough for a gradual refresh.** x264 counts its length in reference pictures, so with B-frames ffmpeg showed nothing for over two periods, and two moves lost 1 and 9 pictures.
+  A reader now begins two keyframes earlier, or six if pictures are reordered.
+- **Two tests of large backlogs padded their pictures with filler,** which the demuxer now drops. They passed without reaching the disk, and use side data instead.
+
+## What stays
+
+- A decoder's window still chooses which recent pieces it could be started again with. It holds references to the log's, and no copies.
+- A lone ingest, or a front that tiles the stream itself, has only one disk. If that is lost while relays are away, so is what it had not saved.
+- A tiler that has only paused saves its own copy beside the backlog. The export and `seconds` count those pictures once, and the disks hold them twice.
