@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use panorelay_proto::access::{Authority, Open};
+use panorelay_proto::access::{Authority, Open, Right, Secret};
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, Web};
+use panorelay_proto::room::Role;
 use panorelay_proto::units::Time;
 use panorelay_relay::Shard;
 use prometheus_client::metrics::histogram::Histogram;
@@ -238,6 +240,35 @@ pub(super) fn web(name: Option<String>, identity: &Identity, http_port: u16) -> 
 pub(super) fn authority(keys: &Option<Arc<Keys>>) -> Arc<dyn Authority> {
     match keys {
         Some(keys) => keys.clone(),
-        None => Arc::new(Open),
+        None => Arc::new(Keyless),
+    }
+}
+
+/// Like [`Open`], with the cluster's wall clock.
+struct Keyless;
+
+impl Authority for Keyless {
+    fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
+        Open.check(token, call, right)
+    }
+
+    fn role(&self, token: &str) -> Role {
+        Open.role(token)
+    }
+
+    fn peer_token(&self) -> String {
+        Open.peer_token()
+    }
+
+    fn secrets(&self) -> Vec<Secret> {
+        Open.secrets()
+    }
+
+    fn calendar_s(&self) -> u64 {
+        self.calendar_ms() / 1000
+    }
+
+    fn calendar_ms(&self) -> u64 {
+        clock::calendar_ms()
     }
 }

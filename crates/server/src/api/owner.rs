@@ -192,7 +192,8 @@ impl Target {
                 "a run of a call can have rulings on {MAX_RULED} people"
             )));
         }
-        let why = "the camera's relays or the catalog have yet to confirm that";
+        let why = "the camera's relays or the catalog have yet to confirm that, and it may not hold at relays \
+                   that are silent: send it again, or see `panorelay status`";
         if state.pending {
             return Err(std::io::Error::other(why).into());
         }
