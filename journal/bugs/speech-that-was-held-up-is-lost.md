@@ -7,3 +7,5 @@
 **Cause.** Relays limit each speaker's packets and bytes, and drop the part of a burst that exceeds either.
 
 **Test.** `known_issue_speech_that_was_held_up_is_lost`. No fix has been tried. A larger burst would also reach every listener, on links that have no room for it.
+
+**Since then** this has been [settled](../voices-without-a-camera.md), and its tests are in `relay/tests/cluster/recorded_talk.rs`.

@@ -13,3 +13,5 @@ An independent test of that fix (fixes-73) showed that a real ingest counts as u
 Handing the voices to the next take was [tried, and caused three faults](a-drain-lost-speech.md): a recording has no place for a gap, and homes do not know of deletions.
 
 **Test.** `known_issue_the_mark_stays_while_no_camera_is_there_to_record_voices`, `known_issue_what_is_said_in_a_long_gap_between_two_takes_is_not_recorded`.
+
+**Since then** this has been [settled](../voices-without-a-camera.md), and its tests are in `relay/tests/cluster/recorded_talk.rs`.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cause::SwitchCause;
 use crate::member::RelayId;
-use crate::recording::{CameraId, RecordMode};
+use crate::recording::{CameraId, RecordMode, StreamId};
 use crate::take::Take;
 use crate::unit::TakeId;
 
@@ -75,6 +75,9 @@ pub struct Homes {
     pub second: Option<RelayId>,
     /// Whether the take is recorded, and at which level.
     pub record: RecordMode,
+    /// The stream that a recorded take is made of. Voices pass only between the takes of one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<StreamId>,
     /// Whether the camera has finished.
     pub ended: bool,
     /// The relay that this version replaces or demotes, and why. None if no home has failed.

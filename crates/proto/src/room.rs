@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::member::RelayId;
 use crate::sphere::Gaze;
+use crate::unit::TakeId;
 
 /// In a call of up to so many viewers, each is listed and can see where the others look.
 pub const SMALL_CALL: u32 = 40;
@@ -258,6 +260,9 @@ pub struct RoomState {
     pub heat: Vec<u32>,
     /// The listed participants: guides, then speakers, then raised hands, then the rest.
     pub participants: Vec<Participant>,
+    /// The homes that pass no voices to the camera of a recorded take, since they do not hear it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub without_camera: Vec<(TakeId, RelayId)>,
 }
 
 impl RoomState {
@@ -276,6 +281,7 @@ impl RoomState {
         [0, HEAT_GRID[0] * HEAT_GRID[1]].contains(&self.heat.len())
             && self.watchers.len() <= SMALL_CALL as usize
             && self.participants.len() <= MAX_LISTED
+            && self.without_camera.len() <= 2
             && self.participants.iter().all(|it| it.name.chars().count() <= MAX_NAME_CHARS)
     }
 
@@ -317,6 +323,14 @@ impl RoomState {
             self.heat.clone_from(&other.heat);
         }
         self.list(&other.participants);
+        other.without_camera.iter().for_each(|&home| self.add_without_camera(home));
+    }
+
+    /// Names one of the two homes as being without the camera of a take.
+    pub fn add_without_camera(&mut self, home: (TakeId, RelayId)) {
+        if self.without_camera.len() < 2 && !self.without_camera.contains(&home) {
+            self.without_camera.push(home);
+        }
     }
 
     /// Lists more participants, each once. A viewer is on two relays, and only its edge has its gaze.

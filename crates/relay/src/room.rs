@@ -7,10 +7,12 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{
     MAX_LISTED, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate, Seat,
 };
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody};
 
@@ -27,6 +29,9 @@ use crate::params::room::params;
 /// The least mean interval between the signals on one connection: room for a voice and a pointer.
 /// It protects the router, which has the limits for each participant.
 const SIGNAL_INTERVAL: TimeDelta = TimeDelta::ms(12);
+
+/// How much speech one signal has.
+const VOICE_PACKET: TimeDelta = TimeDelta::ms(20);
 
 /// Longer than a pointer is shown, so that the list does not change with each.
 const LISTED_AFTER_SIGNAL: TimeDelta = TimeDelta::ms(10_000);
@@ -56,6 +61,8 @@ struct Attendee {
     /// What its token allows.
     token_role: Role,
     signals: RateLimit,
+    /// What its voice may send beyond that, since a link that has stalled delivers its speech at once.
+    held_up_speech: RateLimit,
     /// Until when it is listed for having spoken or pointed.
     signals_until: Time,
     /// While it gets the voices in bundles, when it may go back to a packet for each.
@@ -156,6 +163,8 @@ pub(super) struct Room {
     passers: BTreeMap<ParticipantId, (Role, Time)>,
     /// What the router last said of the whole call.
     known: RoomState,
+    /// Its [`RoomState::without_camera`], which viewers hear of only through the mark.
+    pub without_camera: Vec<(TakeId, RelayId)>,
     for_guides: Published,
     for_others: Published,
     refresh_at: Option<Time>,
@@ -176,6 +185,7 @@ impl Room {
             presence: Presence::default(),
             token_role: credentials.role(),
             signals: RateLimit::new(cx.now, params().speaker_timeout),
+            held_up_speech: RateLimit::new(cx.now, params().held_up_speech),
             signals_until: cx.now,
             bundled_until: None,
             told: None,
@@ -222,9 +232,10 @@ impl Room {
             SignalBody::Voice { .. } | SignalBody::Pointer(_) => Role::Speaker,
             SignalBody::LookHere { .. } => Role::Guide,
         };
-        if attendee.signals.allows(cx.now, SIGNAL_INTERVAL)
-            && attendee.role(&self.decided.decisions) >= needed
-        {
+        let is_voice = matches!(signal.body, SignalBody::Voice { .. });
+        let is_allowed = attendee.signals.allows(cx.now, SIGNAL_INTERVAL)
+            || is_voice && attendee.held_up_speech.allows(cx.now, VOICE_PACKET);
+        if is_allowed && attendee.role(&self.decided.decisions) >= needed {
             attendee.signals_until = cx.now + LISTED_AFTER_SIGNAL;
             let signal = Signal { from: attendee.id, ..signal };
             cx.shard.post_to_router(call, ShardMessage::SignalUp(call.clone(), signal));
@@ -327,7 +338,9 @@ impl Room {
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
-        self.known = RoomState { watchers: Vec::new(), ..state.clone() };
+        self.without_camera.clone_from(&state.without_camera);
+        self.known =
+            RoomState { watchers: Vec::new(), without_camera: Vec::new(), ..state.clone() };
     }
 
     pub fn forget(&mut self, conn: ConnId) {

@@ -169,8 +169,13 @@ impl Subscribers {
 
     /// Tells everyone whether the call is recorded and whether it is locked, if that has changed.
     pub fn send_marks(&mut self, cx: &mut Context<'_>) {
-        let recorded =
-            self.homes.as_ref().is_some_and(|homes| homes.record.is_on() && !homes.ended);
+        let recorded = self.homes.as_ref().is_some_and(|homes| {
+            let has_camera = |home| {
+                self.notice != Notice::Waiting
+                    || !self.room.without_camera.contains(&(homes.take.id, home))
+            };
+            homes.record.is_on() && !homes.ended && homes.relays().any(has_camera)
+        });
         let marks = CallMarks { recorded, locked: self.room.decided.decisions.is_locked() };
         if std::mem::replace(&mut self.marks, marks) != marks {
             self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Marks(self.marks)));
@@ -247,6 +252,9 @@ impl Subscribers {
         if cache.newest() > before {
             (self.advanced, self.has_only_old) = (cx.now, false);
             if self.notice == Notice::Waiting {
+                // The mark comes before the picture.
+                self.room.without_camera.clear();
+                self.send_marks(cx);
                 self.announce(Notice::Live, cx);
             }
         }
@@ -267,6 +275,9 @@ impl Subscribers {
         self.work.tick(cx.now);
         if self.notice == Notice::Live && cx.now - self.advanced > self.camera_timeout() {
             self.announce(Notice::Waiting, cx);
+        }
+        if self.notice == Notice::Waiting {
+            self.send_marks(cx);
         }
         if self.is_live() && !self.is_stale() {
             std::mem::take(&mut self.early).into_iter().for_each(|conn| self.brief(conn, cx));

@@ -55,6 +55,7 @@ export class Room {
   private loudspeaker: Voices | undefined;
   private microphone: AbortController | undefined;
   private status: NetStatus = "connecting";
+  private wasRecorded = false;
   private call = { recorded: false, locked: false };
   private wasLive = false;
   private pointedMs = Number.NEGATIVE_INFINITY;
@@ -78,6 +79,11 @@ export class Room {
   /** Whether the camera is recording, and so everyone's voices too. */
   get isRecorded(): boolean {
     return this.isInformed && this.hasCamera && this.call.recorded;
+  }
+
+  /** @internal Whether there is a recording to go back in, although its camera may be away. */
+  get hasRecording(): boolean {
+    return this.isRecorded || (this.wasRecorded && this.status === "reconnecting");
   }
 
   /** @internal Whether a camera has begun, and has not finished. */
@@ -228,6 +234,7 @@ export class Room {
       this.emit("change", undefined);
     } else if (output.type === "call") {
       this.call = output;
+      this.wasRecorded ||= output.recorded;
       this.emit("call", undefined);
     } else if (output.type === "seats") {
       this.emit("seats", output.page);

@@ -133,7 +133,7 @@ export class ViewerElement extends HTMLElement {
     this.replayNotices = played && replay?.bindReplay(this, this.root, played, toast);
     this.find("#back").onclick = () => {
       if (played && !this.getAttribute("recording")) this.open();
-      else if (video && viewer.room.isRecorded) this.openReplay();
+      else if (video && viewer.room.hasRecording) this.openReplay();
     };
     if (before) {
       viewer.takeOver(seat);

@@ -121,7 +121,8 @@ function showButtons(player: HTMLElement, room: Room): void {
   player.classList.toggle("has-room", view !== undefined);
   // It lies over the lists, where it neither moves a row under a finger nor scrolls out of sight.
   setText(player, ".pending", view?.pending ? "Your decision is not in effect yet." : "");
-  for (const selector of [".recording", "#back"]) show(selector, room.isRecorded);
+  show(".recording", room.isRecorded);
+  show("#back", room.hasRecording);
   show(".locked", room.isLocked);
   show(".knocks", Boolean(view?.knocks));
   setText(player, ".knocks", `${view?.knocks.toLocaleString() ?? 0} knocking`);

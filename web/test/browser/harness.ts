@@ -60,8 +60,8 @@ export class Program {
   }
 
   /** Ctrl-C. */
-  async stop(): Promise<void> {
-    if (this.running && this.child.kill("SIGINT")) await once(this.child, "exit");
+  async stop(signal: NodeJS.Signals = "SIGINT"): Promise<void> {
+    if (this.running && this.child.kill(signal)) await once(this.child, "exit");
   }
 
   private get running(): boolean {

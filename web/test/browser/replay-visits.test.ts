@@ -144,14 +144,16 @@ test("without the catalog, Go back says so and Live leads back", async () => {
   }
 });
 
-test("once the running recording is deleted, Go back plays the next, and its links do not", async () => {
-  film();
+test("once a recording is deleted in mid-call, Go back plays the next, and its links do not", async () => {
+  const camera = film();
   const page = await join();
   const listed = async () => (await ask(cluster, "GET", "recordings")).recordings[0];
   const { id } = await listed();
   const { link } = await ask(cluster, "POST", `recordings/hall/${id}/shares`);
   await goBack(page);
-  cluster.run("recording", "delete", "hall");
+  await camera.stop("SIGKILL");
+  await cluster.run("recording", "delete", "hall").printed(/Deleted/);
+  film();
   await expect.poll(async () => (await listed())?.id ?? id, { timeout: PATIENCE_MS }).not.toBe(id);
   await recordedFor(cluster, "hall", 3);
   await goBack(await join());

@@ -234,8 +234,18 @@ impl Camera {
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
         let (replaces, ended) = (self.failed.take(), self.stage.is_over());
-        let homes =
-            Box::new(Homes { take, epoch, ingest, second, record, ended, replaces, camera: None });
+        let stream = self.stream.filter(|_| record.is_on());
+        let homes = Box::new(Homes {
+            take,
+            epoch,
+            ingest,
+            second,
+            record,
+            stream,
+            ended,
+            replaces,
+            camera: None,
+        });
         let conns = self.homes.iter().chain(predecessor).map(|home| home.conn).chain(former);
         conns.for_each(|conn| net.send(conn, Message::Homes(homes.clone())));
     }

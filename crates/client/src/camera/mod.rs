@@ -110,8 +110,8 @@ pub struct Camera {
     audience: Audience,
     /// The tracks that any viewer is being sent.
     watched: Tracks,
-    /// Each packet of voice comes from both homes.
-    voices: DuplicateFilter,
+    /// Each packet of voice comes from both homes, which send seconds of them again after an outage.
+    voices: DuplicateFilter<4096>,
     review_at: Time,
     /// When it was last given a frame.
     pushed_at: Time,

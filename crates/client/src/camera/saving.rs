@@ -111,6 +111,10 @@ impl Camera {
     /// Returns a home that should make way for another relay.
     fn review_live_recording(&mut self, now: Time, net: &mut dyn Net) -> Option<RelayId> {
         let recording = self.recording.as_mut()?;
+        // Homes send voices, and call the call recorded, only while they hear from its camera.
+        if self.stage == Stage::Live && now - params().idle_after > self.pushed_at {
+            self.homes.iter_mut().for_each(|home| home.ping(now, net));
+        }
         let ingest = self.homes.first().filter(|home| home.is_answering(now));
         if let Some(ingest) = ingest {
             recording.uploader.set_uplink(ingest.filter.trunk.capacity());

@@ -153,13 +153,12 @@ fn opus_of(len: usize, reader: &mut Reader<'_>) -> Result<Bytes, Malformed> {
 }
 
 /// Drops duplicates of what participants have numbered, since each datagram arrives by two paths.
+///
+/// It remembers `MEMORY` numbers. By default that is about a second of all that relays pass on in one call.
 #[derive(Debug, Default)]
-pub struct DuplicateFilter(VecDeque<(ParticipantId, u32)>);
+pub struct DuplicateFilter<const MEMORY: usize = 256>(VecDeque<(ParticipantId, u32)>);
 
-impl DuplicateFilter {
-    /// How many numbers are remembered: about a second of all that relays pass on in one call.
-    const MEMORY: usize = 256;
-
+impl<const MEMORY: usize> DuplicateFilter<MEMORY> {
     /// Whether this number of this participant's has been admitted lately.
     pub fn contains(&self, from: ParticipantId, number: u32) -> bool {
         self.0.contains(&(from, number))
@@ -170,7 +169,7 @@ impl DuplicateFilter {
         if self.contains(from, number) {
             return false;
         }
-        self.0.truncate(Self::MEMORY - 1);
+        self.0.truncate(MEMORY - 1);
         self.0.push_front((from, number));
         true
     }

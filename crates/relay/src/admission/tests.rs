@@ -54,6 +54,7 @@ impl Home {
             record: Default::default(),
             ended: false,
             replaces: None,
+            stream: None,
             camera: None,
         };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();

@@ -12,6 +12,8 @@ panorelay_proto::params! {
         speaker_timeout: TimeDelta = TimeDelta::ms(500),
         /// The most that is passed on of one voice, its redundancy and headers included.
         voice_bitrate: Rate = Rate::mbps(0.1),
+        /// How much speech a link may hold up and deliver at once, and still have it recorded.
+        held_up_speech: TimeDelta = TimeDelta::ms(10_000),
         /// What admission reserves for each open microphone and listener: about what a browser's voice takes.
         voice_reservation: Rate = Rate::mbps(0.065),
         /// Signals are left out once viewers' bases have been queuing for the egress for this long.

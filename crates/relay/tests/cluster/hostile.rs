@@ -101,6 +101,7 @@ fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
         record: Default::default(),
         ended: false,
         replaces: None,
+        stream: None,
         camera: None,
     };
     world.wires.send(conn, Message::Homes(Box::new(homes)));
@@ -167,6 +168,7 @@ fn another_camera_cannot_go_on_with_a_running_take() {
             record: Default::default(),
             ended: true,
             replaces: None,
+            stream: None,
             camera: Some(CameraId::of(Some(TakeSecret::default()), TOKEN)),
         };
         world.wires.send(conn, Message::Homes(Box::new(homes)));
@@ -187,6 +189,7 @@ fn pull_as_relay_of(world: &mut World, secret: TakeSecret) -> (usize, ConnId) {
         record: Default::default(),
         ended: false,
         replaces: None,
+        stream: None,
         camera: Some(CameraId::of(Some(secret), TOKEN)),
     };
     world.wires.send(conn, Message::Homes(Box::new(homes)));

@@ -56,6 +56,7 @@ pub fn declare(world: &mut World, relay: u32, take: &Take) -> (usize, ConnId) {
         record: RecordMode::Top,
         ended: false,
         replaces: None,
+        stream: None,
         camera: None,
     };
     world.wires.send(camera.1, Message::Homes(Box::new(homes)));

@@ -28,6 +28,7 @@ mod locks;
 mod meters;
 mod orders;
 mod outages;
+mod recorded_talk;
 mod recorded_voices;
 mod refusals;
 mod returns;

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use panorelay_client::camera;
 use panorelay_client::viewer::Config;
 use panorelay_client::viewer::replay::Command;
 use panorelay_proto::access::Ticket;
@@ -16,7 +15,7 @@ use panorelay_proto::unit::{Frame, Track, Unit, UnitId};
 use panorelay_relay::{ReplayAnswer, ReplayRequest, StoredTake};
 
 use crate::knocks::close_page;
-use crate::room::{act, join, talk};
+use crate::room::act;
 use crate::world::{Node, World, take, unit};
 
 /// What is said while the camera is away, and what is said after that.
@@ -165,20 +164,4 @@ fn only_one_who_was_there_throughout_can_go_back_to_what_was_said_while_the_came
             "{has_restarted}"
         );
     }
-}
-
-#[test]
-#[should_panic(expected = "the talk is lost")]
-fn known_issue_what_is_said_while_no_ingest_runs_is_not_recorded() {
-    let mut world = World::new(3, 1000.0);
-    let guide = join(&mut world, "guide", "gus");
-    let crashed = world.add_camera_of("hall", 0, take(1), RecordMode::Top);
-    world.run(3000);
-    world.nodes[crashed] = Node::Dead;
-    talk(&mut world, &[guide], 4000);
-    let restarted = world.add_camera_of("hall", 0, take(2), RecordMode::Top);
-    world.run(2000);
-    let Node::Camera(.., outputs) = &world.nodes[restarted] else { unreachable!() };
-    let heard = outputs.iter().filter(|it| matches!(it, camera::Output::Voice(..)));
-    assert_eq!(heard.count(), 200, "the talk is lost");
 }

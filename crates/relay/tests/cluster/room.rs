@@ -2,11 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use panorelay_client::camera;
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::{ParticipantId, Presence, Role, RoomView, Ruling, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::Time;
@@ -14,7 +12,7 @@ use panorelay_proto::wire::Reason;
 
 use crate::calls::running;
 use crate::refusals::relays;
-use crate::world::{Node, Watched, World, take};
+use crate::world::{Node, Watched, World};
 
 /// Adds a participant whose token has this role. A guide takes no video.
 pub fn join(world: &mut World, role: &str, name: &str) -> usize {
@@ -419,82 +417,4 @@ fn a_relay_whose_packets_to_its_peers_stutter_interrupts_no_voice() {
             assert!(!has_gap, "a voice had a gap");
         }
     }
-}
-
-/// How many of the 50 packets that are spoken between two takes reach the second.
-fn packets_handed_on(first_mode: RecordMode, wait_ms: i64) -> usize {
-    let mut world = World::new(3, 1000.0);
-    let first = world.add_camera_of("hall", 0, take(1), first_mode);
-    let guide = join(&mut world, "guide", "gus");
-    world.run(2500);
-    talk(&mut world, &[guide], 500);
-    world.nodes[first] = Node::Dead;
-    world.run(wait_ms);
-    let unheard = (world.now().0 / 20_000) as u32;
-    talk(&mut world, &[guide], 1000);
-    let second = world.add_camera_of("hall", 0, take(2), RecordMode::Top);
-    world.run(1000);
-    let Node::Camera(.., outputs) = &world.nodes[second] else { unreachable!() };
-    let is_missed =
-        |it: &&_| matches!(it, camera::Output::Voice(_, voice) if voice.index >= unheard);
-    outputs.iter().filter(is_missed).count()
-}
-
-#[test]
-fn what_is_said_in_a_short_gap_between_two_recorded_takes_reaches_the_second() {
-    for (first_mode, wait_ms, packets) in
-        [(RecordMode::Top, 0, 50), (RecordMode::Off, 0, 0), (RecordMode::Top, 1500, 0)]
-    {
-        assert_eq!(packets_handed_on(first_mode, wait_ms), packets);
-    }
-}
-
-#[test]
-#[should_panic(expected = "voices are lost")]
-fn known_issue_what_is_said_in_a_long_gap_between_two_takes_is_not_recorded() {
-    assert_eq!(packets_handed_on(RecordMode::Top, 5000), 50, "voices are lost");
-}
-
-#[test]
-#[should_panic(expected = "the mark is up")]
-fn known_issue_the_mark_stays_while_no_camera_is_there_to_record_voices() {
-    for is_same_camera in [true, false] {
-        let mut world = World::new(4, 1000.0);
-        let camera = world.add_camera_of("hall", 0, take(1), RecordMode::Top);
-        let people = ["ann", "bob", "cat", "dan"].map(|name| join(&mut world, "speaker", name));
-        let marks = |world: &World| {
-            people.map(|it| matches!(&world.nodes[it], Node::Viewer(it, _) if it.marks().recorded))
-        };
-        world.run(2500);
-        world.wires.test_films = true;
-        world.run(10_000);
-        assert_eq!(marks(&world), [true; 4], "a camera without pictures records voices");
-
-        let away = std::mem::replace(&mut world.nodes[camera], Node::Dead);
-        for _ in 0..3 {
-            world.run(3500);
-            assert_eq!(marks(&world), [false; 4], "the mark is up");
-        }
-        if is_same_camera {
-            world.nodes[camera] = away;
-        } else {
-            world.add_camera_of("hall", 0, take(2), RecordMode::Top);
-        }
-        world.run(500);
-        assert_eq!(marks(&world), [true; 4], "{is_same_camera}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "speech is lost")]
-fn known_issue_speech_that_was_held_up_is_lost() {
-    let mut world = running(3, 1000.0, 0);
-    let [ann, lea] =
-        [("speaker", "ann"), ("listener", "lea")].map(|it| join(&mut world, it.0, it.1));
-    world.run(2500);
-    act(&mut world, ann, |viewer, _, net| {
-        (0..75).for_each(|index| viewer.speak(index, vec![7; 80].into(), net));
-    });
-    world.run(2000);
-    assert_eq!(voices(&world, lea).len(), 75, "speech is lost");
 }

@@ -98,6 +98,7 @@ impl Relay {
             record,
             ended: false,
             replaces: None,
+            stream: None,
             camera: None,
         };
         let hello = Hello::new(&self.call, "");

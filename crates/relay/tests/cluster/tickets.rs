@@ -187,6 +187,7 @@ pub fn publish_at(
         record: Default::default(),
         ended: false,
         replaces: None,
+        stream: None,
         camera: None,
     };
     world.wires.send(camera.conn, Message::Homes(Box::new(homes)));

@@ -172,6 +172,7 @@ mod tests {
             record: RecordMode::Off,
             ended: false,
             replaces: None,
+            stream: None,
             camera: None,
         });
         let call = "hall".parse().unwrap();

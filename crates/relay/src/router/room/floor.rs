@@ -11,6 +11,15 @@ use crate::limits::RateLimit;
 use crate::params::room::params;
 use crate::signals::OVERHEAD_BYTES;
 
+/// Whom a signal is passed on to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reach {
+    Nobody,
+    /// Speech that was held up comes in a burst. It is too late and too much for listeners, but is recorded.
+    Camera,
+    Everyone,
+}
+
 /// A participant who has the floor.
 struct ActiveSpeaker {
     id: ParticipantId,
@@ -24,9 +33,8 @@ struct ActiveSpeaker {
 struct ActiveSpeakers(Vec<ActiveSpeaker>);
 
 impl ActiveSpeakers {
-    /// Whether a participant has the floor or gets it now, and may send what takes `cost` at its
-    /// steady rate. A guide takes the newest speaker's place.
-    fn admit(&mut self, now: Time, id: ParticipantId, is_guide: bool, cost: TimeDelta) -> bool {
+    /// The rate limit of a participant who has the floor or gets it now. A guide takes the newest speaker's place.
+    fn admit(&mut self, now: Time, id: ParticipantId, is_guide: bool) -> Option<&mut RateLimit> {
         self.0.retain(|speaker| now - speaker.heard < params().speaker_timeout);
         if self.0.iter().all(|speaker| speaker.id != id) {
             if is_guide {
@@ -37,11 +45,9 @@ impl ActiveSpeakers {
                 self.0.push(ActiveSpeaker { id, heard: now, limit });
             }
         }
-        let Some(speaker) = self.0.iter_mut().find(|speaker| speaker.id == id) else {
-            return false;
-        };
+        let speaker = self.0.iter_mut().find(|speaker| speaker.id == id)?;
         speaker.heard = now;
-        speaker.limit.allows(now, cost)
+        Some(&mut speaker.limit)
     }
 }
 
@@ -52,6 +58,8 @@ pub(super) struct Floor {
     seen: DuplicateFilter,
     voices: ActiveSpeakers,
     pointers: ActiveSpeakers,
+    /// What each participant has lately sent in bursts, on top of its steady rate.
+    bursts: BTreeMap<ParticipantId, RateLimit>,
 }
 
 impl Floor {
@@ -60,32 +68,52 @@ impl Floor {
         self.heard.is_empty()
     }
 
-    /// Whether to pass a signal on: it is the first copy, and its sender has the floor.
+    /// Whom to pass a signal on to. That is nobody unless it is the first copy, and its sender has the floor.
     pub fn admit(
         &mut self,
         now: Time,
         everyone: &RoomState,
         Signal { from, number, body }: &Signal,
-    ) -> bool {
+    ) -> Reach {
         if self.seen.contains(*from, *number) {
-            return false;
+            return Reach::Nobody;
         }
         let mut guides = everyone.participants.iter().take_while(|it| it.role == Role::Guide);
         let is_guide = guides.any(|guide| guide.id == *from);
-        let has_floor = match body {
+        let reach = match body {
             SignalBody::Voice { packet, previous, .. } => {
                 let bytes = packet.len() + previous.len() + OVERHEAD_BYTES;
-                self.voices.admit(now, *from, is_guide, params().voice_bitrate.time_for(bytes))
+                self.admit_voice(now, *from, is_guide, params().voice_bitrate.time_for(bytes))
             }
             SignalBody::Pointer(_) => {
-                self.pointers.admit(now, *from, is_guide, params().pointer_interval)
+                let limit = self.pointers.admit(now, *from, is_guide);
+                let is_allowed = limit.is_some_and(|it| it.allows(now, params().pointer_interval));
+                if is_allowed { Reach::Everyone } else { Reach::Nobody }
             }
-            SignalBody::LookHere { .. } => true,
+            SignalBody::LookHere { .. } => Reach::Everyone,
         };
-        if has_floor && matches!(body, SignalBody::Voice { .. }) {
-            self.heard.insert(*from, now);
+        if reach != Reach::Nobody {
+            self.seen.admit(*from, *number);
         }
-        has_floor && self.seen.admit(*from, *number)
+        reach
+    }
+
+    /// The same for a packet of voice that takes `cost` at a voice's steady rate.
+    fn admit_voice(
+        &mut self,
+        now: Time,
+        from: ParticipantId,
+        is_guide: bool,
+        cost: TimeDelta,
+    ) -> Reach {
+        let Some(limit) = self.voices.admit(now, from, is_guide) else { return Reach::Nobody };
+        self.heard.insert(from, now);
+        if limit.allows(now, cost) {
+            return Reach::Everyone;
+        }
+        self.bursts.retain(|_, it| !it.is_rested(now));
+        let burst = self.bursts.entry(from).or_insert(RateLimit::new(now, params().held_up_speech));
+        if burst.allows(now, cost) { Reach::Camera } else { Reach::Nobody }
     }
 
     /// Lists whoever has lately been heard, whatever its own shard says and however full the list is.

@@ -14,7 +14,7 @@ use panorelay_proto::room::RoomState;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody, Want};
 
-use self::floor::Floor;
+use self::floor::{Floor, Reach};
 use self::recorded_voices::RecordedVoices;
 use super::call::Call;
 use super::links::Link;
@@ -93,14 +93,15 @@ impl RoomRouter {
         call: &mut Call,
         cx: &mut Context<'_>,
     ) {
-        if !self.floor.admit(cx.now, &self.everyone, &signal) {
+        let reach = self.floor.admit(cx.now, &self.everyone, &signal);
+        if reach == Reach::Nobody || reach == Reach::Camera && !recorded_voices::is_recorded(call) {
             return;
         }
         let sender = from.and_then(|conn| call.links.open.get(&conn));
         let is_from_home = sender.is_some_and(|it| it.dialled && it.relay == it.pull.home);
         call.links.each_flowing(|conn, link| {
             // What comes from a home has been to both already.
-            let is_onward = !link.dialled || !is_from_home;
+            let is_onward = if link.dialled { !is_from_home } else { reach == Reach::Everyone };
             // A relay that is not heard may still hear, and its viewers have no reason to leave it.
             if link.pull.want > Want::Nothing && is_onward && Some(conn) != from {
                 cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
@@ -109,7 +110,9 @@ impl RoomRouter {
         if let SignalBody::Voice { .. } = signal.body {
             self.recorded_voices.pass_on(Some(&signal), call, cx);
         }
-        call.post(|name| ShardMessage::SignalDown(name, signal.clone()), cx);
+        if reach == Reach::Everyone {
+            call.post(|name| ShardMessage::SignalDown(name, signal.clone()), cx);
+        }
     }
 
     /// The new values of `own`, `gathered`, `passed_down` and `everyone`. What comes down one tree is
@@ -146,7 +149,13 @@ impl RoomRouter {
         if self.accounts.is_empty() && !self.everyone.is_in_use() && self.floor.is_silent() {
             return;
         }
-        let [own, gathered, passed_down, mut everyone] = self.merge_accounts(parents);
+        let [own, gathered, mut passed_down, mut everyone] = self.merge_accounts(parents);
+        if let Some(take) =
+            self.recorded_voices.unreached_take(call, cx).filter(|_| passed_down.is_in_use())
+        {
+            passed_down.add_without_camera((take, cx.shard.id()));
+            everyone.add_without_camera((take, cx.shard.id()));
+        }
         self.floor.list_heard(cx.now, &self.everyone, &mut everyone, decisions);
         let is_due = self.refresh_at.is_none_or(|at| cx.now >= at) && everyone.is_in_use();
         if is_due {
