@@ -21,6 +21,9 @@ pub enum Error {
     /// The input gave no picture for too long.
     #[error("the input has given no picture for {} s: giving up", .0.as_secs())]
     Stalled(std::time::Duration),
+    /// The input ends too soon, at this place.
+    #[error("the input breaks off {0}: all before that is published, but look for a whole copy")]
+    BreaksOff(String),
     /// ffmpeg failed part way.
     #[error("ffmpeg failed: {0}")]
     Ffmpeg(String),

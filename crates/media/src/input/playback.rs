@@ -108,7 +108,9 @@ impl Playback {
             }
             Err(RecvTimeoutError::Timeout) => Err(Error::Stalled(self.timeout)),
             Err(RecvTimeoutError::Disconnected) => {
-                match self.pump.as_ref().and_then(|pump| pump.tap.take_failure()) {
+                // The stream's last decoder tells of how it has ended.
+                let last = self.pump.as_ref().filter(|pump| !pump.has_sequel());
+                match last.and_then(|pump| pump.tap.take_failure()) {
                     Some(failure) => Err(stall_or(failure.into(), self.timeout)),
                     None => self.process.wait().map(|()| Advance::Ended),
                 }

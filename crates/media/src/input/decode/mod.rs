@@ -12,6 +12,7 @@ mod correct;
 mod description;
 mod fisheye;
 mod geometry;
+mod length;
 mod nut;
 mod omission;
 mod pipe;
@@ -26,7 +27,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{ChildStdin, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use self::coded_copy::CodedCopy;
@@ -34,11 +35,13 @@ pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
 use self::convert::Converter;
 pub use self::convert::Fisheye;
 use self::description::{Description, LogReader};
+use self::length::Length;
+pub use self::length::{Ending, Reach};
 pub use self::pipe::Pipe;
 pub use self::probe::{Probe, Prober};
 use self::tracks::{Choice, Tracks};
 use crate::ffmpeg::Ffmpeg;
-use crate::sound::Sample;
+use crate::sound::{SAMPLE_RATE, Sample};
 use crate::{Error, Picture, Size};
 
 /// The memory that ffmpeg may take for a pushed stream: enough for one that grows to 8K, and for each
@@ -72,6 +75,7 @@ pub struct Process {
     input_name: String,
     /// Why it has left out part of its input, if it has.
     omission: Arc<OnceLock<String>>,
+    length: Arc<Mutex<Length>>,
     /// Set once a picture has had to be recoloured or reprojected.
     pub converted: Arc<OnceLock<()>>,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
@@ -94,16 +98,18 @@ impl Process {
 
     /// What has been done about its latest picture, if that was taken for dual fisheye.
     pub fn fisheye(&self) -> Option<Fisheye> {
-        *self.fisheye.lock().expect("nothing panics with it")
+        *lock(&self.fisheye)
     }
 
     /// Waits for it to end. The error holds its own words.
     pub fn wait(&mut self) -> Result<(), Error> {
         match self.ffmpeg.wait() {
             Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(self.conceal(&words))),
-            Ok(()) => {
-                self.omission.get().map_or(Ok(()), |why| Err(Error::Ffmpeg(self.conceal(why))))
-            }
+            Ok(()) => match (lock(&self.length).shortfall(), self.omission.get()) {
+                (Some(place), _) => Err(Error::BreaksOff(place)),
+                (None, Some(why)) => Err(Error::Ffmpeg(self.conceal(why))),
+                (None, None) => Ok(()),
+            },
             ending => ending,
         }
     }
@@ -132,6 +138,7 @@ pub struct Decoder {
     converter: Converter,
     converted: Arc<OnceLock<()>>,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
+    length: Arc<Mutex<Length>>,
     /// What was read up to the first picture.
     opening: VecDeque<Packet>,
 }
@@ -158,7 +165,12 @@ impl Decoder {
                     pipe.feed(decoder);
                 }
             };
-            Self::start(name, command, copy, feed, tracks.clone(), fisheye_fov_deg, timeout)
+            let length = Length::new(name, options);
+            let started =
+                Self::start(length, command, copy, feed, tracks.clone(), fisheye_fov_deg, timeout)?;
+            lock(&started.0.length).is_provisional =
+                pipe.as_ref().is_some_and(|it| length::is_being_written(&it.kept()));
+            Ok(started)
         };
         // ffmpeg copies no stream whose first keyframe comes after the part that it studies. It is then
         // started again, to study more.
@@ -224,7 +236,7 @@ impl Decoder {
             feed(ffmpeg.take_stdin().expect("it is piped"));
         };
         Self::start(
-            "pipe:0",
+            Length::new("pipe:0", &[]),
             command,
             None,
             confine_and_feed,
@@ -234,9 +246,9 @@ impl Decoder {
         )
     }
 
-    /// `tracks` is given what ffmpeg logs of the input's.
+    /// `tracks` is given what ffmpeg logs of the input's, whose name is that of its `length`.
     fn start(
-        name: &str,
+        length: Length,
         mut command: Command,
         coded_copy: Option<PipeReader>,
         on_spawn: impl FnOnce(&mut Ffmpeg),
@@ -248,22 +260,18 @@ impl Decoder {
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(timeout))?;
         let (mut log, (describe, descriptions)) = (LogReader::default(), mpsc::channel());
-        let has_length = Arc::<OnceLock<bool>>::default();
-        let stated_length = has_length.clone();
+        let (name, length) = (length.name.clone(), Arc::new(Mutex::new(length)));
+        let logged_length = length.clone();
         let (coded, copy_watcher) = coded_copy.map(CodedCopy::start).unzip();
         let omission = Arc::<OnceLock<String>>::default();
-        let (omitted, input_name, mut hides_end) = (omission.clone(), name.to_owned(), false);
+        let (omitted, input_name, mut hides_end) = (omission.clone(), name.clone(), false);
         let read_log = move |line: &str| {
             hides_end |= omission::hides_end(line);
             if let Some(why) = omission::told_by(line, &input_name).filter(|_| !hides_end) {
                 omitted.get_or_init(|| why);
             }
             copy_watcher.iter().for_each(|watcher| watcher.read(line));
-            if let Some((_, length)) = line.split_once("  Duration: ") {
-                stated_length.get_or_init(|| {
-                    !["N/A", "00:00:00.00"].iter().any(|it| length.starts_with(it))
-                });
-            }
+            lock(&logged_length).read(line);
             tracks.read(line);
             if let Some(description) = log.read(line) {
                 // The decoder may have been dropped.
@@ -276,8 +284,9 @@ impl Decoder {
         on_spawn(&mut ffmpeg);
         let mut process = Process {
             ffmpeg,
-            input_name: name.into(),
+            input_name: name,
             omission,
+            length: length.clone(),
             converted: Arc::default(),
             fisheye: Arc::default(),
         };
@@ -302,6 +311,7 @@ impl Decoder {
             converter,
             converted,
             fisheye,
+            length,
             opening,
         };
         while decoder.streams.size.area() == 0 {
@@ -313,7 +323,7 @@ impl Decoder {
             decoder.opening.push_back(packet);
         }
         // The log has been read up to the first picture's description.
-        decoder.streams.has_length = has_length.get() != Some(&false);
+        decoder.streams.has_length = lock(&decoder.length).is_stated();
         Ok((process, decoder))
     }
 
@@ -334,10 +344,12 @@ impl Decoder {
         let (time_s, len, mut bytes) = match self.frames.next()? {
             None => return Ok(None),
             Some((time_s, nut::Frame::Sound(sound))) => {
+                lock(&self.length).see(time_s, Some(sound.len() as f64 / f64::from(SAMPLE_RATE)));
                 return Ok(Some(Packet::Sound(time_s, sound)));
             }
             Some((time_s, nut::Frame::Picture(len, bytes))) => (time_s, len, bytes),
         };
+        lock(&self.length).see(time_s, None);
         // It was logged before the picture was written.
         let said = self.descriptions.recv_timeout(Duration::from_secs(30));
         let mut said = said.map_err(|_| Error::Ffmpeg("it has not described a picture".into()))?;
@@ -349,7 +361,7 @@ impl Decoder {
         };
         let mut bytes = corrected.chain(bytes);
         let picture = self.converter.convert(&said, len, |to| bytes.read_exact(to), spare())?;
-        *self.fisheye.lock().expect("nothing panics with it") = self.converter.fisheye();
+        *lock(&self.fisheye) = self.converter.fisheye();
         if self.converter.is_converting() {
             _ = self.converted.set(());
         }
@@ -357,12 +369,18 @@ impl Decoder {
     }
 }
 
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("nothing panics with it")
+}
+
 /// Why ffmpeg's first output could not be read. Only a timeout means that the input has stalled.
 pub fn stall_or(error: Error, timeout: Duration) -> Error {
     match error {
         Error::Io(error) => match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Stalled(timeout),
-            _ => Error::Ffmpeg(format!("its output cannot be read: {error}")),
+            _ => error.downcast().unwrap_or_else(|error| {
+                Error::Ffmpeg(format!("its output cannot be read: {error}"))
+            }),
         },
         other => other,
     }
@@ -376,7 +394,16 @@ mod tests {
     fn failure(script: &str, timeout: Duration) -> Option<Error> {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Decoder::start("input", command, None, |_| (), Arc::default(), None, timeout).err()
+        Decoder::start(
+            Length::new("input", &[]),
+            command,
+            None,
+            |_| (),
+            Arc::default(),
+            None,
+            timeout,
+        )
+        .err()
     }
 
     #[test]

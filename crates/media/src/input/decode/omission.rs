@@ -2,7 +2,7 @@
 
 use super::command::is_live;
 
-/// What demuxers and protocols say of an input that ends before its stated length.
+/// What demuxers and protocols say of an input that lacks bytes, which may be too few to show in its [length](super::length).
 const CUT_SHORT: [&str; 2] = ["partial file", "Stream ends prematurely"];
 
 /// Whether a line of the log shows that the input's proper end is logged as an error. So it is for MJPEG in

@@ -1,6 +1,8 @@
 //! Reads a file or a pipe of FLV or MPEG-TS, so that it takes the way of a pushed stream. ffmpeg would leave out
 //! any track that begins part way through it, and would keep no log.
 
+mod ending;
+
 use std::fs::File;
 use std::io::{self, Cursor, Read, Seek};
 use std::os::unix::net::UnixStream;
@@ -8,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::ending::Checked;
 use super::decode::{Pipe, stall_or};
 use super::demux::Container;
 use crate::Error;
@@ -61,13 +64,16 @@ impl Local {
             [0x47, .., 0x47] => Container::MpegTs,
             _ => return Ok(None),
         };
-        Ok(Some(Self { container, supply, bytes: Box::new(Cursor::new(start).chain(bytes)) }))
+        let bytes =
+            Checked::new(container, Cursor::new(start).chain(bytes), supply == Supply::File);
+        Ok(Some(Self { container, supply, bytes: Box::new(bytes) }))
     }
 
     /// A file of MPEG-TS that goes on from its start so many `more` times. ffmpeg would seek there, and with
     /// B-frames land after the first keyframe.
     pub fn repeated(name: &str, more: u64) -> io::Result<Self> {
-        let bytes = Box::new(Repeated { file: File::open(name)?, more });
+        let bytes = Repeated { file: File::open(name)?, more };
+        let bytes = Box::new(Checked::new(Container::MpegTs, bytes, true));
         Ok(Self { container: Container::MpegTs, supply: Supply::File, bytes })
     }
 
