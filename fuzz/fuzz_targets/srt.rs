@@ -4,6 +4,8 @@
 
 #[path = "../../crates/ingest/src/srt/cookies.rs"]
 mod cookies;
+#[path = "../../crates/ingest/src/srt/flow.rs"]
+mod flow;
 #[path = "../../crates/ingest/src/srt/receiver.rs"]
 mod receiver;
 #[path = "../../crates/ingest/src/srt/reorder.rs"]

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use srt_protocol::packet::{
     ControlPacket, ControlTypes, CoreRejectReason, HandshakeControlInfo, HandshakeVsInfo, HsV5Info,
     KeyingMaterialMessage, Packet, RejectReason, ServerRejectReason, ShakeType, SocketId,
-    SrtControlPacket, SrtShakeFlags,
+    SrtControlPacket,
 };
 use srt_protocol::protocol::pending_connection::listen::Listen;
 use srt_protocol::protocol::pending_connection::{AccessControlResponse, ConnectionResult};
@@ -132,12 +132,6 @@ impl Handshakes {
                 let receiver = Receiver::new(now, caller, first, latency);
                 extensions(&mut answer)?.ext_km =
                     material.map(SrtControlPacket::KeyRefreshResponse);
-                // Without this flag, a sender repeats all that is not acknowledged whenever a gap holds that up.
-                if let Some(SrtControlPacket::HandshakeResponse(terms)) =
-                    &mut extensions(&mut answer)?.ext_hs
-                {
-                    terms.flags |= SrtShakeFlags::NAKREPORT;
-                }
                 (answer, Some(Admitted { receiver, decryptor, writer, report }))
             }
             _ => return None,

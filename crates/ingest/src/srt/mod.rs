@@ -5,6 +5,7 @@
 
 mod cookies;
 mod encryption;
+mod flow;
 mod handshake;
 mod losses;
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The receiver on paths of any length and loss, in virtual time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use srt_protocol::packet::SeqNumber;
@@ -13,43 +13,75 @@ const PACKETS: u32 = 20_000;
 /// The last seconds have no loss, since only a later packet shows one.
 const LOSSY_MS: u32 = PACKETS - 6000;
 
+/// How long the queue of a router can be.
+const QUEUE_MS: f64 = 200.0;
+
 /// What has come of a stream.
 #[derive(Debug, Default)]
 struct Outcome {
+    passed: u32,
     lost: u64,
     /// The longest that a packet was passed on after it could first have arrived.
     longest_wait_ms: u32,
 }
 
-/// Sends a stream with the default latency. `is_lost` is asked of each packet either way, with the time, and the
-/// number of one of data. As libsrt does, the sender repeats a packet at most once in a round trip.
-fn transfer(rtt_ms: u32, mut is_lost: impl FnMut(u32, Option<u32>) -> bool) -> Outcome {
-    let start = Instant::now();
-    let mut receiver =
-        Receiver::new(start, 7, SeqNumber::new_truncate(0), Duration::from_millis(120));
-    let (mut forth, mut back) = (VecDeque::new(), VecDeque::<(u32, Vec<u8>)>::new());
-    let (mut repeated_ms, mut outcome) = (BTreeMap::new(), Outcome::default());
-    let mut is_lost = |ms, number| ms < LOSSY_MS && is_lost(ms, number);
-    for ms in 0..PACKETS {
-        let (now, due_ms) = (start + Duration::from_millis(ms.into()), ms + rtt_ms / 2);
-        let mut wanted = vec![ms];
-        while let Some((_, answer)) = back.pop_front_if(|it| it.0 <= ms) {
-            match word(&answer, 0) {
-                Some(ACK) if !is_lost(ms, None) => {
-                    forth
-                        .push_back((due_ms, packet([ACK_ACK, word(&answer, 1).unwrap(), 0, 1, 0])));
+/// The sender's end of a path: it repeats what it is asked for, and keeps to its window.
+#[derive(Default)]
+struct Sender {
+    next: u32,
+    /// The first number that is beyond the window, once an ACK has given one.
+    limit: Option<u32>,
+}
+
+impl Sender {
+    /// What it sends at a moment, given the answers that have come by then.
+    fn packets(&mut self, ms: u32, answers: impl Iterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
+        let data = |number| packet([number, 0, 0, 1, number]);
+        let mut packets = Vec::new();
+        for answer in answers {
+            let field = |nth| word(&answer, nth).unwrap();
+            match field(0) {
+                ACK => {
+                    self.limit = Some(field(4) + field(7));
+                    packets.push(packet([ACK_ACK, field(1), 0, 1, 0]));
                 }
-                Some(NAK) => wanted.extend(numbers_in(&answer)),
+                NAK => packets.extend(numbers_in(&answer).into_iter().map(data)),
                 _ => {}
             }
         }
-        for number in wanted {
-            if number < ms && repeated_ms.get(&number).is_some_and(|&at| ms < at + rtt_ms) {
-                continue;
-            }
-            repeated_ms.extend((number < ms).then_some((number, ms)));
-            if !is_lost(ms, Some(number)) {
-                forth.push_back((due_ms, packet([number, 0, 0, 1, number])));
+        let end = self.limit.unwrap_or(u32::MAX).min(ms + 1).max(self.next);
+        packets.extend((std::mem::replace(&mut self.next, end)..end).map(data));
+        packets
+    }
+}
+
+/// Sends a stream with the default latency. `is_lost` is asked of each packet either way, with the time, and the
+/// number of one of data.
+fn transfer(rtt_ms: u32, is_lost: impl FnMut(u32, Option<u32>) -> bool) -> Outcome {
+    transfer_through(rtt_ms, |_| f64::INFINITY, is_lost)
+}
+
+/// The same through a router that passes on data at a `rate`, in packets a millisecond.
+fn transfer_through(
+    rtt_ms: u32,
+    rate: impl Fn(u32) -> f64,
+    mut is_lost: impl FnMut(u32, Option<u32>) -> bool,
+) -> Outcome {
+    let (start, latency) = (Instant::now(), Duration::from_millis(120));
+    let mut receiver = Receiver::new(start, 7, SeqNumber::new_truncate(0), latency);
+    let (mut forth, mut back) = (VecDeque::new(), VecDeque::<(u32, Vec<u8>)>::new());
+    let (mut sender, mut outcome, mut free_ms) = (Sender::default(), Outcome::default(), 0f64);
+    let mut is_lost = |ms, number| ms < LOSSY_MS && is_lost(ms, number);
+    for ms in 0..PACKETS {
+        let now = start + Duration::from_millis(ms.into());
+        free_ms = free_ms.max(ms.into());
+        let answers = std::iter::from_fn(|| back.pop_front_if(|it| it.0 <= ms)).map(|it| it.1);
+        for packet in sender.packets(ms, answers) {
+            let number = word(&packet, 0).filter(|&it| it < FLAG);
+            let has_room = number.is_none() || free_ms - f64::from(ms) < QUEUE_MS;
+            if has_room && !is_lost(ms, number) {
+                free_ms += number.map_or(0.0, |_| 1.0 / rate(ms));
+                forth.push_back((free_ms as u32 + rtt_ms / 2, packet));
             }
         }
         while let Some((_, packet)) = forth.pop_front_if(|it| it.0 <= ms) {
@@ -57,14 +89,16 @@ fn transfer(rtt_ms: u32, mut is_lost: impl FnMut(u32, Option<u32>) -> bool) -> O
         }
         receiver.tick(now);
         while let Some(answer) = receiver.packet() {
-            back.extend((!is_lost(ms, None)).then_some((due_ms, answer)));
+            back.extend((!is_lost(ms, None)).then_some((ms + rtt_ms / 2, answer)));
         }
         while let Some((lost, payload)) = receiver.payload(now) {
             let wait_ms = ms - word(&payload, 0).unwrap() - rtt_ms / 2;
             outcome.lost += lost;
+            outcome.passed += 1;
             outcome.longest_wait_ms = outcome.longest_wait_ms.max(wait_ms);
         }
     }
+    assert!(outcome.passed > LOSSY_MS, "the stream has stopped: {outcome:?}");
     outcome
 }
 
@@ -114,6 +148,19 @@ fn a_packet_that_never_comes_is_given_up_as_soon_as_its_path_allows() {
         let outcome = transfer(rtt_ms, |_, number| number == Some(5000));
         assert!(
             outcome.lost == 1 && outcome.longest_wait_ms <= most_ms,
+            "{rtt_ms} ms: {outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn an_uplink_that_swings_below_the_bitrate_loses_nothing_and_holds_up_little_more_than_it_must() {
+    for rtt_ms in [4, 40, 160] {
+        // Each trough leaves a backlog of 0.8 s, which takes 1.3 s at its rate.
+        let rate = |ms: u32| if ms / 2000 % 2 == 0 { 2.0 } else { 0.6 };
+        let outcome = transfer_through(rtt_ms, rate, |_, _| false);
+        assert!(
+            outcome.lost == 0 && outcome.longest_wait_ms < 1400 + 4 * rtt_ms,
             "{rtt_ms} ms: {outcome:?}"
         );
     }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use srt_protocol::packet::SeqNumber;
 
+use super::flow::FlowWindow;
 use super::reorder::ReorderBuffer;
 use super::wire::{self, ACK, ACK_ACK, FLAG, HEADER_BYTES, KEEP_ALIVE, NAK, SHUTDOWN};
 
@@ -18,7 +19,7 @@ const ACK_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_NAK_INTERVAL: Duration = Duration::from_millis(20);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// For how many round trips a repair is awaited. A sender makes a try in about one and a half.
+/// For how many round trips a repair is awaited. It is asked for once in each.
 const PATIENCE_ROUND_TRIPS: u32 = 10;
 /// The ranges that fit into one NAK.
 const MAX_RANGES: usize = 150;
@@ -35,6 +36,7 @@ pub struct Receiver {
     buffer: ReorderBuffer,
     /// The least time for which a repair is awaited.
     latency: Duration,
+    window: FlowWindow,
     outbox: VecDeque<Vec<u8>>,
     is_over: bool,
     heard: Instant,
@@ -67,6 +69,7 @@ impl Receiver {
             began: now,
             buffer: ReorderBuffer::new(first),
             latency,
+            window: FlowWindow::new(now),
             outbox: VecDeque::new(),
             is_over: false,
             heard: now,
@@ -104,7 +107,13 @@ impl Receiver {
                 self.rates.on_data(now, number, packet.len());
                 let (number, payload) =
                     (SeqNumber::new_truncate(number), packet.slice(HEADER_BYTES..));
-                if let Some(lost) = self.buffer.push(now, number, payload) {
+                let lost = self.buffer.push(now, number, payload);
+                self.window.on_data(
+                    now,
+                    lost.map_or(0, |[first, last]| last - first + 1),
+                    self.rtt,
+                );
+                if let Some(lost) = lost {
                     self.report(now, [lost]);
                 }
             }
@@ -121,12 +130,13 @@ impl Receiver {
             self.close(now);
         } else if self.buffer.next() != self.confirmed || self.buffer.is_waiting() {
             // While a gap is awaited, the answers show that the path is open and how long its queue is.
+            // They also keep the sender from repeating all that is not acknowledged.
             self.acknowledge(now);
         } else if now - self.sent >= KEEP_ALIVE_INTERVAL {
             self.send(now, KEEP_ALIVE, 0, [0]);
         }
         if now >= self.next_nak {
-            self.next_nak = now + MIN_NAK_INTERVAL.max((self.rtt + 4 * self.rtt_variation) / 2);
+            self.next_nak = now + MIN_NAK_INTERVAL.max(self.rtt);
             let lost: Vec<_> = self.buffer.gaps(now, self.rtt).take(MAX_RANGES).collect();
             if !lost.is_empty() {
                 self.report(now, lost);
@@ -185,7 +195,8 @@ impl Receiver {
         self.unanswered.push_front((self.acks, next, now));
         self.unanswered.truncate(MAX_UNANSWERED);
         let [rtt, variation] = [self.rtt, self.rtt_variation].map(|it| it.as_micros() as u32);
-        let ([packets, bytes], room) = (self.rates.last_second, self.buffer.room() as u32);
+        let ([packets, bytes], room) =
+            (self.rates.last_second, self.window.packets().min(self.buffer.room() as u32));
         let body = [next.as_raw(), rtt, variation, room, packets, self.rates.capacity(), bytes];
         self.send(now, ACK, self.acks, body);
     }
@@ -196,6 +207,7 @@ impl Receiver {
         self.unanswered.truncate(at);
         self.confirmed = confirmed;
         let sample = (now - sent).min(IDLE_TIMEOUT);
+        self.window.on_rtt(sample);
         self.rtt_variation = (3 * self.rtt_variation + self.rtt.abs_diff(sample)) / 4;
         self.rtt = (7 * self.rtt + sample) / 8;
     }
