@@ -35,8 +35,10 @@ const START_S: f64 = 10.0;
 pub const MAX_SKEW_S: f64 = 4.0;
 /// How long even timestamps must stay away from the count, if the other track agrees with the verdict.
 const PROOF_S: f64 = 0.06;
-/// A shorter gap than this is not worth telling of.
+/// A shorter gap than this is not worth telling of, unless it is [rare](Track::note_gap).
 const NOTABLE_S: f64 = 0.1;
+/// A shorter one would leave sound in step even if it were a jump of the clock: the promised 40 ms, less rounding.
+const HARMLESS_S: f64 = 0.037;
 /// More packets than any camera sends while one waits.
 const MAX_WAITING: usize = 1024;
 
@@ -75,7 +77,8 @@ pub struct Clock {
     last_set: Option<Kind>,
     /// The picture since which the pictures' clock has been losing time.
     slow_since: Option<Counted>,
-    /// How far the pictures have been said to be behind their sound.
+    /// How far the pictures were behind their sound at first, and how much further they have been said to be.
+    first_lag_s: Option<f64>,
     named_lag_s: f64,
     /// How widely each track's timestamps have been said to scatter.
     named_scatter_s: [f64; 2],
@@ -340,7 +343,8 @@ impl Clock {
         }
         if undone_s.abs() <= EVEN_S {
             let is_usual = !is_sound && (track.is_sparse || self.setting.longest_gap_s.is_some());
-            let is_notable = gap_s.abs() >= NOTABLE_S && !is_usual;
+            let is_rare = gap_s.abs() >= HARMLESS_S && track.note_gap();
+            let is_notable = (gap_s.abs() >= NOTABLE_S || is_rare) && !is_usual;
             return is_notable.then_some(Jump { is_sound, size_s: gap_s, reading: Reading::Gap });
         }
         if undone_s < 0.0 {
@@ -359,7 +363,9 @@ impl Clock {
         (kind == Kind::Picture && share_a_clock && self.setting.longest_gap_s.is_none())
             .then_some(())?;
         let lag_s = sound.time_s - pictures.time_s;
-        let size_s = Some(self.named_lag_s - lag_s).filter(|&it| it < -MAX_SKEW_S)?;
+        let lag_s = lag_s - *self.first_lag_s.get_or_insert(lag_s.max(0.0));
+        let stretch_s = self.named_lag_s.clamp(MAX_GAP_S, MAX_SKEW_S);
+        let size_s = Some(self.named_lag_s - lag_s).filter(|&it| it < -stretch_s)?;
         self.named_lag_s = lag_s;
         Some(Jump { is_sound: false, size_s, reading: Reading::Gap })
     }

@@ -66,6 +66,8 @@ pub struct Track {
     pub is_sparse: bool,
     /// Until when its clock counts as wrong, since it has lost time.
     pub doubted_until_s: f64,
+    /// The time of its last gap that could have put sound out of step.
+    gap_at_s: Option<f64>,
     /// How much later its timestamps were than its times.
     errors: Recent,
     /// How far its packets were ahead of the other track's, when they came.
@@ -105,6 +107,12 @@ impl Track {
 
     pub fn is_doubted(&self) -> bool {
         self.time_s < self.doubted_until_s
+    }
+
+    /// Notes such a gap, and says whether it is the first for a while. A camera that slows down leaves one
+    /// before each picture.
+    pub fn note_gap(&mut self) -> bool {
+        self.gap_at_s.replace(self.time_s).is_none_or(|last_s| self.time_s - last_s > MEMORY_S)
     }
 
     /// Leaves a gap that its timestamps do not have.

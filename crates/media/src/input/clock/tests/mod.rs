@@ -1,5 +1,7 @@
 //! The rule on made-up streams, over many sizes and moments of each fault. `tests/inputs` has real ones.
 
+mod trials;
+
 use super::*;
 
 const PICTURES: &[Kind] = &[Kind::Picture];
