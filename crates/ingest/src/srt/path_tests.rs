@@ -157,7 +157,7 @@ fn a_packet_that_never_comes_is_given_up_as_soon_as_its_path_allows() {
 fn an_uplink_that_swings_below_the_bitrate_loses_nothing_and_holds_up_little_more_than_it_must() {
     for rtt_ms in [4, 40, 160] {
         // Each trough leaves a backlog of 0.8 s, which takes 1.3 s at its rate.
-        let rate = |ms: u32| if ms / 2000 % 2 == 0 { 2.0 } else { 0.6 };
+        let rate = |ms: u32| if ms % 4000 < 2000 { 2.0 } else { 0.6 };
         let outcome = transfer_through(rtt_ms, rate, |_, _| false);
         assert!(
             outcome.lost == 0 && outcome.longest_wait_ms < 1400 + 4 * rtt_ms,
