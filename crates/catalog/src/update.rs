@@ -5,6 +5,7 @@ use panorelay_proto::recording::{Extent, Key, Manifest};
 use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
+use crate::ended;
 use crate::interface::{CatalogError, Config, Inspection, Stored};
 use crate::keys;
 use crate::progress::{Holder, Progress};
@@ -176,6 +177,7 @@ pub fn write(
     if old.iter().chain(&new).any(|it| it.is_retired) {
         ops.push(replace(keys::RETIRED, new.filter(|it| it.is_retired)));
     }
+    ops.extend(new.and_then(|new| ended::mark_change(key, old, new)));
     ops.extend(after.difference(&before).map(in_index).map(put_empty));
     ops.extend(before.difference(&after).map(in_index).map(Op::Delete));
     if old.zip(new).is_some_and(|(old, new)| concerns_holders(key, old, new)) {

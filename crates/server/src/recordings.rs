@@ -21,7 +21,7 @@ use panorelay_reader::{Finding, Listing, Request, TakeName, Task, Visit};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-pub(crate) use self::finished::finished;
+pub(crate) use self::finished::listed;
 use crate::directory::Directory;
 use crate::spools::Spooled;
 

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use panorelay_node::clock;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Visit;
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::recordings::Recording;
 use crate::site::Site;
-use crate::stored;
+use crate::{filming, stored};
 
 /// An empty key that the one node which expires recordings writes in each round.
 const LEASE: &str = "retention";
@@ -66,6 +67,7 @@ async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
     if !has_turn(&site.directory.store, lease, site.keep_recordings).await? {
         return Ok(());
     }
+    filming::await_renewals(&site.directory.store, clock::calendar_ms()).await?;
     site.directory.sync().await?;
     let keep = |visit: &Visit| {
         let call = site.directory.cached(&visit.call);

@@ -19,6 +19,7 @@ use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::data::Folder;
 use crate::directory::Directory;
+use crate::events::liveness;
 use crate::exports::Exports;
 use crate::front;
 use crate::origin::{host, origin};
@@ -80,6 +81,7 @@ impl Server {
             is_self_signed: config.acme.is_none(),
             keys,
             directory: directory.clone(),
+            liveness: liveness::of_catalog(directory.store.clone()),
             exports: Exports::new(config.program, Some(folder.path("exports")), cluster.clone()),
             cluster,
             relay: None,

@@ -19,11 +19,12 @@ use tokio::task::block_in_place;
 use crate::cameras::{self, IngestAddress};
 use crate::cluster::Cluster;
 use crate::directory::Directory;
+use crate::events::Listed;
 use crate::events::keeper::{Calls, Keeper};
-use crate::events::{Awaited, FinishedRecording};
+use crate::events::liveness::{self, AskLiveness};
 use crate::exports::Exports;
 use crate::origin::{host, origin};
-use crate::recordings::{Recordings, finished};
+use crate::recordings::{Recordings, listed};
 use crate::spools::Spooled;
 
 /// The API hands out the rights to publish and to take part, so its token must have them.
@@ -37,6 +38,7 @@ pub struct Site {
     pub(crate) keys: Arc<Keys>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) cluster: Cluster,
+    pub(crate) liveness: AskLiveness,
     /// The relay that this process is, or else the only ingest, which this process has.
     pub(crate) relay: Option<RelayId>,
     pub(crate) ingest: Option<(Arc<Ingest>, IngestAddress)>,
@@ -64,6 +66,7 @@ impl Site {
             origin: links_origin.unwrap_or(own_origin),
             is_self_signed,
             keys: cluster.keys.clone(),
+            liveness: liveness::of_catalog(directory.store.clone()),
             directory,
             exports: Exports::new(env::current_exe()?, exports, cluster.clone()),
             cluster,
@@ -106,7 +109,7 @@ impl Site {
 
     /// What makes the cluster's events, whenever it is this node's turn.
     pub(crate) fn keeper(self: &Arc<Self>) -> Keeper {
-        Keeper::new(self.directory.store.clone(), self.clone())
+        Keeper::new(self.directory.store.clone(), self.clone(), self.liveness.clone())
     }
 
     /// The status of each call's camera.
@@ -132,17 +135,16 @@ impl Site {
 }
 
 impl Calls for Site {
-    fn finished_recordings(
-        self: Arc<Self>,
-        name: CallName,
-        runs: Awaited,
-    ) -> BoxFuture<'static, Option<Vec<FinishedRecording>>> {
+    fn list(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<Vec<Listed>>> {
         let find = async move {
             let spooled = self.spooled(Some(&name)).await.ok()?;
             let recordings = self.recordings_with(spooled.clone());
             let (mut visits, doubt) = block_in_place(|| recordings.visits_of(&name)).ok()?;
             self.note_camera(&mut visits).await.ok()?;
-            finished(visits, doubt.is_some(), |take| spooled.has(&name, take), &runs)
+            let is_spooled = spooled.has_any(&name);
+            doubt
+                .is_none()
+                .then(|| visits.into_iter().filter_map(|it| listed(it, is_spooled)).collect())
         };
         find.boxed()
     }

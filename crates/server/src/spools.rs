@@ -11,7 +11,6 @@ use panorelay_catalog::{EPOCH_KEY, Terms};
 use panorelay_ingest::Spool;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
-use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Visit, expect_spooled};
 use panorelay_store::{Op, Revision};
 use tokio::task::block_in_place;
@@ -96,9 +95,9 @@ impl Spooled {
         Ok(Self(calls))
     }
 
-    /// Whether a spool has this take of a call.
-    pub fn has(&self, call: &CallName, take: TakeId) -> bool {
-        self.0.get(call).is_some_and(|times| times.contains(&take.0))
+    /// Whether a spool has any input of a call.
+    pub fn has_any(&self, call: &CallName) -> bool {
+        self.0.contains_key(call)
     }
 
     /// Marks those of one call's visits to which a spool may add.

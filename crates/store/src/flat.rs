@@ -28,7 +28,8 @@ impl<'a> FlatRead<'a> {
         let mut reads = Vec::new();
         self.gather(self.ops, &mut reads);
         self.reads = reads;
-        (self.reads.len() <= MAX_OPS).then_some(&self.reads)
+        // The one operation that is kept for a node's fence is here the read of its key.
+        (self.reads.len() <= MAX_OPS + 1).then_some(&self.reads)
     }
 
     /// Makes the transaction's outcomes of those of the last reads. None if a branch was guessed wrongly.

@@ -7,6 +7,7 @@ mod exploring;
 mod founding;
 mod importing;
 mod load;
+mod marking;
 mod rebuilding;
 mod relay;
 mod saving;

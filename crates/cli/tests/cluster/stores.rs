@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 
 use panorelay_node::ports;
 use panorelay_node::relay::{ClusterStatus, write_members};
-use panorelay_node::store::{StoreClient, StoreServer};
+use panorelay_node::store::{Gate, StoreClient, StoreServer};
 use panorelay_store::{
     FlatRead, List, MAX_OPS, MemoryStore, Op, Outcome, Revision, StoreError, Term,
 };
@@ -170,22 +170,21 @@ fn a_guarded_read_adds_nothing_to_etcds_log_whichever_branch_it_takes() {
 }
 
 #[test]
-fn a_full_etcd_takes_a_plain_put_if_it_takes_a_conditional_one() {
+fn a_full_etcd_takes_all_of_a_nodes_puts_or_none_and_its_refusal_names_the_way_out() {
     let etcd = Etcd::empty();
     let store = StoreClient::etcd(&etcd.config());
-    put(&store, "a", b"1");
+    put(&store, "clusters/7", b"1");
+    let node = store.behind(Gate::new(Ok(7)));
     etcd.request("maintenance/alarm", &json!({ "action": "ACTIVATE", "alarm": "NOSPACE" }));
     let write = |key: &str| Op::Put(key.into(), b"2".into());
     let commit = Op::If { unchanged: Vec::new(), then: vec![write("b")], otherwise: Vec::new() };
     eventually("both are taken or both refused", || {
-        let results = [commit.clone(), write("c")].map(|op| store.transact_blocking(vec![op]));
+        let results = [commit.clone(), write("c")].map(|op| node.transact_blocking(vec![op]));
         results.iter().all(Result::is_ok) || results.iter().all(names_the_quota)
     });
-    let most = || (0..MAX_OPS).map(|nth| write(&nth.to_string())).collect();
-    eventually("the refusal names the way out", || {
-        names_the_quota(&store.transact_blocking(most()))
-    });
-    eventually("reads go on", || value(&store, "a") == Some(b"1".into()));
+    eventually("a put is refused", || names_the_quota(&store.transact_blocking(vec![write("d")])));
+    eventually("reads go on", || value(&store, "clusters/7") == Some(b"1".into()));
+    assert!(store.trouble().is_some_and(|it| it.contains("quota")));
 }
 
 fn names_the_quota<T>(result: &Result<T, StoreError>) -> bool {

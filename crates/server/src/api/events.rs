@@ -13,8 +13,7 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure, Shared, check_limit, invalid};
 use super::owner::Owner;
-use crate::events::Event;
-use crate::events::log::{self, Span};
+use crate::events::{Event, read_published};
 use crate::site::Site;
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
@@ -60,12 +59,9 @@ async fn list_events(
         return Err(invalid("after is not the id of an event"));
     }
     let call = if let Scope::Call(name) = &owner.scope { Some(name) } else { query.call.as_ref() };
-    let mut events = log::read(store, call, &after, query.limit.unwrap_or(100)).await?;
+    let page = (&*after, query.limit.unwrap_or(100));
+    let (mut events, may_be_short) = read_published(store, &site.liveness, call, page).await?;
     let next = events.last().map(|event| event.id.clone());
     events.retain(|event| owner.scope.covers(Some(&event.call)));
-    Ok(Json(EventPage {
-        events,
-        may_be_short: Span::read(store).await?.may_be_short(&after),
-        next,
-    }))
+    Ok(Json(EventPage { events, may_be_short, next }))
 }

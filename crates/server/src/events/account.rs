@@ -5,11 +5,14 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::{Counts, MAX_CAMERA_WAIT_MS, Reading};
+use panorelay_relay::{Counts, MAX_CAMERA_WAIT_MS, Reading, ReplayReading};
 use serde::{Deserialize, Serialize};
 
-use super::event::{Addition, Arrival, CallUsage, Departure, EventKind};
-use super::reports::{GRACE_MS, PATIENCE_MS, batches};
+use super::event::{Arrival, CallUsage, EventKind};
+use super::hearing::Hearing;
+use super::news::News;
+use super::past::Past;
+use super::reports::{GRACE_MS, PATIENCE_MS, Row};
 use super::run::Run;
 use super::spans::Spans;
 use super::stay::{Stay, span_of};
@@ -18,13 +21,14 @@ use super::stay::{Stay, span_of};
 pub const MEMORY_MS: u64 = 2 * 3_600_000;
 
 /// Who says something, and when that was measured: by the ledger's time, and by the relay's wall clock.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Source {
     pub relay: u32,
     pub at_ms: u64,
     pub date_ms: u64,
     /// Whether the ledger has gone on without it.
     pub is_late: bool,
+    pub format: Format,
 }
 
 impl Source {
@@ -32,34 +36,13 @@ impl Source {
     pub const KEEPER: u32 = u32::MAX;
 }
 
-/// What an account has to tell.
-#[derive(Default)]
-pub struct News {
-    /// Each with its date, unless that is the report's.
-    kinds: Vec<(Option<u64>, EventKind)>,
-    joined: Vec<Arrival>,
-    left: Vec<Departure>,
-    /// The recorded runs that have ended.
-    pub recorded: Vec<Run>,
-}
-
-impl News {
-    pub fn tell(&mut self, date_ms: Option<u64>, kind: EventKind) {
-        self.end_batch();
-        self.kinds.push((date_ms, kind));
-    }
-
-    pub fn take(&mut self) -> Vec<(Option<u64>, EventKind)> {
-        self.end_batch();
-        std::mem::take(&mut self.kinds)
-    }
-
-    fn end_batch(&mut self) {
-        let left = batches(std::mem::take(&mut self.left)).into_iter();
-        self.kinds.extend(left.map(|participants| (None, EventKind::Left { participants })));
-        let joined = batches(std::mem::take(&mut self.joined)).into_iter();
-        self.kinds.extend(joined.map(|participants| (None, EventKind::Joined { participants })));
-    }
+/// The format of the keeper's report at which something takes effect. A stored one may have had its events told
+/// already, so it must make the same events as it did then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// That of fd232922, which does not say which relays are down.
+    Second,
+    Third,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,40 +58,20 @@ pub struct Account {
     /// Until when reports are awaited from relays that were cut off along with the homes.
     #[serde(default)]
     pub unseen_until_ms: u64,
-}
-
-/// What has been told, and the usage that has been reported for it since.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Past {
-    pub runs: Vec<Run>,
-    stays: BTreeMap<u64, Spans>,
-    /// When the last stay ended.
-    left_ms: u64,
-    added_live_ms: u64,
-    /// For each participant, its viewer, milliseconds and bytes.
-    added: BTreeMap<u64, (Option<String>, u64, u64)>,
-    /// When those are told. A relay's whole backlog thus makes one event.
-    tells_ms: Option<u64>,
-}
-
-impl Past {
-    /// Notes a reading's bytes, and so much of its time, as an addition.
-    pub fn add(&mut self, reading: Reading, ms: u64) {
-        if ms > 0 || reading.counts.bytes > 0 {
-            let added = self.added.entry(reading.id.0).or_insert((reading.viewer, 0, 0));
-            (added.1, added.2) = (added.1 + ms, added.2 + reading.counts.bytes);
-        }
-    }
-
-    fn has_news(&self) -> bool {
-        self.added_live_ms > 0 || !self.added.is_empty()
-    }
+    /// What has been said of the next run, while the last words on the stays of this one are awaited.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub held: Vec<(Row, Source)>,
 }
 
 impl Account {
     /// Whether the passing of time can make an event.
     pub fn is_open(&self) -> bool {
         self.run.is_some() || !self.stays.is_empty() || self.totals.0 > 0 || self.past.has_news()
+    }
+
+    /// Whether a run with this take may have yet to end.
+    pub fn has_open(&self, take: TakeId) -> bool {
+        !self.held.is_empty() || self.run.as_ref().is_some_and(|it| it.takes.contains(&take))
     }
 
     /// Forgets what was closed long ago. Returns whether anything is left.
@@ -129,11 +92,68 @@ impl Account {
             Some(run) => run.doubted_until_ms = Some(now_ms + PATIENCE_MS),
             None => self.totals = Default::default(),
         }
-        (self.past.added_live_ms, self.past.added) = Default::default();
+        self.past.drop_additions();
+        self.held.clear();
     }
 
-    pub fn on_live(&mut self, take: TakeId, record: bool, source: Source, news: &mut News) {
-        let Source { relay, at_ms, date_ms, is_late } = source;
+    pub fn on_row(&mut self, row: Row, source: Source, news: &mut News) {
+        if self.must_hold(&row, source) {
+            return self.held.push((row, source));
+        }
+        match row {
+            Row::Live { take, record } => self.on_live(take, record, source, news),
+            // A home says so after a second without frames.
+            Row::Silent => self.on_stop(source.relay, source.at_ms.saturating_sub(1000)),
+            Row::Ended(take) => self.on_ended(take, source),
+            Row::Viewer(reading) => self.on_reading(reading, source, news),
+            Row::Replay(ReplayReading { recording: TakeId(recording_id), viewer, bytes }) => {
+                news.tell(None, EventKind::Played { recording_id, viewer, bytes });
+            }
+            Row::Recorded { recordings, .. } => {
+                for recording in recordings {
+                    news.tell(None, EventKind::Recorded { recording });
+                }
+            }
+        }
+    }
+
+    /// A camera can begin again before the edges have said that their viewers saw the end.
+    fn must_hold(&self, row: &Row, source: Source) -> bool {
+        let Source { relay, at_ms, is_late, format, .. } = source;
+        let is_holding = !self.held.is_empty();
+        match row {
+            Row::Live { take, .. } if !is_holding => {
+                let is_too_soon = |run: &Run| {
+                    run.finished_ms.is_some_and(|end_ms| at_ms <= end_ms + GRACE_MS)
+                        && run.is_followed_by(*take, relay, at_ms)
+                };
+                format == Format::Third
+                    && !is_late
+                    && self.run.as_ref().is_some_and(is_too_soon)
+                    && self.stays.values().any(|it| !it.has_left)
+            }
+            Row::Live { .. } | Row::Silent | Row::Ended(_) => is_holding,
+            Row::Viewer(reading) => {
+                let is_known = |it: &Stay| it.has_session((relay, reading.session));
+                is_holding && !self.stays.get(&reading.id.0).is_some_and(is_known)
+            }
+            Row::Replay(_) | Row::Recorded { .. } => false,
+        }
+    }
+
+    /// Takes the rows that were held, once the run before them has had its time.
+    fn release(&mut self, now_ms: u64, news: &mut News) {
+        while !self.held.is_empty() && self.run.as_ref().is_none_or(|it| now_ms > it.ends_ms()) {
+            let mut held = std::mem::take(&mut self.held).into_iter();
+            if let Some((Row::Live { take, record }, source)) = held.next() {
+                self.on_live(take, record, source, news);
+            }
+            held.for_each(|(row, source)| self.on_row(row, source, news));
+        }
+    }
+
+    fn on_live(&mut self, take: TakeId, record: bool, source: Source, news: &mut News) {
+        let Source { relay, at_ms, date_ms, is_late, .. } = source;
         self.end_doubt(take, at_ms);
         // A take that was given up for lost may have gone on, and then the next run has the rest of it.
         let is_cut = |run: &&mut Run| run.finished_ms.is_none() && run.takes.contains(&take);
@@ -177,12 +197,7 @@ impl Account {
         run.on_live(&mut self.live, take, relay, at_ms);
     }
 
-    pub fn on_silent(&mut self, source: Source) {
-        // A home says so after a second without frames.
-        self.on_stop(source.relay, source.at_ms.saturating_sub(1000));
-    }
-
-    pub fn on_ended(&mut self, take: TakeId, Source { relay, at_ms, .. }: Source) {
+    fn on_ended(&mut self, take: TakeId, Source { relay, at_ms, .. }: Source) {
         self.end_doubt(take, at_ms);
         self.on_stop(relay, at_ms);
         let mut runs = self.run.iter_mut().chain(self.past.runs.iter_mut().rev());
@@ -216,15 +231,21 @@ impl Account {
         self.totals = Default::default();
     }
 
-    pub fn on_reading(&mut self, reading: Reading, source: Source, news: &mut News) {
-        let Source { relay, at_ms, date_ms, is_late } = source;
+    fn on_reading(&mut self, reading: Reading, source: Source, news: &mut News) {
+        let Source { relay, at_ms, date_ms, is_late, format } = source;
         let (id, span, is_watching) = (reading.id.0, span_of(&reading, at_ms), reading.next_s > 0);
         self.close_earlier_stay(&reading, source, news);
         let told_ms = self.past.stays.get(&id).map(Spans::end_ms);
         let is_in_past_run = self.past.runs.last().is_some_and(|it| at_ms <= it.ends_ms());
+        // A session that begins and ends between two readings has only one, which vouches for no time.
+        let is_apart = format == Format::Third
+            && reading.watched_ms == 0
+            && told_ms.is_some_and(|end_ms| span.start > end_ms + GRACE_MS);
         let is_addition = match self.stays.get(&id) {
             Some(stay) => (is_late && span.end < stay.span.start) || Some(span.end) < told_ms,
-            None if !is_watching => told_ms.is_some() || self.run.is_none() || is_in_past_run,
+            None if !is_watching => {
+                (told_ms.is_some() && !is_apart) || self.run.is_none() || is_in_past_run
+            }
             None => is_late && (reading.watched_ms > 0 || is_in_past_run || Some(at_ms) < told_ms),
         };
         if is_addition {
@@ -233,15 +254,24 @@ impl Account {
             return self.past.add(reading, ms);
         }
         let start_ms = span.start.max(told_ms.unwrap_or(0));
+        let resumed =
+            format == Format::Third && reading.watched_ms > 0 && self.goes_on(id, span.start);
         let stay = self.stays.entry(id).or_insert_with(|| {
             let (viewer, name) = (reading.viewer.clone(), reading.name.clone());
             let joined_ms = date_ms.saturating_sub(at_ms.saturating_sub(start_ms));
-            let arrival = Arrival { id, viewer, name, joined_ms };
+            let arrival = Arrival { id, viewer, name, joined_ms, resumed };
             news.joined.push(arrival.clone());
             Stay { arrival, span: start_ms..start_ms, ..Stay::default() }
         });
         stay.span.start = stay.span.start.min(start_ms);
         stay.on_reading(reading, relay, at_ms);
+    }
+
+    /// Whether what has been told of a participant in this run reaches up to this time.
+    fn goes_on(&self, id: u64, at_ms: u64) -> bool {
+        self.past.stays.get(&id).zip(self.run.as_ref()).is_some_and(|(told, run)| {
+            at_ms <= told.end_ms() + GRACE_MS && told.last_start_ms() + GRACE_MS >= run.began_ms
+        })
     }
 
     /// Ends the participant's stay if this reading is of a later one.
@@ -265,7 +295,7 @@ impl Account {
         }
     }
 
-    fn close_stays(&mut self, is_over: impl Fn(&Stay) -> bool, news: &mut News) {
+    fn close_stays(&mut self, is_over: impl Fn(&mut Stay) -> bool, news: &mut News) {
         for (_, stay) in Vec::from_iter(self.stays.extract_if(.., |_, stay| is_over(stay))) {
             self.close_stay(stay, news);
         }
@@ -276,7 +306,8 @@ impl Account {
         self.past.left_ms = self.past.left_ms.max(stay.span.end);
         if stay.doubted_until_ms.is_none() {
             let (stays, watched_ms, counts) = &mut self.totals;
-            (*stays, *watched_ms) = (*stays + 1, *watched_ms + stay.length_ms());
+            *stays += u64::from(!stay.arrival.resumed);
+            *watched_ms += stay.length_ms();
             *counts += stay.used.counts;
             news.left.push(stay.into_departure());
         }
@@ -292,31 +323,36 @@ impl Account {
             participant_seconds: watched_ms as f64 / 1e3,
             traffic: counts.into(),
             may_be_short: run.may_be_short,
+            unheard: run.is_lost && run.is_unheard && run.finished_ms.is_none(),
         };
         news.tell(Some(run.heard_date_ms()), EventKind::Ended { usage });
-        news.recorded.extend(run.record.then(|| run.clone()));
+        news.recorded.extend(run.takes.iter().filter(|_| run.record));
         self.past.runs.push(run);
     }
 
-    /// Closes what is over by this time, given up to when each relay has reported.
-    pub fn advance(&mut self, now_ms: u64, reported_ms: &BTreeMap<u32, u64>, news: &mut News) {
-        if self.run.as_ref().is_some_and(|run| run.is_out_of_sight(now_ms, reported_ms)) {
+    /// Closes what is over by this time.
+    pub fn advance(&mut self, now_ms: u64, hearing: &Hearing, format: Format, news: &mut News) {
+        self.release(now_ms, news);
+        if self.run.as_ref().is_some_and(|run| run.is_out_of_sight(now_ms, hearing)) {
             self.unseen_until_ms = now_ms + PATIENCE_MS;
         }
         let is_unseen = now_ms <= self.unseen_until_ms;
-        let is_over = |stay: &Stay| match stay.doubted_until_ms {
+        let is_over = |stay: &mut Stay| match stay.doubted_until_ms {
             Some(until_ms) => now_ms > until_ms,
-            None if is_unseen && stay.may_have_moved(now_ms) => false,
-            None => stay.is_over(now_ms, reported_ms),
+            None => stay.review(now_ms, hearing, is_unseen || hearing.may_hide_move(stay.span.end)),
         };
         self.close_stays(is_over, news);
         match &mut self.run {
             Some(Run { doubted_until_ms: Some(until_ms), .. }) if now_ms <= *until_ms => {}
             Some(Run { doubted_until_ms: Some(_), .. }) => self.drop_run(),
             Some(run) => {
-                if run.finished_ms.is_none() && !run.is_lost && now_ms > run.lost_ms() {
-                    run.is_lost = true;
-                    news.tell(Some(run.heard_date_ms()), EventKind::CameraLost);
+                let is_unheard = format == Format::Third && run.awaits_home(hearing);
+                let is_news = !run.is_lost || (run.is_unheard && !is_unheard);
+                if run.finished_ms.is_none() && now_ms > run.lost_ms() && is_news {
+                    (run.is_lost, run.is_unheard) = (true, is_unheard);
+                    let kind =
+                        if is_unheard { EventKind::CameraUnheard } else { EventKind::CameraLost };
+                    news.tell(Some(run.heard_date_ms()), kind);
                 }
                 if now_ms > run.ends_ms() && self.stays.is_empty() {
                     self.close_run(news);
@@ -334,26 +370,6 @@ impl Account {
             }
             None => {}
         }
-        if self.past.has_news() && now_ms > *self.past.tells_ms.get_or_insert(now_ms + PATIENCE_MS)
-        {
-            self.tell_additions(news);
-        }
-    }
-
-    fn tell_additions(&mut self, news: &mut News) {
-        let addition =
-            |(id, (viewer, ms, bytes))| Addition { id, viewer, seconds: ms as f64 / 1e3, bytes };
-        let mut all = batches(std::mem::take(&mut self.past.added).into_iter().map(addition));
-        all.resize_with(all.len().max(1), Vec::new);
-        for participants in all {
-            let kind = EventKind::Added {
-                live_seconds: std::mem::take(&mut self.past.added_live_ms) as f64 / 1e3,
-                participant_seconds: participants.iter().fold(0.0, |sum, it| sum + it.seconds),
-                bytes: participants.iter().map(|it| it.bytes).sum(),
-                participants,
-            };
-            news.tell(None, kind);
-        }
-        self.past.tells_ms = None;
+        self.past.advance(now_ms, news);
     }
 }

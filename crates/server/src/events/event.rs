@@ -37,7 +37,10 @@ pub enum EventKind {
     /// They have stopped, and the call waits for the camera.
     #[serde(rename = "camera.lost")]
     CameraLost,
-    /// They come again.
+    /// The camera's relays cannot report, so nothing is known of it.
+    #[serde(rename = "camera.unheard")]
+    CameraUnheard,
+    /// Its pictures are known to come again.
     #[serde(rename = "camera.returned")]
     CameraReturned,
     /// Some have begun to watch.
@@ -58,7 +61,7 @@ pub enum EventKind {
         /// The part of that which no `participants.left` counts either.
         participants: Vec<Addition>,
     },
-    /// A recording has ended. If the camera goes on with it later, this comes again.
+    /// A recording has ended. This comes again whenever one that has ended changes.
     #[serde(rename = "recording.finished")]
     Recorded { recording: FinishedRecording },
     /// Some of a recording has been played. This comes when playing stops, and each minute while it goes on.
@@ -83,6 +86,9 @@ pub struct Arrival {
     pub name: String,
     /// When it began, in milliseconds since 1970.
     pub joined_ms: u64,
+    /// Present, and true, if this goes on from a stay that had timed out while its relay could not report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub resumed: bool,
 }
 
 /// One stay in a call, through however many relays.
@@ -94,6 +100,9 @@ pub struct Departure {
     pub seconds: f64,
     /// Whether the viewer fell silent, and did not leave or see the call end.
     pub timed_out: bool,
+    /// Present, and true, if it has timed out although a relay that may know more could not report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unheard: bool,
     /// `websocket` if any of it went that way, and otherwise `quic`.
     pub transport: String,
     /// The relays that served it, in order.
@@ -129,6 +138,9 @@ pub struct CallUsage {
     /// Present, and true, if reports or events were lost while the call was under way.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_short: bool,
+    /// Present, and true, if it has been ended because its camera's relays could not report for two minutes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unheard: bool,
 }
 
 /// What viewers were sent, and how that looked. Freezes and turns are by their own word.

@@ -13,29 +13,33 @@ use crate::stored;
 
 /// How often a holder that has work renews its lease, and the others look.
 pub const PERIOD: Duration = Duration::from_secs(1);
+/// How long a lease lasts.
+pub const LIFE: Duration = PERIOD.saturating_mul(3);
+
+/// The key's values.
+const HELD: &[u8] = b"held";
+const URGENT: &[u8] = b"urgent";
+const FREE: &[u8] = b"free";
 
 pub struct Lease {
     key: &'static str,
-    /// How long it lasts.
-    life: Duration,
+    value: &'static [u8],
     /// The key's revision, and since when it has been seen to have that while there was work.
     revision: Revision,
     seen_at: Instant,
+    renewed_at: Instant,
     pub is_held: bool,
-    /// Whether a node of 979a6056 has it, which leaves its value empty.
-    pub has_earlier_holder: bool,
 }
 
 impl Lease {
-    pub fn new(key: &'static str, life: Duration) -> Self {
-        Self {
-            key,
-            life,
-            revision: Revision::ABSENT,
-            seen_at: Instant::now(),
-            is_held: false,
-            has_earlier_holder: false,
-        }
+    pub fn new(key: &'static str) -> Self {
+        let (revision, now) = (Revision::ABSENT, Instant::now());
+        Self { key, value: HELD, revision, seen_at: now, renewed_at: now, is_held: false }
+    }
+
+    /// One that may be taken at once, unless its holder is urgent too.
+    pub fn urgent(key: &'static str) -> Self {
+        Self { value: URGENT, ..Self::new(key) }
     }
 
     pub fn revision(&self) -> Revision {
@@ -51,19 +55,35 @@ impl Lease {
     pub async fn is_available(&mut self, store: &StoreClient) -> io::Result<bool> {
         let entry = stored::get(store, self.key).await?;
         let revision = stored::revision(entry.as_ref());
-        self.has_earlier_holder = entry.is_some_and(|it| it.value.is_empty());
         if revision != self.revision {
             (self.revision, self.seen_at, self.is_held) = (revision, Instant::now(), false);
         }
-        Ok(self.is_held || revision == Revision::ABSENT || self.seen_at.elapsed() > self.life)
+        let is_free =
+            entry.is_none_or(|it| it.value == FREE || (self.value == URGENT && it.value != URGENT));
+        Ok(self.is_held || is_free || self.seen_at.elapsed() > LIFE)
     }
 
     /// Takes or renews it, and does `also` in the same step. False if another node came first.
     pub async fn renew(&mut self, store: &StoreClient, mut also: Vec<Op>) -> io::Result<bool> {
-        also.push(Op::Put(self.key.into(), b"2".into()));
+        also.push(Op::Put(self.key.into(), self.value.into()));
+        self.renewed_at = Instant::now();
         let renewed = stored::swap(store, (self.key.into(), self.revision), also).await?;
         (self.revision, self.is_held) = (renewed.unwrap_or(self.revision), renewed.is_some());
         Ok(self.is_held)
+    }
+
+    /// Keeps it through long work.
+    pub async fn hold_on(&mut self, store: &StoreClient) -> io::Result<()> {
+        if self.renewed_at.elapsed() > PERIOD {
+            self.renew(store, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets the next node take it at once.
+    pub async fn release(&mut self, store: &StoreClient) -> io::Result<()> {
+        self.is_held = false;
+        self.write(store, vec![Op::Put(self.key.into(), FREE.into())]).await
     }
 
     /// Writes, unless the lease has been lost.

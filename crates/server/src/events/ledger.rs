@@ -2,20 +2,23 @@
 //!
 //! It goes by the `timeline`, and so by when things happened and not by when they were reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::ReplayReading;
 use serde::{Deserialize, Serialize};
 
-use super::account::{Account, MEMORY_MS, News, Source};
-use super::event::{Event, EventKind};
-use super::reports::{GRACE_MS, Loss, Report, Row};
+use super::account::{Account, Format, MEMORY_MS, Source};
+use super::event::Event;
+use super::hearing::Hearing;
+use super::news::News;
+use super::reports::{GRACE_MS, Loss, Marks, Report, Row};
 use super::timeline::{Step, Timeline};
 
 /// More events than a keeper makes between two looks of a relay at the last id.
 const UNSEEN_IDS: u64 = 1_000_000;
+/// For so many of a relay's processes, a report that comes again is known.
+const MAX_MARKS: usize = 8;
 
 /// The calls that are under way, or have been lately.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,27 +26,24 @@ pub struct Ledger {
     timeline: Timeline,
     /// The time up to which all that was over has been closed.
     now_ms: u64,
-    /// Up to when each relay's reports have been applied.
-    reported_ms: BTreeMap<u32, u64>,
+    #[serde(default)]
+    pub hearing: Hearing,
+    /// The reports that it has had of each relay.
+    #[serde(default)]
+    marks: BTreeMap<u32, Marks>,
     last_id: u64,
     /// An id that no event has. Some events or usage from before it are lost.
     pub lost_id: Option<u64>,
+    /// Whether a relay's disk has vouched for it, and nobody has seen an event that it has not made. It then
+    /// knows all that was told, and can simply go on after a loss of the catalog.
+    #[serde(default)]
+    pub is_copied: bool,
     accounts: BTreeMap<CallName, Account>,
-    /// The calls whose recordings have yet to end.
-    pub awaited: BTreeMap<CallName, Awaited>,
+    /// The takes of the recorded runs that have ended, until the keeper takes them.
+    #[serde(skip)]
+    pub recorded: BTreeSet<(CallName, TakeId)>,
     #[serde(skip)]
     events: Vec<Event>,
-}
-
-/// The recorded runs of a call that have ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Awaited {
-    /// From when until when they were live, in milliseconds since 1970.
-    pub start: u64,
-    pub end: u64,
-    /// A ledger of the first format names none.
-    #[serde(default)]
-    pub takes: Vec<TakeId>,
 }
 
 impl Ledger {
@@ -51,14 +51,35 @@ impl Ledger {
     pub fn resumed(
         last_id: u64,
         accounts: BTreeMap<CallName, Account>,
-        awaited: BTreeMap<CallName, Awaited>,
+        recorded: BTreeSet<(CallName, TakeId)>,
     ) -> Self {
-        Self { last_id, accounts, awaited, ..Self::default() }
+        Self { last_id, accounts, recorded, ..Self::default() }
+    }
+
+    /// Of two copies, that with more has had more reports.
+    pub fn progress(&self) -> (u64, u64) {
+        self.timeline.progress()
+    }
+
+    /// Whether it has applied what the relays have sent.
+    pub fn has_caught_up(&self) -> bool {
+        self.timeline.has_caught_up()
+    }
+
+    /// Whether the run of a take may have yet to end.
+    pub fn has_open(&self, call: &CallName, take: TakeId) -> bool {
+        self.accounts.get(call).is_some_and(|account| account.has_open(take))
+    }
+
+    /// Whether it has lately told of the end of a run with this take.
+    pub fn has_closed(&self, call: &CallName, take: TakeId) -> bool {
+        let runs = self.accounts.get(call).map(|account| &account.past.runs);
+        runs.is_some_and(|runs| runs.iter().any(|run| run.takes.contains(&take)))
     }
 
     /// Whether nothing will happen until a relay reports.
     pub fn is_idle(&self) -> bool {
-        self.is_at_rest() && self.awaited.is_empty() && self.timeline.is_empty()
+        self.is_at_rest() && self.timeline.is_empty()
     }
 
     fn is_at_rest(&self) -> bool {
@@ -80,7 +101,7 @@ impl Ledger {
 
     /// Notes that some usage will never be told.
     pub fn note_loss(&mut self, loss: &Loss, date_ms: u64) {
-        if let Loss::Catalog { last_id } = loss {
+        if let Loss::Catalog { last_id, .. } = loss {
             self.last_id = self.last_id.max(last_id + UNSEEN_IDS);
         }
         self.lost_id = Some(self.next_id(date_ms));
@@ -88,31 +109,76 @@ impl Ledger {
         runs.for_each(|run| run.may_be_short = true);
     }
 
+    /// As [`Self::apply`], for the report that is stored under a key.
+    pub fn apply_stored(&mut self, key: &str, json: &[u8]) -> Vec<Event> {
+        let report = serde_json::from_slice(json).inspect_err(|error| {
+            let text = String::from_utf8_lossy(json);
+            tracing::error!(%error, key, %text, "a damaged report makes no events");
+            self.note_loss(&Loss::Reports, 0);
+        });
+        report.map(|report| self.apply(report)).unwrap_or_default()
+    }
+
     /// Takes the next report of the log. Those of relays take effect at a later one of the keeper.
     pub fn apply(&mut self, report: Report) -> Vec<Event> {
-        if report.relay.is_some() {
-            self.timeline.push(report);
+        if let Some(relay) = report.relay {
+            self.admit(relay, report);
             return Vec::new();
         }
-        let (steps, until_ms) = self.timeline.tick(report.time_ms, self.is_at_rest());
+        self.is_copied &= report.last_id <= self.last_id;
+        self.last_id = self.last_id.max(report.last_id);
+        let (steps, until_ms) = self.timeline.tick(&report, self.is_at_rest());
+        let format = if report.down.is_some() { Format::Third } else { Format::Second };
+        let down = report.down.clone().unwrap_or_default();
+        self.hearing.on_tick(&down, until_ms.unwrap_or(0).max(self.now_ms));
+        // The time up to a restart is closed in the knowledge that no more will come of it.
+        for step in &steps {
+            if let Step::Report(at_ms, Report { relay: Some(relay), is_first: true, .. }) = step {
+                self.hearing.on_start(*relay, *at_ms);
+            }
+        }
         for step in steps {
             match step {
                 Step::Restored(at_ms) => self.accounts.values_mut().for_each(|it| it.doubt(at_ms)),
                 Step::Report(at_ms, report) => {
                     if at_ms > self.now_ms + GRACE_MS {
-                        self.advance(at_ms, report.time_ms);
+                        self.advance(at_ms, report.time_ms, format);
                     }
-                    self.reported_ms.insert(report.relay.unwrap_or_default(), at_ms);
-                    self.enter(at_ms, report);
+                    self.hearing.reported_ms.insert(report.relay.unwrap_or_default(), at_ms);
+                    self.enter(at_ms, report, format);
                 }
             }
         }
-        until_ms.inspect(|&until_ms| self.advance(until_ms, report.time_ms));
-        self.enter(self.now_ms, report);
+        until_ms.inspect(|&until_ms| self.advance(until_ms, report.time_ms, format));
+        self.enter(self.now_ms, report, format);
         std::mem::take(&mut self.events)
     }
 
-    fn advance(&mut self, until_ms: u64, date_ms: u64) {
+    /// Puts a relay's report on the timeline, unless it may have been counted already.
+    fn admit(&mut self, relay: u32, mut report: Report) {
+        let marks = self.marks.entry(relay).or_default();
+        if report.id.is_some_and(|id| marks.has(id)) {
+            return;
+        }
+        if let Some(Loss::Catalog { last_id, report: before }) = report.loss {
+            self.is_copied &= last_id <= self.last_id;
+            if self.is_copied {
+                report.loss = before.filter(|id| !marks.has(*id)).map(|_| Loss::Reports);
+            }
+        }
+        let is_surely_new = self.is_copied && report.id.is_some_and(|it| marks.knows(it.process));
+        if report.is_repeat && !is_surely_new {
+            if report.calls.is_empty() {
+                return;
+            }
+            (report.calls, report.loss) = (BTreeMap::new(), Some(Loss::Reports));
+        } else if let Some(id) = report.id {
+            marks.add(id, MAX_MARKS);
+        }
+        self.timeline.push(report);
+    }
+
+    fn advance(&mut self, until_ms: u64, date_ms: u64, format: Format) {
         if until_ms <= self.now_ms {
             return;
         }
@@ -123,16 +189,16 @@ impl Ledger {
         let mut accounts = std::mem::take(&mut self.accounts);
         for (name, account) in accounts.iter_mut().filter(|it| it.1.is_open()) {
             let mut news = News::default();
-            account.advance(until_ms, &self.reported_ms, &mut news);
+            account.advance(until_ms, &self.hearing, format, &mut news);
             self.publish(name, news, date_ms);
         }
         self.accounts = accounts;
     }
 
-    fn enter(&mut self, at_ms: u64, report: Report) {
+    fn enter(&mut self, at_ms: u64, report: Report, format: Format) {
         let (date_ms, is_late) = (report.time_ms, at_ms + GRACE_MS < self.now_ms);
-        let source =
-            Source { relay: report.relay.unwrap_or(Source::KEEPER), at_ms, date_ms, is_late };
+        let relay = report.relay.unwrap_or(Source::KEEPER);
+        let source = Source { relay, at_ms, date_ms, is_late, format };
         report.loss.inspect(|loss| self.note_loss(loss, date_ms));
         // Its time may have been told already, and only its bytes are surely new.
         let is_too_old = at_ms + MEMORY_MS < self.now_ms;
@@ -145,23 +211,8 @@ impl Ledger {
             for row in rows {
                 match row {
                     Row::Live { .. } | Row::Silent | Row::Ended(_) if is_too_old => {}
-                    Row::Live { take, record } => account.on_live(take, record, source, &mut news),
-                    Row::Silent => account.on_silent(source),
-                    Row::Ended(take) => account.on_ended(take, source),
                     Row::Viewer(reading) if is_too_old => account.past.add(reading, 0),
-                    Row::Viewer(reading) => account.on_reading(reading, source, &mut news),
-                    Row::Replay(ReplayReading { recording, viewer, bytes }) => {
-                        let recording_id = recording.0;
-                        news.tell(None, EventKind::Played { recording_id, viewer, bytes });
-                    }
-                    Row::Recorded { until_ms, recordings } => {
-                        if self.awaited.get(&name).is_some_and(|it| it.end == until_ms) {
-                            self.awaited.remove(&name);
-                            for recording in recordings {
-                                news.tell(None, EventKind::Recorded { recording });
-                            }
-                        }
-                    }
+                    row => account.on_row(row, source, &mut news),
                 }
             }
             self.publish(&name, news, date_ms);
@@ -173,12 +224,7 @@ impl Ledger {
             let (id, time_ms) = (Event::id_of(self.next_id(date_ms)), time_ms.unwrap_or(date_ms));
             self.events.push(Event { id, time_ms, call: call.clone(), kind });
         }
-        for run in news.recorded {
-            let first = Awaited { start: run.started_ms, end: 0, takes: Vec::new() };
-            let awaited = self.awaited.entry(call.clone()).or_insert(first);
-            awaited.end = run.heard_date_ms();
-            awaited.takes.extend(run.takes);
-        }
+        self.recorded.extend(news.recorded.into_iter().map(|take| (call.clone(), take)));
     }
 
     /// Ids follow the wall clock, so that they are new even if the catalog and all its witnesses are lost.

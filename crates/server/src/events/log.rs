@@ -27,7 +27,7 @@ pub struct Span {
     pub last: String,
     /// Events or usage from before this id were lost.
     #[serde(default)]
-    lost: String,
+    pub lost: String,
     bytes: usize,
 }
 
@@ -63,8 +63,56 @@ impl Span {
         lease: &Lease,
         events: &[Event],
     ) -> io::Result<()> {
-        let mut events =
-            events[events.partition_point(|it| it.id <= self.last)..].iter().peekable();
+        self.put(store, lease, events.iter().filter(|it| it.id > self.last).collect()).await
+    }
+
+    /// Adds those of the events that it lacks and that have not expired. Returns how many they were.
+    pub(super) async fn insert(
+        &mut self,
+        store: &StoreClient,
+        lease: &mut Lease,
+        events: &[Event],
+    ) -> io::Result<usize> {
+        let mut count = 0;
+        for events in events.chunks(MAX_OPS - 1) {
+            let indexes = events.iter().map(|event| index(&event.call) + &event.id).collect();
+            let entries = events.iter().zip(stored::get_all(store, indexes).await?);
+            let lacking =
+                entries.filter(|(event, entry)| entry.is_none() && event.id > self.removed);
+            let lacking = Vec::from_iter(lacking.map(|(event, _)| event));
+            count += lacking.len();
+            self.put(store, lease, lacking).await?;
+            lease.hold_on(store).await?;
+        }
+        Ok(count)
+    }
+
+    /// Whether the event with this id is in the log, or has expired.
+    pub(super) async fn has(&self, store: &StoreClient, id: &str) -> io::Result<bool> {
+        Ok(*id <= *self.removed || stored::get(store, &format!("{PREFIX}{id}")).await?.is_some())
+    }
+
+    /// Takes in up to which ids a catalog that was lost had removed events, and lost some.
+    pub(super) async fn restore_bounds(
+        &mut self,
+        store: &StoreClient,
+        lease: &Lease,
+        removed: &str,
+        lost: &str,
+    ) -> io::Result<()> {
+        self.removed = removed.max(&self.removed).into();
+        self.last = removed.max(&self.last).into();
+        self.lost = lost.max(&self.lost).into();
+        lease.write(store, vec![stored::put(SPAN, self)]).await
+    }
+
+    async fn put(
+        &mut self,
+        store: &StoreClient,
+        lease: &Lease,
+        all: Vec<&Event>,
+    ) -> io::Result<()> {
+        let mut events = all.into_iter().peekable();
         while events.peek().is_some() {
             let (mut ops, before) = (Vec::new(), self.bytes);
             while ops.len() + 4 < MAX_OPS
@@ -72,7 +120,8 @@ impl Span {
                 && let Some(event) = events.next()
             {
                 let ([key, index], value) = (keys(event), serde_json::to_vec(event)?);
-                (self.last, self.bytes) = (event.id.clone(), self.bytes + value.len());
+                self.last = event.id.as_str().max(&self.last).into();
+                self.bytes += value.len();
                 ops.extend([Op::Put(key, value), Op::Put(index, Vec::new())]);
             }
             ops.push(stored::put(SPAN, self));
@@ -99,8 +148,8 @@ impl Span {
                 if (event.id < oldest_id && !is_owed) || self.bytes > MAX_BYTES {
                     ops.extend(keys(&event).map(Op::Delete));
                     undelivered += usize::from(is_owed);
-                    (self.removed, self.bytes) =
-                        (event.id, self.bytes.saturating_sub(entry.value.len()));
+                    self.removed = event.id.max(self.removed.clone());
+                    self.bytes = self.bytes.saturating_sub(entry.value.len());
                 }
             }
             if ops.is_empty() {
@@ -108,8 +157,10 @@ impl Span {
             }
             ops.push(stored::put(SPAN, self));
             lease.write(store, ops).await?;
-            if undelivered > 0 {
-                let through = &self.removed;
+            let through = &self.removed;
+            if undelivered == 0 {
+                tracing::info!(through, "events expired");
+            } else {
                 tracing::error!(
                     undelivered,
                     through,
@@ -130,7 +181,7 @@ fn index(call: &CallName) -> String {
 
 /// Up to `limit` events that follow the one with the id `after`, of one call or of all. It stops early
 /// at about a megabyte.
-pub async fn read(
+pub(super) async fn read(
     store: &StoreClient,
     call: Option<&CallName>,
     after: &str,

@@ -1,4 +1,4 @@
-//! Keeps a relay's reports until the catalog has them, and notices if the catalog then loses any.
+//! Keeps a relay's reports until the catalog has them, and sends the last ones again if the catalog then loses them.
 //!
 //! Its folder has a file for each report that had to wait, and `seen.json` for what the catalog was last seen to have.
 
@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use panorelay_node::clock;
 use panorelay_node::store::StoreClient;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::host;
 use super::reports::{self, Loss, Report, ReportId, Seen};
 use super::setting::ClockSetting;
 use crate::data;
@@ -21,6 +21,8 @@ use crate::data;
 const MAX_WAITING_ROWS: usize = 500_000;
 /// How often a relay that has nothing else to report tells its date.
 const DATE_EVERY: Duration = Duration::from_secs(3600);
+/// How many reports are kept after they were sent. The ledger's copies have them within a few seconds.
+const MAX_SENT: usize = 64;
 const SEEN: &str = "seen.json";
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +37,10 @@ struct Queue {
     rows: usize,
     last: ReportId,
     seen: Seen,
+    /// The last that were sent, each with the one before it.
+    sent: VecDeque<(Option<ReportId>, Arc<Waiting>)>,
+    /// The report that tells of a loss of the catalog. It goes before all others.
+    loss: Option<Arc<Waiting>>,
     /// Whether rows have been dropped since the last report.
     has_dropped: bool,
     pushed_at: Option<Instant>,
@@ -100,47 +106,28 @@ impl Outbox {
     pub fn tell_date(&self, now: Instant) {
         let is_due = self.queue.lock().pushed_at.is_none_or(|at| now - at >= DATE_EVERY);
         if is_due {
-            self.push(Report::of(self.relay, clock::calendar_ms(), []));
+            self.push(Report::of(self.relay, host::date_ms(), []));
         }
     }
 
     /// Gives the catalog all that waits. With nothing to give, it looks whether the catalog has gone back.
     pub async fn send(&self, store: &StoreClient) -> io::Result<()> {
-        self.drop_unprovable(store).await?;
-        if self.is_empty() {
+        if self.is_empty() && self.queue.lock().loss.is_none() {
             let Queue { seen, has_dropped, .. } = *self.queue.lock();
             match reports::look(store, self.relay, seen).await? {
-                Some(seen) if !has_dropped => self.queue.lock().seen = seen,
-                _ => self.push(Report::of(self.relay, clock::calendar_ms(), [])),
+                None => self.queue.lock().rewind(self.relay),
+                Some(_) if has_dropped => self.push(Report::of(self.relay, host::date_ms(), [])),
+                Some(seen) => self.queue.lock().seen = seen,
             }
         }
         loop {
-            let (first, has_more, seen) = {
-                let queue = self.queue.lock();
-                (queue.reports.front().cloned(), queue.reports.len() > 1, queue.seen)
-            };
-            let Some(first) = first else { return Ok(()) };
-            let report = Report { has_more, ..first.report.clone() };
-            let seen = reports::append(store, first.id, report, seen).await?;
-            let mut queue = self.queue.lock();
-            queue.reports.pop_front();
-            (queue.rows, queue.seen) = (queue.rows - first.report.rows(), seen);
+            let Some((next, has_more, seen)) = self.queue.lock().next() else { return Ok(()) };
+            let report = Report { has_more, ..next.report.clone() };
+            match reports::append(store, next.id, report, seen).await? {
+                Some(seen) => self.queue.lock().on_sent(seen),
+                None => self.queue.lock().rewind(self.relay),
+            }
         }
-    }
-
-    /// The folder may be a backup, and only the catalog's marks show which of its reports have been
-    /// billed. Without those they are dropped, and the next report tells of the loss.
-    async fn drop_unprovable(&self, store: &StoreClient) -> io::Result<()> {
-        let Queue { seen, last, .. } = *self.queue.lock();
-        let is_inherited = |it: &Arc<Waiting>| it.id.process != last.process;
-        let has_any = self.queue.lock().reports.front().is_some_and(is_inherited);
-        if has_any && reports::look(store, self.relay, seen).await?.is_none() {
-            tracing::error!("usage is dropped: the catalog has lost whether it was billed");
-            let mut queue = self.queue.lock();
-            queue.reports.retain(|it| !is_inherited(it));
-            queue.rows = queue.reports.iter().map(|it| it.report.rows()).sum();
-        }
-        Ok(())
     }
 
     /// Brings the folder up to date. It blocks, and holds up no sending.
@@ -177,6 +164,50 @@ impl Queue {
     fn push(&mut self, waiting: Waiting) {
         self.rows += waiting.report.rows();
         self.reports.push_back(Arc::new(waiting));
+    }
+
+    /// The report to send, whether others wait behind it, and what the catalog must have for that.
+    fn next(&self) -> Option<(Arc<Waiting>, bool, Seen)> {
+        match &self.loss {
+            Some(loss) => Some((loss.clone(), !self.reports.is_empty(), Seen::default())),
+            None => Some((self.reports.front()?.clone(), self.reports.len() > 1, self.seen)),
+        }
+    }
+
+    fn on_sent(&mut self, seen: Seen) {
+        let before = std::mem::replace(&mut self.seen, seen).report;
+        if self.loss.take().is_none()
+            && let Some(sent) = self.reports.pop_front()
+        {
+            self.rows -= sent.report.rows();
+            self.sent.push_back((before, sent));
+            self.sent.drain(..self.sent.len().saturating_sub(MAX_SENT));
+        }
+    }
+
+    /// Goes back to the reports that a catalog may have lost. Those of an earlier process count as repeats
+    /// too, since the folder may be a backup.
+    fn rewind(&mut self, relay: u32) {
+        let report = self.sent.front().map_or(self.seen.report, |it| it.0);
+        let repeat = |it: &Waiting| Waiting {
+            id: it.id,
+            report: Report { is_repeat: true, ..it.report.clone() },
+        };
+        for inherited in self.reports.iter_mut().filter(|it| it.id.process != self.last.process) {
+            *inherited = Arc::new(repeat(inherited));
+        }
+        while let Some((_, sent)) = self.sent.pop_back() {
+            self.rows += sent.report.rows();
+            self.reports.push_front(Arc::new(repeat(&sent)));
+        }
+        // The ledger takes a relay's reports to be in the order of their times.
+        let first = self.reports.front().map(|it| (it.report.time_ms, it.report.setting));
+        let (time_ms, setting) = first.unwrap_or((host::date_ms(), Some(ClockSetting::now())));
+        let loss = Some(Loss::Catalog { last_id: self.seen.last_id, report });
+        self.loss = Some(Arc::new(Waiting {
+            id: ReportId { process: fastrand::u64(..), number: 0 },
+            report: Report { loss, setting, ..Report::of(relay, time_ms, []) },
+        }));
     }
 }
 

@@ -13,10 +13,12 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_relay::CameraReading;
 use tokio::sync::{Mutex, Notify};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::copier::Copier;
+use super::host::blocking;
 use super::lease::PERIOD;
+use super::liveness;
 use super::outbox::Outbox;
 use super::reports::{LIVE_EVERY_S, Report, Row, batches};
 
@@ -25,24 +27,30 @@ pub struct Reporter {
     relay: Arc<Control>,
     store: StoreClient,
     outbox: Arc<Outbox>,
+    /// Where it keeps its copy of the events.
+    copy: Option<PathBuf>,
     has_news: Notify,
     /// None after the last reading.
     cameras: Mutex<Option<Cameras>>,
 }
 
 impl Reporter {
-    /// Reports wait in `folder` while the catalog is out of reach.
+    /// Reports wait in `folder` while the catalog is out of reach. It also takes a copy of the events.
     pub fn new(relay: Arc<Control>, store: StoreClient, folder: Option<PathBuf>) -> Self {
         let own = relay.member().id.0;
+        let copy = folder.as_ref().map(|folder| folder.join("events"));
         let outbox = Arc::new(Outbox::open(own, folder));
-        // This tells the ledger that no more will come of the process before.
-        outbox.push(Report::of(own, clock::calendar_ms(), []));
+        outbox.push(Report { is_first: true, ..Report::of(own, clock::calendar_ms(), []) });
         let cameras = Mutex::new(Some(Cameras::default()));
-        Self { relay, store, outbox, has_news: Notify::new(), cameras }
+        Self { relay, store, outbox, copy, has_news: Notify::new(), cameras }
     }
 
     /// Runs for ever. Neither the catalog nor the disk holds up the other, or the readings.
     pub async fn run(self: Arc<Self>) -> Infallible {
+        // The wall clock may be stepped then, and until then the relay serves nobody.
+        while !self.relay.has_polled_clocks() {
+            sleep(PERIOD / 20).await;
+        }
         let has_read = Notify::new();
         let reading = async {
             loop {
@@ -71,7 +79,16 @@ impl Reporter {
                 }
             }
         };
-        tokio::select! { never = reading => never, never = sending => never, never = keeping => never }
+        let (member, store) = (self.relay.member(), self.store.clone());
+        let own = (member.id.0, format!("{}/{}", member.region, member.zone));
+        let copier =
+            Copier::new(store.clone(), liveness::of_catalog(store), own, self.copy.clone());
+        tokio::select! {
+            never = reading => never,
+            never = sending => never,
+            never = keeping => never,
+            never = copier.run() => never,
+        }
     }
 
     /// Takes a last reading of everyone, and leaves it with the catalog or else on the disk.
@@ -91,7 +108,7 @@ impl Reporter {
 
     async fn keep(&self) -> std::io::Result<()> {
         let outbox = self.outbox.clone();
-        spawn_blocking(move || outbox.keep()).await?
+        blocking(move || outbox.keep()).await
     }
 
     async fn read(&self, is_last: bool) {

@@ -6,6 +6,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_relay::MAX_CAMERA_WAIT_MS;
 use serde::{Deserialize, Serialize};
 
+use super::hearing::Hearing;
 use super::reports::{GRACE_MS, LIVE_EVERY_S, PATIENCE_MS};
 use super::spans::Spans;
 
@@ -23,7 +24,10 @@ pub struct Run {
     pub heard_ms: u64,
     /// When each home last said that frames are coming, and of which take, unless it has since said otherwise.
     pub homes: BTreeMap<u32, (u64, TakeId)>,
+    /// Whether the camera has been told as lost or as unheard, and whether it was the latter.
     pub is_lost: bool,
+    #[serde(default)]
+    pub is_unheard: bool,
     /// When the camera finished, or the call was closed.
     pub finished_ms: Option<u64>,
     /// Whether only the keeper has said so. Homes that were cut off then show how long the camera went on.
@@ -85,11 +89,21 @@ impl Run {
         }
     }
 
-    /// Whether all its homes owe a report, given up to when each relay has reported.
-    pub fn is_out_of_sight(&self, now_ms: u64, reported_ms: &BTreeMap<u32, u64>) -> bool {
-        let is_overdue =
-            |home| reported_ms.get(home).is_some_and(|at_ms| now_ms > at_ms + 2000 * LIVE_EVERY_S);
-        self.finished_ms.is_none() && !self.homes.is_empty() && self.homes.keys().all(is_overdue)
+    /// Whether all its homes owe a report.
+    pub fn is_out_of_sight(&self, now_ms: u64, hearing: &Hearing) -> bool {
+        let is_overdue = |(&home, &(said_ms, _)): (&u32, &(u64, TakeId))| {
+            hearing.reported_ms.get(&home).is_some_and(|at_ms| now_ms > at_ms + 2000 * LIVE_EVERY_S)
+                && !hearing.has_restarted(home, said_ms)
+        };
+        self.finished_ms.is_none() && !self.homes.is_empty() && self.homes.iter().all(is_overdue)
+    }
+
+    /// Whether a home that was among the last to get frames has yet to say if more came.
+    pub fn awaits_home(&self, hearing: &Hearing) -> bool {
+        self.homes.iter().any(|(&home, &(said_ms, _))| {
+            let due_ms = said_ms + 1000 * LIVE_EVERY_S;
+            due_ms + GRACE_MS >= self.heard_ms && hearing.owes(home, said_ms, due_ms)
+        })
     }
 
     /// When the camera counts as lost, unless more is heard.

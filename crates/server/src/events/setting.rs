@@ -2,8 +2,9 @@
 
 use std::sync::LazyLock;
 
-use panorelay_node::clock;
 use serde::{Deserialize, Serialize};
+
+use super::host;
 
 static PROCESS: LazyLock<u64> = LazyLock::new(|| fastrand::u64(..));
 
@@ -16,8 +17,7 @@ pub struct ClockSetting {
 
 impl ClockSetting {
     pub fn now() -> Self {
-        let steady_ms = (clock::now() + clock::suspended()).0 / 1000;
-        Self { process: *PROCESS, ahead_ms: clock::calendar_ms() as i64 - steady_ms }
+        Self { process: *PROCESS, ahead_ms: host::date_ms() as i64 - host::steady_ms() }
     }
 }
 

@@ -26,6 +26,11 @@ impl Spans {
         self.0.iter().map(|(start, end)| end - start).sum()
     }
 
+    /// When the last begins, or 0.
+    pub fn last_start_ms(&self) -> u64 {
+        self.0.last().map_or(0, |it| it.0)
+    }
+
     /// When the last ends, or 0.
     pub fn end_ms(&self) -> u64 {
         self.0.last().map_or(0, |it| it.1)

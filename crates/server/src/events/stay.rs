@@ -1,16 +1,13 @@
 //! One viewer's stay in a call, through however many relays and tabs.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use panorelay_relay::{Counts, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::event::{Arrival, Departure};
+use super::hearing::{Hearing, MAX_RELAY_WAIT_MS};
 use super::reports::{GRACE_MS, PATIENCE_MS};
-
-/// How long a stay waits for the only relay that knows of it, if that reports nothing at all.
-const MAX_RELAY_WAIT_MS: u64 = 120_000;
 
 /// Its times are the ledger's, but for that of `arrival`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +21,9 @@ pub struct Stay {
     pub used: Used,
     /// It is from a backup, and is dropped at this time unless one of its sessions is reported again.
     pub doubted_until_ms: Option<u64>,
+    /// Whether a relay that may know more of it has yet to report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unheard: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -94,20 +94,18 @@ impl Stay {
         due_ms + if self.has_left { GRACE_MS } else { PATIENCE_MS }
     }
 
-    /// Whether it is over, given up to when each relay has reported. A relay's silence is not its viewer's.
-    pub fn is_over(&self, now_ms: u64, reported_ms: &BTreeMap<u32, u64>) -> bool {
-        let is_awaited = |it: &Session| {
-            let has_last_word = !self.has_left && it.read_ms + PATIENCE_MS >= self.span.end;
-            has_last_word
-                && reported_ms.get(&it.id.0).is_none_or(|at_ms| *at_ms < it.due_ms + GRACE_MS)
-                && now_ms <= it.due_ms + MAX_RELAY_WAIT_MS
+    /// Whether it is over. A relay's silence is not its viewer's, so it waits for one that has the last word
+    /// on it, and for any if the viewer `may_have_moved` there.
+    pub fn review(&mut self, now_ms: u64, hearing: &Hearing, may_have_moved: bool) -> bool {
+        let is_owed = |it: &&Session| {
+            it.read_ms + PATIENCE_MS >= self.span.end
+                && hearing.owes(it.id.0, it.read_ms, it.due_ms)
         };
-        now_ms > self.ends_ms() && !self.sessions.iter().any(is_awaited)
-    }
-
-    /// Whether its viewer may have moved to a relay that cannot report, and is still waited for.
-    pub fn may_have_moved(&self, now_ms: u64) -> bool {
-        !self.has_left && now_ms <= self.span.end + MAX_RELAY_WAIT_MS
+        let owed_ms = self.sessions.iter().filter(is_owed).map(|it| it.due_ms).max();
+        let since_ms = owed_ms.max(may_have_moved.then_some(self.span.end));
+        let since_ms = since_ms.filter(|_| !self.has_left);
+        self.is_unheard = since_ms.is_some();
+        now_ms > self.ends_ms() && since_ms.is_none_or(|ms| now_ms > ms + MAX_RELAY_WAIT_MS)
     }
 
     pub fn length_ms(&self) -> u64 {
@@ -119,6 +117,7 @@ impl Stay {
             seconds: self.length_ms() as f64 / 1e3,
             arrival: self.arrival,
             timed_out: !self.has_left,
+            unheard: self.is_unheard && !self.has_left,
             transport: if self.used.tcp { "websocket" } else { "quic" }.into(),
             relays: self.used.relays,
             traffic: self.used.counts.into(),

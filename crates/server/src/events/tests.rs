@@ -1,21 +1,27 @@
 mod bills;
+mod cluster;
+mod copying;
+mod finishing;
 mod storing;
 
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use panorelay_catalog::liveness::Liveness;
 use panorelay_node::store::{StoreClient, StoreServer};
 use panorelay_proto::call::CallName;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::unit::TakeId;
 use panorelay_relay::{Counts, Reading};
-use panorelay_store::Revision;
+use panorelay_store::{MemoryStore, Revision};
 use serde_json::{Value, json};
 
+use super::copier::Copier;
 use super::keeper::{Calls, Keeper};
 use super::ledger::Ledger;
+use super::liveness::AskLiveness;
 use super::reports::{self, KEEPER, Report, ReportId, Row, Seen};
-use super::{Awaited, Event, FinishedRecording, log};
+use super::{Event, Listed, log};
 use crate::stored;
 
 const LIVE: Row = Row::Live { take: TakeId(1), record: false };
@@ -34,17 +40,32 @@ fn report(relay: u32, time_ms: u64, rows: &[Row]) -> Report {
 struct Closed(bool);
 
 impl Calls for Closed {
-    fn finished_recordings(
-        self: Arc<Self>,
-        _: CallName,
-        _: Awaited,
-    ) -> BoxFuture<'static, Option<Vec<FinishedRecording>>> {
+    fn list(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<Vec<Listed>>> {
         Box::pin(async { None })
     }
 
     fn is_closed(&self, _: &CallName) -> bool {
         self.0
     }
+}
+
+/// A cluster without disks, whose events are published at once.
+fn diskless() -> AskLiveness {
+    let liveness = Liveness { epoch: Some(1), is_ready: true, ..Liveness::default() };
+    Arc::new(move || Box::pin(std::future::ready(Ok(liveness.clone()))))
+}
+
+/// Has a relay of that cluster call the catalog whole, and publish what it has.
+async fn publish(store: &StoreClient) {
+    let mut copier = Copier::new(store.clone(), diskless(), (0, String::new()), None);
+    for _ in 0..2 {
+        copier.turn().await.unwrap();
+    }
+}
+
+/// The keeper's report, while these relays are down.
+fn tick(time_ms: u64, down: impl IntoIterator<Item = u32>) -> Report {
+    Report { time_ms, down: Some(down.into_iter().collect()), ..Report::default() }
 }
 
 #[derive(Default)]
@@ -63,8 +84,7 @@ impl Story {
     fn waits(&mut self, seconds: u64) -> &mut Self {
         for _ in 0..seconds {
             self.time_ms += 1000;
-            self.events
-                .extend(self.ledger.apply(Report { time_ms: self.time_ms, ..Report::default() }));
+            self.events.extend(self.ledger.apply(tick(self.time_ms, [])));
         }
         self
     }
@@ -110,10 +130,34 @@ fn a_viewer_and_a_camera_that_die_with_their_relay_are_missed_and_not_billed_for
         .waits(5)
         .says(1, &[LIVE, viewer(7, 5, false, 0)])
         .waits(200);
-    assert_eq!(types(&story.events), [USUAL[0], USUAL[1], "camera.lost", USUAL[2], USUAL[3]]);
+    assert_eq!(types(&story.events), [USUAL[0], USUAL[1], "camera.unheard", USUAL[2], USUAL[3]]);
     let (stay, usage) =
         (&json!(story.events[3])["participants"][0], &json!(story.events[4])["usage"]);
     assert!(stay["timed_out"] == true && stay["seconds"] == 5.0 && usage["live_seconds"] == 5.0);
+    assert!(stay["unheard"] == true && usage["unheard"] == true);
+}
+
+#[test]
+fn a_relay_that_starts_again_without_them_shows_that_its_viewer_and_camera_are_gone() {
+    for (down_s, unheard) in [(2, &[][..]), (30, &["camera.unheard"])] {
+        let mut story = Story::default();
+        story.says(1, &[LIVE, viewer(7, 5, false, 0)]).waits(down_s);
+        story.ledger.apply(Report { is_first: true, ..report(1, story.time_ms, &[]) });
+        let mut told = types(&story.waits(25).events[2..]);
+        told.sort_by_key(|it| it == "participants.left");
+        assert_eq!(told, [unheard, &["camera.lost", "participants.left"]].concat());
+        assert!(!json!(story.waits(120).events).to_string().contains("\"unheard\":"));
+    }
+}
+
+#[test]
+fn a_viewer_who_comes_back_between_two_readings_has_a_second_stay() {
+    let mut story = Story::default();
+    story.says(1, &[LIVE, viewer(7, 5, false, 1)]).waits(1).says(1, &[viewer(7, 0, true, 1)]);
+    story.waits(4).says(1, &[LIVE]).waits(4).says(1, &[viewer(7, 0, true, 5)]).waits(1);
+    story.says(1, &[ENDED]).waits(30);
+    assert_eq!(types(&story.events), [&USUAL[..3], &USUAL[1..]].concat());
+    assert_eq!(json!(story.events[5])["usage"]["bytes"], 7);
 }
 
 #[test]
@@ -138,19 +182,9 @@ fn a_call_that_is_closed_while_its_homes_are_cut_off_ends_once_and_is_billed_in_
         story.ledger.apply(Report { waited_ms: 50_000 - at_ms, ..report(1, at_ms, &rows) });
     }
     story.waits(60);
-    assert_eq!(types(&story.events), [USUAL[0], "camera.lost", USUAL[3], "usage.added"]);
+    assert_eq!(types(&story.events), [USUAL[0], "camera.unheard", USUAL[3], "usage.added"]);
     assert_eq!(json!(story.events[2])["usage"]["live_seconds"], 5.0);
     assert_eq!(json!(story.events[3])["live_seconds"], 45.0);
-}
-
-#[test]
-#[should_panic(expected = "one clock has dated the start")]
-fn known_issue_a_home_with_a_fast_clock_misdates_a_calls_events() {
-    let mut story = Story::default();
-    story.says(2, &[]).says(3, &[]).waits(1);
-    story.ledger.apply(report(1, 3_601_000, &[LIVE]));
-    story.waits(2);
-    assert!(story.events[0].time_ms < 60_000, "one clock has dated the start");
 }
 
 #[test]
@@ -202,13 +236,14 @@ async fn a_tour_is_counted_once_in_batches_through_changes_of_keeper_and_repeate
     let folder = tempfile::tempdir().unwrap();
     let _server = StoreServer::start(folder.path()).unwrap();
     let store = StoreClient::local(folder.path(), || ()).unwrap();
-    let new_keeper = || Keeper::new(store.clone(), Arc::new(Closed(false)));
+    let new_keeper = || Keeper::new(store.clone(), Arc::new(Closed(false)), diskless());
+    publish(&store).await;
     let mut keepers = vec![new_keeper()];
     for round in 0..80 {
         let (first, left) = (round % 40 * 250, round >= 40);
         let mut rows = vec![if round < 79 { LIVE } else { ENDED }];
         rows.extend((first..first + 250).map(|id| viewer(id, if left { 0 } else { 60 }, left, 1)));
-        let report = report(1, panorelay_node::clock::calendar_ms(), &rows);
+        let report = report(1, super::host::date_ms(), &rows);
         for _ in 0..2 {
             reports::append(
                 &store,

@@ -71,6 +71,16 @@ impl Timeline {
         self.unsealed.is_empty() && self.unsettled.is_none() && self.placed.is_empty()
     }
 
+    /// Whether no report is held back by a break or by a relay's backlog.
+    pub fn has_caught_up(&self) -> bool {
+        self.unsettled.is_none() && self.relays.values().all(|it| self.ticks >= it.awaited_until)
+    }
+
+    /// It grows with every tick.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.now_ms, self.ticks)
+    }
+
     pub fn push(&mut self, report: Report) {
         self.unsealed.push(report);
     }
@@ -84,7 +94,8 @@ impl Timeline {
 
     /// Takes a tick of the keeper. Returns what is due, and the time up to which no more is awaited, if time
     /// goes on. A break needs no settling if the ledger `is_at_rest` and no report has waited.
-    pub fn tick(&mut self, calendar_ms: u64, is_at_rest: bool) -> (Vec<Step>, Option<u64>) {
+    pub fn tick(&mut self, tick: &Report, is_at_rest: bool) -> (Vec<Step>, Option<u64>) {
+        let calendar_ms = tick.time_ms;
         let last_ms = std::mem::replace(&mut self.calendar_ms, calendar_ms);
         let (step_ms, mut steps) = (calendar_ms.saturating_sub(last_ms), Vec::new());
         self.ticks += 1;
@@ -104,8 +115,9 @@ impl Timeline {
             self.now_ms += step_ms;
         }
         let now_ms = self.now_ms + self.unsettled.as_ref().map_or(0, |it| it.length_ms);
-        // A keeper at rest does not tick, but does so as soon as a report comes.
-        let since_ms = if is_at_rest { step_ms.min(MAX_STEP_MS) } else { step_ms };
+        // A keeper at rest does not tick, but does so as soon as a report comes, if it can.
+        let since_ms =
+            if is_at_rest && !tick.is_delayed { step_ms.min(MAX_STEP_MS) } else { step_ms };
         for (sent_ms, report) in self.seal(now_ms, since_ms) {
             match &mut self.unsettled {
                 Some(unsettled) => unsettled.reports.push((sent_ms, report)),

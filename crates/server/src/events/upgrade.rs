@@ -1,22 +1,51 @@
-//! Carries on from a ledger of the first format.
+//! Carries on from the ledger of an earlier release.
 //!
-//! Its keeper has told events of the reports after its snapshot. Today's rules would make other events of those,
+//! A keeper of the first format has told events of the reports after its snapshot. Today's rules would make other events of those,
 //! with other ids, so they are folded by its rules, and only the result is converted.
 
 mod first;
 
 use std::collections::BTreeMap;
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::account::Account;
 use super::event::Event;
-use super::ledger::{Awaited, Ledger};
+use super::finished::LAST_TAKE;
+use super::ledger::Ledger;
 use super::reports::Report;
 use super::run::Run;
 use super::stay::{Session, Stay, Used};
+
+/// What only a snapshot of the second format has.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Second {
+    reported_ms: BTreeMap<u32, u64>,
+    /// The calls whose recordings had yet to be told of.
+    awaited: BTreeMap<CallName, Takes>,
+}
+
+#[derive(Deserialize)]
+struct Takes {
+    #[serde(default)]
+    takes: Vec<TakeId>,
+}
+
+/// Decodes a snapshot, unless it is of the first format or damaged.
+pub fn read_second_or_later(json: &[u8]) -> Option<Ledger> {
+    let mut ledger: Ledger = serde_json::from_slice(json).ok()?;
+    let Second { reported_ms, awaited } = serde_json::from_slice(json).ok()?;
+    ledger.hearing.reported_ms.extend(reported_ms);
+    for (call, Takes { takes }) in awaited {
+        let takes = if takes.is_empty() { vec![LAST_TAKE] } else { takes };
+        ledger.recorded.extend(takes.into_iter().map(|take| (call.clone(), take)));
+    }
+    Some(ledger)
+}
 
 /// A ledger of the first format, on its way to where its keeper stopped.
 pub struct Upgrade {
@@ -64,10 +93,8 @@ impl Upgrade {
                 account
             };
         let accounts = calls.into_iter().map(|(name, call)| (name, account(call))).collect();
-        let awaited = BTreeMap::from_iter(awaited.into_iter().map(|(name, live_ms)| {
-            (name, Awaited { start: live_ms.start, end: live_ms.end, takes: Vec::new() })
-        }));
-        Ledger::resumed(last_id.max(self.told_id), accounts, awaited)
+        let recorded = awaited.into_keys().map(|call| (call, LAST_TAKE)).collect();
+        Ledger::resumed(last_id.max(self.told_id), accounts, recorded)
     }
 }
 
@@ -100,6 +127,6 @@ fn stay(first: first::Stay, now_s: u64) -> Stay {
         has_left,
         sessions: first.sessions.iter().map(session).collect(),
         used: Used { tcp, relays, counts },
-        doubted_until_ms: None,
+        ..Stay::default()
     }
 }

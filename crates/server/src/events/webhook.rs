@@ -18,16 +18,16 @@ use reqwest::redirect::Policy;
 use reqwest::{Client, StatusCode, Url};
 use tokio::time::{sleep, timeout};
 
+use super::copies::Copies;
 use super::event::Event;
-use super::lease::{Lease, PERIOD};
-use super::log::{self, DELIVERED, Span};
+use super::lease::{self, Lease, PERIOD};
+use super::log::{self, DELIVERED};
 use crate::stored;
 
 const EVENTS_A_REQUEST: usize = 100;
 /// How long a request may take.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
-const LEASE_LIFE: Duration = PERIOD.saturating_mul(3);
 /// After so many failures in a row another node gets its turn, since the fault may be this one's.
 const TRIES_A_TURN: usize = 4;
 
@@ -61,7 +61,7 @@ impl Webhook {
 
     /// Runs for ever.
     pub async fn run(self, store: StoreClient) -> Infallible {
-        let mut lease = Lease::new("webhook/sender", LEASE_LIFE);
+        let mut lease = Lease::new("webhook/sender");
         loop {
             // The store's client logs its outages.
             if !self.send_next(&store, &mut lease).await.unwrap_or(false) {
@@ -75,8 +75,9 @@ impl Webhook {
         let is_available = lease.is_available(store).await?;
         let delivered: Option<String> =
             stored::value(stored::get(store, DELIVERED).await?.as_ref())?;
-        let (span, after) = (Span::read(store).await?, delivered.as_deref().unwrap_or_default());
-        if *span.last <= *after {
+        let (Copies { published, .. }, _, span) = Copies::read(store).await?;
+        let after = delivered.as_deref().unwrap_or_default();
+        if *published <= *after {
             lease.rest();
             return Ok(false);
         }
@@ -86,7 +87,8 @@ impl Webhook {
             return Ok(false);
         }
         let may_be_short = span.may_be_short(delivered.as_deref().unwrap_or(&span.removed));
-        let events = log::read(store, None, after, EVENTS_A_REQUEST).await?;
+        let mut events = log::read(store, None, after, EVENTS_A_REQUEST).await?;
+        events.retain(|event| event.id <= published);
         let mut delivery = pin!(self.deliver(&events, may_be_short));
         let accepted = loop {
             match timeout(PERIOD, &mut delivery).await {
@@ -98,10 +100,10 @@ impl Webhook {
         if accepted.len() < events.len() {
             let progress = accepted.last().map(|event| stored::put(DELIVERED, &event.id));
             lease.renew(store, Vec::from_iter(progress)).await?;
-            sleep(LEASE_LIFE + 4 * PERIOD).await;
+            sleep(lease::LIFE + 4 * PERIOD).await;
             return Ok(false);
         }
-        let through = events.last().map_or(&span.last, |event| &event.id);
+        let through = events.last().map_or(&published, |event| &event.id);
         lease.renew(store, vec![stored::put(DELIVERED, through)]).await
     }
 
@@ -154,49 +156,5 @@ impl Webhook {
             .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature)));
         // The URL may hold a secret.
         Ok(request.body(body).send().await.map_err(reqwest::Error::without_url)?.status())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::extract::Path;
-    use axum::routing::post;
-    use panorelay_node::store::StoreServer;
-    use serde_json::json;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_node_whose_posts_keep_failing_lets_another_post() {
-        let (folder, (sender, mut posts)) =
-            (tempfile::tempdir().unwrap(), tokio::sync::mpsc::unbounded_channel());
-        let _server = StoreServer::start(folder.path()).unwrap();
-        let store = StoreClient::local(folder.path(), || ()).unwrap();
-        let mut lease = Lease::new("test", Duration::ZERO);
-        lease.renew(&store, Vec::new()).await.unwrap();
-        let event =
-            json!({ "id": Event::id_of(1), "time_ms": 0, "call": "hall", "type": "camera.lost" });
-        Span::default()
-            .append(&store, &lease, &[serde_json::from_value(event).unwrap()])
-            .await
-            .unwrap();
-
-        let answer = async move |Path(status): Path<u16>| {
-            sender.send(status).unwrap();
-            StatusCode::from_u16(status).unwrap()
-        };
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, secret) = (listener.local_addr().unwrap(), folder.path().join("secret"));
-        tokio::spawn(
-            axum::serve(listener, axum::Router::new().route("/{status}", post(answer)))
-                .into_future(),
-        );
-        std::fs::write(&secret, "A".repeat(32)).unwrap();
-        for status in [401, 204] {
-            let webhook = Webhook::new(&format!("http://{address}/{status}"), &secret).unwrap();
-            tokio::spawn(webhook.run(store.clone()));
-            let has_posted = async { while posts.recv().await != Some(status) {} };
-            timeout(Duration::from_secs(100), has_posted).await.unwrap();
-        }
     }
 }

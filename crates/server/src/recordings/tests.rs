@@ -12,7 +12,6 @@ use tempfile::TempDir;
 
 use super::expiry::expire;
 use super::*;
-use crate::events::Awaited;
 use crate::retention::has_turn;
 use crate::spools::SpoolReporter;
 use crate::stored;
@@ -118,10 +117,10 @@ fn an_ingest_removes_an_entry_of_its_spool_that_a_restore_has_brought_back() {
     std::fs::write(own.folder().join("spool.id"), "own").unwrap();
     let (mut reporter, call) = (SpoolReporter::new(own), "hall".parse().unwrap());
     run(reporter.report(&store));
-    assert!(spool(&store, 1).has(&call, TakeId(1)));
+    assert!(spool(&store, 1).has_any(&call));
     run(stored::transact(&store, vec![Op::Put(panorelay_catalog::EPOCH_KEY.into(), vec![1])]));
     run(reporter.report(&store));
-    assert!(!run(Spooled::read(&store, None)).has(&call, TakeId(1)));
+    assert!(!run(Spooled::read(&store, None)).has_any(&call));
 }
 
 #[test]
@@ -132,20 +131,15 @@ fn a_node_with_its_own_time_to_keep_does_not_leave_its_rounds_to_others() {
 }
 
 #[test]
-fn only_a_runs_own_recording_is_announced_and_only_once_all_of_it_is_known() {
-    let runs = Awaited { start: 0, end: u64::MAX, takes: vec![TakeId(20)] };
-    let told = |takes: &[Manifest], may_be_short, is_spooled| {
-        let found = finished(visits(takes, 0), may_be_short, |_| is_spooled, &runs)?;
-        Some(Vec::from_iter(found.iter().map(|it| it.id)))
-    };
-    let both = [take(10, 10, true), take(20, 20, true)];
-    assert_eq!(told(&both, false, false), Some(vec![20]));
-    assert_eq!(told(&both, true, false), None, "the archive is down");
-    assert_eq!(told(&both[..1], false, true), None, "all of it is in a spool");
-    assert_eq!(told(&both[..1], false, false), Some(vec![]), "it has been deleted");
-    let mut cut_off = visits(&both, 0);
-    cut_off[1].parts[0].is_out_of_reach = true;
-    assert!(finished(cut_off, false, |_| false, &runs).is_none(), "its holders do not answer");
+fn a_recording_is_finished_only_once_it_has_ended_and_its_holders_answer() {
+    let is_finished = |visit| listed(visit, false).unwrap().is_finished;
+    let mut visit = visits(&[take(20, 20, true)], 0).remove(0);
+    assert!(is_finished(visit.clone()));
+    let mut growing = visit.clone();
+    growing.expect_spool();
+    assert!(!is_finished(growing), "a spool is adding to it");
+    visit.parts[0].is_out_of_reach = true;
+    assert!(!is_finished(visit), "its holders do not answer");
 }
 
 #[test]

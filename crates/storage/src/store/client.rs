@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::RUNTIME;
-use super::etcd::EtcdStore;
+use super::etcd::{EtcdStore, FULL};
 use super::local::LocalStore;
 use panorelay_membership::etcd::Config;
 
@@ -33,6 +33,7 @@ pub struct StoreClient {
 enum Backend {
     Etcd(EtcdStore),
     Local(LocalStore),
+    Simulated(Box<dyn Fn(Vec<Op>) -> Result<Applied, StoreError> + Send + Sync>),
 }
 
 impl StoreClient {
@@ -50,12 +51,22 @@ impl StoreClient {
         Ok(Self::new(Backend::Local(LocalStore::start(folder, start_server)?)))
     }
 
+    /// A store that is a function, for tests in virtual time.
+    pub fn simulated(
+        transact: impl Fn(Vec<Op>) -> Result<Applied, StoreError> + Send + Sync + 'static,
+    ) -> Self {
+        Self::new(Backend::Simulated(Box::new(transact)))
+    }
+
     fn new(backend: Backend) -> Self {
         Self { backend: Arc::new(backend), trouble: watch::Sender::new(None), gate: None }
     }
 
     /// A handle on the same store, whose transactions do nothing unless that is the store of the cluster which
     /// the gate names. One that finds it empty or another's shuts the gate, and its owner must open that again.
+    ///
+    /// This also nests every put. At its quota, etcd before 3.5.33, 3.6.14 and 3.7.1 takes only nested ones. So a
+    /// full etcd takes all of a node's writes or none, and nothing is erased for want of a mark that it refused.
     pub fn behind(&self, gate: Gate) -> Self {
         Self { gate: Some(gate), ..self.clone() }
     }
@@ -87,10 +98,16 @@ impl StoreClient {
     }
 
     async fn run(&self, ops: Vec<Op>) -> Result<Applied, StoreError> {
+        let may_put = ops.iter().any(Op::may_put);
         let result = match &*self.backend {
             Backend::Etcd(store) => store.transact(ops).await,
             Backend::Local(store) => store.transact(ops).await,
+            Backend::Simulated(transact) => return transact(ops),
         };
+        // A full etcd still reads, so only a put shows that it has room again.
+        if result.is_ok() && !may_put && self.trouble.borrow().as_deref() == Some(FULL) {
+            return result.map_err(StoreError::Unavailable);
+        }
         match (self.trouble.send_replace(result.as_ref().err().cloned()), &result) {
             (None, Err(why)) => tracing::warn!(why, "the catalog is out of reach"),
             (Some(_), Ok(_)) => tracing::info!("the catalog answers again"),
@@ -108,7 +125,7 @@ impl StoreClient {
     pub async fn silent_members(&self, within: Duration) -> Vec<String> {
         match &*self.backend {
             Backend::Etcd(store) => store.silent_members(within).await,
-            Backend::Local(_) => Vec::new(),
+            Backend::Local(_) | Backend::Simulated(_) => Vec::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! A transaction of the store's interface as etcd's `Txn`, and its answer back.
 
-use panorelay_store::{Applied, Entry, FlatRead, MAX_OPS, Op, Outcome, Page, Revision, Term};
+use panorelay_store::{Applied, Entry, FlatRead, Op, Outcome, Page, Revision, Term};
 use prost::{Message, Oneof};
 
 use panorelay_membership::etcd::proto::{Done, Header, Put, Record, Unchanged, prefix_end};
@@ -21,28 +21,7 @@ pub(super) async fn run(client: &Client, prefix: &str, ops: &[Op]) -> Result<App
             }
         }
     }
-    // A nested list needs one of the operations that the limit allows.
-    if ops.len() == MAX_OPS || !ops.iter().any(|op| matches!(op, Op::Put(..))) {
-        return ask(client, prefix, ops).await;
-    }
-    let mut applied = ask(client, prefix, &Vec::from_iter(ops.iter().map(nest_put))).await?;
-    for (op, outcome) in ops.iter().zip(&mut applied.outcomes) {
-        if matches!(op, Op::Put(..)) {
-            *outcome = Outcome::Written;
-        }
-    }
-    Ok(applied)
-}
-
-/// At its quota, etcd before 3.5.33, 3.6.14 and 3.7.1 still takes a nested put, as commits and tombstones
-/// are. With all puts nested it takes all or none, so nothing is erased for want of a mark that it refused.
-fn nest_put(op: &Op) -> Op {
-    match op {
-        Op::Put(..) => {
-            Op::If { unchanged: Vec::new(), then: vec![op.clone()], otherwise: Vec::new() }
-        }
-        other => other.clone(),
-    }
+    ask(client, prefix, ops).await
 }
 
 async fn ask(client: &Client, prefix: &str, ops: &[Op]) -> Result<Applied, EtcdError> {

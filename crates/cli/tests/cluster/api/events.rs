@@ -20,6 +20,13 @@ impl Service {
         (Self::with(&flags), secret)
     }
 
+    /// The seconds of each `recording.finished`, and whether it is whole.
+    fn finished(&self) -> Vec<(f64, bool)> {
+        let page = self.ask(0, "GET events", NONE);
+        let recordings = page["events"].as_array().unwrap().iter().map(|it| &it["recording"]);
+        recordings.filter_map(|it| Some((it["seconds"].as_f64()?, it["whole"] == true))).collect()
+    }
+
     fn await_event(&self, call: &str, kind: &str) -> Value {
         let mut found = None;
         eventually(kind, || {
@@ -146,4 +153,62 @@ fn a_stay_tells_of_the_freeze_that_its_viewer_saw() {
         "{stay}"
     );
     assert_eq!(service.await_event("site", "call.ended")["usage"]["participants"], 1);
+}
+
+#[test]
+fn a_recording_that_comes_only_from_a_spool_has_its_event() {
+    let mut service = Service::new();
+    let spool = format!("--spool {}", service.etcd.folder.path().join("spool").display());
+    (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
+    let offline = format!("--record --duration-s 1 --save-timeout-s 1 {spool}");
+    assert!(!service.publish("hall", &offline).succeeds());
+    (0..3).for_each(|relay| service.cluster.restart(relay).unwrap());
+    let upload = format!("publish --call hall --spool-only {spool}");
+    assert!(service.start(&upload, &service.token).succeeds());
+    eventually("it is announced", || service.finished() == [(1.0, true)]);
+}
+
+#[test]
+fn a_recording_is_announced_again_when_a_spool_adds_to_it() {
+    let mut service = Service::with(" --set catalog.seal_after=4000ms");
+    let spool = format!("--spool {}", service.etcd.folder.path().join("spool").display());
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let mut camera =
+        service.publish("site", &format!("--record --duration-s 8 --save-timeout-s 1 {spool}"));
+    eventually("some is saved", || {
+        service.ask(0, "GET recordings", NONE)["recordings"][0]["seconds"].as_f64() > Some(0.0)
+    });
+    service.await_event("site", "call.started");
+    (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
+    assert!(!camera.succeeds());
+    (0..3).for_each(|relay| service.cluster.restart(relay).unwrap());
+    service.ask(0, "POST calls/site/close", NONE);
+    service.await_event("site", "recording.finished");
+    assert!(matches!(service.finished()[..], [(..8.0, false)]), "{:?}", service.finished());
+
+    let upload = format!("publish --call site --spool-only {spool}");
+    assert!(service.start(&upload, &service.token).succeeds());
+    eventually("it is corrected", || service.finished().last() == Some(&(8.0, true)));
+}
+
+#[test]
+fn a_lost_catalog_takes_neither_events_nor_the_bill_of_a_call_that_is_under_way() {
+    let mut service = Service::new();
+    assert!(service.publish("hall", "--record --duration-s 1").succeeds());
+    service.await_event("hall", "recording.finished");
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let (_camera, mut viewer) = (service.publish("site", ""), service.watch(&service.token));
+    viewer.goes_on();
+    let joined = service.await_event("site", "participants.joined");
+    let before = service.ask(0, "GET events", NONE)["events"].take();
+
+    service.etcd.lose_and_restore(3);
+    let page = service.ask(1, "GET events", NONE);
+    assert!(page["events"] == before && page["may_be_short"] == false, "{page}");
+    service.ask(1, "POST calls/site/close", NONE);
+    let usage = &service.await_event("site", "call.ended")["usage"];
+    assert!(usage["participants"] == 1 && usage["may_be_short"].is_null(), "{usage}");
+    let stay = &service.await_event("site", "participants.left")["participants"][0];
+    assert_eq!(stay["joined_ms"], joined["participants"][0]["joined_ms"]);
+    assert_eq!(service.finished(), [(1.0, true)]);
 }

@@ -177,25 +177,3 @@ fn a_new_call_is_not_named_as_a_recording_that_only_the_archive_has() {
     eventually("it is listed", || service.recorded_calls("call=hall") == ["hall"]);
     assert_eq!(service.ask(0, "POST calls", json!({ "title": "Hall" }))["name"], "hall2");
 }
-
-#[test]
-#[should_panic(expected = "the recording is not announced")]
-fn known_issue_a_visit_that_comes_only_from_a_spool_has_no_event() {
-    let mut service = Service::new();
-    let spool = format!("--spool {}", service.etcd.folder.path().join("spool").display());
-    (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
-    let offline = format!("--record --duration-s 1 --save-timeout-s 1 {spool}");
-    assert!(!service.publish("hall", &offline).succeeds());
-    (0..3).for_each(|relay| service.cluster.restart(relay).unwrap());
-    assert!(
-        service
-            .start(&format!("publish --call hall --spool-only {spool}"), &service.token)
-            .succeeds()
-    );
-    eventually("it has ended", || {
-        service.request(0, "GET recordings", &NONE).1["recordings"][0]["ended"] == true
-    });
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    let kinds = each(&service.ask(0, "GET events", NONE)["events"], "type");
-    assert!(kinds.contains(&json!("recording.finished")), "the recording is not announced");
-}

@@ -73,8 +73,8 @@ impl Cluster {
             }
             self.now_s += 1;
             if let Some(keeper) = (0..3).find(|it| !self.is_cut[*it]) {
-                let tick = Report { time_ms: self.date_ms(keeper), ..Report::default() };
-                self.events.extend(self.ledger.apply(tick));
+                let down = (0..3).filter(|it| self.is_cut[*it as usize]);
+                self.events.extend(self.ledger.apply(tick(self.date_ms(keeper), down)));
             }
         }
         // As a successor would find it.
@@ -91,7 +91,7 @@ impl Cluster {
 
     fn restore(&mut self, backup: Ledger) -> &mut Self {
         let last_id = self.events.last().unwrap().id.parse().unwrap();
-        let loss = Some(Loss::Catalog { last_id });
+        let loss = Some(Loss::Catalog { last_id, report: None });
         self.queues[0].push_back(Report { loss, ..report(0, self.date_ms(0), &[]) });
         self.ledger = backup;
         self
@@ -158,8 +158,7 @@ fn a_viewer_who_moves_into_the_cameras_region_while_that_is_cut_off_has_one_stay
 }
 
 #[test]
-#[should_panic(expected = "the stay is split")]
-fn known_issue_a_move_to_an_edge_that_cannot_report_splits_a_stay() {
+fn a_move_to_an_edge_that_cannot_report_is_no_new_stay() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1], (1, 81), true);
     cluster.viewer(7, 0, (1, 13), Some(false));
@@ -170,12 +169,48 @@ fn known_issue_a_move_to_an_edge_that_cannot_report_splits_a_stay() {
 }
 
 #[test]
-#[should_panic(expected = "the camera is called lost")]
-fn known_issue_a_camera_is_called_lost_while_its_homes_cannot_report() {
+fn a_stay_that_outlasts_the_wait_for_its_relay_is_told_as_unheard_and_resumed() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1], (1, 301), true);
+    cluster.viewer(7, 2, (1, 301), Some(true));
+    cluster.cut(&[2], (12, 200)).run_to(400);
+    assert_eq!(cluster.total(), [300.0, 300.0, 30_000.0]);
+    let flags = |kind, flag| {
+        Vec::from_iter(cluster.told(kind).iter().map(|it| it["participants"][0][flag] == true))
+    };
+    assert_eq!(flags("participants.left", "unheard"), [true, false]);
+    assert_eq!(flags("participants.joined", "resumed"), [false, true]);
+    assert_eq!(cluster.told("call.ended")[0]["usage"]["participants"], 1);
+}
+
+#[test]
+fn a_relay_that_has_long_been_down_delays_the_end_of_no_stay() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1], (1, 301), true);
+    cluster.viewer(7, 1, (1, 200), Some(false));
+    assert_eq!(cluster.cut(&[2], (12, 220)).stays(), [(199.0, true)]);
+}
+
+#[test]
+fn a_camera_is_called_unheard_and_not_lost_while_its_homes_cannot_report() {
     let mut cluster = one_call();
     cluster.cut(&[1, 2], (6, 36)).run_to(300);
     assert_eq!(cluster.bills(), [[45.0, 45.0, 4500.0]]);
-    assert_eq!(types(&cluster.events), USUAL, "the camera is called lost");
+    let meanwhile = ["camera.unheard", "camera.returned"];
+    assert_eq!(types(&cluster.events), [&USUAL[..2], &meanwhile, &USUAL[2..]].concat());
+}
+
+#[test]
+fn a_viewer_who_sees_the_end_has_left_though_the_next_take_is_reported_first() {
+    for (pause_s, lag_s) in [(0, 1), (0, 2), (1, 2)] {
+        let (mut cluster, again) = (Cluster::default(), (5 + pause_s, 20 + pause_s));
+        cluster.camera(1, &[0, 1], (1, 5), true);
+        cluster.viewer(7, 2, (1, 5 + lag_s), Some(true));
+        cluster.camera(2, &[0, 1], again, true);
+        cluster.viewer(8, 1, again, Some(true));
+        assert_eq!(types(&cluster.run_to(60).events), [USUAL, USUAL].concat());
+        assert_eq!(cluster.stays(), [((4 + lag_s) as f64, false), (15.0, false)]);
+    }
 }
 
 #[test]

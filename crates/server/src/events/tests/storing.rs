@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use panorelay_node::clock::calendar_ms;
 use panorelay_store::Op;
 use tempfile::TempDir;
 
 use super::*;
 use crate::events::event::{CallUsage, EventKind};
+use crate::events::host::date_ms;
 use crate::events::lease::Lease;
 use crate::events::log::{DELIVERED, Span};
 use crate::events::outbox::Outbox;
@@ -40,7 +40,8 @@ impl Catalog {
 
     /// All events, once a keeper has nothing left to do.
     async fn fold(&self, calls: Closed) -> Vec<Event> {
-        let mut keeper = Keeper::new(self.store.clone(), Arc::new(calls));
+        publish(&self.store).await;
+        let mut keeper = Keeper::new(self.store.clone(), Arc::new(calls), diskless());
         let reports = || stored::list(&self.store, reports::PREFIX, Revision::ABSENT);
         while !reports().await.unwrap().is_empty() {
             keeper.turn().await.unwrap();
@@ -58,6 +59,7 @@ impl Catalog {
 
     /// Starts a back end, and a webhook that posts to it.
     async fn post_to(&self, back_end: axum::Router) {
+        publish(&self.store).await;
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/", listener.local_addr().unwrap());
         tokio::spawn(axum::serve(listener, back_end).into_future());
@@ -89,7 +91,7 @@ impl Catalog {
             let time_ms = began_ms + ms;
             Event { id: Event::id_of(time_ms * 1000), time_ms, call: "hall".parse().unwrap(), kind }
         };
-        let mut lease = Lease::new("test", Duration::ZERO);
+        let mut lease = Lease::new("test");
         lease.renew(&self.store, Vec::new()).await.unwrap();
         let events = Vec::from_iter(told.into_iter().map(event));
         Span::default().append(&self.store, &lease, &events).await.unwrap();
@@ -98,7 +100,7 @@ impl Catalog {
     /// Logs the events of a call at this date.
     async fn log_call(&self, time_ms: u64) -> (Span, Lease, Vec<Event>) {
         let (mut span, mut story) = (Span::default(), Story { time_ms, ..Story::default() });
-        let mut lease = Lease::new("test", Duration::ZERO);
+        let mut lease = Lease::new("test");
         lease.renew(&self.store, Vec::new()).await.unwrap();
         story.says(1, &whole_call()).waits(5);
         span.append(&self.store, &lease, &story.events).await.unwrap();
@@ -111,7 +113,7 @@ fn whole_call() -> [Row; 4] {
 }
 
 fn minutes_ago(rows: &[Row]) -> Report {
-    report(1, calendar_ms() - 300_000, rows)
+    report(1, date_ms() - 300_000, rows)
 }
 
 #[tokio::test]
@@ -183,16 +185,16 @@ async fn a_damaged_report_holds_up_no_other_and_pages_say_that_they_may_be_short
 
 #[tokio::test]
 async fn a_closed_call_does_not_wait_for_its_lost_camera() {
-    let (catalog, lost_ms) = (Catalog::new(), calendar_ms() - 20_000);
+    let (catalog, lost_ms) = (Catalog::new(), date_ms() - 20_000);
     catalog.send([report(1, lost_ms, &[LIVE])]).await;
     let events = catalog.fold(Closed(true)).await;
-    assert_eq!(types(&events), ["call.started", "camera.lost", "call.ended"]);
+    assert_eq!(types(&events), ["call.started", "camera.unheard", "call.ended"]);
     assert!(events[2].id < Event::id_of((lost_ms + 120_000) * 1000));
 }
 
 #[tokio::test]
 async fn a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice() {
-    let (catalog, began_ms) = (Catalog::new(), calendar_ms() - 320_000);
+    let (catalog, began_ms) = (Catalog::new(), date_ms() - 320_000);
     let stay = |id: u64| {
         json!({
             "arrival": {"id": id, "viewer": null, "name": "", "joined_ms": began_ms},
@@ -218,9 +220,9 @@ async fn a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice() 
     let seconds = [vec![viewer(7, 0, true, 0)], vec![], vec![]];
     let left = EventKind::Left { participants: Vec::new() };
     catalog.leave_first_format(began_ms + 20_000, &seconds, vec![(2500, left)]).await;
-    catalog.send([report(1, calendar_ms(), &[])]).await;
+    catalog.send([report(1, date_ms(), &[])]).await;
     let events = catalog.fold(Closed(false)).await.split_off(1);
-    assert_eq!(types(&events), ["participants.left", "camera.lost", "call.ended"]);
+    assert_eq!(types(&events), ["participants.left", "camera.unheard", "call.ended"]);
     let (left, usage) = (&json!(events[0])["participants"], &json!(events[2])["usage"]);
     assert!(left[0]["id"] == 8 && left[1].is_null(), "{left}");
     assert!(usage["live_seconds"] == 18.0 && usage["participant_seconds"] == 40.0, "{usage}");
@@ -228,7 +230,7 @@ async fn a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice() 
 
 #[tokio::test]
 async fn takes_that_the_first_format_billed_as_one_call_are_not_billed_again() {
-    let (catalog, started_ms) = (Catalog::new(), calendar_ms() - 320_000);
+    let (catalog, started_ms) = (Catalog::new(), date_ms() - 320_000);
     let live = |take| vec![Row::Live { take: TakeId(take), record: false }];
     let take = |take| [live(take), vec![], vec![], vec![Row::Ended(TakeId(take))]];
     let seconds = [take(1), take(2), take(3), Default::default()].concat();
@@ -239,6 +241,7 @@ async fn takes_that_the_first_format_billed_as_one_call_are_not_billed_again() {
         participant_seconds: 0.0,
         traffic: Counts::default().into(),
         may_be_short: false,
+        unheard: false,
     };
     let told =
         vec![(0, EventKind::Started { record: false }), (13_500, EventKind::Ended { usage })];
@@ -251,26 +254,40 @@ async fn reports_that_a_keeper_of_the_first_format_had_not_told_are_billed() {
     let catalog = Catalog::new();
     let seconds = [vec![LIVE], vec![viewer(7, 5, false, 10)], whole_call()[2..].to_vec()];
     let told = vec![(0, EventKind::Started { record: false })];
-    catalog.leave_first_format(calendar_ms() - 320_000, &seconds, told).await;
+    catalog.leave_first_format(date_ms() - 320_000, &seconds, told).await;
     let events = catalog.fold(Closed(false)).await;
     assert_eq!(types(&events), USUAL);
     let usage = &json!(events[3])["usage"];
     assert!(usage["bytes"] == 11 && usage["live_seconds"] == 2.0, "{usage}");
 }
 
-#[tokio::test]
-async fn an_earlier_release_loses_the_lease_only_once_it_cannot_read_the_ledger() {
-    for is_upgraded in [false, true] {
-        let catalog = Catalog::new();
-        if is_upgraded {
-            catalog.send([minutes_ago(&[])]).await;
-            catalog.fold(Closed(false)).await;
+#[test]
+fn reports_of_the_second_format_make_the_events_that_their_keeper_has_told() {
+    let mut story = Story::default();
+    let waits = |story: &mut Story, seconds| {
+        for _ in 0..seconds {
+            story.time_ms += 1000;
+            let tick = Report { down: None, ..tick(story.time_ms, []) };
+            story.events.extend(story.ledger.apply(tick));
         }
-        catalog.write(Op::Put(KEEPER.into(), Vec::new())).await;
-        catalog.send([minutes_ago(&whole_call())]).await;
-        Keeper::new(catalog.store.clone(), Arc::new(Closed(false))).turn().await.unwrap();
-        let lease = stored::get(&catalog.store, KEEPER).await.unwrap().unwrap();
-        assert_eq!(lease.value.is_empty(), !is_upgraded);
+    };
+    waits(story.says(1, &[LIVE, viewer(7, 5, false, 1)]), 2);
+    waits(story.says(1, &[ENDED, Row::Live { take: TakeId(2), record: false }]), 1);
+    assert_eq!(types(&story.events), [&USUAL[..], &USUAL[..1]].concat());
+    waits(&mut story, 15);
+    assert_eq!(types(&story.events[5..]), ["camera.lost"]);
+}
+
+#[tokio::test]
+async fn a_node_whose_posts_keep_failing_lets_another_post() {
+    let (catalog, (sender, mut posts)) = (Catalog::new(), tokio::sync::mpsc::unbounded_channel());
+    catalog.log_call(0).await;
+    for status in [StatusCode::UNAUTHORIZED, StatusCode::NO_CONTENT] {
+        let sender = sender.clone();
+        let answer = async move || sender.send(status).map(|()| status).unwrap();
+        catalog.post_to(axum::Router::new().fallback(answer)).await;
+        let has_posted = async { while posts.recv().await != Some(status) {} };
+        tokio::time::timeout(Duration::from_secs(100), has_posted).await.unwrap();
     }
 }
 
@@ -291,7 +308,7 @@ async fn old_events_are_kept_until_the_webhook_has_them() {
     let catalog = Catalog::new();
     let (mut span, lease, events) = catalog.log_call(0).await;
     catalog.write(stored::put(DELIVERED, &events[1].id)).await;
-    span.trim(&catalog.store, &lease, calendar_ms()).await.unwrap();
+    span.trim(&catalog.store, &lease, date_ms()).await.unwrap();
     assert_eq!(log::read(&catalog.store, None, "", 9).await.unwrap(), events[2..]);
 }
 
@@ -317,7 +334,7 @@ async fn a_back_end_that_finds_a_post_too_large_gets_smaller_ones() {
 #[tokio::test]
 async fn the_webhook_is_told_of_events_that_had_to_go_before_it_accepted_them() {
     let (catalog, (sender, mut posts)) = (Catalog::new(), tokio::sync::mpsc::unbounded_channel());
-    let (span, lease, events) = catalog.log_call(calendar_ms()).await;
+    let (span, lease, events) = catalog.log_call(date_ms()).await;
     catalog.write(stored::put(DELIVERED, &"")).await;
     let mut full = json!(span);
     full["bytes"] = json!((256 << 20) + 1);
@@ -332,7 +349,7 @@ async fn the_webhook_is_told_of_events_that_had_to_go_before_it_accepted_them() 
 async fn a_folder_that_is_given_to_another_relay_tells_of_a_loss_only_if_there_was_one() {
     for (has_waiting, is_lost) in [(false, false), (true, false), (false, true)] {
         let (first, second, folder) = (Catalog::new(), Catalog::new(), TempDir::new().unwrap());
-        let report = |relay| Report::of(relay, calendar_ms(), []);
+        let report = |relay| Report::of(relay, date_ms(), []);
         let former = Outbox::open(1, Some(folder.path().into()));
         former.push(report(1));
         former.send(&first.store).await.unwrap();

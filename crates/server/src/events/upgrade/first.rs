@@ -208,7 +208,7 @@ impl Call {
         if is_new && next_s == 0 && self.run.is_none() {
             return None;
         }
-        let arrival = Arrival { id: id.0, viewer, name: String::new(), joined_ms: time_ms };
+        let arrival = Arrival { id: id.0, viewer, joined_ms: time_ms, ..Arrival::default() };
         let stay = self.stays.entry(id.0).or_insert(Stay { arrival, ..Stay::default() });
         if !name.is_empty() {
             stay.arrival.name = name;
@@ -267,6 +267,7 @@ impl Call {
             participant_seconds: watched_ms as f64 / 1e3,
             traffic: counts.into(),
             may_be_short: false,
+            unheard: false,
         };
         emit(run.heard_ms, EventKind::Ended { usage });
         Some(run)
@@ -283,6 +284,7 @@ impl Stay {
             seconds: self.length_ms() as f64 / 1e3,
             arrival: self.arrival,
             timed_out: !self.has_left,
+            unheard: false,
             transport: if self.tcp { "websocket" } else { "quic" }.into(),
             relays: self.relays,
             traffic: self.counts.into(),

@@ -1,0 +1,68 @@
+//! Which relays the catalog hears from, for those who wait for every relay's word on another matter.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_store::{Applied, Op};
+
+use crate::interface::CatalogError;
+use crate::keys;
+use crate::rebuild::Epoch;
+use crate::results::Results;
+use crate::roster::{DiskState, RelayRecord, Roster};
+
+/// How the relays stood at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Liveness {
+    /// The number of the epoch, if the store has one.
+    pub epoch: Option<u64>,
+    /// Whether its rebuild is over.
+    pub is_ready: bool,
+    /// The relays that have heartbeats, with a disk or without.
+    pub running: BTreeSet<RelayId>,
+    /// Those whose heartbeats have stopped.
+    pub down: BTreeSet<RelayId>,
+    /// Those that have been stopped in order or given up, and are in neither set above.
+    pub gone: BTreeSet<RelayId>,
+    /// How many of the others have disks.
+    pub disks: usize,
+}
+
+/// Reads that again and again, at the cost of one comparison while no relay comes or goes.
+#[derive(Clone, Debug, Default)]
+pub struct LivenessReader {
+    epoch: Option<u64>,
+    roster: Roster,
+}
+
+impl LivenessReader {
+    /// The transaction to run.
+    pub fn ops(&self) -> Vec<Op> {
+        vec![Op::Get(keys::EPOCH.into()), self.roster.refresh()]
+    }
+
+    /// Decodes its result. None if the store is another than before, and has to be read again.
+    pub fn absorb(&mut self, applied: Applied) -> Result<Option<Liveness>, CatalogError> {
+        let results = Results::new(self.ops(), applied);
+        let epoch: Option<Epoch> = results.value(keys::EPOCH)?;
+        let number = epoch.as_ref().map(|it| it.number);
+        if std::mem::replace(&mut self.epoch, number) != number {
+            self.roster = Roster::default();
+            return Ok(None);
+        }
+        self.roster.absorb(&results)?;
+        let is_gone = |it: &RelayRecord| match it.state {
+            DiskState::Open => false,
+            DiskState::Closed => it.is_down,
+            DiskState::Drained | DiskState::Removed => true,
+        };
+        Ok(Some(Liveness {
+            epoch: number,
+            is_ready: epoch.is_some_and(|it| it.is_ready),
+            running: self.roster.those(|it| !it.is_down && !is_gone(it)),
+            down: self.roster.those(|it| it.is_down && !is_gone(it)),
+            gone: self.roster.those(is_gone),
+            disks: self.roster.those(|it| it.disk.is_some() && !is_gone(it)).len(),
+        }))
+    }
+}

@@ -1,0 +1,59 @@
+//! What the catalog tells the keeper of events: which takes have ended, and which relays it hears.
+
+use panorelay_catalog::ended::{self, Mark};
+use panorelay_catalog::liveness::{Liveness, LivenessReader};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Extent;
+use panorelay_store::Op;
+
+use crate::cluster::Cluster;
+
+/// Runs for so long, and then removes the marks.
+fn marks_after(cluster: &mut Cluster, seconds: f64) -> Vec<Mark> {
+    cluster.run(seconds);
+    let entries = cluster.store.entries().filter(|it| it.key.starts_with(ended::PREFIX));
+    let (marks, removals): (_, Vec<_>) =
+        entries.map(|it| (Mark::of(it).unwrap(), Op::Delete(it.key.clone()))).unzip();
+    cluster.store.transact(&removals).unwrap();
+    marks
+}
+
+#[test]
+fn a_take_is_marked_when_it_is_sealed_ends_or_is_deleted_alone_and_not_when_it_is_repaired() {
+    for (extent, marks) in [(Extent::Take, 1), (Extent::Visit, 0)] {
+        let mut cluster = Cluster::new("aaaa");
+        let mut take = cluster.record("hall", [0, 1]);
+        assert_eq!(marks_after(&mut cluster, 10.0), []);
+        let mark = Mark { call: take.call.clone(), take: take.take.id, recording: Some(1) };
+        assert_eq!(marks_after(&mut cluster, 180.0), std::slice::from_ref(&mark), "it is sealed");
+        cluster.save(&mut take, 30..40, [0, 1]);
+        cluster.run(1.0);
+        cluster.end(&mut take, 1);
+        assert_eq!(marks_after(&mut cluster, 10.0), [mark]);
+        cluster.wipe(0);
+        assert_eq!(marks_after(&mut cluster, 30.0), []);
+        cluster.relays[2].catalog.delete(cluster.now, take.key(), extent);
+        assert_eq!(marks_after(&mut cluster, 10.0).len(), marks);
+    }
+}
+
+#[test]
+fn a_relay_that_fails_is_down_and_one_that_is_stopped_in_order_is_gone() {
+    let (mut cluster, mut reader) = (Cluster::new("aaa"), LivenessReader::default());
+    let mut read = |cluster: &mut Cluster| loop {
+        let applied = cluster.store.transact(&reader.ops()).unwrap();
+        if let Some(liveness) = reader.absorb(applied).unwrap() {
+            break liveness;
+        }
+    };
+    assert_eq!(read(&mut cluster).disks, 3);
+    cluster.kill(0);
+    cluster.run(10.0);
+    cluster.relays[1].catalog.close(cluster.now);
+    cluster.run(2.0);
+    cluster.kill(1);
+    cluster.run(10.0);
+    let Liveness { running, down, gone, disks, is_ready, .. } = read(&mut cluster);
+    assert_eq!([down, gone, running], [0, 1, 2].map(|relay| [RelayId(relay)].into()));
+    assert!(is_ready && disks == 2);
+}

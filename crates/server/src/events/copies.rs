@@ -1,0 +1,134 @@
+//! Which relays keep the events on their disks, and which events are therefore published.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use panorelay_catalog::liveness::Liveness;
+use panorelay_node::store::StoreClient;
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::RelayId;
+use panorelay_store::Revision;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::event::Event;
+use super::lease::PERIOD;
+use super::liveness::AskLiveness;
+use super::log::{self, SPAN, Span};
+use crate::stored;
+
+pub const COPIES: &str = "ledger/copies";
+/// An event is published once so many disks have it.
+const NEEDED: usize = 2;
+/// With one holder more, no single failure delays an event.
+const HOLDERS: usize = NEEDED + 1;
+/// A holder that lacks events and has copied none for this long is replaced.
+pub const STALL: Duration = Duration::from_secs(5);
+
+/// The value of [`COPIES`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copies {
+    /// The last epoch of the catalog to which every relay has given back what its disk had.
+    epoch: Option<u64>,
+    /// The id of the last event that back ends may see.
+    pub published: String,
+    pub holders: BTreeMap<u32, Holder>,
+}
+
+/// A relay that keeps a copy.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub zone: String,
+    /// The id of the last event that its disk has, along with a ledger that has told it.
+    pub through: String,
+    /// It grows while the relay copies a backlog.
+    pub steps: u64,
+}
+
+impl Copies {
+    /// Reads it with its revision, and the log's span at the same moment.
+    pub async fn read(store: &StoreClient) -> io::Result<(Self, Revision, Span)> {
+        let entries = stored::get_all(store, vec![COPIES.into(), SPAN.into()]).await?;
+        // If it is damaged, all is given back as to a catalog that was lost.
+        let copies = stored::value(entries[0].as_ref()).ok().flatten().unwrap_or_default();
+        let span = stored::value(entries[1].as_ref())?.unwrap_or_default();
+        Ok((copies, stored::revision(entries[0].as_ref()), span))
+    }
+
+    /// Whether the catalog has all that the disks had. Until then no event is made, and none is listed.
+    pub fn is_whole(&self, liveness: &Liveness) -> bool {
+        self.epoch.is_some() && self.epoch == liveness.epoch
+    }
+
+    /// Notes that. What has been given back may have been seen, so it is all published.
+    pub fn set_whole(&mut self, liveness: &Liveness, last: &str) {
+        (self.epoch, self.published) = (liveness.epoch, last.into());
+    }
+
+    /// Makes a relay a holder if one is wanted, or if another is down, has stalled or adds no zone.
+    pub fn admit(
+        &mut self,
+        (relay, zone): (u32, &str),
+        liveness: &Liveness,
+        has_stalled: impl Fn(u32) -> bool,
+    ) {
+        if self.holders.contains_key(&relay) || liveness.gone.contains(&RelayId(relay)) {
+            return;
+        }
+        if self.holders.len() >= HOLDERS {
+            let relays = || self.holders.keys().copied();
+            let failed =
+                relays().find(|&it| liveness.down.contains(&RelayId(it)) || has_stalled(it));
+            let zones = Vec::from_iter(self.holders.values().map(|it| &it.zone));
+            let adds_zone = zones.iter().all(|it| *it == zones[0]) && zones[0] != zone;
+            let Some(replaced) = failed.or(relays().next().filter(|_| adds_zone)) else { return };
+            self.holders.remove(&replaced);
+        }
+        self.holders.insert(relay, Holder { zone: zone.into(), ..Holder::default() });
+    }
+
+    /// Publishes what enough disks have, of a log that ends with `last`. A cluster with fewer disks needs them all.
+    pub fn publish(&mut self, liveness: &Liveness, last: &str) {
+        self.holders.retain(|&relay, _| !liveness.gone.contains(&RelayId(relay)));
+        let mut throughs = Vec::from_iter(self.holders.values().map(|it| it.through.as_str()));
+        throughs.sort_unstable_by(|one, other| other.cmp(one));
+        let copied = match NEEDED.min(liveness.disks.max(throughs.len())) {
+            0 => last,
+            needed => throughs.get(needed - 1).copied().unwrap_or_default().min(last),
+        };
+        self.published = copied.max(&self.published).into();
+    }
+
+    /// Whether the holders have all that any other relay's copy could have.
+    pub fn has_all_up_to(&self, id: &str) -> bool {
+        self.holders.len() >= HOLDERS && self.holders.values().all(|it| *it.through >= *id)
+    }
+}
+
+/// Up to `limit` of the published events that follow the id `after`, and whether those may lack any.
+pub async fn read_published(
+    store: &StoreClient,
+    liveness: &AskLiveness,
+    call: Option<&CallName>,
+    (after, limit): (&str, usize),
+) -> io::Result<(Vec<Event>, bool)> {
+    // That of a new cluster is whole by then.
+    let deadline = Instant::now() + 3 * PERIOD;
+    let published = loop {
+        let (liveness, (copies, ..)) = (liveness().await?, Copies::read(store).await?);
+        if copies.is_whole(&liveness) {
+            break copies.published;
+        }
+        if Instant::now() > deadline {
+            return Err(io::Error::other(
+                "the catalog is being rebuilt, and relays have yet to give it back its events: \
+                 `panorelay status` names those that it waits for",
+            ));
+        }
+        sleep(PERIOD / 5).await;
+    };
+    let mut events = log::read(store, call, after, limit).await?;
+    events.retain(|event| event.id <= published);
+    Ok((events, Span::read(store).await?.may_be_short(after)))
+}

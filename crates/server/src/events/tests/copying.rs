@@ -1,0 +1,174 @@
+//! The copies of the events on relays' disks, while relays and the catalog fail.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use super::cluster::{Call, Cluster, Fault};
+use super::*;
+
+const SEEDS: u64 = 100;
+
+/// Runs three calls of one name through the faults, and returns the cluster with all that was published.
+async fn film(seed: u64, relays: usize, draw: fn(&mut fastrand::Rng, usize) -> Fault) -> Cluster {
+    let (mut rng, mut cluster) = (fastrand::Rng::with_seed(seed), Cluster::new(seed, relays));
+    let mut at_s = 5;
+    for take in 1..=3 {
+        let call = Call::draw(&mut rng, take, at_s, relays);
+        at_s = call.during.end + rng.u64(5..30);
+        cluster.calls.push(call);
+    }
+    while cluster.now_s < at_s {
+        cluster.run(rng.u64(3..40)).await;
+        let fault = draw(&mut rng, relays);
+        cluster.suffer(fault, rng.u64(1..45)).await;
+    }
+    cluster.run(200).await;
+    cluster
+}
+
+/// Any fault but the death of a relay, which loses what that had yet to count.
+fn of_catalog(rng: &mut fastrand::Rng, relays: usize) -> Fault {
+    match rng.u8(..6) {
+        0 => Fault::Partition(rng.usize(..relays)),
+        1 => Fault::Flaky,
+        2 => Fault::Full,
+        3 => Fault::PutBack(rng.usize(1..60)),
+        _ => Fault::Lose(None),
+    }
+}
+
+fn of_any_kind(rng: &mut fastrand::Rng, relays: usize) -> Fault {
+    match rng.u8(..6) {
+        0 => Fault::Crash(rng.usize(..relays)),
+        1 => Fault::Wipe(rng.usize(..relays)),
+        2 => Fault::Lose(Some(rng.usize(..relays))),
+        _ => of_catalog(rng, relays),
+    }
+}
+
+fn of_kind(events: &[Event], kind: &str) -> Vec<Value> {
+    events.iter().map(|it| json!(it)).filter(|it| it["type"] == kind).collect()
+}
+
+/// The live seconds, participants' seconds and bytes of all ends and additions.
+fn bill(events: &[Event]) -> [f64; 3] {
+    let ends = of_kind(events, "call.ended").into_iter().map(|mut it| it["usage"].take());
+    let parts = Vec::from_iter(ends.chain(of_kind(events, "usage.added")));
+    let sum = |field| parts.iter().map(|it| it[field].as_f64().unwrap()).sum();
+    ["live_seconds", "participant_seconds", "bytes"].map(sum)
+}
+
+/// How often each viewer is among the participants of these events.
+fn mentions(events: &[Event], kind: &str) -> BTreeMap<u64, usize> {
+    let mut counts = BTreeMap::new();
+    for event in of_kind(events, kind) {
+        for participant in event["participants"].as_array().unwrap() {
+            *counts.entry(participant["id"].as_u64().unwrap()).or_default() += 1;
+        }
+    }
+    counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_fault_of_the_catalog_changes_the_bill_or_takes_back_an_event() {
+    let mut losses = 0;
+    for seed in 0..SEEDS {
+        let cluster = film(seed, 1 + seed as usize % 5, of_catalog).await;
+        let (events, may_be_short) = cluster.read_all().await.unwrap();
+        let context = format!("seed {seed}, {:?}: {:?}", cluster.faults, types(&events));
+        assert_eq!(cluster.followed, events, "{context}");
+        let (bill, owed) = (bill(&events), cluster.owed());
+        assert_eq!(bill[2], owed[2], "{context}");
+        assert!((0..2).all(|it| (bill[it] - owed[it]).abs() < 0.1), "{bill:?} {owed:?} {context}");
+        assert!(!may_be_short, "{context}");
+        assert_eq!(
+            mentions(&events, "participants.joined"),
+            mentions(&events, "participants.left")
+        );
+        assert!(mentions(&events, "participants.left").values().all(|it| *it == 1), "{context}");
+        assert_eq!(of_kind(&events, "camera.lost"), [Value::Null; 0], "{context}");
+        assert_eq!(of_kind(&events, "call.started").len(), of_kind(&events, "call.ended").len());
+        losses += cluster.faults.iter().filter(|it| matches!(it.1, Fault::Lose(_))).count();
+    }
+    assert!(losses > 20, "the catalog was seldom lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_die_with_the_catalog_take_back_no_event_and_only_their_last_counts() {
+    for seed in 0..SEEDS {
+        let cluster = film(seed, 2 + seed as usize % 4, of_any_kind).await;
+        let (events, _) = cluster.read_all().await.unwrap();
+        let context = format!("seed {seed}, {:?}: {:?}", cluster.faults, types(&events));
+        assert_eq!(cluster.followed, events, "{context}");
+        let (bill, owed) = (bill(&events), cluster.owed());
+        assert!((0..3).all(|it| bill[it] <= owed[it] + 0.1), "{bill:?} {owed:?} {context}");
+        assert!(bill[2] >= cluster.bytes_surely_kept(), "{bill:?} {owed:?} {context}");
+        assert_eq!(
+            mentions(&events, "participants.joined"),
+            mentions(&events, "participants.left")
+        );
+        assert_eq!(of_kind(&events, "call.started").len(), of_kind(&events, "call.ended").len());
+    }
+}
+
+/// A cluster in which one call has been billed.
+async fn billed(relays: usize) -> Cluster {
+    let mut cluster = Cluster::new(0, relays);
+    cluster.calls.push(Call::draw(&mut fastrand::Rng::with_seed(0), 1, 5, relays));
+    cluster.run(100).await;
+    assert_eq!(bill(&cluster.followed)[2], cluster.owed()[2]);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_waits_for_a_second_disk_unless_the_other_relay_is_given_up() {
+    let mut cluster = Cluster::new(0, 2);
+    cluster.run(5).await;
+    cluster.kill(1);
+    cluster.calls.push(Call::draw(&mut fastrand::Rng::with_seed(0), 1, 10, 1));
+    cluster.run(100).await;
+    assert_eq!(cluster.followed, []);
+    cluster.give_up(1);
+    cluster.run(2).await;
+    assert_eq!(bill(&cluster.followed)[2], cluster.owed()[2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_are_each_damaged_somewhere_give_back_all_events() {
+    let mut cluster = billed(2).await;
+    for relay in 0..2 {
+        let files = fs::read_dir(cluster.folder(relay).join("events")).unwrap().flatten();
+        for file in files.filter(|it| it.file_name().len() == Event::id_of(0).len()) {
+            let mut lines =
+                Vec::from_iter(fs::read_to_string(file.path()).unwrap().lines().map(String::from));
+            lines[relay] = lines[relay].replace("hall", "hell");
+            fs::write(file.path(), lines.join("\n") + "\n").unwrap();
+        }
+    }
+    cluster.suffer(Fault::Lose(None), 5).await;
+    assert_eq!(cluster.read_all().await.unwrap(), (cluster.followed.clone(), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_say_that_they_may_be_short_if_every_copy_was_lost_too() {
+    let mut cluster = billed(3).await;
+    (0..3).for_each(|relay| cluster.kill(relay));
+    (0..3).for_each(|relay| fs::remove_dir_all(cluster.folder(relay).join("events")).unwrap());
+    cluster.suffer(Fault::Lose(None), 5).await;
+    cluster.run(20).await;
+    assert_eq!(cluster.read_all().await.unwrap(), (Vec::new(), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_relay_takes_over_the_copy_of_one_that_dies_and_that_later_drops_its_own() {
+    let mut cluster = billed(5).await;
+    let holders = |cluster: &Cluster| {
+        let has_copy = |&relay: &usize| cluster.folder(relay).join("events/ledger").exists();
+        Vec::from_iter((0..5).filter(has_copy))
+    };
+    let first = holders(&cluster);
+    assert_eq!(first.len(), 3);
+    cluster.suffer(Fault::Crash(first[0]), 10).await;
+    let second = holders(&cluster);
+    assert!(second.len() == 3 && !second.contains(&first[0]), "{first:?}, {second:?}");
+}
