@@ -36,4 +36,8 @@ Only the last was built. By calculation it takes at most 4 kB. The auditor count
 Each relay copies the tally to its disk, and gives it back to a store whose own is older. So it outlasts the replacement of every disk, and needs no part in a rebuild's reports.
 A group that is short stays so through further losses of the catalog, until an operator asks for a rebuild. That also lists the archive again, and so finds what has been put back.
 
-A take is not counted for up to 90 minutes after it was archived. Reads do not wait for the count after a rebuild, since an auditor without the archive would then hold them up for good.
+At first disks forgot a take half an hour after it was archived, up to an hour before it was counted, and reads did not wait for the count after a rebuild. Both left a loss silent.
+The tally now names the revision up to which it has counted, and a holder forgets a take when its hourly scan finds the record retired before that. A longer timer would have been a guess, since the count can be late.
+Relays thus keep an archived take's manifest for two to three hours. After a rebuild, reads of a group with retired takes wait for the count. An auditor without the archive would hold them up for good, so `catalog accept-loss` ends the wait, and the count still follows.
+
+The same event lets tombstones go. That replaced a cap of 131,072 with a ranking of which to forget. The cap remains only for tombstones that name no take, which anyone who may delete can make up. Without an archive, a relay's memory grows with the takes that it has deleted.

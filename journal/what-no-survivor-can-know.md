@@ -27,3 +27,6 @@ with one disk has saved nothing. A count or digest of retired takes on the disks
 **What came of them.** All three were built, and each makes its fault smaller: [unended takes](bugs/unended-takes-were-read-short.md), [the lone relay](bugs/a-lone-empty-relay-listed-nothing.md) and [the tally](retired-takes.md#the-tally).
 Two pairs are left. A take that began after the catalog's copy leaves no trace, so to miss it, every read of every call would have to fail after a power cut from which two relays do not return. That is possible, but gives up the promise that
 dead bystanders fail no read. And a majority of empty disks on an empty catalog looks like a new cluster with a listed relay that was never started. Only a step that founds a cluster would tell them apart.
+
+**Later still.** [Witnesses by term](witnesses-by-term.md) closed the first pair at the price of failed reads after a long outage, and [the tally](retired-takes.md#the-tally) the third. The early release's end stays as it is:
+its manifests have no date and no mark, so a read that failed for one would fail for every take that this release archived, and stored data must open. The complete restore, the third failure and the archive's unnoticed losses are now stated as conditions of the promise.

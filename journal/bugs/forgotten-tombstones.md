@@ -10,4 +10,6 @@
 
 known-42 has no fix. Without an archive elsewhere, the restored folder is all that `serve` reads. It is the same, bit for bit, whether or not a deletion followed the backup. A program that hid the recording in one case would hide it in the other, and lose saved frames.
 
-**Test.** `a_tombstone_that_an_absent_holder_needs_is_the_last_to_be_forgotten`. What is left is shown by `known_issue_a_backup_brings_back_a_take_whose_tombstone_is_forgotten_and_lost` and `known_issue_putting_back_the_catalog_with_every_disk_undoes_a_deletion`.
+**Later.** A take's tombstone is now [kept until the archive has it and it is counted](../retired-takes.md#the-tally), and known-42 is a condition of the promise.
+
+**Test.** `a_takes_tombstone_outlasts_any_number_of_later_ones`, `a_deletion_is_undone_only_by_putting_back_the_catalog_and_every_disk`.

@@ -23,7 +23,7 @@ use crate::results::Results;
 pub use crate::results::took_effect;
 use crate::roster::{DiskState, Roster};
 use crate::status::{AuditRecord, Status};
-use crate::tally::Tally;
+use crate::tally::{Retired, Tally};
 use crate::{cluster_id, keys};
 
 /// The catalog has never heard of a relay.
@@ -91,7 +91,7 @@ impl Overview {
     /// Why reads fail until [`Self::accept_losses`]. Nothing can be accepted during a rebuild.
     pub fn losses(&self) -> Vec<Loss> {
         let epoch = self.epoch.as_ref().filter(|it| it.is_ready);
-        let of_epoch = |it| doubt::losses(it, &self.roster, self.tally.misses(&Scope::All));
+        let of_epoch = |it| doubt::losses(it, &self.roster, self.tally.judge(&Scope::All, it));
         epoch.map(of_epoch).unwrap_or_default()
     }
 
@@ -100,12 +100,10 @@ impl Overview {
         let mut then = Vec::new();
         if let Some(epoch) = self.epoch.as_ref().filter(|it| it.is_ready) {
             then.extend(self.roster.write_verdict());
-            then.push(Epoch { missing: Default::default(), ..epoch.clone() }.put());
-            if self.tally.misses(&Scope::All) {
-                then.push(Op::Put(
-                    keys::TALLY.into(),
-                    encode(&self.tally.clone().without_missed()),
-                ));
+            let (missing, missed_before) = Default::default();
+            then.push(Epoch { missing, missed_before, ..epoch.clone() }.put());
+            if self.tally.judge(&Scope::All, epoch) != Retired::Whole {
+                then.push(Op::Put(keys::TALLY.into(), encode(&self.tally.clone().accepted(epoch))));
             }
         }
         let unchanged = vec![

@@ -22,7 +22,7 @@ use crate::results::{Results, if_unchanged};
 use crate::roster::{DiskState, RelayRecord, Roster};
 use crate::shortfall::{Shortfall, lacking_elsewhere};
 use crate::status::{AuditRecord, Counts};
-use crate::tally::Counter;
+use crate::tally::{Counter, Retired};
 use crate::update::{self, MAX_BATCH};
 
 /// What the auditor judges by.
@@ -90,7 +90,7 @@ pub struct Auditor {
     /// The outcome of the last whole pass.
     pub finished: Option<AuditRecord>,
     pub adoption: Adoption,
-    inspector: Inspector,
+    pub inspector: Inspector,
     counter: Counter,
     had_work: bool,
     /// Transactions that wait, each with the number of takes that it is about.
@@ -127,7 +127,12 @@ impl Auditor {
     }
 
     /// The next transaction, if one is due. `basis` is the present epoch and version of the roster.
-    pub fn poll(&mut self, now: Time, auditor: RelayId, basis: (u64, Revision)) -> Option<Vec<Op>> {
+    pub fn poll(
+        &mut self,
+        (now, wall_clock_ms): (Time, u64),
+        auditor: RelayId,
+        basis: (u64, Revision),
+    ) -> Option<Vec<Op>> {
         if now < self.deadline() {
             return None;
         }
@@ -143,7 +148,7 @@ impl Auditor {
         }
         if now >= self.inspector.sweep_due {
             self.step = Some(Step::Sweep);
-            return Some(self.inspector.sweep(now));
+            return Some(self.inspector.sweep(now, wall_clock_ms));
         }
         if now < self.due {
             if now >= self.counter.deadline() {
@@ -187,7 +192,7 @@ impl Auditor {
                 self.mark_down(now, results, context);
                 self.counter.review(now, results);
                 if context.config.has_archive {
-                    let misses_takes = self.counter.misses_takes;
+                    let misses_takes = self.counter.retired == Retired::Missed;
                     events.extend(self.adoption.ask(now, epoch, results, misses_takes));
                 }
                 Ok(())
@@ -251,7 +256,9 @@ impl Auditor {
         self.due = now + params().heartbeat * if is_hurried { 0.1 } else { 1.0 };
         pass.lookup = Lookup::for_audit(page.next.as_ref());
         if page.next.is_none() {
-            pass.record.misses_takes = self.counter.misses_takes;
+            pass.record.misses_takes = self.counter.retired == Retired::Missed;
+            pass.record.counted_for.take_if(|_| self.counter.retired == Retired::Uncounted);
+            pass.record.inspected_ms = self.inspector.inspected_ms;
             self.had_work = pass.has_found_work;
             self.writes.extend(pass.mark_replaced(context.roster).map(|op| (vec![op], 0)));
             self.finished = self.pass.take().map(|pass| pass.record);

@@ -27,6 +27,7 @@ use crate::roster::{DiskState, RelayRecord, Unchecked};
 use crate::scan::Scan;
 use crate::schedule::Schedule;
 use crate::status::Status;
+use crate::tally::Retired;
 use crate::unentered::Search;
 use crate::update::Commit;
 use crate::view::{Continuity, Memory, Position, View};
@@ -180,6 +181,9 @@ impl Catalog {
     /// Notes which of a take's archived frames the archive has lost, or has again.
     pub fn inspected(&mut self, key: &Key, inspection: Inspection) {
         self.writer.job(key).demands.inspection = Some(inspection);
+        if let Some(auditor) = &mut self.auditor {
+            auditor.inspector.note_answer(key);
+        }
     }
 
     /// Answers the [`Event::ListArchive`] that named `after`. A page has the archive's manifests, and a
@@ -313,7 +317,10 @@ impl Catalog {
         }
         let basis =
             (self.view.memory.position.epoch.unwrap_or_default(), self.view.roster.version());
-        let audit = self.auditor.as_mut().and_then(|it| it.poll(now, self.config.relay, basis));
+        let audit = self
+            .auditor
+            .as_mut()
+            .and_then(|it| it.poll((now, wall_clock_ms), self.config.relay, basis));
         asked.extend(audit.map(|ops| (Asker::Auditor, vec![self.view.guarded(ops)])));
         let queries = self.queries.poll(now);
         asked.extend(queries.into_iter().map(|(id, ops)| (Asker::Query(id), ops)));
@@ -358,13 +365,14 @@ impl Catalog {
     }
 
     fn absorb_query(&mut self, now: Time, id: QueryId, results: Result<&Results, CatalogError>) {
-        let awaits_witness = self.witness.is_worth_waiting(now, &self.view.roster);
-        if results.is_ok()
-            && self.view.is_ready()
-            && awaits_witness
-            && self.queries.put_off(now, id)
-        {
-            return;
+        if let Some(epoch) = self.view.epoch().filter(|it| it.is_ready && results.is_ok()) {
+            let should_wait = |scope: &Scope| {
+                self.witness.is_worth_waiting(now, &self.view.roster)
+                    || self.view.memory.tally.judge(scope, epoch) == Retired::Uncounted
+            };
+            if self.queries.put_off(now, id, should_wait) {
+                return;
+            }
         }
         let importing = (self.registration.may_have_unlisted_takes().then_some(self.config.relay))
             .or_else(|| self.view.roster.checking(Unchecked::Takes).pop_first());

@@ -8,6 +8,7 @@ use panorelay_proto::member::RelayId;
 use crate::interface::Scope;
 use crate::rebuild::Epoch;
 use crate::roster::Roster;
+use crate::tally::Retired;
 
 /// Something that the catalog may lack, and that an operator can give up.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -18,19 +19,14 @@ pub struct Loss {
     remedy: &'static str,
 }
 
-/// The first reason that holds for a listing. `misses_retired` is what the tally says of it.
-pub fn first(
-    scope: &Scope,
-    epoch: &Epoch,
-    roster: &Roster,
-    misses_retired: bool,
-) -> Option<String> {
-    let loss = losses(epoch, roster, misses_retired).first().map(Loss::to_string);
+/// The first reason that holds for a listing. `retired` is what the tally says of it.
+pub fn first(scope: &Scope, epoch: &Epoch, roster: &Roster, retired: Retired) -> Option<String> {
+    let loss = losses(epoch, roster, retired).first().map(Loss::to_string);
     loss.or_else(|| unreadable(scope, roster))
 }
 
 /// The reasons that an operator can accept.
-pub fn losses(epoch: &Epoch, roster: &Roster, misses_retired: bool) -> Vec<Loss> {
+pub fn losses(epoch: &Epoch, roster: &Roster, retired: Retired) -> Vec<Loss> {
     let mut losses = Vec::new();
     if let Some(relays) = roster.missing_witnesses() {
         let cause = format!(
@@ -40,17 +36,24 @@ pub fn losses(epoch: &Epoch, roster: &Roster, misses_retired: bool) -> Vec<Loss>
         );
         losses.push(Loss { cause, remedy: "start them on their disks" });
     }
-    if roster.could_confirm(&epoch.missing, |it| !it.report.is_blank) {
+    let missing = &epoch.missing | &epoch.missed_before;
+    if roster.could_confirm(&missing, |it| !it.report.is_blank) {
         let cause = format!(
             "the catalog was rebuilt without the earlier disks of relays {}, so it lacks what only \
              they saved",
-            names(&epoch.missing)
+            names(&missing)
         );
         losses.push(Loss { cause, remedy: "start them on those disks" });
     }
-    if misses_retired {
+    if retired == Retired::Missed {
         let cause = "the catalog was rebuilt, and the archive lacks takes that only it held".into();
         losses.push(Loss { cause, remedy: "put them back" });
+    }
+    if retired == Retired::Uncounted {
+        let cause =
+            "the catalog was rebuilt, and has yet to find out whether the archive has lost takes"
+                .into();
+        losses.push(Loss { cause, remedy: "wait while all relays reach the archive" });
     }
     losses
 }

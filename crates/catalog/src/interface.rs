@@ -130,6 +130,8 @@ pub enum Event {
     /// A take needs no more audits. Once a durable archive has this manifest and all its frames,
     /// pass it to [`Catalog::retire`](crate::Catalog::retire).
     Retire(Manifest),
+    /// A take is retired, and the tally would miss it if the archive lost it. The disk may forget it.
+    Counted(Key),
     /// A durable archive should have these frames. Pass what it has to
     /// [`Catalog::inspected`](crate::Catalog::inspected), unless it does not answer.
     Inspect {

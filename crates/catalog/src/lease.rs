@@ -32,7 +32,8 @@ impl Lease {
         auditor: RelayId,
         newer: Option<&AuditRecord>,
     ) -> Option<Op> {
-        let record = AuditRecord { auditor, ..newer.unwrap_or(&self.record).clone() };
+        let inspected_ms = newer.and_then(|it| it.inspected_ms).or(self.record.inspected_ms);
+        let record = AuditRecord { auditor, inspected_ms, ..newer.unwrap_or(&self.record).clone() };
         let is_due = record != self.record || now - self.renewed_at >= params().heartbeat * 0.5;
         (self.is_free || is_due && self.is_held_by(auditor)).then(|| {
             self.renewed_at = now;

@@ -58,10 +58,15 @@ impl Queries {
         .collect()
     }
 
-    /// Has a query ask again shortly. Returns false if it has waited too long for that.
-    pub fn put_off(&mut self, now: Time, id: QueryId) -> bool {
-        let has_time = |it: &&mut Query| now < it.fails_at + params().relay_timeout * 2.0;
-        let query = self.open.get_mut(&id).filter(has_time);
+    /// Has a query ask again shortly, if it `should_wait` and has not waited too long. Says whether it does.
+    pub fn put_off(
+        &mut self,
+        now: Time,
+        id: QueryId,
+        should_wait: impl Fn(&Scope) -> bool,
+    ) -> bool {
+        let has_time = |it: &Query| now < it.fails_at + params().relay_timeout * 2.0;
+        let query = self.open.get_mut(&id).filter(|it| has_time(it) && should_wait(&it.scope));
         query.map(|it| it.due = now + params().min_interval * 2.0).is_some()
     }
 
@@ -110,8 +115,7 @@ fn listing(
     let roster = &view.roster;
     let takes: Vec<_> =
         items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
-    let misses_retired = view.memory.tally.misses(scope);
-    let doubt = doubt::first(scope, epoch, roster, misses_retired);
+    let doubt = doubt::first(scope, epoch, roster, view.memory.tally.judge(scope, epoch));
     let (foreign, input) = match scope {
         Scope::Expiring(call) => {
             (adoption::foreign(&items, results).collect(), input::read(call, results, roster)?)

@@ -29,15 +29,15 @@ pub struct Epoch {
     /// The epochs that are known to have come before it, the latest first.
     #[serde(deserialize_with = "encoding::or_default")]
     pub earlier: Vec<u64>,
-    /// Those of the `missing` relays that came with new disks, and that no operator had given up.
+    /// Unused. Stored epochs have values in this place.
     #[serde(deserialize_with = "encoding::or_default")]
-    pub replaced: BTreeSet<RelayId>,
-    /// Whether an operator has asked for it.
-    #[serde(deserialize_with = "encoding::or_default")]
-    pub is_ordered: bool,
+    pub reserved: (BTreeSet<RelayId>, bool),
     /// The relays that an operator has named, as those whose disks must refill the store.
     #[serde(deserialize_with = "encoding::or_default")]
     pub named: BTreeSet<RelayId>,
+    /// The relays that earlier epochs had to do without, if nobody has accepted that.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub missed_before: BTreeSet<RelayId>,
 }
 
 impl Epoch {
@@ -49,7 +49,11 @@ impl Epoch {
         let earlier = remembered.iter().chain(stored).copied().take(MAX_EARLIER).collect();
         let unfinished = present.filter(|it| !it.is_ready);
         let named = unfinished.map(|it| it.named.clone()).unwrap_or_default();
-        Self { number, earlier, named, ..Self::default() }
+        let mut missed_before = present.map(|it| it.missed_before.clone()).unwrap_or_default();
+        // Every saved frame was on two disks, so one missing disk hides nothing.
+        missed_before
+            .extend(present.iter().filter(|it| it.missing.len() > 1).flat_map(|it| &it.missing));
+        Self { number, earlier, named, missed_before, ..Self::default() }
     }
 
     /// Begins the epoch `number`, if the present one still has `revision`. It leaves a store without one empty.
@@ -59,9 +63,7 @@ impl Epoch {
         revision: Revision,
         remembered: Option<u64>,
     ) -> Op {
-        // A relay ends an epoch only because of what it remembers.
-        let epoch =
-            Self { is_ordered: remembered.is_none(), ..Self::after(number, present, remembered) };
+        let epoch = Self::after(number, present, remembered);
         let ops = present.map(|_| epoch.replace(present)).unwrap_or_default();
         if_unchanged(keys::EPOCH.into(), revision, ops)
     }
@@ -116,8 +118,6 @@ impl Epoch {
         let missing: BTreeSet<_> =
             roster.iter().filter(is_missing).map(|(relay, _)| relay).collect();
         let (ready_ms, missing) = (wall_clock_ms.max(1), &missing & &known_before);
-        let blank = roster.those(|it| it.report.is_blank && it.is_expected());
-        let replaced = &missing & if is_first { &blank } else { &self.replaced };
-        Self { is_ready: true, ready_ms, missing, replaced, ..self.clone() }
+        Self { is_ready: true, ready_ms, missing, ..self.clone() }
     }
 }

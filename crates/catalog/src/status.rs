@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::doubt;
 use crate::interface::Scope;
 use crate::rebuild::Epoch;
-use crate::roster::{DiskState, Roster, Unchecked};
+use crate::roster::{DiskState, RelayRecord, Roster, Unchecked};
 use crate::shortfall::Shortfall;
+use crate::tally::Retired;
 
 /// Whether the catalog answers reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +71,9 @@ pub struct AuditRecord {
     /// Whether fewer takes have records than were once retired.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub misses_takes: bool,
+    /// When the last inspection of the whole archive began, in milliseconds since 1970.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub inspected_ms: Option<u64>,
 }
 
 /// The state of the whole cluster's catalog.
@@ -95,6 +99,12 @@ pub struct Status {
     pub counts: Counts,
     /// Whether those were made since a relay last came or went, and since each went through its disk.
     pub is_audited: bool,
+    /// Whether any relay relies on an archive.
+    pub relies_on_archive: bool,
+    /// When the last inspection of that began, in milliseconds since 1970. It may have lost frames since.
+    pub archive_inspected_ms: Option<u64>,
+    /// The regions that confirm no frames, since only one of their zones has a relay that is up and open.
+    pub lacking_second_zone: BTreeSet<String>,
 }
 
 impl Status {
@@ -102,7 +112,21 @@ impl Status {
         let Some(epoch) = epoch else {
             return Self { state: State::Rebuilding, ..Self::default() };
         };
+        let retired = if audit.misses_takes { Retired::Missed } else { Retired::Whole };
+        let is_alone = |(_, it): &(RelayId, &RelayRecord)| {
+            let others = Vec::from_iter(roster.in_other_zones(&it.region, &it.zone));
+            it.accepts_copies()
+                && !others.is_empty()
+                && !others.iter().any(|(_, it)| it.accepts_copies())
+        };
         Self {
+            relies_on_archive: roster.relies_on_archive(),
+            archive_inspected_ms: audit.inspected_ms,
+            lacking_second_zone: roster
+                .iter()
+                .filter(is_alone)
+                .map(|(_, it)| it.region.clone())
+                .collect(),
             state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
             epoch: Some(epoch.number),
             awaited: if epoch.is_ready { BTreeSet::new() } else { epoch.awaited(roster) },
@@ -110,7 +134,7 @@ impl Status {
                 .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             drained: roster.those(|record| record.state == DiskState::Drained),
-            doubt: doubt::first(&Scope::All, epoch, roster, audit.misses_takes),
+            doubt: doubt::first(&Scope::All, epoch, roster, retired),
             counts: audit.counts,
             is_audited: audit.counted_for == Some((epoch.number, roster.version()))
                 && roster.checking(Unchecked::Copies).is_empty(),

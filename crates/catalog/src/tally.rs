@@ -1,11 +1,12 @@
 //! A count of the retired takes, which every disk keeps.
 //!
-//! Disks forget takes that only the archive holds. If the catalog is lost and the archive loses such a
+//! Disks forget takes that only the archive holds, once those are counted here. If the catalog is lost and the archive loses such a
 //! take, only this count shows that one is missing.
 
 use std::collections::BTreeMap;
 
 use panorelay_proto::call::CallName;
+use panorelay_proto::recording::Key;
 use panorelay_proto::unit::{TakeId, checksum};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
@@ -43,25 +44,61 @@ pub struct Tally {
     /// The epoch whose records it was last compared with.
     epoch: u64,
     groups: BTreeMap<u64, Group>,
+    /// The revision of that epoch's store up to which all retired records are counted.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    counted_to: Revision,
+}
+
+/// What a tally says of the retired takes of some calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retired {
+    /// The catalog has all that were counted.
+    Whole,
+    /// The catalog has been rebuilt, and has yet to be counted.
+    Uncounted,
+    /// The catalog lacks some.
+    Missed,
 }
 
 impl Tally {
-    /// Whether a listing may lack a take that has been lost.
-    pub fn misses(&self, scope: &Scope) -> bool {
-        let is_short = |call| self.groups.get(&group_of(call)).is_some_and(|it| it.is_short);
-        match scope {
-            Scope::All => self.groups.values().any(|it| it.is_short),
-            Scope::Call(call) | Scope::Expiring(call) => is_short(call),
-            Scope::Take(key) => is_short(&key.call),
+    fn groups_of(&self, scope: &Scope) -> impl Iterator<Item = &Group> {
+        let only = match scope {
+            Scope::All => None,
+            Scope::Call(call) | Scope::Expiring(call) => Some(group_of(call)),
+            Scope::Take(key) => Some(group_of(&key.call)),
+        };
+        self.groups.range(only.map_or(0..GROUPS, |id| id..id + 1)).map(|(_, group)| group)
+    }
+
+    /// Whether a listing in this epoch has all retired takes.
+    pub fn judge(&self, scope: &Scope, epoch: &Epoch) -> Retired {
+        if self.groups_of(scope).any(|it| it.is_short) {
+            Retired::Missed
+        } else if self.epoch != epoch.number && self.groups_of(scope).next().is_some() {
+            Retired::Uncounted
+        } else {
+            Retired::Whole
         }
     }
 
-    /// The tally once the missed takes have been given up. It belongs to no epoch, so it is counted anew.
-    pub fn without_missed(mut self) -> Self {
+    /// Whether it includes a take whose record was retired at this revision.
+    pub fn has_counted(&self, key: &Key, retired_at: Revision, epoch: &Epoch) -> bool {
+        self.epoch == epoch.number
+            && retired_at <= self.counted_to
+            && self.judge(&Scope::Take(key.clone()), epoch) == Retired::Whole
+    }
+
+    /// The tally once the missed takes have been given up. Reads do not wait for the count that follows.
+    pub fn accepted(mut self, epoch: &Epoch) -> Self {
         for group in self.groups.values_mut().filter(|it| it.is_short) {
             (group.takes, group.is_short) = (0, false);
         }
-        Self { version: self.version + 1, epoch: 0, ..self }
+        Self {
+            version: self.version + 1,
+            epoch: epoch.number,
+            counted_to: Revision::ABSENT,
+            ..self
+        }
     }
 }
 
@@ -73,8 +110,8 @@ pub struct Counter {
     due: Time,
     /// The revision of [`keys::ADOPTED`] when the last count began.
     adopted: Revision,
-    /// Whether the store's tally misses takes.
-    pub misses_takes: bool,
+    /// What the store's tally says of all calls.
+    pub retired: Retired,
 }
 
 #[derive(Clone, Debug)]
@@ -83,6 +120,10 @@ struct Count {
     epoch: Epoch,
     old: Tally,
     old_revision: Revision,
+    /// The store's revision before the first page.
+    began_at: Revision,
+    /// Whether any record has been retired since `old` was counted.
+    has_new: bool,
     /// For each group, how many records may be among those that `old` counted.
     found: BTreeMap<u64, u64>,
     retired: BTreeMap<u64, Group>,
@@ -94,7 +135,7 @@ impl Counter {
             count: None,
             due: Self::next_after(now),
             adopted: Revision::ABSENT,
-            misses_takes: false,
+            retired: Retired::Whole,
         }
     }
 
@@ -110,18 +151,21 @@ impl Counter {
     pub fn review(&mut self, now: Time, results: &Results) -> Option<()> {
         let epoch: Epoch = results.value(keys::EPOCH).ok()??;
         let old: Tally = results.value(keys::TALLY).ok()?.unwrap_or_default();
-        self.misses_takes = old.misses(&Scope::All);
+        self.retired = old.judge(&Scope::All, &epoch);
         // That value begins with its epoch.
         let adopted_in: u64 = results.value(keys::ADOPTED).ok()??;
         let adopted = results.revision_of(keys::ADOPTED);
         let is_due = now >= self.due
-            || self.misses_takes && adopted != self.adopted
-            || old.epoch != epoch.number && !old.groups.is_empty();
+            || self.retired == Retired::Missed && adopted != self.adopted
+            || !old.groups.is_empty()
+                && (old.epoch != epoch.number || old.counted_to == Revision::ABSENT);
         if self.count.is_none() && is_due && adopted_in == epoch.number {
             let (lookup, old_revision) =
                 (Lookup::new(&Scope::All, None, usize::MAX), results.revision_of(keys::TALLY));
-            let (found, retired) = Default::default();
-            self.count = Some(Count { lookup, epoch, old, old_revision, found, retired });
+            let (has_new, found, retired) = Default::default();
+            let began_at = results.revision;
+            self.count =
+                Some(Count { lookup, epoch, old, old_revision, began_at, has_new, found, retired });
             (self.due, self.adopted) = (now, adopted);
         }
         Some(())
@@ -150,12 +194,13 @@ impl Counter {
 }
 
 impl Count {
-    fn add(&mut self, Item { key, is_retired, .. }: &Item) {
+    fn add(&mut self, Item { key, is_retired, revision, .. }: &Item) {
         let id = group_of(&key.call);
         if self.old.groups.get(&id).is_some_and(|old| key.take <= old.last) {
             *self.found.entry(id).or_default() += 1;
         }
         if *is_retired {
+            self.has_new |= *revision > self.old.counted_to;
             let first = Group { takes: 0, last: key.take, is_short: false };
             let group = self.retired.entry(id).or_insert(first);
             (group.takes, group.last) = (group.takes + 1, group.last.max(key.take));
@@ -163,14 +208,18 @@ impl Count {
     }
 
     fn write(self) -> Option<Op> {
-        let Self { epoch, old, old_revision, found, retired: mut groups, .. } = self;
+        let Self {
+            epoch, old, old_revision, began_at, has_new, found, retired: mut groups, ..
+        } = self;
         for (&id, group) in &old.groups {
             if found.get(&id).copied().unwrap_or(0) < group.takes {
                 groups.insert(id, Group { is_short: true, ..*group });
             }
         }
-        let has_news = groups != old.groups || old.epoch != epoch.number && !groups.is_empty();
-        let new = Tally { version: old.version + 1, epoch: epoch.number, groups };
+        let is_outdated = old.epoch != epoch.number || old.counted_to == Revision::ABSENT;
+        let has_news = has_new || groups != old.groups || is_outdated && !groups.is_empty();
+        let new =
+            Tally { version: old.version + 1, epoch: epoch.number, groups, counted_to: began_at };
         let put = Op::Put(keys::TALLY.into(), encode(&new));
         has_news.then(|| if_unchanged(keys::TALLY.into(), old_revision, vec![put]))
     }

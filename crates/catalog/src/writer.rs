@@ -47,6 +47,8 @@ pub struct Settled {
     pub demands: Demands,
     /// Whether it says more than the relay's own manifest.
     pub has_news: bool,
+    /// Its revision, if it was retired before and still is.
+    pub retired_at: Option<Revision>,
 }
 
 /// What the writer has brought about.
@@ -258,7 +260,9 @@ impl Writer {
         let spent = stale_index.into_iter().chain(demands.notice.then(|| keys::inbox(relay)));
         ops.extend(spent.map(|prefix| Op::Delete(keys::take(&prefix, &key))));
         let has_news = record.as_ref().is_some_and(|record| update.is_news(record));
-        let settled = Settled { key: key.clone(), record, demands, has_news };
+        let is_retired = record == old && record.as_ref().is_some_and(|it| it.is_retired);
+        let retired_at = is_retired.then_some(revision);
+        let settled = Settled { key: key.clone(), record, demands, has_news, retired_at };
         if ops.is_empty() {
             self.settle(turn.now, settled, out);
             return None;

@@ -224,10 +224,17 @@ fn homes_are_in_two_zones_whenever_two_are_up() {
         assert_eq!([2.0, 7.0, 23.0, 38.0].map(are_apart), [true, true, zones == 3, true]);
         outcome.assert_whole();
         outcome.assert_live(5.0..45.0);
-        assert!(
-            outcome.longest_wait(2.0..45.0) < TimeDelta::secs(2.5),
-            "{:?}",
-            outcome.longest_wait(2.0..45.0)
-        );
+        // One of two zones confirms nothing alone, so its frames are due when the other is back.
+        let outage = moment(19.0)..moment(35.0);
+        for saved in &outcome.camera.saved {
+            let captured = outcome.camera.captured(saved.take, saved.frames.start).unwrap();
+            let due_from =
+                if zones == 2 && outage.contains(&captured) { outage.end } else { captured };
+            let wait = saved.at - due_from;
+            assert!(
+                captured < moment(2.0) || wait < TimeDelta::secs(2.5),
+                "{wait:?} at {captured}"
+            );
+        }
     }
 }

@@ -87,7 +87,7 @@ panorelay_proto::params! {
         archive_stretch: TimeDelta = TimeDelta::ms(4000),
         /// How long a holder leaves a stretch to each holder that ranks before it.
         archive_takeover: TimeDelta = TimeDelta::ms(5000),
-        /// How long a relay keeps the manifest of a take that is wholly in the archive. Until then a
+        /// The least that a relay keeps the manifest of a take that is wholly in the archive. Until then a
         /// camera that has missed the confirmation of its end finds the take as it left it.
         forget_archived_after: TimeDelta = TimeDelta::ms(1_800_000),
         /// The most uploads under way at once. Each keeps its stretch in memory.

@@ -273,7 +273,7 @@ impl Catalog {
     }
 
     /// Tells the recorder what a record that is now up to date asks of it.
-    fn act_on(&mut self, Settled { key, record, demands, has_news }: &Settled) {
+    fn act_on(&mut self, Settled { key, record, demands, has_news, retired_at }: &Settled) {
         let (relay, roster) = (self.config.relay, &self.view.roster);
         let mut frames = FrameSet::default();
         if let Some(handover) = &mut self.handover {
@@ -285,6 +285,10 @@ impl Catalog {
         let listed = || record.listed(key, |holder| roster.may_exist(holder));
         if *has_news || demands.notice {
             self.events.push(Event::Record(listed()));
+        }
+        let is_counted = |(at, epoch)| self.view.memory.tally.has_counted(key, at, epoch);
+        if demands.scan && retired_at.zip(self.view.epoch()).is_some_and(is_counted) {
+            self.events.push(Event::Counted(key.clone()));
         }
         let outcome = || record.deleted.then(listed).ok_or(CatalogError::Grown);
         self.events.extend(demands.deletions.iter().map(|&(id, ..)| Event::Deleted(id, outcome())));

@@ -213,7 +213,7 @@ impl Cluster {
             }
             Event::Remember(memory) => self.relays[index].disk.memory = memory,
             Event::TooLarge(_) | Event::Listed(..) | Event::Deleted(..) => self.answers.push(event),
-            Event::Inspect { .. } => {}
+            Event::Inspect { .. } | Event::Counted(_) => {}
         }
     }
 

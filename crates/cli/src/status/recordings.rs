@@ -1,5 +1,7 @@
 //! What `panorelay status` says of the catalog and of all recordings.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use panorelay_catalog::{State, Status};
 use panorelay_node::relay::ClusterStatus;
 use panorelay_proto::member::RelayId;
@@ -21,7 +23,17 @@ pub fn describe(cluster: &ClusterStatus) -> (Vec<String>, &'static str) {
     lines.extend(cluster.silent_etcd.iter().map(silent));
     let missing = "No relay finds the archive, which may have the only copies of some frames.";
     lines.extend(cluster.is_archive_missing.then(|| missing.into()));
+    lines.extend(catalog.relies_on_archive.then(|| last_inspection(catalog)));
     (lines, verdict)
+}
+
+fn last_inspection(catalog: &Status) -> String {
+    let date = |ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms));
+    let when = match catalog.archive_inspected_ms {
+        Some(ms) => format!("was last inspected at {}", date(ms)),
+        None => "has not been inspected yet".into(),
+    };
+    format!("The archive {when}. `panorelay recording verify` checks it now.")
 }
 
 fn troubles(catalog: &Status) -> Vec<String> {
@@ -43,6 +55,13 @@ fn troubles(catalog: &Status) -> Vec<String> {
     if !catalog.down.is_empty() {
         lines.push(format!("The copies on {} do not count while down.", relays(&catalog.down)));
     }
+    lines.extend(catalog.lacking_second_zone.iter().map(|region| {
+        let place = if region.is_empty() { "The cluster".into() } else { format!("Region {region}") };
+        format!(
+            "{place} has only one of its zones up, so it confirms no frame that the archive lacks. Start \
+             a relay in another, or give those up with `panorelay catalog remove-relay`."
+        )
+    }));
     let counts = &catalog.counts;
     for (frames, what) in [
         (counts.lost_frames, "LOST"),

@@ -10,7 +10,7 @@ mod reliance;
 mod retirement;
 mod segments;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use panorelay_catalog::Inspection;
@@ -56,10 +56,6 @@ pub(crate) struct Archiver {
     retirements: Retirements,
     pub inspections: Inspections,
     pub catalog_pages: CatalogPages,
-    /// The takes that are wholly archived, oldest first, and since when.
-    finished: VecDeque<(Time, Key)>,
-    /// When the catalog was last out of reach.
-    catalog_missed_at: Time,
     /// Whether the bucket could still restore the frames of the last take that was erased in it.
     pub keeps_erased: bool,
     /// Until when the disk counts as full.
@@ -190,27 +186,6 @@ impl Archiver {
         }
         self.requests.extend(self.inspections.begin());
         std::mem::take(&mut self.inspections.finished)
-    }
-
-    /// Forgets a take that has long been wholly in the archive, so that the relay's memory does not grow
-    /// with that. The catalog must have been within reach meanwhile, to hear of it.
-    pub fn forget_finished(&mut self, now: Time, takes: &mut Takes, reaches_catalog: bool) {
-        if !reaches_catalog {
-            self.catalog_missed_at = now;
-        }
-        let is_due = |(at, _): &mut (Time, _)| {
-            now - self.catalog_missed_at.max(*at) > params().forget_archived_after
-        };
-        if let Some((_, key)) = self.finished.pop_front_if(is_due)
-            && self.is_finished(takes.get(&key))
-        {
-            takes.forget(&key);
-        }
-    }
-
-    fn is_finished(&self, take: Option<&TakeState>) -> bool {
-        self.mode == ArchiveMode::Durable
-            && take.is_some_and(|it| it.manifest().is_wholly_archived())
     }
 
     /// An error of the archive's that has not passed.
@@ -398,9 +373,6 @@ impl Archiver {
                 |take| self.upload(now, takes.me, take) | self.check(now, take, takes);
             if !takes.get(&key).is_some_and(is_unfinished) {
                 self.pending.remove(&key);
-                if self.is_finished(takes.get(&key)) {
-                    self.finished.push_back((now, key));
-                }
             }
         }
     }

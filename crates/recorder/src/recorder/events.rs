@@ -16,7 +16,7 @@ use crate::inbound::Camera;
 use crate::outbox::Source;
 use crate::params::params;
 use crate::replication::{self, ReplicationQueue};
-use crate::takes::Witnesses;
+use crate::takes::TakeState;
 
 impl Recorder {
     /// Takes in what the disk has to say.
@@ -173,6 +173,12 @@ impl Recorder {
             CatalogEvent::Inspect { key, frames, suspect } => {
                 self.archiver.inspections.ask(&key, frames, suspect)
             }
+            CatalogEvent::Counted(key) => {
+                let is_old = |it: &TakeState| now - it.changed >= params().forget_archived_after;
+                if self.takes.get(&key).is_some_and(is_old) {
+                    self.takes.forget(&key);
+                }
+            }
             CatalogEvent::Retire(manifest) => self.archiver.retire(manifest),
             CatalogEvent::ListArchive { after } if self.archiver.mode == ArchiveMode::Durable => {
                 self.archiver.requests.push(self.archiver.catalog_pages.request(after));
@@ -255,13 +261,8 @@ impl Recorder {
                 catalog.inspected(&key, inspection);
             }
         }
-        let reaches_catalog = self.catalog.get().is_some_and(|it| it.is_reachable());
-        self.archiver.forget_finished(now, &mut self.takes, reaches_catalog);
         self.server(now, net).tick();
-        let has_archive = self.archiver.mode == ArchiveMode::Durable;
-        let is_running = &|relay| self.catalog.presence(now, relay).is_some();
-        let witnesses = Witnesses { has_archive, is_running };
-        self.takes.forget_tombstones(now, self.inbound.quotas.max_takes / 4, &witnesses);
+        self.takes.forget_invented_tombstones(self.inbound.quotas.max_takes / 4);
         self.takes.end_tick(now);
     }
 

@@ -26,7 +26,6 @@ use self::rereads::Rereads;
 pub(crate) use self::session::Session;
 pub(crate) use self::take::TakeState;
 use self::tombstones::Tombstones;
-pub(crate) use self::tombstones::Witnesses;
 use crate::disk::{DiskRequest, Unread};
 use crate::params::params;
 
@@ -85,7 +84,7 @@ impl Takes {
             take.add_found((now, wall_clock_ms), self.me, &manifest, &frames);
             self.held_count += usize::from(!take.held.is_empty());
             if take.erased {
-                self.tombstones.insert(&manifest.key());
+                self.tombstones.insert(take.manifest());
             }
             lacking.push((manifest.key(), take.held.without(&manifest.archived.frames).len()));
         }
@@ -232,10 +231,13 @@ impl Takes {
         }
     }
 
-    /// Forgets a few of the tombstones beyond the `most` that there is room for.
-    pub fn forget_tombstones(&mut self, now: Time, most: usize, witnesses: &Witnesses<'_>) {
-        for key in self.tombstones.excess(now, &self.all, most, witnesses) {
+    /// Forgets a few of the tombstones that name no take, beyond the `most` that there is room for.
+    pub fn forget_invented_tombstones(&mut self, most: usize) {
+        for key in self.tombstones.excess(most) {
             self.forget(&key);
+            if self.get(&key).is_some() {
+                self.tombstones.queue(key, None);
+            }
         }
     }
 
@@ -352,7 +354,7 @@ impl Takes {
                 take.forget_written_manifest(now);
             } else if is_tombstone {
                 take.erased = true;
-                self.tombstones.insert(&key);
+                self.tombstones.insert(self.all[&key].manifest());
             }
             covered.insert(key);
         }

@@ -1,36 +1,25 @@
-//! Choosing the tombstones that a disk can best do without, once there are too many to keep.
+//! The tombstones on a disk, which rebuild a lost catalog and erase what a backup brings back.
 //!
-//! The catalog or the archive has each of them, and erases the take on any disk that returns. Those
-//! on disks only serve to rebuild a catalog that has been lost.
+//! A take's tombstone stays until the archive has it and the catalog has counted it. Only those that name no
+//! take are capped, since whoever may delete in one call can make up any number of them.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Key;
-use panorelay_proto::units::{Time, TimeDelta};
-
-use super::take::TakeState;
+use panorelay_proto::recording::{Key, Manifest};
 
 /// Each is a file to remove, which frames wait behind.
 const FORGOTTEN_PER_TICK: usize = 16;
-/// How often it looks again at tombstones that were all still needed.
-const SCAN_EVERY: TimeDelta = TimeDelta::ms(60_000);
-
-/// Who else knows of deletions.
-pub(crate) struct Witnesses<'a> {
-    pub has_archive: bool,
-    /// Whether the catalog hears from a relay, and so has told it.
-    pub is_running: &'a dyn Fn(RelayId) -> bool,
-}
 
 /// The tombstones that the disk has synced.
 #[derive(Debug, Default)]
 pub(crate) struct Tombstones {
     keys: BTreeSet<Key>,
-    /// When it last chose some to forget, and how many that left.
-    scanned: (Time, usize),
-    chosen: Vec<Key>,
+    /// Those for keys that had no record when they were deleted, by the time of that. Any without a date come
+    /// last, in the order of their arrival.
+    invented: BTreeMap<(u64, u64), Key>,
+    arrivals: u64,
+    /// Whether more of those are to be forgotten in the next tick.
+    has_excess: bool,
 }
 
 impl Tombstones {
@@ -38,8 +27,10 @@ impl Tombstones {
         self.keys.len()
     }
 
-    pub fn insert(&mut self, key: &Key) {
-        self.keys.insert(key.clone());
+    pub fn insert(&mut self, tombstone: &Manifest) {
+        if self.keys.insert(tombstone.key()) && is_invented(tombstone) {
+            self.queue(tombstone.key(), tombstone.heard_ms);
+        }
     }
 
     pub fn remove(&mut self, key: &Key) {
@@ -47,57 +38,25 @@ impl Tombstones {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.chosen.is_empty()
+        !self.has_excess
     }
 
-    /// The tombstones to forget in this tick, if there are more than `most`.
-    pub fn excess(
-        &mut self,
-        now: Time,
-        takes: &BTreeMap<Key, Box<TakeState>>,
-        most: usize,
-        witnesses: &Witnesses<'_>,
-    ) -> Vec<Key> {
-        let (scanned_at, left) = self.scanned;
-        let is_due = now - scanned_at > SCAN_EVERY || self.count() > left + batch(most);
-        if self.count() > most && is_due && self.chosen.is_empty() {
-            self.chosen = self.choose(takes, most, witnesses);
-            self.scanned = (now, self.count() - self.chosen.len());
-        }
-        self.chosen.split_off(self.chosen.len().saturating_sub(FORGOTTEN_PER_TICK))
+    /// The oldest invented tombstones, to be forgotten in this tick, if there are more than `most`.
+    pub fn excess(&mut self, most: usize) -> Vec<Key> {
+        let excess = self.invented.len().saturating_sub(most);
+        self.has_excess = excess > FORGOTTEN_PER_TICK;
+        let oldest = std::iter::from_fn(|| self.invented.pop_first());
+        oldest.take(excess.min(FORGOTTEN_PER_TICK)).map(|(_, key)| key).collect()
     }
 
-    /// First those beyond their call's share, then those that no absent holder has yet to hear of, and then the
-    /// oldest. Within its call's share, one stays that has yet to reach the archive.
-    fn choose(
-        &self,
-        takes: &BTreeMap<Key, Box<TakeState>>,
-        most: usize,
-        &Witnesses { has_archive, is_running }: &Witnesses<'_>,
-    ) -> Vec<Key> {
-        let describe = |key| {
-            let take: &TakeState = &takes[key];
-            let is_awaited = !take.manifest().holders.iter().all(|&it| is_running(it));
-            (key, has_archive && take.owes_tombstone, (is_awaited, take.manifest().heard_ms))
-        };
-        let mut all: Vec<(&Key, _, _)> = self.keys.iter().map(describe).collect();
-        let mut ranked = Vec::new();
-        for of_call in all.chunk_by_mut(|(one, ..), (other, ..)| one.call == other.call) {
-            of_call.sort_by_key(|&(_, is_owed, need)| Reverse((is_owed, need)));
-            for (before, &(key, is_owed, need)) in of_call.iter().enumerate() {
-                let is_within_share = before < most / 8;
-                if !is_within_share || !is_owed {
-                    ranked.push((is_within_share, need, key));
-                }
-            }
-        }
-        ranked.sort_unstable();
-        ranked.truncate(self.count() - most + batch(most));
-        ranked.into_iter().map(|(.., key)| key.clone()).collect()
+    /// Has an invented tombstone wait for its turn to be forgotten.
+    pub fn queue(&mut self, key: Key, deleted_ms: Option<u64>) {
+        self.arrivals += 1;
+        self.invented.insert((deleted_ms.unwrap_or(u64::MAX), self.arrivals), key);
     }
 }
 
-/// How many more go than must, so that all need be gone through only rarely.
-fn batch(most: usize) -> usize {
-    most.div_ceil(16)
+/// Whether a tombstone says no more of its take than the key does.
+fn is_invented(tombstone: &Manifest) -> bool {
+    tombstone.take == Manifest::tombstone(tombstone.key()).take
 }

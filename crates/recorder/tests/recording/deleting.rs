@@ -149,17 +149,19 @@ fn a_tombstone_outlasts_the_replacement_of_every_disk_and_a_restore_of_the_catal
 }
 
 #[test]
-#[should_panic(expected = "the deletion is undone")]
-fn known_issue_putting_back_the_catalog_with_every_disk_undoes_a_deletion() {
-    let mut site = Site::new(2);
-    site.record(1.0);
-    let (store, disks) = (site.store.clone(), [0, 1].map(|it| site.relays[it].disk.clone()));
-    site.operate(Task::Delete, "").unwrap();
-    site.store = store;
-    site.relays.iter_mut().zip(disks).for_each(|(relay, disk)| relay.disk = disk);
-    site.start_all();
-    site.run(10.0);
-    assert_eq!(site.listing().kept().count(), 0, "the deletion is undone");
+fn a_deletion_is_undone_only_by_putting_back_the_catalog_and_every_disk() {
+    for restored_disks in [1, 2] {
+        let mut site = Site::new(2);
+        site.record(1.0);
+        let (store, disks) = (site.store.clone(), [0, 1].map(|it| site.relays[it].disk.clone()));
+        site.operate(Task::Delete, "").unwrap();
+        site.store = store;
+        let restored = site.relays.iter_mut().zip(disks).take(restored_disks);
+        restored.for_each(|(relay, disk)| relay.disk = disk);
+        site.start_all();
+        site.run(10.0);
+        assert_eq!(site.listing().kept().count(), usize::from(restored_disks == 2));
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use panorelay_recorder::DiskRequest;
 
 use crate::site::{FPS, Site, take};
 
-/// The limit on takes in these tests. One call may have 32, and there is room for 64 tombstones.
+/// The limit on takes in these tests. One call may have 32, and there is room for 64 tombstones that name no take.
 const MAX_TAKES: usize = 256;
 
 fn manifest(call: &str, id: usize) -> Manifest {
@@ -59,7 +59,7 @@ fn assert_records(site: &mut Site) {
 }
 
 #[test]
-fn a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forgets_the_oldest() {
+fn a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forgets_no_tombstone() {
     let deleted = |id| Manifest {
         deleted: true,
         heard_ms: Some(id as u64),
@@ -70,9 +70,7 @@ fn a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forg
     assert_records(&mut site);
     site.run(65.0);
     for relay in 0..2 {
-        let kept = Vec::from_iter(on_disk(&site, relay).iter().map(|it| it.take.id.0 as usize));
-        assert!(kept.len() <= MAX_TAKES / 3, "relay {relay} keeps {}", kept.len());
-        assert!(kept.contains(&(2 * MAX_TAKES - 1)) && !kept.contains(&1));
+        assert_eq!(on_disk(&site, relay).iter().filter(|it| it.deleted).count(), 2 * MAX_TAKES);
     }
 }
 
@@ -201,10 +199,9 @@ fn a_take_with_thousands_of_gaps_has_no_saved_frame_called_unsaved() {
 #[test]
 fn a_tombstone_that_one_relay_has_forgotten_still_erases_a_take_that_returns_there() {
     let deleted = |id| Manifest {
-        deleted: true,
         heard_ms: Some(id as u64),
         holders: [RelayId(1)].into(),
-        ..manifest(&format!("call-{id}"), id)
+        ..Manifest::tombstone(manifest(&format!("call-{id}"), id).key())
     };
     let mut site = cramped(2, &Vec::from_iter((0..2 * MAX_TAKES).map(deleted)));
     site.relays[1].recorder.as_mut().unwrap().set_max_takes(16 * MAX_TAKES);
@@ -234,7 +231,11 @@ fn a_holder_that_was_away_erases_a_take_whose_tombstone_every_other_disk_has_for
     site.kill(2);
     site.operate(Task::Delete, "").unwrap();
     site.run(5.0);
-    (0..2).for_each(|relay| site.recorder(relay).set_max_takes(0));
+    for relay in 0..2 {
+        site.relays[relay].disk.serve(DiskRequest::Forget(site.key.clone()));
+        site.relays[relay].disk.serve(DiskRequest::Sync);
+        site.start(relay);
+    }
     site.run(125.0);
     assert!(on_disk(&site, 0).is_empty() && on_disk(&site, 1).is_empty());
     assert!(!site.on_disk(2).is_empty());
@@ -260,7 +261,7 @@ fn outlasts_later_tombstones(is_from_backup: bool) -> bool {
         (0..2).for_each(|relay| site.pester(relay, 1, &[hello(Right::Administer), delete.clone()]));
         site.run(5.0);
     }
-    assert!(on_disk(&site, 0).len() <= 12, "no tombstone has been forgotten");
+    assert!(on_disk(&site, 0).len() <= 12, "no tombstone that names no take has been forgotten");
     site.kill(2);
     site.lose_catalog();
     site.relays[2].disk = old_disk;
@@ -270,12 +271,8 @@ fn outlasts_later_tombstones(is_from_backup: bool) -> bool {
 }
 
 #[test]
-fn a_tombstone_that_an_absent_holder_needs_is_the_last_to_be_forgotten() {
-    assert!(outlasts_later_tombstones(false));
-}
-
-#[test]
-#[should_panic(expected = "a deleted take is back")]
-fn known_issue_a_backup_brings_back_a_take_whose_tombstone_is_forgotten_and_lost() {
-    assert!(outlasts_later_tombstones(true), "a deleted take is back");
+fn a_takes_tombstone_outlasts_any_number_of_later_ones() {
+    for is_from_backup in [false, true] {
+        assert!(outlasts_later_tombstones(is_from_backup), "a deleted take is back");
+    }
 }

@@ -87,9 +87,12 @@ fn one_zone_confirms_again_once_the_other_has_been_given_up() {
     let mut site = in_two_zones();
     site.kill(2);
     site.run(10.0);
+    assert!(site.saved().is_empty() && site.overview().status().lacking_second_zone.len() == 1);
     site.remove_from_catalog(2);
     site.run(2.0);
-    assert!(site.saved().len() > 11 * FPS);
+    assert!(
+        site.saved().len() > 11 * FPS && site.overview().status().lacking_second_zone.is_empty()
+    );
 }
 
 #[test]

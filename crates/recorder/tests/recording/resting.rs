@@ -2,7 +2,7 @@
 
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Task;
-use panorelay_recorder::MemoryArchive;
+use panorelay_recorder::{ArchiveMode, MemoryArchive};
 use panorelay_store::Op;
 
 use crate::ages::order_of_read;
@@ -10,6 +10,8 @@ use crate::checks::{assert_whole, is_call_whole};
 use crate::site::Site;
 
 const RETIRED_AFTER_S: f64 = 3700.0;
+/// By then a retired take has been counted, and each disk's hourly scan has found that.
+const FORGOTTEN_AFTER_S: f64 = 7400.0;
 
 fn is_audited(site: &Site) -> bool {
     let mut keys = site.store.entries().map(|entry| &entry.key);
@@ -60,7 +62,9 @@ fn an_archived_take_leaves_the_audit_and_the_relays_and_is_still_read_and_delete
         site.kill_camera();
         assert!(is_audited(&site));
         site.run(RETIRED_AFTER_S + 200.0);
-        assert!(!is_audited(&site) && (0..3).all(|relay| site.takes_on(relay).is_empty()));
+        assert!(!is_audited(&site));
+        site.run(FORGOTTEN_AFTER_S - RETIRED_AFTER_S);
+        assert!((0..3).all(|relay| site.takes_on(relay).is_empty()));
         assert_whole(&mut site);
 
         let older_copy = site.archive.clone();
@@ -124,10 +128,11 @@ fn a_dead_relay_is_dialled_only_until_its_takes_are_repaired_and_is_used_again_o
     assert_eq!(site.on_disk(1), site.saved());
 }
 
-/// A site with one retired take, which the auditor has counted since.
+/// A site with one retired take, which the auditor has counted since and the disks have forgotten.
 fn site_with_a_counted_take() -> Site {
     let mut site = site_with_a_retired_take(false);
-    site.run(RETIRED_AFTER_S / 2.0);
+    site.run(FORGOTTEN_AFTER_S - RETIRED_AFTER_S);
+    assert!((0..3).all(|relay| site.takes_on(relay).is_empty()));
     site
 }
 
@@ -172,13 +177,31 @@ fn a_rebuild_misses_no_retired_take_that_the_archive_has_or_has_erased() {
 }
 
 #[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_take_that_is_lost_with_the_catalog_before_it_is_counted_is_not_missed() {
-    let mut site = site_with_a_retired_take(false);
-    site.lose_catalog();
-    site.archive = Default::default();
-    site.run(20.0);
-    assert!(site.listing().may_hide_takes(), "a take is missed in silence");
+fn a_take_that_is_lost_with_the_catalog_is_missed_at_once_whatever_its_age() {
+    for age_s in [2000.0, RETIRED_AFTER_S + 200.0, 5600.0, FORGOTTEN_AFTER_S + 200.0] {
+        let mut site = Site::with_archive(3);
+        site.record(3.0);
+        site.run(age_s);
+        site.lose_catalog();
+        site.archive = Default::default();
+        for _ in 0..20 {
+            assert!(site.operate(Task::List, "").is_err() || !is_call_whole(&mut site), "{age_s}");
+            site.run(0.5);
+        }
+        assert!(!is_call_whole(&mut site) && !site.is_status_clean(), "{age_s}");
+    }
+}
+
+#[test]
+fn a_tombstone_leaves_the_disks_only_once_the_archive_has_it_and_it_is_counted() {
+    for mut site in [Site::with_archive(2), Site::new(2)] {
+        site.record(3.0);
+        site.operate(Task::Delete, "").unwrap();
+        site.run(RETIRED_AFTER_S + 200.0);
+        assert!(site.manifest_on(0).is_some_and(|it| it.deleted));
+        site.run(FORGOTTEN_AFTER_S - RETIRED_AFTER_S);
+        assert_eq!(site.manifest_on(0).is_some(), site.archive_mode == ArchiveMode::Off);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use panorelay_proto::units::Rate;
 use panorelay_reader::{Finding, Task};
 
 use crate::ages::store;
-use crate::checks::{assert_stays_whole, assert_whole};
+use crate::checks::{assert_missed_aloud, assert_stays_whole, assert_whole};
 use crate::site::{Site, take};
 
 /// The catalog's files are put back while the only relays that know more are down.
@@ -172,27 +172,39 @@ fn a_majority_of_empty_disks_does_not_pass_for_a_new_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "the status is clean")]
-fn known_issue_the_status_is_clean_for_hours_after_the_archive_has_lost_an_object() {
+fn the_status_says_when_it_last_inspected_the_archive_and_finds_a_loss_at_the_next_inspection() {
+    let inspected_ms = |site: &mut Site| site.overview().status().archive_inspected_ms;
     let mut site = Site::with_archive(2);
     site.record(5.0);
+    assert_eq!(inspected_ms(&mut site), None);
     site.run(120.0);
+    let lost_ms = site.now.0 as u64 / 1000;
     site.archive.damage(&site.key.clone(), 30);
     site.run(600.0);
-    assert!(!site.is_status_clean(), "the status is clean");
+    let first_ms = inspected_ms(&mut site);
+    assert!(first_ms.is_some_and(|it| it < lost_ms), "{first_ms:?}");
+    // An auditor that starts inspects the archive anew, which counts only if that answers.
+    for is_down in [true, false] {
+        site.archive_down = is_down;
+        site.start_all();
+        site.run(60.0);
+        assert_eq!(inspected_ms(&mut site) == first_ms, is_down);
+    }
+    assert!(inspected_ms(&mut site) > Some(lost_ms) && !site.is_status_clean());
 }
 
 #[test]
-#[should_panic(expected = "saved frames are lost")]
-fn known_issue_a_third_failure_outruns_repair() {
+fn failures_that_outrun_repair_come_only_while_the_status_is_not_clean_and_lose_frames_aloud() {
     let mut site = Site::new(3);
-    let saved = site.record(20.0);
+    site.record(20.0);
     site.kill_camera();
     for relay in 0..3 {
         site.replace_disks(&[relay]);
         site.grant(Rate::mbps(0.01));
         site.run(1.0);
+        assert!(!site.is_status_clean());
     }
     site.run(30.0);
-    assert!(site.verify().present.covers(&saved), "saved frames are lost");
+    assert_missed_aloud(&mut site);
+    assert!(site.overview().status().counts.lost_frames > 0);
 }

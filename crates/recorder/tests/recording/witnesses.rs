@@ -1,5 +1,6 @@
 //! After the catalog's store has restarted, reads need witnesses that it is no old copy, and no more than that.
 
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_recorder::Redundancy;
 
 use crate::checks::{assert_whole, lists_all_that_is_saved};
@@ -195,4 +196,38 @@ fn a_relay_that_followed_the_store_waits_for_others_that_can_tell_an_old_copy() 
     assert!(site.overview().status().doubt.is_some());
     (0..2).for_each(|relay| site.relays[relay].catalog_down = false);
     assert!(lists_all_that_is_saved(&mut site));
+}
+
+#[test]
+fn a_second_rebuild_accepts_no_loss() {
+    let mut site = Site::new(3);
+    site.record(3.0);
+    site.lose_catalog();
+    site.replace_disks(&[0, 1]);
+    for _ in 0..3 {
+        site.run(10.0);
+        assert_doubted(&mut site);
+        site.rebuild_catalog();
+    }
+    site.run(10.0);
+    site.accept_losses();
+    assert_whole(&mut site);
+}
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_an_old_copy_of_the_catalog_hides_relays_that_joined_unseen() {
+    let mut site = Site::prepared(4, |site| site.members = site.members[..2].into());
+    site.record(3.0);
+    (0..2).for_each(|relay| site.kill(relay));
+    let (copy, first) = (site.store.clone(), site.members.clone());
+    let newcomer = |id| Member { id: RelayId(id), recorder_port: id as u16, ..first[0].clone() };
+    site.set_members(first.iter().cloned().chain([2, 3].map(newcomer)).collect());
+    (2..4).for_each(|relay| site.start(relay));
+    site.begin_call("yard".parse().unwrap(), &[2, 3]);
+    assert!(!site.record(3.0).is_empty());
+    (2..4).for_each(|relay| site.kill(relay));
+    (site.store, site.members) = (copy, first);
+    site.start_all();
+    assert!(site.listing().may_hide_takes(), "a take is missed in silence");
 }
