@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use panorelay_media::{Loan, Provenance, Sequel, StreamLog};
@@ -19,6 +20,13 @@ use crate::registry::{Protocol, Refusal, Registry};
 
 const ENDED_BY_CAMERA: &str = "the stream has ended";
 const UNANSWERED: &str = "no ingest of the pool that has room answers";
+const UNWITNESSED: &str = "the stream is not live until the catalog or a relay's HTTP port answers, since its SRT \
+                           handshake may be a copy";
+/// Why a connection is refused whose handshake has been seen before.
+pub const COPIED: &str = "its handshake is a copy of an earlier one";
+
+/// The question whether a connection's handshake is new to the cluster. It is asked until somebody answers.
+pub type Claim = Pin<Box<dyn Future<Output = bool> + Send>>;
 
 /// Admits a camera that shows a stream key.
 pub fn admit(
@@ -27,7 +35,18 @@ pub fn admit(
     protocol: Protocol,
     address: SocketAddr,
 ) -> Result<Writer, Refusal> {
-    let writer = accept(registry, key, protocol, address);
+    admit_claiming(registry, key, protocol, address, None)
+}
+
+/// Like [`admit`]. While a `claim` is unanswered, the stream is only logged, and replaces no other.
+pub fn admit_claiming(
+    registry: &Arc<Registry>,
+    key: &str,
+    protocol: Protocol,
+    address: SocketAddr,
+    claim: Option<Claim>,
+) -> Result<Writer, Refusal> {
+    let writer = accept(registry, key, protocol, address, claim);
     writer.inspect_err(|&refusal| registry.refuse(protocol, address, refusal))
 }
 
@@ -36,6 +55,7 @@ fn accept(
     key: &str,
     protocol: Protocol,
     address: SocketAddr,
+    claim: Option<Claim>,
 ) -> Result<Writer, Refusal> {
     let is_unchecked = registry.is_unchecked();
     let admission = registry.check_key(key)?;
@@ -43,7 +63,7 @@ fn accept(
     let may_move =
         !registry.is_handing_over() && registry.peers().iter().any(|it| it.may_take(&call));
     let offer = Offer { is_unchecked, ..Fit::Narrowed.into() };
-    if !may_move && !admission.records() {
+    if !may_move && !admission.records() && claim.is_none() {
         return registry.admit(key, protocol, address, offer);
     }
     let (writer, camera) = connection::pipe();
@@ -58,10 +78,13 @@ fn accept(
         Route { registry, admission, protocol, address, log, closer, offer, may_move, hold: None };
     route.registry.add_route(call, route.closer.clone(), &route.log);
     // Without a choice, a camera that is refused hears of that before it sends anything.
-    let first =
-        route.log.lend_live().filter(|_| !may_move).map(|loan| route.lend_here(loan, key, offer));
+    let is_decided = !may_move && claim.is_none();
+    let first = is_decided
+        .then(|| route.log.lend_live())
+        .flatten()
+        .map(|loan| route.lend_here(loan, key, offer));
     let first = first.transpose().inspect_err(|_| route.registry.remove_route(&route.closer))?;
-    tokio::spawn(route.run(first));
+    tokio::spawn(route.run(first, claim));
     Ok(writer)
 }
 
@@ -114,7 +137,7 @@ struct Search {
 }
 
 impl Route {
-    async fn run(mut self, first: Option<Tiler>) {
+    async fn run(mut self, first: Option<Tiler>, claim: Option<Claim>) {
         let (over, is_over) = watch::channel(false);
         let backlogs = Backlogs {
             registry: self.registry.clone(),
@@ -124,7 +147,7 @@ impl Route {
             is_over,
         };
         let live = async {
-            let reason = self.visit_tilers(first).await;
+            let reason = self.visit_tilers(first, claim).await;
             self.closer.close(&reason);
             self.log.end_reservation();
             self.hold = None;
@@ -139,8 +162,16 @@ impl Route {
     }
 
     /// Returns what the camera is told in the end.
-    async fn visit_tilers(&mut self, mut next: Option<Tiler>) -> String {
-        let mut search = Search { choices: self.choices(Fit::Narrowed, None), ..Search::default() };
+    async fn visit_tilers(&mut self, mut next: Option<Tiler>, claim: Option<Claim>) -> String {
+        let mut search = Search::default();
+        if let Some(claim) = claim {
+            if let Err(reason) = self.await_answer(claim).await {
+                return reason;
+            }
+            // Its camera may have connected anew meanwhile.
+            search.lost_at = Some(self.log.received());
+        }
+        search.choices = self.choices(Fit::Narrowed, None);
         loop {
             let mut tiler = match next.take() {
                 Some(tiler) => tiler,
@@ -173,6 +204,25 @@ impl Route {
                 }
             }
         }
+    }
+
+    /// Waits until the cluster says that the connection is no copy of another. Fails with what the camera is told.
+    async fn await_answer(&self, mut claim: Claim) -> Result<(), String> {
+        let call = &self.admission.key.call;
+        tracing::warn!(%call, "{UNWITNESSED}");
+        self.registry.note_outcome(call, Some(UNWITNESSED.into()));
+        let outcome = loop {
+            tokio::select! {
+                is_new = &mut claim => break is_new.then_some(()).ok_or(COPIED.into()),
+                reason = self.closer.closed() => break Err(reason),
+                () = sleep(LOOK_EVERY) => {}
+            }
+            if self.log.has_ended() {
+                break Err(ENDED_BY_CAMERA.into());
+            }
+        };
+        self.registry.note_outcome(call, None);
+        outcome
     }
 
     /// Whether a stream that no tiler has accepted is none that could be recorded, or its camera has been told

@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -29,7 +28,7 @@ use crate::StreamKey;
 use crate::connection::Writer;
 use crate::key::NEW_KEY_LAG;
 use crate::params::params;
-use crate::pool::route;
+use crate::pool::route::{self, COPIED, Claim};
 use crate::registry::{Protocol, Refusal, Registry};
 
 /// How many encrypted handshakes are remembered. SRT has no challenge, so one that was overheard could
@@ -39,8 +38,7 @@ const REMEMBERED_SALTS: usize = 16_384;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Tells the cluster of the salt in a call's handshake, and answers whether that is new.
-pub type ClaimHandshake =
-    Box<dyn Fn(CallName, Vec<u8>) -> Pin<Box<dyn Future<Output = bool> + Send>> + Send + Sync>;
+pub type ClaimHandshake = Box<dyn Fn(CallName, Vec<u8>) -> Claim + Send + Sync>;
 
 /// An admitted camera's connection.
 pub struct Admitted {
@@ -101,7 +99,7 @@ impl Handshakes {
         let credentials = match &material {
             None => {
                 Handle::current().block_on(self.registry.await_key(&stream_id));
-                Ok((stream_id, None))
+                Ok((stream_id, None, None))
             }
             Some(material) => {
                 let unlock = || self.unlock(&stream_id, material, caller);
@@ -115,8 +113,8 @@ impl Handshakes {
                 })
             }
         };
-        let admitted = credentials.and_then(|(key, decryptor)| {
-            let writer = route::admit(&self.registry, &key, Protocol::Srt, address)
+        let admitted = credentials.and_then(|(key, decryptor, claim)| {
+            let writer = route::admit_claiming(&self.registry, &key, Protocol::Srt, address, claim)
                 .map_err(reject_reason)?;
             Ok((writer, decryptor, self.reporter(&key)))
         });
@@ -150,13 +148,14 @@ impl Handshakes {
         })
     }
 
-    /// The stream key that a caller has shown to know, by encrypting with it. The error is for the log.
+    /// The stream key that a caller has shown to know, by encrypting with it, and its claim if that is still
+    /// unanswered. The error is for the log.
     fn unlock(
         &self,
         stream_id: &str,
         material: &KeyingMaterialMessage,
         caller: u32,
-    ) -> Result<(String, Option<Decryptor>), &'static str> {
+    ) -> Result<(String, Option<Decryptor>, Option<Claim>), &'static str> {
         let config = &self.registry.config;
         let keys = StreamKey::completions(stream_id, &*config.keys, &config.terms);
         if keys.is_empty() {
@@ -168,14 +167,15 @@ impl Handshakes {
                 passphrases.iter().find_map(|it| Decryptor::new(it, material, caller))?;
             Some((key, Some(decryptor)))
         });
-        let unlocked = unlocked
+        let (key, decryptor) = unlocked
             .ok_or("the passphrase is wrong: it is the last three groups of the stream key")?;
         // Only these bytes go into the key that unwraps the others, so a copy could change the rest.
         let salt = &material.salt[material.salt.len().saturating_sub(8)..];
-        if !self.is_new_here(salt) || self.is_known_elsewhere(&unlocked.0, salt) {
-            return Err("its handshake is a copy of an earlier one");
+        if !self.is_new_here(salt) {
+            return Err(COPIED);
         }
-        Ok(unlocked)
+        let claim = self.claim_elsewhere(&key, salt)?;
+        Ok((key, decryptor, claim))
     }
 
     fn is_new_here(&self, salt: &[u8]) -> bool {
@@ -188,13 +188,17 @@ impl Handshakes {
         is_new
     }
 
-    fn is_known_elsewhere(&self, key: &str, salt: &[u8]) -> bool {
+    /// Fails if the cluster has seen the handshake. Returns the claim if nobody has answered in time.
+    fn claim_elsewhere(&self, key: &str, salt: &[u8]) -> Result<Option<Claim>, &'static str> {
         let (Some(claim), Ok(admission)) = (self.claim.get(), self.registry.check_key(key)) else {
-            return false;
+            return Ok(None);
         };
-        // A claim that is late is still made.
-        let claim = tokio::spawn(claim(admission.key.call, salt.into()));
-        matches!(Handle::current().block_on(timeout(CLAIM_TIMEOUT, claim)), Ok(Ok(false)))
+        let mut claim = claim(admission.key.call, salt.into());
+        match Handle::current().block_on(timeout(CLAIM_TIMEOUT, &mut claim)) {
+            Ok(true) => Ok(None),
+            Ok(false) => Err(COPIED),
+            Err(_) => Ok(Some(claim)),
+        }
     }
 }
 

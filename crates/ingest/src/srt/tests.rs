@@ -9,7 +9,7 @@ use srt_protocol::settings::{DataEncryption, KeySettings, KeySize, StreamEncrypt
 use super::receiver::Receiver;
 use super::wire::{ACK, ACK_ACK, FLAG, HANDSHAKE, NAK, SHUTDOWN, packet, word};
 use super::*;
-use crate::registry::Registry;
+use crate::registry::{Protocol, Registry};
 use crate::testing::registry;
 
 /// Only a test that fails waits this long.
@@ -338,33 +338,62 @@ fn connect_salted(
     Some((caller, word(&answer, 10).filter(|_| word(&answer, 9) == Some(u32::MAX))?))
 }
 
-/// Whether a handshake is taken again by another listener, if the cluster `answers` their claims.
-fn is_taken_twice(answers: bool) -> bool {
+#[test]
+fn an_overheard_handshake_admits_nobody_at_another_ingest() {
     let first = Listener::start();
     let second = Listener::of((first.registry.clone(), first.key.clone()));
     let seen = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
     for listener in [&first, &second] {
         let seen = seen.clone();
         listener.handshakes.claim.get_or_init(|| {
-            Box::new(move |call, salt| match answers {
-                true => Box::pin(std::future::ready(seen.lock().insert((call, salt)))),
-                false => Box::pin(std::future::pending()),
+            Box::new(move |call, salt| {
+                Box::pin(std::future::ready(seen.lock().insert((call, salt))))
             })
         });
     }
     let [overheard, fresh] = [(); 2].map(|()| StreamEncryptionKeys::new_random(KeySize::AES128));
     assert!(connect_encrypted(&first, &overheard).is_some());
     assert!(connect_encrypted(&second, &fresh).is_some());
-    connect_encrypted(&second, &overheard).is_some()
+    assert!(connect_encrypted(&second, &overheard).is_none());
 }
 
 #[test]
-fn an_overheard_handshake_admits_nobody_at_another_ingest() {
-    assert!(!is_taken_twice(true));
-}
-
-#[test]
-#[should_panic(expected = "the copy was admitted")]
-fn known_issue_an_overheard_handshake_admits_nobody_while_the_catalog_and_the_relays_are_silent() {
-    assert!(!is_taken_twice(false), "the copy was admitted");
+fn a_handshake_that_nobody_vouches_for_replaces_no_camera_until_it_turns_out_to_be_new() {
+    let clip = "-v error -f lavfi -i testsrc2=s=256x128:r=10:d=30 -c:v libx264 -g 2 -f mpegts -";
+    let clip = std::process::Command::new("ffmpeg").args(clip.split(' ')).output().unwrap().stdout;
+    for is_new in [false, true] {
+        let listener = Listener::start();
+        let (answer, answered) = tokio::sync::watch::channel(None);
+        listener.handshakes.claim.get_or_init(|| {
+            Box::new(move |_, _| {
+                let mut answered = answered.clone();
+                Box::pin(async move { answered.wait_for(Option::is_some).await.unwrap().unwrap() })
+            })
+        });
+        let (call, peer) = ("site".parse().unwrap(), listener.address);
+        let offer = crate::connection::Fit::Narrowed.into();
+        let camera = listener.registry.admit(&listener.key, Protocol::Rtmp, peer, offer).unwrap();
+        let keys = StreamEncryptionKeys::new_random(KeySize::AES128);
+        let (caller, id) = connect_encrypted(&listener, &keys).expect("it is heard out");
+        let mut pieces = (FIRST..).zip(clip.chunks(1316));
+        let mut send_some = || {
+            let (number, piece) = pieces.next().expect("the clip is long enough");
+            let mut bytes = piece.to_vec();
+            keys.encrypt(DataEncryption::Even, SeqNumber::new_truncate(number), &mut bytes)
+                .unwrap();
+            caller.send(&[packet([number, 1 << 27, 0, id]), bytes].concat());
+            std::thread::sleep(Duration::from_millis(20));
+        };
+        (0..25).for_each(|_| send_some());
+        assert!(!camera.closer.is_closed(), "it has replaced the camera on nobody's word");
+        answer.send_replace(Some(is_new));
+        if is_new {
+            while !camera.closer.is_closed() {
+                send_some();
+            }
+        } else {
+            caller.next(SHUTDOWN);
+            assert!(!camera.closer.is_closed() && listener.registry.is_running(&call));
+        }
+    }
 }

@@ -15,6 +15,8 @@ use panorelay_node::http::Client;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep_until};
 
 use super::Directory;
 use super::peers::RELAYS_LISTED;
@@ -29,6 +31,8 @@ const KEPT_IN_MEMORY: usize = 1 << 16;
 const DIGEST_LEN: usize = 12;
 /// For how long a relay is tried. The camera does not wait that long.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// For how long the others are waited for once one has called a handshake new. The ingest waits a little longer.
+const PATIENCE: Duration = Duration::from_millis(800);
 
 impl Directory {
     /// Has an ingest refuse the handshakes that any has seen. With `trust` in the relays, it asks those too.
@@ -38,13 +42,40 @@ impl Directory {
         }));
     }
 
-    /// No camera is refused for want of an answer.
+    /// Asks until somebody answers, since silence says nothing of a handshake.
     async fn is_new_to_all(
         self: Arc<Self>,
         call: CallName,
         salt: Vec<u8>,
         trust: Option<Trust>,
     ) -> bool {
+        loop {
+            let (mut answers, until) =
+                (self.ask_witnesses(&call, &salt, &trust), Instant::now() + PATIENCE);
+            let mut is_new = false;
+            loop {
+                let answer = tokio::select! {
+                    answer = answers.next() => answer,
+                    () = sleep_until(until), if is_new => None,
+                };
+                match answer {
+                    Some(Ok(Ok(false))) => return false,
+                    Some(answer) => is_new |= matches!(answer, Ok(Ok(true))),
+                    None if is_new => return true,
+                    None => break,
+                }
+            }
+            sleep_until(until).await;
+        }
+    }
+
+    /// Tells the catalog and some relays of a handshake, even if nobody waits for their answers.
+    fn ask_witnesses(
+        self: &Arc<Self>,
+        call: &CallName,
+        salt: &[u8],
+        trust: &Option<Trust>,
+    ) -> FuturesUnordered<JoinHandle<io::Result<bool>>> {
         let (answers, mut relays) = (FuturesUnordered::new(), self.relays());
         relays.truncate(RELAYS_LISTED);
         for relay in relays {
@@ -52,14 +83,15 @@ impl Directory {
             let client = Client::of_node(&self.keys, Right::Administer, trust, TIMEOUT);
             let (address, path) = (
                 (relay.host, web.http_port).into(),
-                format!("{HANDSHAKES_PATH}/{call}/{}", digest(&salt)),
+                format!("{HANDSHAKES_PATH}/{call}/{}", digest(salt)),
             );
             answers.push(tokio::spawn(async move {
                 Ok(serde_json::from_str(&client.request(address, Method::POST, &path).await?)?)
             }));
         }
-        answers.push(tokio::spawn(async move { self.claim_handshake(&call, &salt).await }));
-        answers.all(|is_new| std::future::ready(!matches!(is_new, Ok(Ok(false))))).await
+        let (this, call, salt) = (self.clone(), call.clone(), salt.to_vec());
+        answers.push(tokio::spawn(async move { this.claim_handshake(&call, &salt).await }));
+        answers
     }
 
     /// Has this relay remember the digest of a handshake, and returns whether it is new here.
