@@ -62,10 +62,21 @@ after a loss, and the ledger knows by their numbers which it has had. `may_be_sh
 
 An event that was never published is given back only with the ledger that made it. Otherwise a relay that returns late would add a `call.ended` which another ledger has told under a new id.
 
+## How it is checked
+
+The real outbox, keeper and copier run around a store in memory, in virtual time, on one to five relays. Seeded faults partition relays, drop requests and answers, fill the store, put it back and lose it.
+The bill must then be exact, and a back end that has followed the events must have just what a new one reads. A second series also kills and wipes relays, and may lose only their last two seconds of bytes.
+
+It found two faults that I had not foreseen.
+
+- At seed 7, a call was billed 3.5 s short. The ledger took an idle keeper to tick as soon as a report comes, but now one may first wait for a rebuild. The keeper's report now says if it was delayed.
+- At seeds 421, 713 and 1302, a stay was split. I had thought only of moves to a silent relay, and these viewers moved away from one. Joining the two parts would bill a viewer who had really been away, so a stay
+  now has gaps, which count only once that relay's reports fill them.
+
 ## Upgrades
 
 A new keeper folds again the reports since the last snapshot, whose events the old one has told. Under new rules they could give other events, and a call could be billed twice.
-So the three rules that differ apply only at a keeper's report of the new format. That takes three conditions, where the upgrade before it had to keep a whole ledger of 290 lines.
+So the rules that differ apply only at a keeper's report of the new format. That takes five conditions, where the upgrade before it had to keep a whole ledger of 290 lines.
 
 ## What it costs
 

@@ -288,9 +288,14 @@ impl Account {
             stay.is_from_before(end_ms) && (stay.has_left || start_ms > end_ms + GRACE_MS)
         });
         let is_later = start_ms > stay.ends_ms();
-        if (stay.doubted_until_ms.is_some() || is_later || (has_seen_end && reading.next_s > 0))
-            && let Some(stay) = self.stays.remove(&id)
-        {
+        let may_go_on = source.format == Format::Third && stay.may_have_gone_on(source.relay);
+        let is_over = stay.doubted_until_ms.is_some()
+            || (is_later && !may_go_on)
+            || (has_seen_end && (is_later || reading.next_s > 0));
+        if !is_over && is_later {
+            stay.gaps.push(stay.span.end..start_ms);
+            stay.span.end = start_ms;
+        } else if is_over && let Some(stay) = self.stays.remove(&id) {
             self.close_stay(stay, news);
         }
     }
@@ -302,7 +307,8 @@ impl Account {
     }
 
     fn close_stay(&mut self, stay: Stay, news: &mut News) {
-        self.past.stays.entry(stay.arrival.id).or_default().add(stay.span.clone());
+        let told = self.past.stays.entry(stay.arrival.id).or_default();
+        stay.spans().for_each(|span| _ = told.add(span));
         self.past.left_ms = self.past.left_ms.max(stay.span.end);
         if stay.doubted_until_ms.is_none() {
             let (stays, watched_ms, counts) = &mut self.totals;

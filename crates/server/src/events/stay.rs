@@ -15,6 +15,9 @@ pub struct Stay {
     pub arrival: Arrival,
     /// From when until when the viewer is known to have been there.
     pub span: Range<u64>,
+    /// The long parts of that for which no relay has vouched yet, in order. They are not billed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Range<u64>>,
     pub has_left: bool,
     /// Those in which it was watching at their last readings.
     pub sessions: Vec<Session>,
@@ -72,6 +75,7 @@ impl Stay {
     pub fn on_reading(&mut self, reading: Reading, relay: u32, at_ms: u64) {
         let (id, is_watching) = ((relay, reading.session), reading.next_s > 0);
         let (heard_ms, was_watching) = (span_of(&reading, at_ms).end, self.has_session(id));
+        self.vouch_for(span_of(&reading, at_ms));
         self.used.add(relay, &reading);
         self.sessions.retain(|it| it.id != id);
         let due_ms = at_ms + 1000 * reading.next_s;
@@ -86,6 +90,27 @@ impl Stay {
         if !reading.name.is_empty() {
             self.arrival.name = reading.name;
         }
+    }
+
+    /// What is left of a gap is bridged if it is short, as between any two readings.
+    fn vouch_for(&mut self, span: Range<u64>) {
+        let around = |gap: Range<u64>| {
+            [gap.start..gap.end.min(span.start), gap.start.max(span.end)..gap.end]
+        };
+        let rest = std::mem::take(&mut self.gaps).into_iter().flat_map(around);
+        self.gaps = rest.filter(|gap| gap.end > gap.start + PATIENCE_MS).collect();
+    }
+
+    /// Whether a viewer that turns up at this relay may have watched meanwhile at one that cannot report.
+    pub fn may_have_gone_on(&self, relay: u32) -> bool {
+        self.is_unheard && self.sessions.iter().all(|it| it.id.0 != relay)
+    }
+
+    /// The stretches that it is billed for.
+    pub fn spans(&self) -> impl Iterator<Item = Range<u64>> {
+        let starts = [self.span.start].into_iter().chain(self.gaps.iter().map(|gap| gap.end));
+        let ends = self.gaps.iter().map(|gap| gap.start).chain([self.span.end]);
+        starts.zip(ends).map(|(start, end)| start..end)
     }
 
     /// When it is over, if its relays report no more of it.
@@ -109,7 +134,7 @@ impl Stay {
     }
 
     pub fn length_ms(&self) -> u64 {
-        self.span.end.saturating_sub(self.span.start)
+        self.spans().map(|it| it.end.saturating_sub(it.start)).sum()
     }
 
     pub fn into_departure(self) -> Departure {

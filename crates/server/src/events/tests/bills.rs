@@ -169,6 +169,21 @@ fn a_move_to_an_edge_that_cannot_report_is_no_new_stay() {
 }
 
 #[test]
+fn a_move_from_an_edge_that_cannot_report_is_no_new_stay_and_only_time_that_it_vouches_for_is_billed()
+ {
+    for (left_s, back_s) in [(50, 60), (50, 100), (20, 60), (20, 100)] {
+        let mut cluster = Cluster::default();
+        cluster.camera(1, &[1], (1, 81), true);
+        cluster.viewer(7, 2, (1, left_s), Some(false));
+        cluster.viewer(7, 0, (50, 81), Some(true));
+        cluster.cut(&[2], (12, back_s)).run_to(300);
+        let watched_s = (left_s - 1 + 31) as f64;
+        assert_eq!(cluster.total(), [80.0, watched_s, 100.0 * watched_s], "{left_s}, {back_s}");
+        assert!(matches!(cluster.stays()[..], [(_, false)]), "{left_s}, {back_s}");
+    }
+}
+
+#[test]
 fn a_stay_that_outlasts_the_wait_for_its_relay_is_told_as_unheard_and_resumed() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1], (1, 301), true);
