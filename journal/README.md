@@ -140,6 +140,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Decoding ahead](decoding-ahead.md) | Pictures are decoded before they are due, and chains as they arrive |
 | [What a device can decode](device-limits.md) | The viewer reports its limits, and the planner obeys |
 | [Outages in a browser](browser-outages.md) | Probe by HTTP before dialling |
+| [Voices while the camera is away](voices-without-a-camera.md) | Homes keep them for as long as the mark is up |
 | [Talking back](room.md) | Voices and pointers as soft state, through both homes |
 | [True pages](true-pages.md) | A page claims only what it has heard |
 

@@ -14,7 +14,7 @@ All four have one cause. A take knew only the takes before it in its own process
 |---|---|
 | Mend the ranges | Rejected. A writer that is offline cannot know which of its times the deletion had, so every range is a guess. It took 260 lines and a field in five formats |
 | Put a date in the tombstone | Rejected, as before. It compares two machines' clocks |
-| Name the stream where it is accepted, and delete it whole | Chosen. It costs two optional fields in a manifest, and an end before a deletion |
+| Name the stream where it is accepted, and delete it whole | Chosen. It costs three optional fields in a manifest, and an end before a deletion |
 
 Placing a take now looks for any take with the same stream. That one rule gives it its recording, and its tombstone if that recording is deleted.
 Takes of earlier releases have no stream, and keep the rules that go by the takes that they name.
@@ -36,6 +36,7 @@ With them went the keyframes on every track, and the erasures in the queue of vo
 ## Wrong guesses
 
 - That a take's first stream time could wait for the next manifest. A [trial](spool-trials.md) killed a take after one frame, which was then counted beside its repeat. The time is now sent and synced at once.
+- That the first frame's time would do. A take goes on through reconnections, and each connection has times of its own, so a later move was counted twice again. A manifest now has the take's last leap too.
 - That `seconds` could count every frame on a disk. After a gap, unconfirmed frames may lack their chains, and no read returns those. Only frames from a take's start or from a confirmed one are counted.
 
 **Left as it is.** The API deletes a take that the catalog has not placed yet by itself, and not its stream. The catalog may still put that take into another recording than the listing foresaw, which would then be deleted with it.

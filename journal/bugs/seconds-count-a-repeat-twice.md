@@ -11,3 +11,5 @@
 **Test.** `known_issue_seconds_count_twice_what_a_new_tiler_has_repeated`.
 
 **An unfinished attempt.** A manifest was given its take's place in the stream, so that a listing could leave out the overlap. That passed a test with made-up manifests, but recorders did not yet take the field from cameras, and it was never tried on real programs. It changes a message and a stored record, and was left out.
+
+**Since then** manifests name their stream and its times, which [settles this](../whole-streams.md).

@@ -59,6 +59,8 @@ pub struct Record {
     pub stream: Option<StreamId>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     stream_ms: Option<u64>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    stream_leap: Option<(Frame, u64)>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -137,6 +139,7 @@ impl Record {
             imports: BTreeSet::new(),
             stream: None,
             stream_ms: None,
+            stream_leap: None,
             is_retired: false,
         }
     }
@@ -218,6 +221,7 @@ impl Record {
             imports: self.imports.clone(),
             stream: self.stream,
             stream_ms: self.stream_ms,
+            stream_leap: self.stream_leap,
             continues,
             first_of_stream: self.first_of_stream,
             follows,
@@ -276,6 +280,7 @@ impl Record {
         self.first_of_stream = merged.first_of_stream;
         self.stream = merged.stream;
         self.stream_ms = merged.stream_ms;
+        self.stream_leap = merged.stream_leap;
         self.imports.extend(&manifest.imports);
         if self.progress.saved.covers(&manifest.saved) {
             self.ends = Ends::of(&merged);

@@ -37,6 +37,7 @@ pub struct Part {
     pub age: Age,
     /// How many of its frames are settled.
     pub settled: u64,
+    seconds: f64,
     /// The stream in whose time `times_s` are, or none if they are the take's own.
     stream: Option<StreamId>,
     /// The stretches of it that can be read.
@@ -151,12 +152,12 @@ pub fn expect_spooled(visits: &mut [Visit], SpooledInput { began_ms, term_ms }: 
     visits.iter_mut().filter(is_own).for_each(Visit::expect_spool);
 }
 
-/// How much time is in any of these stretches.
-fn covered_s(mut times_s: Vec<Range<f64>>) -> f64 {
+/// How much of these stretches repeats an earlier one.
+fn repeated_s(mut times_s: Vec<Range<f64>>) -> f64 {
     times_s.sort_by(|one, other| one.start.total_cmp(&other.start));
     let (mut total_s, mut until_s) = (0.0, f64::MIN);
     for Range { start, end } in times_s {
-        total_s += (end - start.max(until_s)).max(0.0);
+        total_s += (end.min(until_s) - start).max(0.0);
         until_s = until_s.max(end);
     }
     total_s
@@ -192,12 +193,19 @@ impl Visit {
         let (account, captured_ms) = (listing.expected(copies), placed.captured_ms());
         // A take that goes on after an expiry lacks its start.
         let lead_ms = 1000.0 * f64::from(manifest.saved.first().unwrap_or(0)) / manifest.take.fps;
-        let first_s = manifest.stream_ms.unwrap_or(0) as f64 / 1000.0;
-        let time_s = |frame| first_s + f64::from(frame) / manifest.take.fps;
         // An unsaved frame that follows a gap may be predicted from frames that never came.
         let playable = account.present.runs().filter_map(|run| {
             let first = if run.start == 0 { 0 } else { manifest.saved.since(run.start).first()? };
             (first < run.end).then_some(first..run.end)
+        });
+        let playable = Vec::from_iter(playable);
+        let leap = manifest.stream_leap.map_or(0, |(frame, _)| frame);
+        let seconds = playable.iter().map(|it| it.len()).sum::<usize>() as f64 / manifest.take.fps;
+        let halves =
+            playable.iter().flat_map(|it| [it.start..it.end.min(leap), it.start.max(leap)..it.end]);
+        let times_s = halves.filter(|it| !it.is_empty()).map(|frames| {
+            let from_s = manifest.stream_time_s(frames.start);
+            from_s..from_s + frames.len() as f64 / manifest.take.fps
         });
         let part = Part {
             rank: copies.rank(),
@@ -208,8 +216,9 @@ impl Visit {
                 ..listing.age(copies, own_ms)
             },
             settled: manifest.settled.into(),
+            seconds,
             stream: manifest.stream.filter(|_| manifest.stream_ms.is_some()),
-            times_s: playable.map(|run| time_s(run.start)..time_s(run.end)).collect(),
+            times_s: times_s.collect(),
             saved: manifest.saved.len(),
             is_out_of_reach: !account.unreachable.is_empty() && !account.silent.is_empty(),
             is_readable: account.is_whole(),
@@ -324,13 +333,19 @@ impl Visit {
 
     /// How long it plays for. A time of a stream that several takes have counts once.
     pub fn seconds(&self) -> f64 {
-        let mut time_lines = BTreeMap::<_, Vec<Range<f64>>>::new();
-        for part in &self.parts {
-            let time_line = part.stream.ok_or(part.name);
-            time_lines.entry(time_line).or_default().extend_from_slice(&part.times_s);
+        let total_s: f64 = self.parts.iter().map(|it| it.seconds).sum();
+        let mut streams = BTreeMap::<_, Vec<Range<f64>>>::new();
+        for (stream, times_s) in self.parts.iter().filter_map(|it| Some((it.stream?, &it.times_s)))
+        {
+            streams.entry(stream).or_default().extend_from_slice(times_s);
         }
-        let seconds: f64 = time_lines.into_values().map(covered_s).sum();
-        (seconds * 1000.0).round() / 1000.0
+        // Streams' times are whole milliseconds.
+        let repeated_ms = (streams.into_values().map(repeated_s).sum::<f64>() * 1000.0).round();
+        if repeated_ms == 0.0 {
+            total_s
+        } else {
+            ((total_s * 1000.0).round() - repeated_ms) / 1000.0
+        }
     }
 
     /// Its takes by their full names, in order.

@@ -63,6 +63,9 @@ pub struct Manifest {
     /// The time of its first frame in that stream, if its source has a time line.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream_ms: Option<u64>,
+    /// The last frame at which that time has leapt, as when the camera connected anew, and that frame's time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream_leap: Option<(Frame, u64)>,
     /// The take before it in that stream, if its camera knows of one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continues: Option<TakeId>,
@@ -174,6 +177,7 @@ impl Manifest {
             imports: BTreeSet::new(),
             stream: None,
             stream_ms: None,
+            stream_leap: None,
             continues: None,
             first_of_stream: None,
             follows: None,
@@ -268,6 +272,14 @@ impl Manifest {
         !self.deleted && (self.rank.is_none() || self.visit.is_none())
     }
 
+    /// A frame's time in its stream, or in the take if that has none. Only the last leap is known, so the time is right
+    /// at the take's start and at its end, which is where other takes overlap it.
+    pub fn stream_time_s(&self, frame: Frame) -> f64 {
+        let leap = self.stream_leap.filter(|&(first, _)| first <= frame);
+        let (first, first_ms) = leap.unwrap_or((0, self.stream_ms.unwrap_or(0)));
+        first_ms as f64 / 1000.0 + f64::from(frame - first) / self.take.fps
+    }
+
     /// For how long its camera filmed.
     pub fn length_ms(&self) -> u64 {
         let frames = self.settled.max(self.saved.end()).max(self.archived.frames.end());
@@ -337,6 +349,7 @@ impl Manifest {
         self.imports.extend(&other.imports);
         self.stream = self.stream.max(other.stream);
         self.stream_ms = self.stream_ms.max(other.stream_ms);
+        self.stream_leap = self.stream_leap.max(other.stream_leap);
         self.continues = self.continues.max(other.continues);
         self.first_of_stream = self.first_of_stream.max(other.first_of_stream);
         self.follows = self.follows.max(other.follows);

@@ -51,6 +51,7 @@ impl Camera<'_> {
             renewals: said.renewals,
             stream: said.stream,
             stream_ms: said.stream_ms,
+            stream_leap: said.stream_leap,
             continues: said.continues,
             first_of_stream: said.first_of_stream,
             follows: said.follows,

@@ -49,11 +49,22 @@ impl Uploader {
 
     /// Goes on under a key that no tombstone has. Its number stays, so viewers and the spool notice nothing.
     fn renew(&mut self, net: &mut dyn Net) {
-        let Manifest { call, take, camera, stream, stream_ms, span_ms, renewals, pair, .. } =
-            self.manifest.clone();
+        let Manifest {
+            call,
+            take,
+            camera,
+            stream,
+            stream_ms,
+            stream_leap,
+            span_ms,
+            renewals,
+            pair,
+            ..
+        } = self.manifest.clone();
         let renewals = renewals.saturating_add(1);
         let fresh = Manifest::new(call, take);
-        self.manifest = Manifest { camera, stream, stream_ms, span_ms, renewals, pair, ..fresh };
+        self.manifest =
+            Manifest { camera, stream, stream_ms, stream_leap, span_ms, renewals, pair, ..fresh };
         (self.receipts, self.confirmations, self.is_end_saved) = Default::default();
         self.is_dormant = true;
         self.replicas.iter_mut().for_each(|replica| replica.disconnect(net));

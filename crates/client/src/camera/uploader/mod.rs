@@ -42,6 +42,8 @@ const MAX_REFUSALS: usize = 8;
 /// About what a decision, a confirmation, a commit and a quarter of a manifest take to both
 /// recorders, with acknowledgements.
 const ROUND_BYTES: usize = 1500;
+/// A frame that is farther than this from where its number puts it in its stream has its time told.
+const LEAST_LEAP_S: f64 = 0.2;
 
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
@@ -115,9 +117,12 @@ impl Uploader {
 
     /// Notes the time in its stream of the frame that it is about to be given.
     pub fn note_stream_time(&mut self, time: TimeDelta) {
-        if self.first_pushed.is_none() {
-            self.manifest.stream_ms = Some(time.as_ms() as u64);
+        let (frame, time_ms) = (self.buffer.pushed_end(), time.as_ms().round() as u64);
+        if frame == 0 {
+            self.manifest.stream_ms = Some(time_ms);
             self.is_news_untold = true;
+        } else if (time.as_secs() - self.manifest.stream_time_s(frame)).abs() > LEAST_LEAP_S {
+            self.manifest.stream_leap = Some((frame, time_ms));
         }
     }
 

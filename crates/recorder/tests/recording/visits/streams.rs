@@ -110,3 +110,20 @@ fn a_stream_that_moves_across_an_end_is_one_recording_and_its_repeats_count_once
     let expected_s = 2.0 + f64::from(calendar.site.frames) / FPS as f64;
     assert!((visit.seconds() - expected_s).abs() < 0.01, "{} s", visit.seconds());
 }
+
+#[test]
+fn a_repeat_counts_once_although_the_streams_time_has_leapt_within_the_take_before() {
+    let mut calendar = Calendar::new(Site::new(3));
+    name_stream(&mut calendar, "one");
+    calendar.begin(0);
+    // The camera connects three times, and each connection has times of its own.
+    for from_s in [0.0, 1000.0, 2000.0] {
+        calendar.site.uploader().note_stream_time(TimeDelta::secs(from_s));
+        calendar.site.run(2.0);
+    }
+    calendar.site.record(0.0);
+    calendar.begin(0);
+    calendar.site.uploader().note_stream_time(TimeDelta::secs(2000.4));
+    calendar.site.record(3.0);
+    assert_eq!(calendar.visits()[0].seconds(), 7.4);
+}
