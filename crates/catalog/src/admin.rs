@@ -4,7 +4,6 @@
 //! returns. If they have not [taken effect](took_effect), something changed in between: begin again.
 
 mod founding;
-mod tombstone;
 
 use std::collections::BTreeSet;
 
@@ -13,7 +12,6 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::{Applied, List, Op, Revision};
 
 pub use self::founding::{Claim, Occupied, Unfit, list_heartbeats, memory_for_another_relay};
-pub use self::tombstone::{Fate, FoundTombstone, settle_withheld, undeleted};
 use crate::doubt;
 pub use crate::doubt::Loss;
 use crate::encoding::encode;

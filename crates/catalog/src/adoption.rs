@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::recording::{FrameSet, Import, Key, Manifest};
+use panorelay_proto::recording::{FrameSet, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
@@ -20,7 +20,7 @@ use crate::params::{params, spacing};
 use crate::record::Record;
 use crate::results::Results;
 use crate::terms::Terms;
-use crate::{cluster_id, update};
+use crate::update;
 
 /// The value of [`keys::ADOPTED`].
 #[derive(Serialize, Deserialize)]
@@ -147,22 +147,6 @@ pub fn foreign(items: &[Item], results: &Results) -> impl Iterator<Item = TakeId
         .iter()
         .filter(move |it| is_old_and_adopted(it) && !is_of_own_call(it))
         .map(|it| it.key.take)
-}
-
-/// The takes that came to this cluster's disks from elsewhere, and whose manifests have yet to say so.
-/// `results` must have [`keys::ADOPTED`] and the cluster's ids.
-pub fn imports(items: &[Item], results: &Results) -> impl Iterator<Item = (Key, Import)> {
-    let (ids, unmarked_until) = (cluster_id::ids_in(results), unmarked_until(results));
-    items.iter().filter_map(move |item @ Item { key, record, .. }| {
-        let is_import = match record.maker() {
-            Some(id) => !ids.contains(&id) && !is_adopted(item, unmarked_until),
-            None => record.imported_ms.is_some() && record.belonging.span_ms.is_none(),
-        };
-        let is_new =
-            is_import && !record.deleted && record.manifest(key).import_into(&ids).is_none();
-        let import = Import { cluster: *ids.first()?, at_ms: record.imported_ms };
-        is_new.then(|| (key.clone(), import))
-    })
 }
 
 fn is_adopted(item: &Item, unmarked_until: Revision) -> bool {

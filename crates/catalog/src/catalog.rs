@@ -82,11 +82,12 @@ impl Catalog {
     /// [`Event::Remember`], or none.
     pub fn new(config: Config, memory: &[u8]) -> Self {
         let is_blank = memory.is_empty() && (config.is_new_disk || config.disk.is_none());
+        let memory = decode::<Memory>(memory).unwrap_or_default();
         Self {
             members: None,
-            view: View::new(config.relay, decode::<Memory>(memory).unwrap_or_default()),
+            registration: Registration::new(&config, is_blank, &memory),
+            view: View::new(config.relay, memory),
             ages: Ages::default(),
-            registration: Registration::new(&config, is_blank),
             writer: Writer::default(),
             scan: Scan::default(),
             unentered: Search::default(),
@@ -379,7 +380,6 @@ impl Catalog {
         if let Some(listing) = self.queries.absorb(now, id, results, &self.view, importing) {
             let takes = listing.iter().flat_map(|it| &it.takes);
             self.placer.review_listed(now, takes.map(|it| &it.manifest));
-            listing.iter().for_each(|it| self.placer.review_imports(it));
             self.events.push(Event::Listed(id, listing));
         }
     }

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Import, Key, Manifest, VisitTag};
+use panorelay_proto::recording::{Extent, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
-use crate::interface::{Listing, QueryId, Scope};
+use crate::interface::{QueryId, Scope};
 use crate::job::Place;
 use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
@@ -34,7 +34,6 @@ struct Survey {
     lookup: Lookup,
     takes: Vec<Manifest>,
     foreign: BTreeSet<TakeId>,
-    imports: BTreeMap<Key, Import>,
     /// The revision of [`keys::visits`] before any of those was read.
     visits_at: Option<Revision>,
     /// When to ask the store. Never, while it is being asked.
@@ -80,11 +79,9 @@ impl Placer {
 
     fn begin(&mut self, now: Time, id: QueryId, call: CallName, newcomer: Option<Manifest>) {
         let lookup = Lookup::new(&Scope::Call(call.clone()), None, MAX_PAGE);
-        let (takes, foreign, imports, visits_at) = Default::default();
-        self.open.insert(
-            id,
-            Survey { call, newcomer, lookup, takes, foreign, imports, visits_at, due: now },
-        );
+        let (takes, foreign, visits_at) = Default::default();
+        self.open
+            .insert(id, Survey { call, newcomer, lookup, takes, foreign, visits_at, due: now });
     }
 
     /// Has a call surveyed in the background.
@@ -110,14 +107,6 @@ impl Placer {
                 self.review(&take.call);
             }
         }
-    }
-
-    /// The same for each call with a take that seems to be another cluster's, and may have been imported.
-    pub fn review_imports(&mut self, Listing { takes, cluster, .. }: &Listing) {
-        let imported = takes.iter().map(|it| &it.manifest).filter(|it| {
-            !it.deleted && it.is_foreign_to(cluster) && it.visit.and_then(VisitTag::maker).is_some()
-        });
-        imported.for_each(|it| self.review(&it.call));
     }
 
     /// Notes that a take's record has its place.
@@ -179,7 +168,6 @@ impl Placer {
         if let Ok(Page { items, next, .. }) = &page {
             survey.takes.extend(items.iter().map(|it| it.record.manifest(&it.key)));
             survey.foreign.extend(adoption::foreign(items, results));
-            survey.imports.extend(adoption::imports(items, results));
             if next.is_some() {
                 survey.lookup =
                     Lookup::new(&Scope::Call(survey.call.clone()), next.as_ref(), MAX_PAGE);
@@ -205,7 +193,7 @@ impl Placer {
     fn conclude(
         &mut self,
         now: Time,
-        Survey { call, newcomer, mut takes, foreign, imports, visits_at, .. }: Survey,
+        Survey { call, newcomer, mut takes, foreign, visits_at, .. }: Survey,
         epoch: &Epoch,
         results: &Results,
     ) -> Vec<Place> {
@@ -254,7 +242,6 @@ impl Placer {
                     self.joining.insert(new.key());
                 }
             }
-            new.imports.extend(imports.get(&new.key()));
             if new != *old {
                 changed.push(Place { take: new, begins_visit_at: visits_at.filter(|_| is_first) });
             }

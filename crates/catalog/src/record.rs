@@ -44,15 +44,15 @@ pub struct Record {
     pub keepers: BTreeSet<Holder>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     first_of_stream: Option<TakeId>,
-    /// When the take was imported, in milliseconds since 1970, if that is known.
+    /// A date that fd232922 stored here.
     #[serde(deserialize_with = "crate::encoding::or_default")]
-    pub imported_ms: Option<u64>,
+    reserved: Option<u64>,
     /// Whether the catalog learned of the take from the archive, and not from a camera or a disk.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub is_adopted: bool,
-    /// How it stands if the cluster that it came from has deleted it.
+    /// Whether fd232922 withheld it. Such a take is read as any other.
     #[serde(deserialize_with = "crate::encoding::or_default")]
-    pub dispute: Option<Dispute>,
+    also_reserved: Option<u8>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub imports: BTreeSet<Import>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
@@ -64,15 +64,6 @@ pub struct Record {
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
-}
-
-/// The state of an imported take whose source has deleted it, perhaps before the import.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Dispute {
-    /// Its frames are kept, and readers leave it out.
-    Withheld,
-    /// The operator has said that it stays.
-    Kept,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,9 +124,9 @@ impl Record {
             belonging: Belonging::default(),
             keepers: BTreeSet::new(),
             first_of_stream: None,
-            imported_ms: None,
+            reserved: None,
             is_adopted: false,
-            dispute: None,
+            also_reserved: None,
             imports: BTreeSet::new(),
             stream: None,
             stream_ms: None,
@@ -179,21 +170,6 @@ impl Record {
         let lost = self.lost_by_archive().without(sought).union(&sought.without(found));
         self.unreadable.remove(Holder::ARCHIVE.relay);
         self.unreadable.add(Holder::ARCHIVE, &lost.common(&self.archive.frames));
-    }
-
-    /// Whether readers are to leave it out, until the operator keeps or deletes it.
-    pub fn is_withheld(&self) -> bool {
-        self.dispute == Some(Dispute::Withheld) && !self.deleted
-    }
-
-    /// An id of the cluster that began its visit, if that is known.
-    pub fn maker(&self) -> Option<u64> {
-        self.belonging.visit?.maker()
-    }
-
-    /// Whether it seems to have been imported with its visit, and its manifest has yet to say so.
-    pub fn has_unnoted_import(&self) -> bool {
-        self.imported_ms.and(self.maker()).is_some() && self.imports.is_empty() && !self.deleted
     }
 
     /// The relays that it lists for frames.
@@ -258,7 +234,6 @@ impl Record {
             copies: copies.collect(),
             uncertainty: Default::default(),
             has_camera: false,
-            is_withheld: self.is_withheld(),
         }
     }
 
@@ -298,7 +273,6 @@ impl Record {
         self.rank = self.rank.or(placed.rank);
         self.began_ms = self.began_ms.or(placed.began_ms);
         self.belonging.visit = self.belonging.visit.or(placed.visit);
-        self.imports.extend(&placed.imports);
         if placed.deleted && self.belonging.visit == placed.visit {
             self.delete(placed.extent);
         }

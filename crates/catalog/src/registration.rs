@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
-use panorelay_store::Op;
+use panorelay_store::{Op, Revision};
 
 use crate::interface::{Config, Inventory};
 use crate::keys;
 use crate::rebuild::Epoch;
 use crate::roster::{DiskState, RelayRecord, Report, Unchecked};
 use crate::unentered::Unentered;
-use crate::view::View;
+use crate::view::{Memory, View};
 use crate::witness::Witness;
 use crate::writer::Writer;
 
@@ -21,11 +21,13 @@ pub struct Registration {
     wanted: RelayRecord,
     /// Whether the disk has known no epoch and no earlier release.
     is_blank: bool,
+    /// Whether the disk has served a catalog under a release that remembered no zones.
+    has_served_earlier: bool,
     has_joined: bool,
 }
 
 impl Registration {
-    pub fn new(config: &Config, is_blank: bool) -> Self {
+    pub fn new(config: &Config, is_blank: bool, memory: &Memory) -> Self {
         let wanted = RelayRecord {
             disk: config.disk.map(|disk| disk.0),
             boot: config.seed,
@@ -34,7 +36,9 @@ impl Registration {
             has_archive: config.has_archive,
             ..RelayRecord::default()
         };
-        Self { relay: config.relay, wanted, is_blank, has_joined: false }
+        let has_served_earlier =
+            memory.zones.is_empty() && memory.position.own_revision != Revision::ABSENT;
+        Self { relay: config.relay, wanted, is_blank, has_served_earlier, has_joined: false }
     }
 
     /// Finds out what the relay owes the view's epoch.
@@ -55,7 +59,7 @@ impl Registration {
         };
         let report = Report { epoch: epoch.number, is_done, is_blank, is_partial: false, awaits };
         self.wanted.report = stored.map_or(report, |stored| stored.report.clone());
-        let has_served = view.memory.zones.contains_key(&self.relay);
+        let has_served = self.has_served_earlier || view.memory.zones.contains_key(&self.relay);
         self.wanted.testimony =
             view.roster.first_testimony(self.relay, self.wanted.disk, has_served);
         self.has_joined = true;

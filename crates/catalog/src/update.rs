@@ -39,10 +39,8 @@ pub struct Update<'a> {
     pub may_have_more: bool,
     /// Whether that is its report to a rebuild.
     pub is_recovery: bool,
-    /// Whether a scan has come upon the take, so that its log may have been imported.
+    /// Whether a scan has come upon the take.
     pub is_found: bool,
-    /// The date, if a take that it finds without a record is surely new to the cluster.
-    pub imported_ms: Option<u64>,
     /// The take's entry in its progress key.
     pub progress: Option<&'a Progress>,
     pub commit: Option<&'a Commit>,
@@ -75,8 +73,6 @@ impl Update<'_> {
             record.delete(self.deletes);
         }
         if let Some(commit) = self.commit.filter(|_| !record.deleted) {
-            // A home may have reported the take before its first commit.
-            record.imported_ms = None;
             record.progress.merge(&commit.progress);
             record.merge_manifest(&commit.manifest);
             if !commit.progress.saved.is_empty() && encode(&record).len() > MAX_COMMITTED_BYTES {
@@ -125,9 +121,7 @@ impl Update<'_> {
         let manifest = (self.commit.map(|commit| &commit.manifest))
             .or(self.stored.as_ref().filter(needs_record).map(|stored| &stored.manifest))
             .or(tombstone.as_ref())?;
-        let mut record = Record::new(&manifest.take, &self.config.region);
-        record.imported_ms = self.imported_ms.filter(|_| self.commit.is_none());
-        Some(record)
+        Some(Record::new(&manifest.take, &self.config.region))
     }
 
     /// Lists this relay for exactly what its disk has. That never shrinks what is owed, so a disk that
@@ -193,7 +187,7 @@ pub fn write(
 fn concerns_holders(key: &Key, old: &Record, new: &Record) -> bool {
     let facts = |it: &Record| {
         let Belonging { visit, extent, is_end_confirmed, .. } = it.belonging;
-        (it.deleted, it.rank, visit, extent, is_end_confirmed, it.imports.len())
+        (it.deleted, it.rank, visit, extent, is_end_confirmed)
     };
     facts(new) != facts(old)
         || !old.writers.is_subset(&new.writers)

@@ -31,8 +31,6 @@ pub struct Turn<'a> {
     pub is_ready: bool,
     /// Whether the relay is reporting to a rebuild.
     pub is_recovery: bool,
-    /// The date, once the epoch's first rebuild has given the cluster's own takes their records.
-    pub imported_ms: Option<u64>,
     /// Whether it is the relay's turn to write its progress.
     pub may_write_progress: bool,
     /// Whether it must, as a heartbeat.
@@ -230,7 +228,6 @@ impl Writer {
                 || demands.recovery
                 || is_found && has_frames && old.is_none(),
             is_found,
-            imported_ms: turn.imported_ms,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),
             placed: demands.placed.as_ref().map(|it| &it.take),

@@ -26,12 +26,8 @@ pub struct Listing {
     pub refused: BTreeMap<RelayId, Refusal>,
     /// Why the catalog could not be read, in a task that does without it.
     pub catalog_error: Option<String>,
-    /// Why the catalog withholds takes, if it does.
-    pub catalog_warning: Option<String>,
     /// Why the catalog may lack saved frames of any call, so that reads must fail.
     pub catalog_doubt: Option<String>,
-    /// Whether imported takes are left out until the operator keeps or deletes them.
-    pub withholds_takes: bool,
     /// Whether the archive was listed.
     pub archive: ArchiveAnswer,
     /// Takes that only the archive has, and whose manifests there are all damaged.
@@ -83,7 +79,6 @@ pub struct Copies {
     /// Whether its camera is saving to a relay that answered.
     pub(crate) has_camera: bool,
     pub(crate) is_in_catalog: bool,
-    pub(crate) is_withheld: bool,
     /// Whether it has ended there. A restored catalog may end it before frames that the archive has.
     pub(crate) is_closed_in_catalog: bool,
     /// Whether the archive has a manifest of it, be that damaged.
@@ -109,7 +104,6 @@ impl Copies {
             is_doubtful: false,
             has_camera: false,
             is_in_catalog: false,
-            is_withheld: false,
             is_closed_in_catalog: false,
             is_in_archive: false,
             is_damaged_in_archive: false,
@@ -183,7 +177,6 @@ impl Listing {
     pub(crate) fn add_from_catalog(&mut self, found: Found) {
         let copies = self.merge(&found.manifest);
         (copies.is_in_catalog, copies.has_camera) = (true, found.has_camera);
-        copies.is_withheld = found.is_withheld;
         copies.is_closed_in_catalog = found.manifest.is_closed();
         for holding in found.copies {
             copies.listed.entry(holding.relay).or_default().add(&holding.frames);
@@ -300,22 +293,6 @@ impl Listing {
         }
         // Where a damaged take's path names no camera, it may be any.
         self.damaged.retain(|key| is_wanted(&Key { camera: key.camera.or(camera), ..key.clone() }));
-    }
-
-    /// Leaves out the takes that the catalog withholds, with a warning.
-    pub(crate) fn withhold(&mut self) {
-        let withheld = self.takes.extract_if(.., |_, it| it.is_withheld && !it.manifest.deleted);
-        let calls = BTreeSet::from_iter(withheld.map(|(key, _)| key.call.to_string()));
-        if calls.is_empty() {
-            return;
-        }
-        let warning = format!(
-            "imported takes of {} are withheld, since the cluster that they came from has deleted them: \
-             bring them back with `panorelay catalog keep CALL`, or erase them with `panorelay catalog discard CALL`",
-            Vec::from_iter(calls).join(", ")
-        );
-        let warnings = Vec::from_iter(self.catalog_warning.take().into_iter().chain([warning]));
-        (self.catalog_warning, self.withholds_takes) = (Some(warnings.join("; ")), true);
     }
 
     /// Lists the damaged takes among the others, so that they can be deleted.

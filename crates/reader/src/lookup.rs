@@ -73,7 +73,6 @@ impl Lookup {
                 Err(error) => return Some(Err(error)),
             }
             if self.request.task == Task::ListCatalog {
-                self.listing.withhold();
                 return Some(Ok(std::mem::take(&mut self.listing)));
             }
             self.stage = Stage::Holders(Box::new(self.ask_holders(links)));
@@ -100,9 +99,6 @@ impl Lookup {
             listing.add_from_disk(relay, found, false);
         }
         listing.narrow(self.request.take, self.request.camera);
-        if self.request.task != Task::Delete {
-            listing.withhold();
-        }
         (listing.refused, listing.date_ms) = (links.refused.clone(), links.agreed_date_ms());
         Some(Ok(listing))
     }

@@ -340,7 +340,7 @@ impl Peers {
         now: Time,
         presence: impl Fn(RelayId) -> Option<u64>,
         needs_room: bool,
-        keys: &dyn Authority,
+        (keys, cluster): (&dyn Authority, &[u64]),
         net: &mut dyn Net,
     ) {
         self.grace_until.take_if(|until| now > *until);
@@ -357,6 +357,7 @@ impl Peers {
                 (Some(member), Need::Dial) => {
                     let conn = net.dial_listener(member.recorder(), Listener::Recorder);
                     let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
+                    let hello = RecorderHello { cluster: cluster.to_vec(), ..hello };
                     RecorderMessage::Hello(hello).send(conn, net);
                     (peer.conn, peer.dialled) = (Some(conn), now);
                     peer.next_dial = now + params().redial_interval;

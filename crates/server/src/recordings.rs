@@ -99,7 +99,7 @@ impl Recordings {
         let request = Request { after, page_takes: takes, ..self.request(call, Task::List) };
         let listing = self.first_page(request)?;
         let recordings = self.visits(&listing).into_iter().filter_map(Recording::of).collect();
-        let may_be_short = listing.may_hide_takes() || listing.withholds_takes;
+        let may_be_short = listing.may_hide_takes();
         Ok(Page { recordings, may_be_short, next: listing.next })
     }
 

@@ -82,7 +82,6 @@ impl Catalog {
             inventory,
             is_ready: self.view.is_ready(),
             is_recovery: self.registration.owes_report(),
-            imported_ms: self.view.epoch().filter(|it| it.ready_ms > 0).map(|_| wall_clock_ms),
             may_write_progress: now >= self.schedule.progress_due,
             must_write_progress: now >= self.schedule.heartbeat_due,
         };
@@ -297,7 +296,6 @@ impl Catalog {
         let lacks_place =
             record.belonging.span_ms.is_some() && record.rank.and(record.belonging.visit).is_none();
         if is_deletion && record.belonging.extent == Some(Extent::Visit)
-            || record.has_unnoted_import()
             || lacks_place && is_overdue(&record.manifest(key))
         {
             self.placer.review(&key.call);

@@ -5,7 +5,6 @@ mod cluster;
 mod draining;
 mod exploring;
 mod founding;
-mod importing;
 mod load;
 mod marking;
 mod rebuilding;

@@ -11,12 +11,11 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use panorelay_catalog::State;
-use panorelay_catalog::admin::{Overview, settle_withheld};
+use panorelay_catalog::admin::Overview;
 use panorelay_catalog::cluster_id;
 use panorelay_node::clock::calendar_ms;
 use panorelay_node::founding;
 use panorelay_node::store::StoreClient;
-use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 
@@ -61,16 +60,6 @@ enum Task {
     },
     /// Let reads go on although the catalog may lack recordings whose disks or objects are gone
     AcceptLoss,
-    /// Bring back a call's imported takes that are withheld because their source has deleted them
-    Keep {
-        /// The call's name
-        call: CallName,
-    },
-    /// Erase a call's withheld takes for good
-    Discard {
-        /// The call's name
-        call: CallName,
-    },
     /// Serve a catalog's folder for as long as relays use it. They start this themselves
     #[command(hide = true)]
     Serve { folder: PathBuf },
@@ -107,8 +96,6 @@ pub fn run(args: Args) -> Outcome {
             println!("Removed relay {id}. `panorelay status` shows when its copies are made anew.");
         }
         Task::AcceptLoss => accept_loss(&args.location)?,
-        Task::Keep { call } => settle(&args.location, &call, true)?,
-        Task::Discard { call } => settle(&args.location, &call, false)?,
         Task::Serve { folder } => process::serve(&folder)?,
     }
     Ok(ExitCode::SUCCESS)
@@ -132,18 +119,6 @@ fn accept_loss(location: &Location) -> anyhow::Result<()> {
     for loss in losses {
         println!("Accepted that {}.", loss.cause);
     }
-    Ok(())
-}
-
-/// Keeps or deletes a call's withheld takes.
-fn settle(location: &Location, call: &CallName, keeps: bool) -> anyhow::Result<()> {
-    let store = location.open_existing()?;
-    id_of(&store)?;
-    let takes = settle_withheld(call, keeps, |ops| anyhow::Ok(store.transact_blocking(ops)?))?;
-    if takes.is_empty() {
-        bail!("no take of {call} is withheld");
-    }
-    takes.iter().for_each(|take| println!("{} {take}", if keeps { "Kept" } else { "Deleting" }));
     Ok(())
 }
 

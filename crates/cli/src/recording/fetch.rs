@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 use super::read::{self, Reading};
 use super::target::Target;
 use crate::failure::{Outcome, bad_input};
+use crate::output::say;
 use crate::signals::Stop;
 
 /// Copy a recording into a file. It fails, and leaves no file, unless every saved frame is there
@@ -49,7 +50,7 @@ pub fn run(args: Args) -> Outcome {
     file.persist(&out).with_context(|| cannot_write(&out))?;
     let synced = File::open(folder_of(&out)).and_then(|folder| folder.sync_all());
     synced.with_context(|| cannot_write(&out))?;
-    println!("Wrote {}", out.display());
+    say!("Wrote {}", out.display());
     Ok(ExitCode::SUCCESS)
 }
 

@@ -4,6 +4,7 @@ mod delete;
 mod expire;
 mod export;
 mod fetch;
+mod import;
 mod list;
 mod read;
 mod target;
@@ -11,7 +12,7 @@ mod verify;
 
 use crate::failure::Outcome;
 
-/// List, fetch, export, verify and delete recordings, during a call or after it
+/// List, fetch, export, import, verify and delete recordings, during a call or after it
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -23,6 +24,7 @@ enum Command {
     List(list::Args),
     Fetch(fetch::Args),
     Export(export::Args),
+    Import(import::Args),
     Verify(verify::Args),
     Delete(delete::Args),
     Expire(expire::Args),
@@ -33,6 +35,7 @@ pub fn run(args: Args) -> Outcome {
         Command::List(args) => list::run(args),
         Command::Fetch(args) => fetch::run(args),
         Command::Export(args) => export::run(args),
+        Command::Import(args) => import::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Delete(args) => delete::run(args),
         Command::Expire(args) => expire::run(args),

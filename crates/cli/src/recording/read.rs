@@ -93,9 +93,7 @@ pub fn read(
 /// The error for a recording that no relay has listed.
 pub fn not_found(target: &Target, listing: &Listing) -> anyhow::Error {
     let unsure = |warning| anyhow::anyhow!("found no recording of {}, but {warning}", target.call);
-    hidden_takes(listing)
-        .or(listing.catalog_warning.clone())
-        .map_or_else(|| target.not_found(), unsure)
+    hidden_takes(listing).map_or_else(|| target.not_found(), unsure)
 }
 
 /// A progress bar in frames, which is drawn once it has been given a length.
@@ -111,9 +109,7 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
 
 /// What an operator should hear of a listing, although it fails no command.
 pub fn warnings(listing: &Listing) -> impl Iterator<Item = String> {
-    let refusals =
-        listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"));
-    refusals.chain(listing.catalog_warning.clone())
+    listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"))
 }
 
 /// The ways in which a take falls short of all that was saved.

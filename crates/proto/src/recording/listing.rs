@@ -70,9 +70,6 @@ pub struct Found {
     /// Whether the take's camera is saving to the relay that answers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_camera: bool,
-    /// In the catalog: whether it was imported from a cluster that has deleted it, and is not to be read.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_withheld: bool,
 }
 
 /// The frames of one take that one disk has.

@@ -54,7 +54,7 @@ pub struct Manifest {
     /// Its visit, once the catalog has given it one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub visit: Option<VisitTag>,
-    /// The clusters that have imported it.
+    /// The clusters that have imported its logs, as fd232922 could.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub imports: BTreeSet<Import>,
     /// The stream that it was made of. Earlier releases named none.

@@ -221,12 +221,23 @@ pub struct RecorderHello {
     /// A camera's proof that its take is its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret: Option<TakeSecret>,
+    /// The ids of a peer's cluster, if it keeps recordings. Two clusters may have the same keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cluster: Vec<u64>,
 }
 
 impl RecorderHello {
     /// A first message in this version of the protocol.
     pub fn new(token: String, right: Right, call: Option<CallName>) -> Self {
-        Self { version: VERSION, token, right, call, ticket: None, secret: None }
+        Self {
+            version: VERSION,
+            token,
+            right,
+            call,
+            ticket: None,
+            secret: None,
+            cluster: Vec::new(),
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod listing;
 mod manifest;
 mod message;
 mod receipt;
+mod roots;
 mod set;
 mod stream;
 mod visit;
@@ -25,6 +26,7 @@ pub use listing::{ArchiveReport, Found, Holding, ListRequest, ListSource, Listed
 pub use manifest::{Manifest, Pair};
 pub use message::{Deleted, Incarnation, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
 pub use receipt::{DiskId, HeldTwice, Receipt};
+pub use roots::Roots;
 pub use set::FrameSet;
 pub use stream::StreamId;
 pub use visit::{Extent, Import, PendingInput, SpooledInput, VisitTag};

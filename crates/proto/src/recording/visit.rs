@@ -32,7 +32,7 @@ impl VisitTag {
     }
 }
 
-/// That a take was brought to the disks of a cluster, which owns its copy from then on.
+/// That fd232922 has brought a take to the disks of a cluster, which owns its copy from then on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Import {
     /// An id of that cluster.

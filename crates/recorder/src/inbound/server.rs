@@ -163,6 +163,11 @@ impl Server<'_> {
         if hello.version != VERSION {
             return Err(other_version(hello.version));
         }
+        let ours = &self.inbound.cluster;
+        let is_known = !ours.is_empty() && !hello.cluster.is_empty();
+        if is_known && !hello.cluster.iter().any(|id| ours.contains(id)) {
+            return Err(Refusal::new(Reason::Denied, "this relay is of another cluster"));
+        }
         let connection = served(&mut self.inbound.connections, conn);
         connection.hello = Some(hello.clone());
         let call = hello.call.clone().unwrap_or_else(any_call);

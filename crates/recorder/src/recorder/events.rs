@@ -270,7 +270,7 @@ impl Recorder {
         self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
         let needs_room = self.takes.shortfalls.values().any(|it| it.is_short);
         let presence = |relay| self.catalog.presence(now, relay);
-        self.peers.tend(now, presence, needs_room, &*self.authority, net);
+        self.peers.tend(now, presence, needs_room, (&*self.authority, &self.inbound.cluster), net);
         self.peers.closed.drain(..).for_each(|conn| self.outbox.forget(conn));
     }
 }

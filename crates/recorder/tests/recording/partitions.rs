@@ -260,3 +260,20 @@ fn one_relay_that_refuses_the_token_is_named_and_stops_no_read() {
     let listing = site.listing();
     assert!(listing.refused.contains_key(&RelayId(1)) && !listing.may_hide_takes());
 }
+
+#[test]
+fn a_relay_of_another_cluster_is_given_no_copies_although_it_has_the_keys() {
+    for (cluster, gets_copies) in [(1, true), (2, false)] {
+        let mut site = Site::new(3);
+        site.kill_camera();
+        for (relay, id) in [(0, 1), (1, 1), (2, cluster)] {
+            site.kill(relay);
+            site.start(relay);
+            site.relays[relay].recorder.as_mut().unwrap().set_cluster_ids(vec![id]);
+        }
+        site.begin_call("yard".parse().unwrap(), &[0, 1]);
+        site.record(3.0);
+        site.run(10.0);
+        assert_eq!(site.relays[2].disk.synced(&site.key).count() > 0, gets_copies);
+    }
+}

@@ -75,7 +75,7 @@ struct ListedRecording {
 struct RecordingPage {
     /// Newest first.
     recordings: Vec<ListedRecording>,
-    /// Whether some may be missing, because the archive is down or damaged, or imported ones are withheld.
+    /// Whether some may be missing, because the archive is down or damaged.
     may_be_short: bool,
     /// How long recordings are kept if their call sets no time.
     keep_s: Option<u64>,

@@ -1,11 +1,14 @@
-//! Relays on folders that another cluster, another relay or another catalog has had.
+//! Imports, and relays on folders that another cluster, another relay or another catalog has had.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
+use std::io::BufReader;
 use std::path::Path;
 
+use panorelay_node::recording::{FetchedWriter, Record, read_fetched};
 use panorelay_node::relay::ClusterStatus;
+use panorelay_proto::recording::RecordedFrame;
 
 use super::*;
 
@@ -142,4 +145,51 @@ fn a_relay_on_a_moved_folder_does_not_start_before_the_catalog_has_judged_it() {
         etcd.start("data");
         assert!(started.join().unwrap().unwrap_err().to_string().contains("is of cluster"));
     });
+}
+
+/// The frames of a fetched file.
+fn frames_in(file: &Path) -> Vec<RecordedFrame> {
+    let records = read_fetched(BufReader::new(fs::File::open(file).unwrap()));
+    let frames = records.filter_map(|record| match record.unwrap() {
+        Record::Frame(whole) => Some(whole),
+        Record::Manifest(_) => None,
+    });
+    frames.collect()
+}
+
+#[test]
+fn an_import_has_the_same_frames_once_and_no_deletion_passes_between_the_clusters() {
+    let (ours, other) = (Service::new(), Service::new());
+    let run = |service: &Service, task: &str| {
+        service.start(&format!("recording {task}"), &service.token).succeeds()
+    };
+    let file = |name: &str| ours.etcd.folder.path().join(name);
+    let fetch = |service, call: &str, name| {
+        run(service, &format!("fetch {call} -o {}", file(name).display()))
+    };
+    let import =
+        |name, more: &str| run(&ours, format!("import {} {more}", file(name).display()).trim());
+    (0..2).for_each(|_| record(&other, "tour"));
+    assert!(fetch(&other, "tour", "source"));
+    let original = other.ask(0, "GET recordings", NONE)["recordings"].take();
+
+    // A file that is cut short, in a frame or between two, brings no part of that take.
+    let mut writer = FetchedWriter::new(fs::File::create(file("short")).unwrap());
+    let records = read_fetched(BufReader::new(fs::File::open(file("source")).unwrap()));
+    records.take(5).for_each(|it| writer.write(&it.unwrap()).unwrap());
+    fs::write(file("torn"), &fs::read(file("source")).unwrap()[..9000]).unwrap();
+    assert!(!import("short", "") && !import("torn", ""));
+    assert_eq!(ours.ask(0, "GET recordings", NONE)["recordings"], json!([]));
+
+    assert!(import("source", "") && import("source", ""));
+    assert!(run(&other, "delete tour") && fetch(&ours, "tour", "copy"));
+    assert_eq!(frames_in(&file("copy")), frames_in(&file("source")));
+    let listed = ours.ask(0, "GET recordings", NONE)["recordings"].take();
+    for field in ["call", "takes", "seconds", "ended", "whole"] {
+        assert_eq!(each(&listed, field), each(&original, field), "{field}");
+    }
+
+    assert!(run(&ours, "delete tour") && !import("source", "") && !fetch(&ours, "tour", "again"));
+    assert!(import("source", "--call yard") && fetch(&ours, "yard", "again"));
+    assert_eq!(frames_in(&file("again")), frames_in(&file("source")));
 }

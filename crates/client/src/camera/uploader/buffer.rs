@@ -1,10 +1,12 @@
 //! The frames that a camera keeps: those that are unsaved, those that their chains need, and as many
 //! saved ones as memory then has room for. Here a frame is *saved* once two relays hold it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use panorelay_proto::recording::{FrameSet, Intake, Levels, RecordMode, RecordedFrame};
+use panorelay_proto::recording::{
+    FrameSet, Intake, LevelRun, Levels, RecordMode, RecordedFrame, Roots,
+};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -17,6 +19,15 @@ use crate::camera::spool::{FrameInfo, SpoolEvent, SpooledTake};
 const UNIT_OVERHEAD_BYTES: usize = 128;
 /// Recorders are told again and again of this many of the newest changes of level.
 const RECENT_RUNS: usize = 16;
+
+impl FrameInfo {
+    /// That of a frame in this run. `root` is the oldest frame that holds part of its chains, if those are whole.
+    pub fn of(whole: &RecordedFrame, run: LevelRun, root: Option<Frame>) -> Self {
+        let bytes = (whole.bytes() + whole.units.len() * UNIT_OVERHEAD_BYTES) as u32;
+        let needs_from = root.unwrap_or(whole.frame.saturating_sub(MAX_CHAIN_FRAMES));
+        Self { frame: whole.frame, needs_from, run, bytes }
+    }
+}
 
 /// A frame whose level has yet to be decided.
 #[derive(Debug)]
@@ -36,9 +47,7 @@ pub(super) struct Buffer {
     tile_count: usize,
     /// Oldest first.
     undecided: VecDeque<Undecided>,
-    /// For each unit of the newest frames, the oldest frame that holds part of its chain. None if the
-    /// chain is broken.
-    roots: BTreeMap<Frame, Vec<Option<Frame>>>,
+    roots: Roots,
     /// Every whole frame so far, and those of them that are neither saved nor given up.
     captured: FrameSet,
     unsaved: FrameSet,
@@ -68,7 +77,7 @@ impl Buffer {
             intake: Intake::new(take, levels),
             tile_count: take.layout.tile_count(),
             undecided: VecDeque::new(),
-            roots: BTreeMap::new(),
+            roots: Roots::default(),
             captured: FrameSet::default(),
             unsaved: FrameSet::default(),
             needed: FrameSet::default(),
@@ -235,26 +244,14 @@ impl Buffer {
     }
 
     fn keep(&mut self, pushed: Time, whole: RecordedFrame) {
-        let (frame, (_, own)) = (whole.frame, whole.split());
+        let frame = whole.frame;
         let run = self.levels().run_of(frame).expect("a whole frame has a level");
-        let root = |(place, unit): (usize, &Arc<Unit>)| match unit.header.parent {
-            None => Some(frame),
-            // The frame itself carries that chain.
-            Some(parent) if parent < run.start && !unit.header.track.is_essential() => Some(frame),
-            Some(parent) => self.roots.get(&parent)?[place],
-        };
-        let roots: Vec<_> = own.iter().enumerate().map(root).collect();
-        let oldest_root = roots.iter().copied().min().flatten();
-        let oldest_parent = frame.saturating_sub(MAX_CHAIN_FRAMES);
-        self.roots.insert(frame, roots);
-        self.roots = self.roots.split_off(&oldest_parent);
+        let oldest_root = self.roots.add(&whole, run);
         self.intake.remove_below(frame, |_| false);
         self.lost.add(&self.begun.before(frame));
         self.begun = self.begun.since(frame + 1);
 
-        let bytes = (whole.bytes() + whole.units.len() * UNIT_OVERHEAD_BYTES) as u32;
-        let needs_from = oldest_root.unwrap_or(oldest_parent);
-        self.storage.insert(pushed, FrameInfo { frame, needs_from, run, bytes }, whole);
+        self.storage.insert(pushed, FrameInfo::of(&whole, run, oldest_root), whole);
         self.captured.insert(frame);
         self.needed.insert(frame);
         let is_decodable = oldest_root.is_some_and(|root| self.dropped.end() <= root);

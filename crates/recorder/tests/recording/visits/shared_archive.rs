@@ -1,7 +1,7 @@
 //! Expiry in clusters that share an archive.
 
-use panorelay_proto::recording::Manifest;
-use panorelay_recorder::{ArchiveMode, ArchiveRequest, Upload};
+use panorelay_proto::recording::{Import, Manifest};
+use panorelay_recorder::{ArchiveMode, ArchiveRequest, DiskRequest, Upload};
 
 use super::*;
 use crate::site::founded;
@@ -131,7 +131,7 @@ fn known_issue_an_old_take_does_not_expire_if_the_catalog_was_rebuilt_before_the
 }
 
 #[test]
-fn an_imported_take_expires_once_it_is_archived_even_if_the_catalog_is_lost() {
+fn a_take_that_fd232922_imported_expires_once_it_is_archived_even_if_the_catalog_is_lost() {
     let mut source = Calendar::new(Site::prepared(3, |site| site.store = founded(2)));
     source.begin(0);
     source.site.record(1.0);
@@ -139,7 +139,13 @@ fn an_imported_take_expires_once_it_is_archived_even_if_the_catalog_is_lost() {
     let [mut importer, mut with_new_catalog] = [1, 1].map(cluster);
     importer.site.run(10.0);
     importer.site.kill(2);
-    importer.site.relays[2].disk = source.site.relays[0].disk.clone();
+    let mut disk = source.site.relays[0].disk.clone();
+    for (mut manifest, _) in source.site.takes_on(0) {
+        manifest.imports.insert(Import { cluster: 1, at_ms: None });
+        disk.serve(DiskRequest::WriteManifest(manifest.into()));
+    }
+    disk.serve(DiskRequest::Sync);
+    importer.site.relays[2].disk = disk;
     importer.site.start(2);
     importer.site.run(60.0);
     assert_eq!(importer.visits().len(), 1);

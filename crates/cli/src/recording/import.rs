@@ -1,0 +1,124 @@
+//! `panorelay recording import`: uploads a fetched recording, as a camera would.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{anyhow, ensure};
+use panorelay_node::recording::{Record, read_fetched};
+use panorelay_proto::call::CallName;
+use panorelay_proto::recording::{Manifest, RecordMode};
+use panorelay_proto::units::TimeDelta;
+use panorelay_publisher::{
+    Config, Publisher, Report, Saving, Spool, Unfinished, new_stream_id, spool_fetched,
+};
+
+use crate::failure::{Outcome, bad_input};
+use crate::options::{self, Cluster};
+use crate::output::{complain, say};
+use crate::signals::Stop;
+
+/// Upload a file from `recording fetch`, as a camera would. If it is cut short, run it again
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file. Each of its takes is copied to the temporary folder in turn
+    file: PathBuf,
+    /// The call that gets the recording [default: the one that it was fetched from]
+    #[arg(long)]
+    call: Option<CallName>,
+    // Gains what a file from `fetch --partial` holds; there is no figure for that. Off because the
+    // imported recording passes for whole. Turn it on if no whole copy is left. See
+    // journal/an-import-is-an-upload.md.
+    /// Import what the file has even if it lacks frames that were saved
+    #[arg(long)]
+    partial: bool,
+    /// Give up once nothing has been saved for so long
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = options::seconds)]
+    save_timeout_s: TimeDelta,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let blame = |error| bad_input(format!("{}: {error}", args.file.display()));
+    let file = File::open(&args.file).map_err(blame)?;
+    let mut records = read_fetched(BufReader::new(file)).map(|it| it.map_err(blame)).peekable();
+    let scratch = tempfile::Builder::new().prefix("panorelay-import-").tempdir()?;
+    let folder = scratch.path().to_owned();
+    Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
+
+    let mut before: Option<Manifest> = None;
+    while let Some(record) = records.next() {
+        let Record::Manifest(source) = record? else {
+            return Err(bad_input(format!("{} is not a recording", args.file.display())));
+        };
+        let frames = std::iter::from_fn(|| {
+            match records.next_if(|it| !matches!(it, Ok(Record::Manifest(_))))? {
+                Ok(Record::Frame(frame)) => Some(Ok(frame)),
+                other => other.err().map(Err),
+            }
+        });
+        let is_deleted = Arc::new(AtomicBool::new(false));
+        let config = args.config(&source, scratch.path(), is_deleted.clone())?;
+        let (call, take) = (config.call.clone(), source.take.id.0);
+        let lacking = spool_fetched(&config, &source, before.as_ref(), frames)?;
+        if !lacking.is_empty() && !args.partial {
+            return Err(bad_input(format!(
+                "the file lacks saved frames {lacking} of take {take} (--partial imports the rest)"
+            )));
+        }
+        let has_frames =
+            Publisher::save_spool(config).map_err(|error| match error.downcast_ref() {
+                // That error would name the temporary spool, which is about to go.
+                Some(Unfinished::Spooled { frames, .. }) => {
+                    anyhow!("{frames} frames of take {take} are not saved: run this again")
+                }
+                _ => error.context(format!("take {take} is not wholly imported")),
+            })?;
+        ensure!(
+            !is_deleted.load(Ordering::Relaxed),
+            "take {take} has been imported into {call} before, and deleted there: give another --call"
+        );
+        if has_frames {
+            say!("Imported take {take} into {call}");
+            before = Some(*source);
+        }
+    }
+    before.ok_or_else(|| bad_input(format!("{} has no frames", args.file.display())))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn config(
+        &self,
+        source: &Manifest,
+        scratch: &Path,
+        is_deleted: Arc<AtomicBool>,
+    ) -> anyhow::Result<Config> {
+        let report = move |report| match report {
+            Report::Warning(text) => complain!("WARNING: {text}"),
+            Report::Carried(false) => complain!("WARNING: no relay answers"),
+            Report::StreamDeleted(_) => is_deleted.store(true, Ordering::Relaxed),
+            _ => {}
+        };
+        let spool = Some(Spool::open(scratch.into(), u64::MAX)?);
+        Ok(Config {
+            entries: self.cluster.addresses()?,
+            trust: self.cluster.trust()?,
+            call: self.call.clone().unwrap_or_else(|| source.call.clone()),
+            token: self.cluster.token.clone(),
+            renew_token: Box::new(|| None),
+            record: RecordMode::Fit,
+            stream: new_stream_id(),
+            age: TimeDelta::ZERO,
+            on_superseded: None,
+            saving: Saving { spool, patience: self.save_timeout_s },
+            has_successor: Box::new(|| false),
+            should_stop: Box::new(|| false),
+            report: Box::new(report),
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! Turns the takes of a fetched recording into those of a camera, and leaves each in a spool.
+//!
+//! From there they are saved as any other, so nothing but frames passes from one cluster to another.
+
+use anyhow::{Context, ensure};
+use panorelay_client::camera::{FrameInfo, SpoolRequest, TakeState};
+use panorelay_proto::recording::{
+    CameraId, FrameSet, LevelRun, Manifest, RecordedFrame, Roots, StreamId, TakeSecret,
+};
+
+use crate::config::Config;
+use crate::spool::{CallSpool, Destination};
+
+/// Puts one fetched take into the spool of a call. `before` is the take that came before it in the file.
+///
+/// The take's new name follows from what it holds, so that a second import finishes the first and adds nothing.
+/// Returns the frames that its manifest calls saved, and that the file lacks.
+pub fn spool_fetched(
+    config: &Config,
+    source: &Manifest,
+    before: Option<&Manifest>,
+    frames: impl Iterator<Item = anyhow::Result<RecordedFrame>>,
+) -> anyhow::Result<FrameSet> {
+    let folder = config.saving.spool.clone().context("an import needs a spool")?;
+    let destination = Destination::new(&config.entries, &config.token);
+    let mut spool = CallSpool::new(folder, &config.call, destination).for_backlog(Vec::new());
+    let mut state: Option<Box<TakeState>> = None;
+    let (mut roots, mut present) = (Roots::default(), FrameSet::default());
+    let mut run: Option<LevelRun> = None;
+    for whole in frames {
+        let whole = whole?;
+        let frame = whole.frame;
+        ensure!(
+            frame >= present.end() && whole.is_whole(&source.take),
+            "frame {frame} of {} is out of order, or is not whole",
+            source.key()
+        );
+        let is_first = state.is_none();
+        let state = state.get_or_insert_with(|| begin(config, source, before, &whole));
+        if is_first {
+            checkpoint(&mut spool, state, &present);
+        }
+        let next = LevelRun { start: frame, level: whole.level() };
+        let run = run.insert(run.filter(|it| it.level == next.level).unwrap_or(next));
+        let info = FrameInfo::of(&whole, *run, roots.add(&whole, *run));
+        spool.serve(&state.manifest.key(), SpoolRequest::Write(info, whole));
+        ensure!(spool.problems.is_empty(), spool.problems.join("; "));
+        present.insert(frame);
+    }
+    if let Some(state) = &mut state {
+        state.end = present.end();
+        // Earlier frames had been deleted, and are there only for the chains of later ones.
+        state.unsaved = present.since(source.first_own_frame());
+        checkpoint(&mut spool, state, &present);
+        ensure!(spool.problems.is_empty(), spool.problems.join("; "));
+    }
+    Ok(source.saved.without(&present))
+}
+
+fn checkpoint(spool: &mut CallSpool, state: &TakeState, needed: &FrameSet) {
+    let (key, state) = (state.manifest.key(), Box::new(state.clone()));
+    spool.serve(&key, SpoolRequest::Checkpoint { state, needed: needed.clone(), sync: false });
+}
+
+/// The state of a take that keeps the source's number, and with it the source's date.
+fn begin(
+    config: &Config,
+    source: &Manifest,
+    before: Option<&Manifest>,
+    first: &RecordedFrame,
+) -> Box<TakeState> {
+    // Only those who have the file know a frame's digest, so no other camera can add to the take.
+    let name = format!("{} {} {:?}", source.key(), source.saved, first.digest());
+    let secret = TakeSecret::new(name.as_bytes());
+    let stream = source.stream.map_or_else(|| source.key().to_string(), |it| it.to_string());
+    let is_same_recording =
+        |it: &&Manifest| it.visit_id().is_some() && it.visit_id() == source.visit_id();
+    let manifest = Manifest {
+        camera: Some(CameraId::of(Some(secret), "")),
+        // The source's stream may have been deleted in this very cluster.
+        stream: Some(StreamId::new(format!("import of {stream}").as_bytes())),
+        stream_ms: source.stream_ms,
+        continues: before.filter(is_same_recording).map(|it| it.take.id),
+        follows: before.map(|it| it.take.id),
+        span_ms: Some(source.length_ms()),
+        ..Manifest::new(config.call.clone(), source.take.clone())
+    };
+    Box::new(TakeState {
+        manifest,
+        secret,
+        ticket: None,
+        cluster: Vec::new(),
+        end: 0,
+        unsaved: FrameSet::default(),
+        unconfirmed: Vec::new(),
+        unconfirmed_by_level: Default::default(),
+    })
+}
