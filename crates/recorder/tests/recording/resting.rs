@@ -1,5 +1,6 @@
 //! Stored takes cost no messages, and archived ones in time no memory.
 
+use panorelay_catalog::ended;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Task;
 use panorelay_recorder::{ArchiveMode, MemoryArchive};
@@ -14,7 +15,9 @@ const RETIRED_AFTER_S: f64 = 3700.0;
 const FORGOTTEN_AFTER_S: f64 = 7400.0;
 
 fn is_audited(site: &Site) -> bool {
-    let mut keys = site.store.entries().map(|entry| &entry.key);
+    // The maker of events removes the marks of ended takes, and does not run here.
+    let mut keys =
+        site.store.entries().map(|it| &it.key).filter(|it| !it.starts_with(ended::PREFIX));
     keys.any(|key| key.contains(site.key.call.as_str()) && !key.starts_with("retired/"))
 }
 
