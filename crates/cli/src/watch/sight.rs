@@ -128,7 +128,10 @@ impl Sight {
             Output::Waiting => summary.state = State::Waiting,
             Output::Ended => summary.state = State::Ended,
             Output::Take(take) => self.layout = Some(take.layout),
-            Output::Uplink(uplink) => tracing::info!("the camera's uplink: {uplink}"),
+            // A camera that pushes has a link of its own to its ingest, of which relays know nothing.
+            Output::Uplink(uplink) => {
+                tracing::info!("the link from `publish` or the ingest to its relay: {uplink}")
+            }
             Output::Room(_) | Output::Replay(_) => {}
             Output::Unit(unit) => self.units.push_back((at, unit.bytes.len())),
             Output::Picture(picture) => self.show(at, picture.frame, picture.levels),
