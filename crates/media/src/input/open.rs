@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use super::account::Account;
 use super::clock::MAX_DRIFT;
-use super::decode::{Decoder, Pipe, Probe, Process, Pushed, is_live, stall_or};
+use super::decode::{Decoder, FOLLOW_PIDS, Pipe, Probe, Process, Pushed, is_live, stall_or};
 use super::demux::Container;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
-use super::local::{Local, Supply, repeats};
+use super::local::{Local, Supply, other_options, repeats};
 use super::playback::Playback;
 use super::pull::Pull;
 use super::push::{
@@ -26,8 +26,6 @@ use crate::{Error, Lineage, Picture};
 
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
-/// Has ffmpeg go on with a track of MPEG-TS whose PID changes. It would take that for a new one, and leave it out.
-const FOLLOW_PIDS: [&str; 2] = ["-merge_pmt_versions", "1"];
 
 impl Input {
     /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
@@ -71,11 +69,14 @@ impl Input {
             Push { fisheye_fov_deg, timeout, ..push }.decode(fps)
         };
         let pipe = Pipe::named(name);
-        let names_format = options.windows(2).any(|it| it[0] == "-f" && it[1] != "mpegts");
+        let names_format =
+            options.windows(2).any(|it| it[0] == "-f" && !["mpegts", "flv"].contains(&&*it[1]));
         let local = if names_format { None } else { Local::open(name, pipe.clone(), timeout)? };
         let is_mpegts = local.as_ref().is_some_and(|it| it.container == Container::MpegTs);
-        let more = repeats(options).filter(|_| is_mpegts && pipe.is_none());
-        if let Some(local) = local.filter(|_| options.is_empty() || more.is_some())
+        let others =
+            local.as_ref().map(|it| other_options(options, it.container)).unwrap_or_default();
+        let more = repeats(&others).filter(|_| is_mpegts && pipe.is_none());
+        if let Some(local) = local.filter(|_| others.is_empty() || more.is_some())
             && let Ok(push) = Push::resume(Sequel::of_local(local, log.clone()))
         {
             pipe.inspect(|pipe| pipe.limit_keeping());

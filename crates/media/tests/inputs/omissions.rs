@@ -49,34 +49,36 @@ fn played(bytes: &[u8]) -> Played {
 
 #[test]
 fn a_file_whose_pids_change_is_played_whole() {
-    let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 6 -f mpegts";
-    let twice = [clip(30, "-an -f mpegts"), clip(30, switched)].concat();
+    let twice = with_other_pids();
     played(&twice).shows_clip(2);
     played_with(&twice, "-stream_loop 1").shows_clip(4);
 }
 
 #[test]
-fn a_file_whose_pids_change_is_played_to_its_end_if_ffmpeg_is_given_options() {
+fn so_it_is_if_its_format_is_named() {
     for times in [1, 2] {
-        let mut shown = repeated_with_other_pids(times).pictures;
-        shown.dedup();
-        // The last picture before the change is the subject of the next test.
-        shown.retain(|&it| it < 179);
-        assert_eq!(shown, Vec::from_iter(0..179).repeat(2 * times));
+        let options = format!("-re -f mpegts -stream_loop {}", times - 1);
+        played_with(&with_other_pids(), &options).shows_clip(2 * times);
     }
 }
 
 #[test]
-#[should_panic(expected = "Played {")]
-fn known_issue_ffmpeg_misplaces_the_last_picture_before_a_change_of_pids() {
-    repeated_with_other_pids(1).shows_clip(2);
+fn it_fails_at_its_end_if_other_options_leave_it_to_ffmpeg() {
+    let options = ["-threads", "2"];
+    assert_eq!(failure_with(&clip(30, "-an -f mpegts"), &options), "");
+    assert!(failure_with(&with_other_pids(), &options).contains("PIDs change"));
 }
 
-/// What ffmpeg plays, so many times over, of a file that has the clip twice.
-fn repeated_with_other_pids(times: usize) -> Played {
+#[test]
+#[should_panic(expected = "PIDs change")]
+fn known_issue_ffmpeg_misplaces_the_last_picture_before_a_change_of_pids() {
+    played_with(&with_other_pids(), "-threads 2").shows_clip(2);
+}
+
+/// A file that has the clip twice.
+fn with_other_pids() -> Vec<u8> {
     let switched = "-an -mpegts_start_pid 512 -tables_version 1 -output_ts_offset 6 -f mpegts";
-    let twice = [clip(30, "-an -f mpegts"), clip(30, switched)].concat();
-    played_with(&twice, &format!("-f mpegts -stream_loop {}", times - 1))
+    [clip(30, "-an -f mpegts"), clip(30, switched)].concat()
 }
 
 fn played_with(bytes: &[u8], options: &str) -> Played {
@@ -95,6 +97,20 @@ fn each_pass_of_a_repeated_mpegts_file_with_b_frames_is_whole_and_in_step() {
     played.shows_clip(6);
     let in_step = played.beeps.iter().filter(|(number, lag_ms)| *number == 5 && lag_ms.abs() <= 40);
     assert_eq!(in_step.count(), 6, "{played:?}");
+}
+
+#[test]
+fn so_is_each_pass_of_a_short_one() {
+    crate::pushed::each(
+        [(0.7, ""), (1.0, "-bf 2"), (1.2, "-pes_payload_size 0")],
+        |(length_s, more)| {
+            let short = clip(30, &format!("-t {length_s} {more} {AAC} -f mpegts"));
+            let played = played_with(&short, "-stream_loop 19");
+            let in_step =
+                played.beeps.iter().filter(|(number, lag_ms)| *number == 1 && lag_ms.abs() <= 40);
+            assert!(in_step.count() == 20 && played.losses.is_empty(), "{length_s} s: {played:?}");
+        },
+    );
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::input::demux::Container;
 pub const TIME_OFFSET_S: f64 = 1000.0;
 /// Lets ffmpeg look through five minutes or 2 GB of an input for its first keyframe.
 pub const LONG_STUDY: [&str; 4] = ["-analyzeduration", "300M", "-probesize", "2G"];
+/// Has ffmpeg go on with a track of MPEG-TS whose PID changes. It would take that for a new one, and leave it out.
+pub const FOLLOW_PIDS: [&str; 2] = ["-merge_pmt_versions", "1"];
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
@@ -66,6 +68,10 @@ pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
     // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
     command.args(hardware_options()).args(["-threads:a", "1"]).args(options).args(["-i", name]);
     add_output(&mut command, "", choice);
+    if options.iter().any(|it| it == FOLLOW_PIDS[0]) {
+        // Only at this level does it say that it has followed one.
+        command.args(["-loglevel", "repeat+level+verbose"]);
+    }
     command
 }
 

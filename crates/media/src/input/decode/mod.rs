@@ -31,7 +31,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use self::coded_copy::CodedCopy;
-pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
+pub use self::command::{FOLLOW_PIDS, Pushed, TIME_OFFSET_S, is_live};
 use self::convert::Converter;
 pub use self::convert::Fisheye;
 use self::description::{Description, LogReader};

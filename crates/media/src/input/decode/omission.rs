@@ -20,6 +20,17 @@ pub fn told_by(line: &str, name: &str) -> Option<String> {
             "a track of {kind} begins part way through the input, and was left out"
         ));
     }
+    // ffmpeg keeps the last packet of the old PID until the input's end.
+    if ["re-using", "reusing"]
+        .iter()
+        .any(|it| line.contains(&format!("{it} existing video stream")))
+    {
+        let way_out =
+            "with no --ffmpeg-options but -f and -stream_loop, H.264 and HEVC are read whole";
+        return Some(format!(
+            "the input's PIDs change, and it has misplaced the picture before that: {way_out}"
+        ));
+    }
     // A live input has no length, and may end with any error.
     let (_, text) = line.split_once("[error] ").filter(|_| !is_live(name))?;
     let is_of_reading = text.strip_prefix(name).is_some_and(|it| it.starts_with(": "))

@@ -2,15 +2,17 @@
 //! any track that begins part way through it, and would keep no log.
 
 mod ending;
+mod repeated;
 
 use std::fs::File;
-use std::io::{self, Cursor, Read, Seek};
+use std::io::{self, Cursor, Read};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use self::ending::Checked;
+use self::repeated::Repeated;
 use super::decode::{Pipe, stall_or};
 use super::demux::Container;
 use crate::Error;
@@ -69,10 +71,9 @@ impl Local {
         Ok(Some(Self { container, supply, bytes: Box::new(bytes) }))
     }
 
-    /// A file of MPEG-TS that goes on from its start so many `more` times. ffmpeg would seek there, and with
-    /// B-frames land after the first keyframe.
+    /// A file of MPEG-TS that goes on from its start so many `more` times.
     pub fn repeated(name: &str, more: u64) -> io::Result<Self> {
-        let bytes = Repeated { file: File::open(name)?, more };
+        let bytes = Repeated::new(File::open(name)?, more);
         let bytes = Box::new(Checked::new(Container::MpegTs, bytes, true));
         Ok(Self { container: Container::MpegTs, supply: Supply::File, bytes })
     }
@@ -83,21 +84,14 @@ impl Local {
     }
 }
 
-struct Repeated {
-    file: File,
-    more: u64,
-}
-
-impl Read for Repeated {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.file.read(buffer)?;
-        if count > 0 || buffer.is_empty() || self.more == 0 {
-            return Ok(count);
-        }
-        self.more -= 1;
-        self.file.rewind()?;
-        self.file.read(buffer)
+/// ffmpeg's `options` without those that ask nothing of a file or a pipe in this container: its name, and its pace.
+pub fn other_options(options: &[String], container: Container) -> Vec<String> {
+    let own_name = if container == Container::Flv { "flv" } else { "mpegts" };
+    let mut others = Vec::from_iter(options.iter().filter(|it| *it != "-re").cloned());
+    if let Some(at) = others.windows(2).position(|it| it == ["-f", own_name]) {
+        others.drain(at..at + 2);
     }
+    others
 }
 
 /// How many more times ffmpeg's `options` ask for an input to be played, if they ask nothing else.
