@@ -297,11 +297,10 @@ impl Export {
         unit: &[u8],
         frame: Frame,
         at_s: f64,
-        Share { shown_until_s, heard_s, .. }: Share,
+        Share { shown_until_s, heard_s, is_overlapped, .. }: Share,
     ) -> Result<bool, Error> {
         let stream_origin_s = at_s + DELAY_S - Mark::of(unit).map_or(0.0, |it| it.time_s);
-        sound.from_s = sound.from_s.max(stream_origin_s + heard_s.start);
-        sound.until_s = stream_origin_s + heard_s.end;
+        sound.keep(stream_origin_s + heard_s.start..stream_origin_s + heard_s.end, is_overlapped);
         sound.voice_delay_s = self.overlaps.voice_delay_s;
         let (into_take_s, is_foreign) = (f64::from(frame) / *fps, |it| self.places.is_foreign(it));
         let is_whole =

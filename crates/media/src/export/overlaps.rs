@@ -34,6 +34,8 @@ struct Run {
 pub struct Share {
     pub shown_until_s: f64,
     pub heard_s: Range<f64>,
+    /// Whether another run has the sound on both sides of that start, and of that end.
+    pub is_overlapped: [bool; 2],
     /// Where its last frame is cut short by a faster take.
     pub cut_at_s: Option<f64>,
 }
@@ -43,6 +45,7 @@ impl Default for Share {
         Self {
             shown_until_s: f64::INFINITY,
             heard_s: f64::NEG_INFINITY..f64::INFINITY,
+            is_overlapped: [false; 2],
             cut_at_s: None,
         }
     }
@@ -209,6 +212,7 @@ impl Run {
             let middle_s = from_s.midpoint(self.times_s.end).min(longer.share.heard_s.end);
             let middle_s = middle_s.min(longer.times_s.end);
             (self.share.heard_s.end, longer.share.heard_s.start) = (middle_s, middle_s);
+            (self.share.is_overlapped[1], longer.share.is_overlapped[0]) = (true, true);
         }
     }
 }

@@ -31,6 +31,10 @@ const MAX_APART_S: f64 = 60.0;
 /// A voice lies no farther than this from the frame that carries it.
 const MAX_VOICE_APART_S: f64 = 3600.0;
 
+/// How long one take's sound fades into another's of the same moments. Their places are rounded differently,
+/// so a sudden change would click.
+const CROSSFADE_S: f64 = 0.01;
+
 /// Decodes one take's sound, with the voices in it.
 pub(crate) struct SoundDecoder {
     opus: sound::Decoder,
@@ -39,7 +43,9 @@ pub(crate) struct SoundDecoder {
     /// The camera's own sound is left out before this place in the file, which has it already.
     pub from_s: f64,
     /// So it is from this place on, which another take has.
-    pub until_s: f64,
+    until_s: f64,
+    /// Where it begins to fade in, and where it has faded out.
+    fades_s: [f64; 2],
     /// How much later than their frames its voices belong.
     pub voice_delay_s: f64,
     /// Where the last of its own packets that was not silent ended.
@@ -56,6 +62,7 @@ impl SoundDecoder {
             voices,
             from_s: start_s,
             until_s,
+            fades_s: [f64::NEG_INFINITY, f64::INFINITY],
             voice_delay_s: 0.0,
             heard_s: start_s,
             repeats: Repeats::default(),
@@ -65,6 +72,27 @@ impl SoundDecoder {
     /// The same for the take after this one's.
     pub fn next(self, start_s: f64) -> Self {
         Self { repeats: self.repeats.for_next_take(), ..Self::new(start_s) }
+    }
+
+    /// Has the camera's own sound kept only between two places. It fades at each that `is_overlapped` by another take.
+    pub fn keep(&mut self, places_s: Range<f64>, is_overlapped: [bool; 2]) {
+        let [early_s, late_s] = is_overlapped.map(|it| if it { CROSSFADE_S / 2.0 } else { 0.0 });
+        let (from_s, until_s) = (places_s.start - early_s, places_s.end + late_s);
+        (self.from_s, self.until_s) = (self.from_s.max(from_s), until_s);
+        self.fades_s = [
+            if is_overlapped[0] { from_s } else { f64::NEG_INFINITY },
+            if is_overlapped[1] { until_s } else { f64::INFINITY },
+        ];
+    }
+
+    /// Applies the fades to interleaved samples that begin at this place.
+    fn fade(&self, samples: &mut [f32], at_s: f64) {
+        for (nth, pair) in samples.chunks_mut(2).enumerate() {
+            let time_s = at_s + nth as f64 / f64::from(SAMPLE_RATE);
+            let inside_s = (time_s - self.fades_s[0]).min(self.fades_s[1] - time_s);
+            let gain = (inside_s / CROSSFADE_S).clamp(0.0, 1.0) as f32;
+            pair.iter_mut().for_each(|sample| *sample *= gain);
+        }
     }
 
     /// Writes the voices that still wait for a place, once the take's pictures have ended at `shown_s`. Returns
@@ -120,6 +148,7 @@ impl SoundDecoder {
                     });
                     samples[..from].fill(0.0);
                     samples[until..].fill(0.0);
+                    self.fade(&mut samples, origin_s + start_s);
                     sound::mix_into(file, origin_s + start_s, &samples)?;
                     if samples.as_chunks().0.iter().any(sound::is_audible) {
                         self.heard_s = origin_s + start_s + PACKET_S;

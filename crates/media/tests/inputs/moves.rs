@@ -232,10 +232,16 @@ fn mpeg_ts_can_be_cut_although_it_sends_its_parameter_sets_only_once() {
 }
 
 #[test]
-#[should_panic(expected = "it clicks")]
-fn known_issue_a_tone_can_click_where_another_tiler_takes_over() {
+fn a_tone_does_not_click_where_another_tiler_takes_over() {
     let tone = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
-    for pictures in [[0..150, 30..180], [0..66, 60..180], [0..100, 90..180]] {
+    for pictures in [
+        [0..150, 30..180],
+        [0..66, 60..180],
+        [0..100, 90..180],
+        [0..35, 30..180],
+        [0..131, 120..180],
+        [0..98, 60..180],
+    ] {
         let (played, _) = Played::exported(&tiled(shares(&tone, &pictures)), 30);
         let steps = &played.largest_steps[10..170];
         assert!(
