@@ -102,7 +102,7 @@ fn each_pass_of_a_repeated_mpegts_file_with_b_frames_is_whole_and_in_step() {
 #[test]
 fn so_is_each_pass_of_a_short_one() {
     crate::pushed::each(
-        [(0.7, ""), (1.0, "-bf 2"), (1.2, "-pes_payload_size 0")],
+        [(0.7, "-bf 0"), (1.0, "-bf 2"), (1.2, "-pes_payload_size 0")],
         |(length_s, more)| {
             let short = clip(30, &format!("-t {length_s} {more} {AAC} -f mpegts"));
             let played = played_with(&short, "-stream_loop 19");

@@ -15,13 +15,14 @@ mod pes;
 mod piece;
 mod preface;
 mod slices;
+mod splice;
 mod starts;
 mod transport;
 
 pub use self::flv::coded_pictures;
 pub use self::h264::{CodedPicture, ColourStatement, Orientation};
-pub use self::mpegts::shift_mpegts;
 pub use self::piece::{Codec, Container, Demuxer, Kind, Piece, SECOND};
+pub use self::splice::Splicer;
 pub use self::transport::mpegts_loss_mark;
 
 impl Container {

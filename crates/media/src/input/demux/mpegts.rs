@@ -279,25 +279,6 @@ pub fn restamp(packets: &mut [u8], decoding: i64, shown: i64) {
     }
 }
 
-/// Adds to the timestamps in some bytes of a stream. Returns how many of them are whole packets, or rubbish.
-pub fn shift_mpegts(bytes: &mut [u8], offset: i64) -> usize {
-    let mut end = 0;
-    loop {
-        let mut rest = &bytes[end..];
-        let packet = split_packet(&mut rest);
-        end = bytes.len() - rest.len();
-        let Some(packet) = packet else { return end };
-        let start = payload_at(packet).filter(|_| packet[1] & 0x40 != 0);
-        if let Some((decoding, later)) = start.and_then(|at| pes::timestamps(&packet[at..])?) {
-            restamp(
-                &mut bytes[end - PACKET_BYTES..end],
-                decoding + offset,
-                decoding + later + offset,
-            );
-        }
-    }
-}
-
 /// A packet with a whole table, of program or stream number 1.
 fn table(pid: u16, id: u8, body: &[u8]) -> Vec<u8> {
     let mut section = [&[id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1, 0, 0], body].concat();

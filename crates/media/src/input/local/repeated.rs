@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 
-use crate::input::demux::{Container, Demuxer, Kind, Piece, shift_mpegts};
+use crate::input::demux::{Container, Demuxer, Kind, Piece, Splicer};
 
 const READ_BYTES: u64 = 64 << 10;
 
@@ -28,8 +28,7 @@ pub struct Repeated {
     /// None after the first pass.
     demuxer: Option<Box<dyn Demuxer>>,
     extents: [Option<Extent>; 2],
-    /// What is added to the timestamps of the present pass.
-    offset: i64,
+    splicer: Splicer,
     /// What has been read of a packet that is not whole, and the whole ones that have not been taken.
     partial: Vec<u8>,
     ready: VecDeque<u8>,
@@ -38,13 +37,13 @@ pub struct Repeated {
 impl Repeated {
     /// A file that goes on from its start so many `more` times.
     pub fn new(file: File, more: u64) -> Self {
-        let (extents, offset, partial, ready) = Default::default();
+        let (extents, splicer, partial, ready) = Default::default();
         Self {
             file,
             more,
             demuxer: Some(Container::MpegTs.demuxer()),
             extents,
-            offset,
+            splicer,
             partial,
             ready,
         }
@@ -55,7 +54,7 @@ impl Repeated {
         if (&self.file).take(READ_BYTES).read_to_end(&mut self.partial)? == 0 {
             return self.end_pass();
         }
-        let whole = shift_mpegts(&mut self.partial, self.offset);
+        let whole = self.splicer.rewrite(&mut self.partial);
         if let Some(demuxer) = &mut self.demuxer {
             let mut pieces = Vec::new();
             demuxer.split(&mut &self.partial[..whole], &mut pieces);
@@ -76,7 +75,7 @@ impl Repeated {
         }
         // The longer track goes straight on, and the other after a gap.
         let lengths = self.extents.iter().flatten().map(|it| it.last + it.length - it.first);
-        self.offset += lengths.max().unwrap_or(0);
+        self.splicer.begin_pass(lengths.max().unwrap_or(0));
         self.more -= 1;
         self.partial.clear();
         self.file.rewind()?;
