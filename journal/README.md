@@ -121,6 +121,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [One clock](one-clock.md) | One rule for timestamps, and a new take to jump over a backlog |
 | [One conversion path](one-conversion-path.md) | ffmpeg only decodes |
 | [FLV as Matroska](flv-as-matroska.md) | RTMP's newer codecs work with an older ffmpeg |
+| [What a picture is](what-a-picture-is.md) | Only a first slice begins one; and cameras that slow down, and inputs that break off |
+| [SRT on a bad link](srt-on-a-bad-link.md) | Wait for ten round trips, and hold the sender back by its flow window |
 | [SRT's passphrase](srt-passphrase.md) | It is the end of the stream key |
 | [Ingest](ingest.md) | Libraries for RTMP and SRT, one take across a dropout, an adaptive jitter buffer |
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
