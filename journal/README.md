@@ -89,6 +89,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Usage by measured time](usage-by-measured-time.md) | Reports count by when they were measured |
 | [Which of another cluster's deletions hold](foreign-tombstones.md) | Tombstones in imported folders and logs |
 | [What no survivor can know](what-no-survivor-can-know.md) | Short reads and losses that look like a sound history |
+| [Silence confirms nothing](silence-confirms-nothing.md) | An order waits while two relays are silent, and a handshake until one answers |
+| [One wall clock](one-wall-clock.md) | Every date is the cluster's median |
 | [Faults of access that no relay can tell](what-access-cannot-know.md) | Wrong admissions that look like right ones |
 | [Thin links at one relay's failure](thin-links-at-a-failure.md) | What was tried against their freezes |
 
