@@ -10,8 +10,6 @@ mod report;
 mod spool;
 mod tally;
 
-use std::time::SystemTime;
-
 use panorelay_node::keys::Keys;
 use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
@@ -26,7 +24,7 @@ pub use self::tally::Refused;
 
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.
 pub fn new_take_id() -> TakeId {
-    TakeId(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+    TakeId(panorelay_node::clock::calendar_ms())
 }
 
 /// A name for a stream that has just been accepted.
