@@ -25,7 +25,8 @@ pub struct Args {
     /// From 11000000000 on, whole zones fail, and so does the catalog. From 14000000000 on, viewers
     /// lose a zone, a region or both homes, or have a slow relay. From 15000000000 on, more come
     /// than slow cores carry, and a relay or a zone then fails. From 16000000000 on, a tour loses
-    /// the relays that forward it
+    /// the relays that forward it. From 17000000000 on, busy relays must recover from an overload or
+    /// an outage
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u64,
     /// Run this one seed, and print its scenario, its log and its report

@@ -213,7 +213,7 @@ pub fn run(args: Args) -> Outcome {
         terms: Box::new(move |call| {
             known.as_ref().and_then(|it| it.terms(call)).unwrap_or_default()
         }),
-        entries: entries.addresses(),
+        entries: entries.clone(),
         trust: trust.clone(),
         tiling: args.cameras.tiling(),
         saving,

@@ -27,6 +27,7 @@ const POLICIES: &[Policy] = &[
 
     // The rest of a relay.
     panorelay_relay::admission::params::POLICY,
+    panorelay_proto::overload::POLICY,
     panorelay_relay::params::cpu::POLICY,
     panorelay_relay::params::egress::POLICY,
     panorelay_relay::params::peers::POLICY,

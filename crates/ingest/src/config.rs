@@ -1,9 +1,10 @@
 //! An ingest's settings.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use panorelay_node::keys::Keys;
+use panorelay_node::socket::entries::Entries;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_publisher::Saving;
 use serde::Serialize;
@@ -23,7 +24,7 @@ pub struct Config {
     /// Asked about the call of every stream key.
     pub terms: Box<TermsOf>,
     /// Addresses of any relays of the cluster. There must be one.
-    pub entries: Vec<SocketAddr>,
+    pub entries: Entries,
     /// Which relays to believe.
     pub trust: Trust,
     /// How streams are tiled.

@@ -23,7 +23,7 @@ pub fn registry() -> (Arc<Registry>, String) {
         identity: Identity::self_signed(),
         keys,
         terms: Box::new(|_| Default::default()),
-        entries: Vec::new(),
+        entries: Default::default(),
         trust: Trust::loopback(),
         saving: Saving { spool: None, patience: Default::default() },
         tiling: Tiling { cores: 1.0, max_width: 768, keep_size: true, fisheye_fov_deg: None },

@@ -191,8 +191,7 @@ fn a_relay_that_runs_a_twelfth_of_the_time_gets_keyframes_through_until_it_is_le
 }
 
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_viewers_now_and_then_freeze_before_a_slow_relay_is_left() {
+fn viewers_do_not_freeze_before_a_slow_relay_is_left() {
     for seed in 1..=300 {
         for quota_ms in [8, 1] {
             assert_back_within(500, &with_a_slow_ingest(seed, quota_ms));

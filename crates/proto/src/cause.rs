@@ -38,10 +38,20 @@ pub enum MigrationCause {
     StandbyOverload,
     /// Its standby is in its edge's zone, or one of the two is in another region, as after an outage.
     Placement,
+    /// Its call is on more relays than it needs, as after an outage.
+    Scattered,
+    /// It has found an overloaded relay by chance, and its call is likely to be at another.
+    Stray,
 }
 
 impl MigrationCause {
     /// Every cause, so that a metric can show each before it first occurs.
-    pub const ALL: [Self; 4] =
-        [Self::Overload, Self::Imbalance, Self::StandbyOverload, Self::Placement];
+    pub const ALL: [Self; 6] = [
+        Self::Overload,
+        Self::Imbalance,
+        Self::StandbyOverload,
+        Self::Placement,
+        Self::Scattered,
+        Self::Stray,
+    ];
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::member::{Member, RelayId};
+use crate::overload::Patience;
 use crate::units::Rate;
 
 const MAX_COUNT: u32 = (1 << 20) - 1;
@@ -29,6 +30,9 @@ pub struct Load {
     /// What its cores have room for. None if they are not measured, as in a simulation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cpu: Option<CpuRoom>,
+    /// What the sending shard asks for, if it is overloaded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patience: Option<Patience>,
     /// Each shard's work for all calls, counted in viewers.
     pub work: Vec<u32>,
     /// Each shard's viewers of this call, without standbys.
@@ -49,6 +53,8 @@ pub struct CpuRoom {
     pub seeks_calls: bool,
     /// Whether packets hardly wait for its threads.
     pub is_prompt: bool,
+    /// Whether its shards have little idle time, be that for work which they could shed.
+    pub is_busy: bool,
     /// Whether so many clients are connecting that one may take seconds to get through.
     pub is_rushed: bool,
 }
@@ -92,6 +98,7 @@ mod tests {
             reserved_for: None,
             demand: huge,
             cpu: None,
+            patience: None,
             work: vec![u32::MAX],
             viewers: vec![u32::MAX],
             arrivals: 0,

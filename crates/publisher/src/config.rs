@@ -1,7 +1,6 @@
 //! What a publisher is started with, and what it reports.
 
-use std::net::SocketAddr;
-
+use panorelay_node::socket::entries::Entries;
 use panorelay_node::tls::Trust;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{RecordMode, StreamId};
@@ -13,7 +12,7 @@ use crate::spool::Spool;
 /// Where and how to publish.
 pub struct Config {
     /// Addresses of any relays of the cluster. There must be one.
-    pub entries: Vec<SocketAddr>,
+    pub entries: Entries,
     /// Which relays to believe.
     pub trust: Trust,
     /// The call.

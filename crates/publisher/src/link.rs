@@ -106,8 +106,10 @@ impl Link {
             news: news.clone(),
             jobs: spool.is_some().then_some(sender),
         };
-        let (runner, observer) =
-            (Runner::client(config.entries[0], config.trust.clone(), camera)?, outlets.clone());
+        let (runner, observer) = (
+            Runner::client(config.entries.clone(), config.trust.clone(), camera)?,
+            outlets.clone(),
+        );
         let camera = runner.spawn("camera", move |now, camera, _| observer.drain(now, camera))?;
         if let Some(spool) = spool {
             let camera = camera.clone();

@@ -435,7 +435,7 @@ fn camera_config(config: &Config, mut take: Take) -> camera::Config {
     // Voices are recorded in the sound track, so a recorded take has one even if its source is silent.
     take.sound |= config.record.is_on() && take.coded_pictures().is_some();
     camera::Config {
-        entries: config.entries.clone(),
+        entries: config.entries.addresses(),
         call: config.call.clone(),
         token: config.token.clone(),
         take,

@@ -8,6 +8,7 @@ use panorelay_proto::access::{Secret, Ticket};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::overload::Overloaded;
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
@@ -20,6 +21,7 @@ use super::egress::{Feeds, Summary};
 use super::events::{EventKind, Events, RelayEvent};
 use super::limits::RateLimit;
 use super::pacer::Pacer;
+use super::peers::Peers;
 use super::room_store::Requests;
 use super::shard_message::{ShardEnvelope, ShardMessage};
 use super::shares::Curb;
@@ -58,8 +60,7 @@ pub(super) struct ShardState {
     pub is_disk_full: bool,
     /// When another relay last said that it has the CPU to look for a call.
     pub room_elsewhere_at: Option<Time>,
-    /// The relays that have lately been heard and were not slow: when, and whether each had CPU to spare.
-    pub prompt_peers: BTreeMap<RelayId, (Time, bool)>,
+    pub peers: Peers,
     /// Limits the calls that it looks for while it is full.
     searches: RateLimit,
     /// Spaces the returns of those that it refuses for lack of room.
@@ -120,7 +121,7 @@ impl ShardState {
             refused_cameras: BTreeMap::new(),
             is_disk_full: false,
             room_elsewhere_at: None,
-            prompt_peers: BTreeMap::new(),
+            peers: Peers::default(),
             gaps: Gaps::default(),
             stall: TimeDelta::ZERO,
             is_shared: false,
@@ -216,6 +217,16 @@ impl ShardState {
     /// full relay looks for a few, since they may be running elsewhere.
     pub fn may_seek_call(&mut self, now: Time) -> bool {
         self.seeks_calls() || self.searches.allows(now, cpu_params().search_interval)
+    }
+
+    /// Whether cameras and viewers should wait for it. Those of a relay that drains should leave instead.
+    pub fn overloaded(&self, now: Time) -> Overloaded {
+        if self.is_draining() {
+            return Overloaded::default();
+        }
+        let (shard, recorder) =
+            (self.peers.overload.degree(now), self.peers.recorder_overload.holds(now));
+        Overloaded { shard, recorder }
     }
 
     /// Whether several calls are short of its core.

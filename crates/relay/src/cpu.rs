@@ -14,7 +14,7 @@ use panorelay_recorder::Redundancy;
 
 use super::config::TICK;
 use super::counters::Counters;
-use super::lag::LagWatch;
+use super::lag::{LagWatch, Standing};
 use crate::admission::surviving_share;
 use crate::params::cpu::params;
 use crate::params::egress::params as egress_params;
@@ -71,8 +71,8 @@ pub(super) struct CpuUsage {
     pub handovers: BTreeMap<RelayId, f64>,
     /// The recorder's work for its cameras.
     pub recordings: f64,
-    /// The relays that it hears and that are not slow, and whether each has CPU to spare.
-    pub prompt_peers: Vec<(RelayId, bool)>,
+    /// How the relays that it hears stand.
+    pub standings: Vec<(RelayId, Standing)>,
 }
 
 /// Follows what one shard's thread does, and how hard that makes it work.
@@ -285,7 +285,7 @@ impl CpuAccount {
         if let Some(lag) = shards.clone().filter_map(|it| it.load?.lag).max() {
             self.lag.update(lag);
         }
-        let prompt_peers = shards.clone().flat_map(|it| it.prompt_peers.iter().copied());
+        let standings = shards.clone().flat_map(|it| it.standings.iter().copied());
 
         let assured = params().assured - sum(|it| it.peers);
         let at_least = |room: f64, least: f64| if least > 0.0 { room.max(least) } else { room };
@@ -304,9 +304,10 @@ impl CpuAccount {
                 seeks_calls: for_calls(self.shards.hoped_speed())
                     > sum(|it| it.waiting) * params().waiting_weight,
                 is_rushed: self.shards.is_rushed(),
+                is_busy: self.shards.runnable > params().busy_share,
                 is_prompt: self.lag.is_prompt(),
             },
-            is_too_slow: self.lag.should_make_way(prompt_peers),
+            is_too_slow: self.lag.should_make_way(standings),
             cameras: [
                 CameraRoom::of(&self.shards, for_calls, ingesting_cost(USUAL_TAKE_RATE)),
                 CameraRoom::of(&self.recorder, for_recordings, recording),

@@ -31,6 +31,7 @@ mod meter;
 mod newcomers;
 mod pacer;
 pub mod params;
+mod peers;
 mod readings;
 mod relocation;
 mod replay;
@@ -62,6 +63,7 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
+use panorelay_proto::overload;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::recording::RecorderMessage;
 use panorelay_proto::unit::Unit;
@@ -309,7 +311,11 @@ impl Shard {
             Identity::Newcomer(credentials, presence) => {
                 self.viewers.receive((conn, call), credentials, presence, cx)
             }
-            Identity::Viewer(credentials) => self.viewers.admit(conn, call, credentials, cx),
+            Identity::Viewer(credentials) => {
+                let better = relocation::likelier_host(&call, cx).filter(|_| !is_known);
+                self.viewers.admit(conn, call, credentials, cx);
+                better.into_iter().for_each(|it| cx.net.send(conn, Message::Migrate(it)));
+            }
             Identity::Replayer(applicant, credentials) => {
                 self.replays.open(conn, applicant, cx);
                 credentials
@@ -355,9 +361,19 @@ impl Shard {
         }
     }
 
+    /// Notes an overload by an overdue tick, since the thread's load is measured only when its turn is over.
+    fn note_if_late(&mut self, now: Time) {
+        let overdue = now - self.tick_at;
+        if self.cpu.load.is_some() && overdue > overload::params().lag * 2.0 {
+            self.state.peers.overload.note(now, overload::Patience::for_lag(overdue * 0.5));
+        }
+    }
+
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
+        self.note_if_late(now);
         self.tick_at = now + TICK;
         self.state.read_authority();
+        self.state.peers.tick(now, self.cpu.load.unwrap_or_default());
         self.state.refused_cameras.retain(|_, &mut until| now < until);
         self.state.new_cameras = [0, self.state.new_cameras[0]];
         self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, &mut self.state.catalog));
@@ -374,7 +390,7 @@ impl Shard {
         self.calls.drop_idle(now);
         usage.cpu.firm_bytes += cpu::sending_cost(usage.trunks_under(MaxLevel::Recording));
         self.cpu.read(now, &self.state.counters, &mut usage.cpu);
-        usage.cpu.prompt_peers = lag::prompt_peers(now, &mut self.state.prompt_peers);
+        usage.cpu.standings = self.state.peers.standings(now);
         self.account_for(now, usage);
     }
 
@@ -532,6 +548,7 @@ impl Shard {
 impl Machine for Shard {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         self.forget_if_paused(now, net);
+        self.note_if_late(now);
         self.cpu.handshakes += u64::from(matches!(event, Event::Opened));
         let cx = &mut Context { now, net, shard: &mut self.state };
         let event = self.replays.handle(conn, event, &mut self.viewers, cx);

@@ -4,8 +4,10 @@
 //! The relay that is badly placed knows it, whatever has led there. It asks the call's home for a better
 //! one every few seconds, and the viewer keeps the old until the new one answers.
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::Endpoint;
+use panorelay_proto::member::{Endpoint, Member};
+use panorelay_proto::placement;
 use panorelay_proto::wire::{Constraints, Message, Migration, MigrationCause};
 
 use super::context::{Context, ShardState};
@@ -13,12 +15,31 @@ use super::events::{EventKind, RelayEvent};
 use super::session::ViewerSession;
 use crate::params::session::params;
 
+/// Where a viewer that has come upon an overloaded relay should rather look for a call which is not here. After
+/// an outage, each relay that its viewers find by chance would otherwise link with several others, and pull it.
+pub(super) fn likelier_host(call: &CallName, cx: &Context<'_>) -> Option<Migration> {
+    let (shard, now) = (&*cx.shard, cx.now);
+    if !shard.peers.overload.holds(now) {
+        return None;
+    }
+    let this = &shard.config.member;
+    let best = placement::rank_from(&this.region, call, &shard.members, 2);
+    let is_fit = |it: &&&Member| it.shares_region_with(this) && shard.peers.is_heard(now, it.id);
+    let host = best.iter().find(is_fit).filter(|_| best.iter().all(|it| it.id != this.id))?;
+    let (endpoint, cause) = (placement::router(call, host), MigrationCause::Stray);
+    Some(Migration { endpoint, beside: None, cause })
+}
+
 impl ViewerSession {
     /// Asks for a relay to take this one's place, if that is due and this one is badly placed.
     pub fn review_placement(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         // Half of the bucket is left to viewers who have no standby at all.
         let has_turn = cx.shard.moves.is_rested(cx.now + params().move_burst * 0.5);
-        if cx.now < self.review_placement_at || self.assign_pending || !has_turn {
+        if cx.now < self.review_placement_at
+            || self.assign_pending
+            || !has_turn
+            || cx.shard.peers.overload.holds(cx.now)
+        {
             return;
         }
         self.review_placement_at = cx.now + params().migration_rest;

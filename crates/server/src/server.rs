@@ -159,7 +159,7 @@ fn start_ingest(
         identity: identity.clone(),
         keys: cluster.keys.clone(),
         terms: Box::new(move |call| known.terms(call).unwrap_or_else(unknown)),
-        entries: relays.entries(),
+        entries: relays.entries().into(),
         trust: cluster.trust.clone(),
         tiling: config.tiling,
         saving: config.saving.clone(),

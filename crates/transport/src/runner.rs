@@ -1,7 +1,6 @@
 //! One host on one thread, with its UDP socket and its WebSockets, and the handle by which other threads reach it.
 
 use std::io;
-use std::net::SocketAddr;
 use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
@@ -173,14 +172,8 @@ pub struct Runner<M> {
 }
 
 impl<M: Machine + Send + 'static> Runner<M> {
-    /// For a camera or a viewer that will dial `relay`, or others of its address family.
-    pub fn client(relay: SocketAddr, trust: Trust, machine: M) -> io::Result<Self> {
-        let socket = Socket::towards(relay)?.without_offload();
-        Self::new(socket, Host::new(&Config::client(trust), machine), TimeDelta::ZERO)
-    }
-
     /// For a camera or a viewer. Whenever it needs an entry, it dials the addresses that `entries` then have.
-    pub fn following(entries: Entries, trust: Trust, machine: M) -> io::Result<Self> {
+    pub fn client(entries: Entries, trust: Trust, machine: M) -> io::Result<Self> {
         let first = entries.addresses().first().copied();
         let socket = Socket::towards(first.ok_or(io::Error::other("no relay to dial"))?)?;
         let mut host = Host::new(&Config::client(trust), machine);
@@ -412,7 +405,12 @@ mod tests {
     }
 
     fn idle_runner() -> Runner<Idle> {
-        Runner::client("127.0.0.1:1".parse().unwrap(), Trust::loopback(), Idle).unwrap()
+        Runner::client(
+            std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into(),
+            Trust::loopback(),
+            Idle,
+        )
+        .unwrap()
     }
 
     /// On loopback, what leaves in one system call arrives as one, as it would leave a shaper.

@@ -166,7 +166,7 @@ impl Args {
             }
         };
         Ok(Config {
-            entries: self.cluster.addresses()?,
+            entries: self.cluster.entries()?,
             trust: self.cluster.trust()?,
             call: self.call.clone(),
             token: self.cluster.token.clone(),

@@ -106,7 +106,7 @@ impl Args {
         };
         let spool = Some(Spool::open(scratch.into(), u64::MAX)?);
         Ok(Config {
-            entries: self.cluster.addresses()?,
+            entries: self.cluster.entries()?,
             trust: self.cluster.trust()?,
             call: self.call.clone().unwrap_or_else(|| source.call.clone()),
             token: self.cluster.token.clone(),

@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Outcome {
     let config = viewer::Config::new(entries, args.call.clone(), token, fastrand::u64(..));
     let viewer = Viewer::new(started, viewer::Config { fov_deg: args.fov_deg, ..config });
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
-    let runner = Runner::following(cluster.entries()?, cluster.trust()?, viewer)?;
+    let runner = Runner::client(cluster.entries()?, cluster.trust()?, viewer)?;
     let viewer = runner.spawn("viewer", move |now, viewer, _| {
         viewer.outputs().for_each(|output| drop(sender.try_send((now, output))));
     })?;

@@ -23,7 +23,7 @@ fn publish_after(cluster: &LocalCluster, call: &str, id: TakeId, wait: impl FnOn
     let footage = Footage { layout, fps: 30.0, top_rate, motion: Motion::Walk };
     let mut source = Source::new(id, footage, Structure::default(), Payload::Random, 1);
     let config = Config {
-        entries: cluster.entries(),
+        entries: cluster.entries().into(),
         trust: Trust::loopback(),
         call: call.parse().unwrap(),
         token: cluster.token(&[Right::Publish]).unwrap(),

@@ -1,10 +1,10 @@
 //! When to let the second home be the ingest, to see whether the path to the ingest is what limits a
 //! recording. Nothing else tells that from a thin uplink.
 
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::backoff::Backoff;
 use super::params::params;
 
 pub(super) struct Audition {
@@ -26,7 +26,7 @@ impl Audition {
             short: None,
             keeping_up_since: None,
             kept_up_for: Some(TimeDelta::ZERO),
-            backoff: Backoff::default(),
+            backoff: Backoff::new(params().audition_after, params().max_move_backoff),
         }
     }
 
@@ -47,7 +47,7 @@ impl Audition {
     pub fn is_due_for_level(&mut self, now: Time) -> bool {
         let is_long = |&(since, _): &(Time, _)| now - since > params().audition_after;
         let Some((_, best)) = self.short.filter(is_long) else { return false };
-        let is_due = self.backoff.allows(now, params().audition_after, params().max_move_backoff);
+        let is_due = self.backoff.allows(now, params().max_move_backoff);
         if is_due {
             (self.hoped, self.short) = (best, None);
         }

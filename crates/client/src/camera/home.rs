@@ -10,6 +10,7 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::overload::Overloaded;
 use panorelay_proto::recording::Key;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Track, Unit};
@@ -43,6 +44,10 @@ pub(super) struct Home {
     pub backlog: Option<Key>,
     /// Whether it has said that it is cut off from the other relays.
     pub partitioned: bool,
+    /// What it has said of its overload. With that of its shard, it is replaced only after a long silence.
+    pub overloaded: Overloaded,
+    /// The least patience that any of the homes asks for. A shorter silence counts for nothing, since no other would do better.
+    pub waited_for: TimeDelta,
     /// As a second home that is cut off from the ingest, what its viewers watch. It then gets tiles too.
     pub stranded: Option<Audience>,
     /// A home that was told to leave still keeps its place until then.
@@ -94,6 +99,8 @@ impl Home {
             catalog_sent: CatalogSender::default(),
             backlog: None,
             partitioned: false,
+            overloaded: Overloaded::default(),
+            waited_for: TimeDelta::ZERO,
             stranded: None,
             kept_until: now,
             steps_aside_until: now,
@@ -298,7 +305,7 @@ impl Home {
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
-        self.silence(now) > params().silence_timeout
+        self.silence(now) > params().silence_timeout + self.waited_for
     }
 
     /// Whether its feedback is coming on time, so that its trunk's estimate is up to date.
@@ -333,7 +340,9 @@ impl Home {
     /// Whether it should be the ingest in place of `ingest`.
     pub fn outranks(&self, now: Time, ingest: &Self, cache: &Cache) -> bool {
         let take = cache.take();
-        if ingest.is_outrun(self, cache) && self.health(now) >= Health::Leaving {
+        if ingest.waited_for > TimeDelta::ZERO {
+            return self.health(now) > ingest.health(now) && !ingest.partitioned;
+        } else if ingest.is_outrun(self, cache) && self.health(now) >= Health::Leaving {
             return true;
         } else if self.is_starved && !ingest.is_silent(now) && !ingest.partitioned {
             return false;
@@ -390,14 +399,21 @@ impl Home {
         self.is_reachable(now) && !self.is_leaving(now) && !self.partitioned
     }
 
+    /// Whether it is overloaded and may well be alive, so that another which is overloaded would do no better.
+    pub fn is_only_late(&self, now: Time) -> bool {
+        self.overloaded.shard.is_needed()
+            && self.silence(now) < self.overloaded.shard.time() * 3.0
+            && !self.is_leaving(now)
+    }
+
     /// Whether a new connection to the same relay would gain nothing.
     pub fn is_reachable(&self, now: Time) -> bool {
-        self.silence(now) <= params().replace_timeout
+        self.silence(now) <= params().replace_timeout + self.overloaded.shard.time()
     }
 
     /// Whether it should be dropped even without a replacement.
     pub fn is_expired(&self, now: Time) -> bool {
-        self.silence(now) > params().drop_timeout
+        self.silence(now) > params().drop_timeout + self.overloaded.shard.time()
             || self.leaving_since.is_some_and(|at| now - at > params().drop_timeout)
     }
 

@@ -22,18 +22,23 @@ impl Camera {
     /// Takes on a relay that has agreed to be a home, in place of one that has failed. One that is
     /// partitioned is better only than one that is silent.
     pub(super) fn adopt(&mut self, now: Time, conn: ConnId, found: Found, net: &mut dyn Net) {
-        let Found { endpoint, partitioned } = found;
+        let Found { endpoint, partitioned, overloaded } = found;
         let same = self.homes.iter().position(|home| home.endpoint.relay == endpoint.relay);
-        let is_kept =
-            |home: &Home| if partitioned { home.is_reachable(now) } else { home.is_healthy(now) };
-        let have_failed = !partitioned && self.have_homes_failed(now);
+        let is_kept = |home: &Home| {
+            (overloaded.shard.is_needed() && home.is_only_late(now))
+                || if partitioned { home.is_reachable(now) } else { home.is_healthy(now) }
+        };
+        let have_failed =
+            !partitioned && !overloaded.shard.is_needed() && self.have_homes_failed(now);
         let is_vacant = |&index: &usize| have_failed || !self.homes.get(index).is_some_and(is_kept);
         let free = (self.homes.len() < 2).then_some(self.homes.len());
         let index = same.or(free).or([1, 0].into_iter().find(is_vacant));
         let vacancy = index.filter(is_vacant);
         let improves = || {
-            (!partitioned && self.search.improves_homes(now, &mut self.homes, endpoint.relay))
-                .then_some(1)
+            (!partitioned
+                && !overloaded.any()
+                && self.search.improves_homes(now, &mut self.homes, endpoint.relay))
+            .then_some(1)
         };
         let Some(index) = vacancy.or_else(improves) else {
             return net.close(conn);
@@ -57,7 +62,7 @@ impl Camera {
         home.filter.trunk.set_min_rate(base * params().min_rate_bases);
         home.filter.watch(self.watched);
         home.filter.leave_out(now, self.tracks.left_out, &self.cache);
-        home.partitioned = partitioned;
+        (home.partitioned, home.overloaded) = (partitioned, overloaded);
         match self.homes.get_mut(index) {
             Some(old) => {
                 self.failed = vacancy.map(|_| old.failure(now));
@@ -85,6 +90,8 @@ impl Camera {
     /// Ranks the homes, tells them of any change, and seeks those that it lacks.
     pub(super) fn review(&mut self, now: Time, net: &mut dyn Net) {
         self.review_at = now + params().review_interval;
+        let least = self.homes.iter().map(|home| home.overloaded.shard).min().unwrap_or_default();
+        self.homes.iter_mut().for_each(|home| home.waited_for = least.time());
         if let [ingest, rest @ ..] = &mut self.homes[..] {
             sharing::divide(now, ingest, rest.first_mut(), self.cache.take());
         }
@@ -304,6 +311,9 @@ impl Camera {
             Event::Message(Message::Holds(holds)) => self.homes[index].filter.on_holds(holds),
             Event::Message(Message::Partitioned { partitioned }) => {
                 self.homes[index].partitioned = partitioned
+            }
+            Event::Message(Message::Overloaded(overloaded)) => {
+                self.homes[index].overloaded = overloaded
             }
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);

@@ -9,7 +9,6 @@
 mod allocator;
 mod audience;
 mod audition;
-mod backoff;
 mod burst;
 mod catalog;
 mod demand;

@@ -1,6 +1,7 @@
 //! How a recording shares the camera's uplink: the level of each frame, and what is sent again.
 
 use panorelay_cc::trunk::{Priority, TrunkSender};
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
@@ -9,7 +10,6 @@ use panorelay_proto::unit::{Level, Track, Tracks};
 use panorelay_proto::units::{Rate, Time};
 
 use super::audition::Audition;
-use super::backoff::Backoff;
 use super::home::Home;
 use super::params::params;
 use super::selector::{Backpressure, TrackSelector};
@@ -46,7 +46,7 @@ impl Recording {
             is_rescuing: false,
             audition: Audition::new(),
             suspect: None,
-            moves: Backoff::default(),
+            moves: Backoff::new(params().congestion_memory, params().max_move_backoff),
             lossy_at: Time(0),
             ingest: None,
             unanswered_at: Time(0),
@@ -117,7 +117,7 @@ impl Recording {
         // When the uplink falls, the other home may be a little later to say so.
         let is_due = now - since > params().overflow_memory
             && self.uploader.pause(now) > params().urgent_pause
-            && self.moves.allows(now, params().congestion_memory, params().holdup_memory);
+            && self.moves.allows(now, params().holdup_memory);
         is_due.then_some(relay)
     }
 

@@ -81,7 +81,8 @@ impl Camera {
             self.search.ticket = first.ticket().cloned().or(self.search.ticket.take());
             culprit = first.stuck_home(now);
         }
-        if let Some(relay) = culprit
+        // If both homes are short of CPU then others are too, and a new home would have to catch up.
+        if let Some(relay) = culprit.filter(|_| !self.homes.iter().all(|it| it.overloaded.any()))
             && let Some(home) = self.homes.iter_mut().find(|home| home.endpoint.relay == relay)
             && self.search.has_choice()
         {

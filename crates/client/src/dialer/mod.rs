@@ -9,8 +9,10 @@ mod refusals;
 
 use std::net::SocketAddr;
 
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::overload::Overload;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
@@ -34,6 +36,9 @@ const MAX_LEARNED: usize = 2;
 /// Dials one address after another, without giving up on those before, until one answers.
 #[derive(Debug)]
 pub(crate) struct Dialer {
+    /// While relays are overloaded it backs off even if a picture waits, since they are short of time, not dead.
+    pub overload: Overload,
+    calm: Backoff,
     entries: Vec<SocketAddr>,
     learned: Vec<SocketAddr>,
     fallbacks: Fallbacks,
@@ -68,6 +73,8 @@ impl Dialer {
     /// A dialer that dials at `now`.
     pub fn new(now: Time, entries: Vec<SocketAddr>) -> Self {
         Self {
+            overload: Overload::default(),
+            calm: Backoff::new(params().interval, params().idle_interval),
             entries,
             learned: Vec::new(),
             fallbacks: Fallbacks::default(),
@@ -314,7 +321,9 @@ impl Dialer {
         if now < self.next_at {
             return;
         }
-        if let Some(prober) = &mut self.prober {
+        if self.overload.holds(now) && !self.calm.allows(now, params().idle_interval) {
+            self.next_at = self.calm.next().unwrap_or(now);
+        } else if let Some(prober) = &mut self.prober {
             prober.set_referrals(self.referrals.current(now));
             let step = prober.step(now, self.urgent_interval.is_some(), &self.refusals, net);
             self.next_at = now + step.wait;
@@ -388,7 +397,7 @@ impl Dialer {
                 // A radio loses several packets in a row, however far apart they are.
                 let prompt = self.entries.len().clamp(MAX_ATTEMPTS / 2, MAX_ATTEMPTS);
                 let repeats = (self.turn + 1).saturating_sub(prompt);
-                (params().interval * f64::from(1 << repeats.min(16))).min(params().idle_interval)
+                Backoff::new(params().interval, params().idle_interval).wait_after(repeats)
             }
         }
     }

@@ -5,6 +5,7 @@
 //! abandoned, and a dozen make that half a minute. HTTP requests are not counted, so a browser
 //! first probes relays with `GET /entry`, and dials the first that answers.
 
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::machine::{Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -43,7 +44,7 @@ pub(super) struct Prober {
     unanswered: usize,
     blind_dials: usize,
     blind_at: Time,
-    blind_interval: TimeDelta,
+    blind_backoff: Backoff,
 }
 
 /// What a [`Prober`] wants of its dialer.
@@ -69,7 +70,8 @@ impl Prober {
             unanswered: 0,
             blind_dials: 0,
             blind_at: now,
-            blind_interval: params().blind_interval,
+            blind_backoff: Backoff::new(params().blind_interval, params().max_blind_interval)
+                .tripling(),
         }
     }
 
@@ -114,7 +116,7 @@ impl Prober {
     /// Notes that a handshake has succeeded, so the link is up.
     pub fn on_opened(&mut self, now: Time) {
         self.blind_at = now;
-        self.blind_interval = params().blind_interval;
+        self.blind_backoff.reset();
     }
 
     /// Takes the answer to a probe: endpoints, the answering relay's first, or none if it failed.
@@ -193,8 +195,7 @@ impl Prober {
         let skipped = turns.position(|&it| !refusals.shuns(now, it.into()));
         let endpoint = skipped.map(|it| hidden[(self.blind_dials + it) % hidden.len()].clone());
         self.blind_dials += 1 + skipped.unwrap_or(0);
-        self.blind_at = now + self.blind_interval;
-        self.blind_interval = (self.blind_interval * 3.0).min(params().max_blind_interval);
+        self.blind_at = now + self.blind_backoff.step();
         endpoint
     }
 

@@ -4,6 +4,7 @@
 //! handshake would delay the next, as `probe` explains, so the relay is not dialled again until it
 //! answers a probe, or the edge hears from it.
 
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::machine::{Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -32,7 +33,7 @@ struct Unreached {
     was_unheard: bool,
     /// The earliest next dial, and the wait after that.
     dial_at: Time,
-    backoff: TimeDelta,
+    backoff: Backoff,
 }
 
 #[derive(Debug, Default)]
@@ -45,6 +46,7 @@ impl Redials {
     pub fn on_dial(&mut self, now: Time, relay: RelayId, can_probe: bool) {
         if self.unreached.iter().all(|it| it.relay != relay) {
             self.numbered = (self.numbered + 1) % FIRST_PROBE;
+            let most = if can_probe { params().max_waiting } else { params().max_blind_interval };
             let new = Unreached {
                 relay,
                 probe: FIRST_PROBE + self.numbered,
@@ -54,15 +56,13 @@ impl Redials {
                 is_up: false,
                 was_unheard: false,
                 dial_at: now,
-                backoff: params().blind_interval,
+                backoff: Backoff::new(params().blind_interval, most).tripling(),
             };
             self.unreached.insert(0, new);
             self.unreached.truncate(MAX_RELAYS);
         }
-        let most = if can_probe { params().max_waiting } else { params().max_blind_interval };
         for it in self.unreached.iter_mut().filter(|it| it.relay == relay) {
-            (it.is_up, it.dial_at) = (false, now + it.backoff);
-            it.backoff = (it.backoff * 3.0).min(most);
+            (it.is_up, it.dial_at) = (false, now + it.backoff.step());
         }
     }
 
@@ -76,7 +76,8 @@ impl Redials {
             return true;
         };
         if std::mem::replace(&mut it.was_unheard, to.unheard) && !to.unheard {
-            (it.is_up, it.dial_at, it.backoff) = (true, now, params().blind_interval);
+            (it.is_up, it.dial_at) = (true, now);
+            it.backoff.reset();
         }
         if now >= it.dial_at && (it.is_up || !can_probe) {
             return true;
@@ -100,7 +101,8 @@ impl Redials {
         let was_up = std::mem::replace(&mut it.is_up, is_up);
         if !is_up {
             // That explains the handshakes that failed, so the next need not wait.
-            (it.dial_at, it.backoff) = (now, params().blind_interval);
+            it.dial_at = now;
+            it.backoff.reset();
         }
         is_up && !was_up && now >= it.dial_at
     }

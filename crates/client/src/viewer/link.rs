@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use panorelay_cc::Meter;
 use panorelay_proto::machine::StreamState;
+use panorelay_proto::overload::Overload;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -39,6 +40,8 @@ pub(super) struct Timeouts {
     pub blameless_until: Time,
     /// Whether one relay keeps the link busy, so that any part of the base counts as progress.
     pub is_busy: bool,
+    /// What is added to every timeout, because the relays are overloaded.
+    pub overload: TimeDelta,
     /// Whether the link is known to have no room for the base from two relays.
     pub is_thin: bool,
 }
@@ -51,6 +54,8 @@ pub(super) struct Link {
     last_heard_at: Time,
     /// Answers to reports from before this time have lain in the link all through an outage.
     stale_before: Time,
+    /// Whether any relay has lately said that it is overloaded.
+    pub overload: Overload,
     /// Whether any connection goes over TCP.
     pub has_tcp: bool,
     /// Whether the viewer plays a recording, which loses nothing by waiting.
@@ -77,6 +82,7 @@ impl Link {
             last_media_at: now,
             last_heard_at: now,
             stale_before: Time(i64::MIN),
+            overload: Overload::default(),
             has_tcp: false,
             can_wait: false,
             rtt: WindowedMin::new(params().window),
@@ -168,10 +174,14 @@ impl Link {
         is_from_edge: bool,
     ) -> bool {
         self.on_packet(now);
-        if heartbeat.answers < self.stale_before {
+        self.overload.note(now, heartbeat.patience);
+        // An overloaded relay's answers are all late, and none would ever count.
+        if !heartbeat.patience.is_needed() && heartbeat.answers < self.stale_before {
             return false;
         }
-        self.rtt.push(now, now - heartbeat.answers);
+        if !heartbeat.patience.is_needed() {
+            self.rtt.push(now, now - heartbeat.answers);
+        }
         if heartbeat.crowded {
             self.crowded_until = now + params().window;
         }
@@ -223,6 +233,7 @@ impl Link {
             decoded: playout.decoded(),
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
+            overload: self.overload.patience(now),
             is_thin,
         }
     }

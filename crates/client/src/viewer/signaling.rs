@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 
 use panorelay_proto::access::Ticket;
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::overload::Patience;
 use panorelay_proto::room::Presence;
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Constraints, Hello, Message, Migration};
+use panorelay_proto::wire::{Constraints, Hello, Message, Migration, MigrationCause};
 
 use super::candidate::Candidate;
 use super::config::{Config, Discovery};
@@ -34,12 +36,13 @@ pub(super) struct Signaling {
     has_had_standby: bool,
     /// When to ask for a new standby, while it needs one.
     ask_at: Option<Time>,
-    /// When it last asked, and the least wait until it asks again.
-    asked_at: Time,
-    ask_backoff: TimeDelta,
+    /// Spaces its requests, while the standbys that are named fail at once.
+    asks: Backoff,
+    /// Spaces the times that it leaves a relay for one that is only likely to have the call.
+    strays: Backoff,
     /// The earliest that it may dial again, and how long it will wait after that.
     dial_at: Time,
-    backoff: TimeDelta,
+    backoff: Backoff,
     avoided: VecDeque<(RelayId, Time)>,
     random: fastrand::Rng,
 }
@@ -59,17 +62,17 @@ impl Signaling {
             wants_standby: config.standby,
             has_had_standby: false,
             ask_at: None,
-            asked_at: now,
-            ask_backoff: TimeDelta::ZERO,
+            strays: Backoff::new(params().window, params().window),
+            asks: Backoff::new(params().initial_backoff, params().max_ask_backoff),
             dial_at: now,
-            backoff: params().initial_backoff,
+            backoff: Backoff::new(params().initial_backoff, params().max_backoff),
             avoided: VecDeque::new(),
             random: fastrand::Rng::with_seed(config.seed),
         }
     }
 
     pub fn on_picture(&mut self) {
-        self.backoff = params().initial_backoff;
+        self.backoff.reset();
     }
 
     /// Takes the answer to a probe.
@@ -97,8 +100,7 @@ impl Signaling {
         let (peer, dialled_at) = (self.dialer.peer(conn), self.dialer.dialled_at(conn));
         self.dialer.take(conn, net);
         if now >= self.dial_at {
-            self.dial_at = now + self.backoff;
-            self.backoff = (self.backoff * 2.0).min(params().max_backoff);
+            self.dial_at = now + self.backoff.step();
         }
         let mut found = Candidate::new(now, conn, None, Role::Found);
         (found.peer, found.handshake) = (peer, now - dialled_at.unwrap_or(now));
@@ -115,7 +117,7 @@ impl Signaling {
         pool: &mut Pool,
         net: &mut dyn Net,
     ) {
-        self.dial_at = self.dial_at.min(now + self.backoff);
+        self.dial_at = self.dial_at.min(now + self.backoff.wait());
         self.dialer.on_accepted();
         pool.close_where(|_| true, net);
         let count = 1 + usize::from(self.wants_standby);
@@ -181,8 +183,41 @@ impl Signaling {
             (Role::Standby, Some(_)) => Role::NextStandby,
             _ => return,
         };
-        if pool.candidates.iter().all(|it| matches!(it.role, Role::Edge | Role::Standby)) {
+        let is_there = |it: &&mut Candidate| {
+            it.role == Role::Standby && it.relay == Some(migration.endpoint.relay)
+        };
+        if (role, migration.cause) == (Role::NextEdge, MigrationCause::Scattered)
+            && let Some(standby) = pool.candidates.iter_mut().find(is_there)
+        {
+            standby.promoted_until = now + params().failure_timeout + pool.patience;
+        } else if pool.candidates.iter().all(|it| matches!(it.role, Role::Edge | Role::Standby)) {
             self.dial(now, &migration.endpoint, role, pool, net);
+        }
+    }
+
+    /// Gives up a relay that it has found, for the one that this has named, unless that has lately been of no use.
+    pub fn on_stray(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        better: &Endpoint,
+        pool: &mut Pool,
+        net: &mut dyn Net,
+    ) {
+        let is_found = |it: &Candidate| it.role == Role::Found;
+        if !pool.candidates.iter().any(|it| it.conn == conn && is_found(it)) {
+            return;
+        }
+        pool.link.overload.note(now, Patience::MOST);
+        let is_there =
+            |it: &Candidate| it.relay == Some(better.relay) && it.state.is_usable() && is_found(it);
+        let has_it = pool.candidates.iter().any(is_there);
+        if has_it || self.strays.allows(now, params().window) {
+            pool.close_where(|it| it.conn == conn, net);
+            self.dialer.shut(net);
+            if !has_it {
+                self.dial(now, better, Role::Found, pool, net);
+            }
         }
     }
 
@@ -211,7 +246,7 @@ impl Signaling {
             self.dialer.rest(now, net);
         } else if self.ticket.is_some() {
             // The first dial after an outage leaves before any relay can say that it has nothing to give.
-            let was_blind = self.backoff <= params().initial_backoff * 2.0
+            let was_blind = self.backoff.wait() <= params().initial_backoff * 2.0
                 && pool
                     .candidates
                     .iter()
@@ -226,6 +261,7 @@ impl Signaling {
                 .set_region_cut_off(cut_off.filter(|it| it.state.is_answering()).count() > 1);
             self.dialer.pass_over(tried.map(|peer| peer.address).collect());
         }
+        self.dialer.overload = pool.link.overload;
         self.dialer.wake(now, net);
         if self.needs_standby(pool) {
             self.ask_for_standby(now, pool, net);
@@ -291,16 +327,13 @@ impl Signaling {
             let jitter = if is_shared { params().standby_jitter } else { TimeDelta::ZERO };
             self.ask_at = Some(now + jitter * self.random.f64());
         }
-        let waited = now - self.asked_at;
         if self.ask_at.is_some_and(|at| at <= now)
-            && waited >= self.ask_backoff
+            && self.asks.next().is_none_or(|at| at <= now)
             && pool.may_send(now, conn)
         {
-            let is_repeat = waited < params().avoid_time;
-            let doubled = if is_repeat { self.ask_backoff * 2.0 } else { TimeDelta::ZERO };
-            self.ask_backoff = doubled.max(params().initial_backoff).min(params().max_ask_backoff);
-            self.asked_at = now;
-            self.ask_at = Some(now + params().failure_timeout * (1.0 + self.random.f64()));
+            self.asks.count(now, params().avoid_time);
+            self.ask_at =
+                Some(now + (params().failure_timeout + pool.patience) * (1.0 + self.random.f64()));
             let recent = self.avoided.iter().filter(|&&(_, at)| now - at < params().avoid_time);
             let avoid = recent.map(|&(relay, _)| relay).collect();
             net.send(conn, Message::Move(Constraints { edge, avoid, only_near: None }));

@@ -12,6 +12,7 @@ mod losses;
 mod networks;
 mod overloads;
 mod rarities;
+mod recoveries;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -54,6 +55,9 @@ pub const FIRST_OVERLOAD_SEED: u64 = 15_000_000_000;
 pub const FIRST_LARGE_OVERLOAD_SEED: u64 = 15_500_000_000;
 /// Seeds from this one on have a tour on many relays, and lose those that forward it, or their zones.
 pub const FIRST_TREE_SEED: u64 = 16_000_000_000;
+/// Seeds from this one on have busy relays that lose their cores, a zone or all their processes for a
+/// while, and must recover.
+pub const FIRST_RECOVERY_SEED: u64 = 17_000_000_000;
 
 /// One seed's scenario, with all its faults.
 pub struct Trial {
@@ -79,7 +83,8 @@ impl Trial {
             FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED => disasters::draw(seed),
             FIRST_OVERLOAD_SEED..FIRST_LARGE_OVERLOAD_SEED => overloads::draw(seed, 0.3),
             FIRST_LARGE_OVERLOAD_SEED..FIRST_TREE_SEED => overloads::draw(seed, 0.8),
-            FIRST_TREE_SEED.. => trees::draw(seed),
+            FIRST_TREE_SEED..FIRST_RECOVERY_SEED => trees::draw(seed),
+            FIRST_RECOVERY_SEED.. => recoveries::draw(seed),
         };
         Self { population, options: Options { sabotage, ..options } }
     }
@@ -115,6 +120,8 @@ impl Trial {
         let short_reads = ailments::short_reads(&history);
         let is_of_catalog = (FIRST_CATALOG_SEED..FIRST_DISASTER_SEED).contains(&seed);
         let of_catalog = is_of_catalog.then(|| catalogs::counts(&self.population, &history));
+        let is_recovery = seed >= FIRST_RECOVERY_SEED;
+        let of_recovery = is_recovery.then(|| recoveries::counts(&self.population, &history));
         let sure_reads = history.early_reads.iter().filter(|read| read.is_sure).count();
         let reads = [sure_reads, history.early_reads.len() - sure_reads];
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
@@ -122,13 +129,16 @@ impl Trial {
         let mut violations = report.violations;
         let is_disaster = (FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED).contains(&seed);
         let allowed_gap = is_disaster.then(|| disasters::allowed_gap(seed));
-        if allowed_gap.flatten().is_some_and(|it| report.longest_freeze_ms as f64 <= it.as_ms()) {
+        if is_recovery
+            || allowed_gap.flatten().is_some_and(|it| report.longest_freeze_ms as f64 <= it.as_ms())
+        {
             violations.freeze = 0;
         }
         let counts = violations.counts().into_iter().chain(stalls).chain(pauses);
         let counts = counts.chain([("dropped_early", dropped_early), ("unarchived", unarchived)]);
         let counts =
             counts.chain([("short_read", short_reads)]).chain(of_catalog.into_iter().flatten());
+        let counts = counts.chain(of_recovery.into_iter().flatten());
         let wrong = counts.filter(|&(_, count)| count > 0);
         Ok(TrialResult {
             wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),

@@ -41,6 +41,32 @@ fn a_tour_survives_the_loss_of_the_relays_that_forward_it() {
     assert!(sweep.failures.is_empty() && sweep.faults >= 8, "{sweep:#?}");
 }
 
+/// Without patience for overloaded relays, half of these trials end with every viewer frozen.
+#[test]
+fn busy_relays_do_not_collapse_after_an_overload_a_zones_outage_or_a_restart() {
+    let sweep = Sweep::run(FIRST_RECOVERY_SEED..FIRST_RECOVERY_SEED + 18, None, || {});
+    let is_slow =
+        |wrong: &str| wrong.starts_with("still_short") || wrong.starts_with("still_unsaved");
+    let are_slow = sweep.failures.iter().all(|(_, wrong)| wrong.split(", ").all(is_slow));
+    assert!(
+        are_slow && sweep.failures.len() <= 3,
+        "try `panorelay chaos --replay SEED`: {sweep:#?}"
+    );
+    assert!(sweep.long_gaps.len() >= 6, "the triggers did no harm");
+}
+
+#[test]
+#[should_panic(expected = "the recovery took longer")]
+fn known_issue_very_busy_relays_now_and_then_take_over_ten_seconds_to_recover() {
+    for seed in FIRST_RECOVERY_SEED..FIRST_RECOVERY_SEED + 60 {
+        let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
+        assert!(
+            !wrong.iter().any(|it| it.starts_with("still_")),
+            "the recovery took longer in {seed}"
+        );
+    }
+}
+
 #[test]
 fn random_faults_break_no_promise() {
     let sweep = Sweep::run(SEEDS, None, || {});
@@ -360,9 +386,9 @@ fn known_issue_a_viewer_of_a_tour_freezes_when_a_relay_that_forwards_it_loses_pa
     assert_nobody_freezes_in_trial(16_270_109_308);
 }
 
+/// The cause of its freeze was never found, and other changes have since shifted the trial.
 #[test]
-#[should_panic(expected = "a viewer froze")]
-fn known_issue_a_viewer_of_a_full_cluster_now_and_then_freezes() {
+fn nobody_freezes_in_a_full_clusters_trial_that_once_froze_a_viewer() {
     assert_nobody_freezes_in_trial(6_270_109_589);
 }
 

@@ -32,10 +32,15 @@ const WAKEUP_NS: f64 = 100_000.0;
 const ACCEPT_BUDGET: TimeDelta = TimeDelta::ms(1);
 const ACCEPT_WAIT: TimeDelta = TimeDelta::ms(500);
 const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
+/// The time constant of [`Core::demand`].
+const DEMAND_MEMORY: TimeDelta = TimeDelta::ms(1000);
 
 /// One thread's core. The thread takes no turn until the work of its last is done.
 pub(super) struct Core {
     speed: f64,
+    /// The share of the core that other work leaves it.
+    share: f64,
+    demand: f64,
     /// How many real threads share the work, as a recorder's do.
     threads: f64,
     /// How many calls the thread has a part in.
@@ -56,6 +61,8 @@ pub(super) struct Core {
 struct Window {
     start: Time,
     busy: TimeDelta,
+    /// The part of that which went on waking it.
+    waking: TimeDelta,
     waited: TimeDelta,
     packets: u32,
 }
@@ -65,6 +72,8 @@ impl Core {
         let (used, unaccepted, newcomers, window) = Default::default();
         Self {
             speed,
+            share: 1.0,
+            demand: 0.0,
             threads: threads as f64,
             calls: 0,
             used,
@@ -79,6 +88,18 @@ impl Core {
     /// The CPU time that all its work has taken.
     pub fn cpu_time(&self) -> TimeDelta {
         self.used * self.threads
+    }
+
+    /// The share of the time that its work has lately taken, without the wake-ups that a busy thread saves.
+    pub fn demand(&self) -> f64 {
+        self.demand
+    }
+
+    /// Multiplies its share of the core, also for the work that it has begun.
+    pub fn scale_share(&mut self, now: Time, factor: f64) {
+        self.share *= factor;
+        self.free_at =
+            self.free_at.min(now) + (self.free_at - now).max(TimeDelta::ZERO) * factor.recip();
     }
 
     /// Whether earlier work takes all of the step that begins now.
@@ -103,7 +124,10 @@ impl Core {
                 _ => self.newcomers.push_back(first),
             }
         }
-        let overhead_ns = CALL_NS * self.calls as f64 + if is_woken { WAKEUP_NS } else { 0.0 };
+        // A core that has other work has not gone to sleep, so waking does not grow with that work.
+        let waking_ns = if is_woken { WAKEUP_NS * self.share } else { 0.0 };
+        self.window.waking += self.time_for(waking_ns);
+        let overhead_ns = CALL_NS * self.calls as f64 + waking_ns;
         self.work(overhead_ns + packets.iter().map(reading_ns).sum::<f64>());
 
         let until = self.free_at + ACCEPT_BUDGET;
@@ -147,6 +171,8 @@ impl Core {
         let window =
             std::mem::replace(&mut self.window, Window { start: now, ..Window::default() });
         let busy = (window.busy / span).min(1.0);
+        self.demand +=
+            ((window.busy - window.waking) / span - self.demand) * (span / DEMAND_MEMORY).min(1.0);
         let lag = (window.packets > 0).then(|| window.waited * f64::from(window.packets).recip());
         Some(CpuLoad { busy, runnable: busy, recorder: 0.0, lag })
     }
@@ -159,7 +185,7 @@ impl Core {
     }
 
     fn time_for(&self, ns: f64) -> TimeDelta {
-        TimeDelta((ns / self.speed / self.threads / 1000.0).round() as i64)
+        TimeDelta((ns / self.speed / self.share / self.threads / 1000.0).round() as i64)
     }
 }
 

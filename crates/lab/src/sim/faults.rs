@@ -40,6 +40,19 @@ pub enum InjectedFault {
         /// For how long.
         span: TimeDelta,
     },
+    /// Other work fills the relays' machines alike and for good, until their own takes this share of what
+    /// is left to the busiest thread.
+    Squeeze {
+        /// The share, from 0 to 1.
+        busy: f64,
+    },
+    /// Other work takes most of every relay's cores for a while. The judge is not told.
+    Hog {
+        /// The share of their former time that the relays' threads still get.
+        share: f64,
+        /// For how long.
+        span: TimeDelta,
+    },
     /// Somebody reads a call's recording while it is being made.
     Read {
         /// The call.

@@ -161,6 +161,11 @@ impl Relay {
         self.threads.iter().filter_map(|thread| thread.core.as_ref().map(Core::cpu_time))
     }
 
+    /// The cores of its threads, if work takes time.
+    pub(super) fn cores(&mut self) -> impl Iterator<Item = &mut Core> {
+        self.threads.iter_mut().filter_map(|thread| thread.core.as_mut())
+    }
+
     /// Whether its process runs.
     pub fn is_running(&self) -> bool {
         self.state == State::Running

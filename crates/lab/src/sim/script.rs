@@ -23,6 +23,8 @@ enum Action {
     Expire(usize),
     /// A snapshot is taken of a relay's disk, which will be rolled back to it.
     Snapshot(usize),
+    /// The end of an [`InjectedFault::Hog`] that left this share.
+    Release(f64),
 }
 
 /// The actions to come. Those at one moment keep the order in which they were added.
@@ -72,6 +74,7 @@ impl Script {
                     Action::Recover(kind, relay) => recover(kind, relay, world),
                     Action::Heal(relay) => world.relays[relay].ail(None),
                     Action::Expire(relay) => world.list(relay, false),
+                    Action::Release(share) => scale_cores(share.recip(), world),
                     Action::Snapshot(relay) => {
                         let drive = world.relays[relay].drive();
                         drive.snapshot = Some(drive.disk.clone());
@@ -157,6 +160,11 @@ impl Script {
                 let drive = world.relays[relay].drive();
                 drive.disk = drive.snapshot.take().expect("the script takes one beforehand");
             }
+            InjectedFault::Squeeze { busy } => squeeze(busy, world),
+            InjectedFault::Hog { share, span } => {
+                scale_cores(share, world);
+                self.add(world.now + span, Action::Release(share));
+            }
             InjectedFault::Read { call, is_beside_fault } => world.read_now(call, is_beside_fault),
             InjectedFault::Arrive { relay } => recover(FaultKind::Kill, relay, world),
             InjectedFault::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
@@ -177,6 +185,17 @@ impl Script {
             }
         }
     }
+}
+
+fn scale_cores(factor: f64, world: &mut World<'_>) {
+    let cores = world.relays.iter_mut().flat_map(|relay| relay.cores());
+    cores.for_each(|core| core.scale_share(world.now, factor));
+}
+
+fn squeeze(busy: f64, world: &mut World<'_>) {
+    let cores = world.relays.iter_mut().flat_map(|relay| relay.cores());
+    let demand = cores.map(|core| core.demand()).fold(0.0, f64::max);
+    scale_cores(demand / busy, world);
 }
 
 /// The relay that [`InjectedFault::Forwarder`] strikes.

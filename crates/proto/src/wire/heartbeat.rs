@@ -1,6 +1,7 @@
 //! A relay's heartbeat to a viewer.
 
 use super::bytes::{Malformed, Reader, put, zigzag};
+use crate::overload::Patience;
 use crate::units::Time;
 
 /// A relay's answer to a viewer's report, when no media answers it: to a standby's report, to a
@@ -23,20 +24,32 @@ pub struct RelayHeartbeat {
     pub upstream_late: bool,
     /// Whether others use most of the viewer's link, and leave it only a few times the base.
     pub crowded: bool,
+    /// What the relay asks for, if it is overloaded.
+    pub patience: Patience,
 }
 
 impl RelayHeartbeat {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         put(out, zigzag(self.answers.0));
         let Self { live, no_camera, queued, partitioned, upstream_late, crowded, .. } = *self;
-        let flags = [live, no_camera, queued, partitioned, upstream_late, crowded];
+        let flags = [
+            live,
+            no_camera,
+            queued,
+            partitioned,
+            upstream_late,
+            crowded,
+            self.patience.is_needed(),
+        ];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
+        out.extend(self.patience.is_needed().then_some(self.patience.0));
     }
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (answers, bits) = (Time(reader.signed()?), reader.byte()?);
-        let [live, no_camera, queued, partitioned, upstream_late, crowded] =
-            [0, 1, 2, 3, 4, 5].map(|bit| bits >> bit & 1 == 1);
-        Ok(Self { answers, live, no_camera, queued, partitioned, upstream_late, crowded })
+        let [live, no_camera, queued, partitioned, upstream_late, crowded, overloaded] =
+            [0, 1, 2, 3, 4, 5, 6].map(|bit| bits >> bit & 1 == 1);
+        let patience = if overloaded { Patience(reader.byte()?) } else { Patience::NONE };
+        Ok(Self { answers, live, no_camera, queued, partitioned, upstream_late, crowded, patience })
     }
 }

@@ -13,6 +13,7 @@ use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::decisions::Decisions;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
+use crate::overload::Overloaded;
 use crate::recording::{RecorderMessage, TakeSecret};
 use crate::replay::{ReplayMessage, Subject};
 use crate::room::{
@@ -339,6 +340,9 @@ pub enum Message {
         /// True when the partition begins, and false when it ends.
         partitioned: bool,
     },
+    /// From a relay to a camera: whether it is [overloaded](crate::overload).
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Overloaded(Overloaded),
     /// From a camera to its homes, and from relay to relay: where the call lives.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Homes(Box<Homes>),

@@ -303,7 +303,7 @@ fn spool_take(
     mut claims: Claims,
 ) -> anyhow::Result<()> {
     let camera = camera::Config {
-        entries: Vec::new(),
+        entries: Default::default(),
         call: config.call.clone(),
         token: config.token.clone(),
         take: Take { sound: true, ..live.encoder().take().clone() },
@@ -358,7 +358,7 @@ mod tests {
     use super::*;
 
     fn publisher(spool: &Spool, port: u16, token: &str) -> CallSpool {
-        let destination = Destination::new(&[([127, 0, 0, 1], port).into()], token);
+        let destination = Destination::new(&vec![([127, 0, 0, 1], port).into()].into(), token);
         CallSpool::new(spool.clone(), &"hall".parse().unwrap(), destination)
     }
 
@@ -401,7 +401,8 @@ mod tests {
         let folder = tempfile::TempDir::new().unwrap();
         let spool = Spool::open(folder.path().into(), u64::MAX).unwrap();
         let log = |name| {
-            let (path, destination) = (folder.path().join(name), Destination::new(&[], ""));
+            let (path, destination) =
+                (folder.path().join(name), Destination::new(&Default::default(), ""));
             let log = NewLog {
                 spool: spool.clone(),
                 path,
@@ -429,7 +430,8 @@ mod tests {
         let [live, mut later] =
             ["live", "later"].map(|it| Spool::open(folder.path().join(it), u64::MAX).unwrap());
         later.is_shared = true;
-        let (path, destination) = (live.folder().join("log"), Destination::new(&[], ""));
+        let (path, destination) =
+            (live.folder().join("log"), Destination::new(&Default::default(), ""));
         let log = NewLog {
             spool: live.clone(),
             path,

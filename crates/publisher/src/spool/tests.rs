@@ -45,7 +45,7 @@ fn publisher(spool: &Spool, port: u16, token: &str) -> CallSpool {
     CallSpool::new(
         spool.clone(),
         &key().call,
-        Destination::new(&[([127, 0, 0, 1], port).into()], token),
+        Destination::new(&vec![([127, 0, 0, 1], port).into()].into(), token),
     )
 }
 

@@ -13,7 +13,7 @@ use super::load_table::LoadTable;
 use crate::admission::params::params;
 
 /// Migrations, each with the relay that should ask a viewer to make it.
-type Migrations = Vec<(RelayId, Migration)>;
+pub(super) type Migrations = Vec<(RelayId, Migration)>;
 
 /// A relay, as it will be once the viewers chosen so far have moved.
 struct RelayLoad {

@@ -4,6 +4,7 @@
 //! never refuses a viewer that has been given an assignment.
 
 mod candidate;
+mod gathering;
 mod load_table;
 mod migration;
 pub mod params;
@@ -13,6 +14,7 @@ mod stock;
 mod tests;
 
 pub use candidate::AdmissionContext;
+pub(crate) use gathering::Gathering;
 pub use load_table::{Applicant, LoadTable};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::Catalog;

@@ -79,6 +79,17 @@ panorelay_proto::params! {
         /// Rounds of migration are one to two times this apart, at random so that calls do not act in
         /// step. After a round that moved viewers it is `assignment_timeout`, so that loads show them.
         migration_interval: TimeDelta = TimeDelta::ms(500),
+        /// A call's viewers are brought back together once it has been scattered for this long, with the
+        /// same homes.
+        gather_after: TimeDelta = TimeDelta::ms(5000),
+        /// The same while one of its relays is overloaded, which may be by the scattering itself.
+        gather_urgently_after: TimeDelta = TimeDelta::ms(1000),
+        /// The same if they are only at its two homes. That costs least, and the homes may change places again.
+        gather_at_ingest_after: TimeDelta = TimeDelta::ms(20_000),
+        /// The longest wait between two rounds of that. Some viewers cannot move, or have good reason to stay away.
+        max_gather_interval: TimeDelta = TimeDelta::ms(300_000),
+        /// Viewers are gathered at a relay only up to this share of its egress, which is well below `crowded_share`.
+        gather_share: f64 = 0.35,
         /// How often a home looks again at requests that wait for admission.
         review_interval: TimeDelta = TimeDelta::ms(20),
         /// A request for admission that one home has not answered within this time goes to the

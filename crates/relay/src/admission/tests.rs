@@ -28,6 +28,7 @@ impl Home {
             reserved_for: None,
             demand: Rate::ZERO,
             cpu: None,
+            patience: None,
             arrivals: 0,
             work: vec![0; 3],
             viewers: vec![0; 3],
@@ -117,8 +118,14 @@ fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
     })
 }
 
-const OUT_OF_CPU: CpuRoom =
-    CpuRoom { spare: -0.2, unused: 0.0, seeks_calls: false, is_prompt: true, is_rushed: false };
+const OUT_OF_CPU: CpuRoom = CpuRoom {
+    spare: -0.2,
+    unused: 0.0,
+    seeks_calls: false,
+    is_prompt: true,
+    is_busy: false,
+    is_rushed: false,
+};
 
 #[test]
 fn a_small_call_stays_on_one_shard_of_each_home() {

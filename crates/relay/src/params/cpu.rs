@@ -49,7 +49,11 @@ panorelay_proto::params! {
         memory: TimeDelta = TimeDelta::ms(700),
         /// A relay for which packets wait this long on average is slow, and leaves its work to others.
         slow_lag: TimeDelta = TimeDelta::ms(20),
-        /// The time constant of that average, and how long other relays' loads count in that decision.
+        /// A relay whose shards are busy for this share of the time could not take a slow relay's work.
+        busy_share: f64 = 0.7,
+        /// Nor could one that has been overloaded within this time.
+        recovery_time: TimeDelta = TimeDelta::ms(10_000),
+        /// The time constant of the average of `slow_lag`, and how long other relays' loads count in that decision.
         lag_memory: TimeDelta = TimeDelta::ms(1500),
     }
 }

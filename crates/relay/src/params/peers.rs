@@ -25,6 +25,9 @@ panorelay_proto::params! {
         /// A relay that has not answered a dial within this time is passed over, though the dial
         /// goes on. A relay is dialled at most once in twice this time.
         dial_timeout: TimeDelta = TimeDelta::ms(250),
+        /// The most dials that a shard has unanswered at a relay which is silent or has just come back,
+        /// or while either of the two is overloaded.
+        dial_window: usize = 4,
         /// A relay pulls a call's tiles for this long after its last viewer has gone, since
         /// starting again costs every chain.
         tiles_linger: TimeDelta = TimeDelta::ms(3000),

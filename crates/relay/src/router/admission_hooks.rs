@@ -77,10 +77,6 @@ impl CallRouter {
         if load.cpu.is_none_or(|cpu| cpu.seeks_calls) {
             cx.shard.room_elsewhere_at = Some(cx.now);
         }
-        match load.cpu.filter(|cpu| cpu.is_prompt && !load.member.draining) {
-            Some(cpu) => cx.shard.prompt_peers.insert(load.member.id, (cx.now, cpu.spare > 0.0)),
-            None => cx.shard.prompt_peers.remove(&load.member.id),
-        };
         self.call.links.meet(&load.member);
         if self.call.links.is_sought(load.member.id)
             || self.admissions.load_table.has_use_for(&load)
@@ -113,6 +109,7 @@ impl CallRouter {
             reserved_for,
             demand: summary.demand,
             cpu: summary.cpu.map(|it| it.room),
+            patience: Some(cx.shard.peers.overload.degree(cx.now)).filter(|it| it.is_needed()),
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
             arrivals: self.seats.arrivals,

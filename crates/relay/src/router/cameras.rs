@@ -33,7 +33,7 @@ impl CallRouter {
         }
         self.on_decisions(false, &credentials.take_decisions(), cx);
         let mut source = Source::new(credentials, camera, cx);
-        source.send_partitioned(conn, self.reach.is_partitioned(cx), cx);
+        source.send_condition(conn, self.reach.is_partitioned(cx), cx);
         if source.credentials.overdue.is_none() {
             cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         }

@@ -26,6 +26,7 @@ impl CallRouter {
                 link.first_heard.get_or_insert(cx.now);
                 link.region = Some(load.member.region.clone());
                 link.distance = Distance::between(&cx.shard.config.member, &load.member);
+                cx.shard.peers.on_load(cx.now, conn, &load);
                 self.on_load(load, cx);
             }
             Message::Link { hello, .. } if !link.dialled => {

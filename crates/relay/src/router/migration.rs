@@ -3,6 +3,7 @@
 use panorelay_proto::wire::{Message, Migration};
 
 use super::CallRouter;
+use super::admission_queue::AdmissionQueue;
 use crate::admission::params::params;
 use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
@@ -19,8 +20,12 @@ impl CallRouter {
 
         let call = self.call.name.clone();
         let context = self.context(&call, &homes, &cx.shard.config.member.region, cx);
-        let migrations =
-            self.admissions.load_table.migrations(cx.now, context, &mut cx.shard.random);
+        let AdmissionQueue { load_table, gathering, .. } = &mut self.admissions;
+        let mut migrations = load_table.migrations(cx.now, context, &mut cx.shard.random);
+        if migrations.is_empty() {
+            let fed: Vec<_> = self.call.links.children(cx.now).map(|(_, it)| it.relay).collect();
+            migrations = gathering.round(cx.now, load_table, context, &fed, &mut cx.shard.random);
+        }
         let pause = if migrations.is_empty() {
             params().migration_interval
         } else {

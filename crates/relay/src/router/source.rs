@@ -8,6 +8,7 @@ use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::overload::Overloaded;
 use panorelay_proto::placement;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::TakeId;
@@ -54,6 +55,8 @@ pub(super) struct Source {
     pub keyframes_from: panorelay_proto::unit::Frame,
     /// Whether it was last told that this relay is cut off.
     partitioned: bool,
+    /// What it was last told of this relay's overload.
+    overloaded: Overloaded,
     pub credentials: Credentials,
     /// The list from which it was last offered candidates.
     members: Arc<[Member]>,
@@ -75,6 +78,7 @@ impl Source {
             watched: Watched::default(),
             keyframes_from: 0,
             partitioned: false,
+            overloaded: Overloaded::default(),
             credentials,
             members: cx.shard.members.clone(),
             lost: Vec::new(),
@@ -92,7 +96,12 @@ impl Source {
         self.messages.allows(now, MESSAGE_COST)
     }
 
-    pub fn send_partitioned(&mut self, conn: ConnId, partitioned: bool, cx: &mut Context<'_>) {
+    /// Tells the camera whether this relay is overloaded and whether it is `partitioned`, as far as that is news.
+    pub fn send_condition(&mut self, conn: ConnId, partitioned: bool, cx: &mut Context<'_>) {
+        let overloaded = cx.shard.overloaded(cx.now);
+        if std::mem::replace(&mut self.overloaded, overloaded) != overloaded {
+            cx.net.send(conn, Message::Overloaded(overloaded));
+        }
         if std::mem::replace(&mut self.partitioned, partitioned) != partitioned {
             cx.net.send(conn, Message::Partitioned { partitioned });
         }

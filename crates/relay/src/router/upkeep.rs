@@ -90,7 +90,8 @@ impl CallRouter {
             self.call.homes.as_ref().map_or(TimeDelta::ZERO, |homes| homes.take.frame_interval());
         // A relay deep in a tree leaves the search to those above it, which pass on what they find.
         let stalled = has_subscribers
-            && cx.now - self.call.advanced > params().load_interval + frame
+            && cx.now - self.call.advanced
+                > params().load_interval + frame + self.call.links.patience()
             && !self.call.links.open.values().any(|link| link.dialled && link.is_quiet());
         let missing = wanted.iter().any(|&home| self.call.links.is_missing(cx.now, home));
         let width = if self.call.is_home(cx) {

@@ -89,8 +89,8 @@ pub(super) struct ViewerSession {
     last_heartbeat_at: Time,
     /// The gap for which the last burst was sized. A longer one would leave the link idle.
     last_gap: TimeDelta,
-    /// Whether the last heartbeat said that this relay is partitioned.
-    told_partitioned: bool,
+    /// Whether the last heartbeat said that this relay is partitioned, and that it is overloaded.
+    told: [bool; 2],
     /// Whether a request for an assignment is pending at the router. A session may have only one.
     pub assign_pending: bool,
     /// When the viewer arrived, or was last asked to migrate.
@@ -138,7 +138,7 @@ impl ViewerSession {
             last_burst_at: now - egress_params().max_gap,
             last_heartbeat_at: now,
             last_gap: TimeDelta::ZERO,
-            told_partitioned: false,
+            told: [false; 2],
             assign_pending: false,
             migration_asked_at: now,
             start: 0,
@@ -295,12 +295,15 @@ impl ViewerSession {
     ) {
         let partitioned = subscribers.is_partitioned(cx) || subscribers.misses_homes;
         let timeout = params().heartbeat_interval.max(cx.shard.gaps.steady + REPORT_WAIT * 2.0);
-        let is_news = std::mem::replace(&mut self.told_partitioned, partitioned) != partitioned;
+        let patience = cx.shard.overloaded(cx.now).shard;
+        let overloaded = patience.is_needed();
+        let condition = [partitioned, overloaded];
+        let is_news = std::mem::replace(&mut self.told, condition) != condition;
         let crowded = self.active_feed(cx.now).is_some_and(|feed| feed.is_crowded(cx.now));
         let is_reminder_due = cx.now - self.last_heartbeat_at >= params().partitioned_interval;
         let is_due = is_news
             || cx.now - self.last_sent_at >= timeout
-            || ((partitioned || crowded) && is_reminder_due);
+            || ((partitioned || crowded || overloaded) && is_reminder_due);
         if is_due || !report.active || report.start.is_some() {
             (self.last_sent_at, self.last_heartbeat_at) = (cx.now, cx.now);
             let (live, no_camera) = (subscribers.is_live(), subscribers.has_no_camera());
@@ -312,6 +315,7 @@ impl ViewerSession {
                 partitioned,
                 upstream_late: subscribers.is_upstream_late(cx.now),
                 crowded,
+                patience,
             };
             cx.net.send_datagram(conn, Datagram::Heartbeat(heartbeat));
         }

@@ -64,7 +64,7 @@ impl Playback {
         let mut viewer = Viewer::new(clock::now(), config);
         viewer.play_recording(subject);
         viewer.recall(ticket, &[]);
-        let runner = Runner::client(entry, Trust::loopback(), viewer).unwrap();
+        let runner = Runner::client(entry.into(), Trust::loopback(), viewer).unwrap();
         let viewer = runner.spawn("viewer", move |_, viewer, _| {
             viewer.outputs().for_each(|output| drop(sender.send(output)))
         });

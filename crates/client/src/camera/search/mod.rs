@@ -7,14 +7,15 @@ mod vetting;
 use std::collections::BTreeMap;
 
 use panorelay_proto::access::Ticket;
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::overload::{Overloaded, Patience};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Hello, Message, Reason, Refusal};
 
 use self::region::Region;
 use self::vetting::Vetting;
-use super::backoff::Backoff;
 use super::home::Home;
 use super::interface::Config;
 use super::params::params;
@@ -59,6 +60,9 @@ pub(super) struct Search {
     were_silent: bool,
     /// Until then, the relays that are full, and when each has said to try again.
     full: BTreeMap<RelayId, Time>,
+    /// How often it insists on the best two candidates, and until when.
+    choosy: Backoff,
+    choosy_until: Time,
     /// The earliest that another candidate may be dialled.
     dial_at: Time,
 }
@@ -72,11 +76,19 @@ struct Attempt {
     is_open: bool,
     /// Whether its relay has said that it is cut off from the others.
     partitioned: bool,
+    overloaded: Overloaded,
 }
 
 impl Attempt {
     fn new(now: Time, conn: ConnId, endpoint: Endpoint) -> Self {
-        Self { conn, endpoint, since: now, is_open: false, partitioned: false }
+        Self {
+            conn,
+            endpoint,
+            since: now,
+            is_open: false,
+            partitioned: false,
+            overloaded: Overloaded::default(),
+        }
     }
 }
 
@@ -85,6 +97,7 @@ pub(super) struct Found {
     pub endpoint: Endpoint,
     /// Whether it is cut off from the others.
     pub partitioned: bool,
+    pub overloaded: Overloaded,
 }
 
 impl Search {
@@ -106,7 +119,7 @@ impl Search {
             blamed: BTreeMap::new(),
             region: Region::default(),
             is_uplink_out: false,
-            moves: Backoff::default(),
+            moves: Backoff::new(params().candidates_timeout, params().max_move_backoff),
             move_at: now,
             vetting: Vetting::default(),
             tried: BTreeMap::new(),
@@ -115,6 +128,8 @@ impl Search {
             is_running: false,
             were_silent: false,
             full: BTreeMap::new(),
+            choosy: Backoff::new(params().attempt_memory, params().attempt_memory),
+            choosy_until: now,
             dial_at: now,
         }
     }
@@ -203,6 +218,10 @@ impl Search {
     ) {
         self.is_running = running || !homes.is_empty();
         self.full.retain(|_, &mut until| now < until && !self.is_running);
+        for late in homes.iter().filter(|home| home.is_only_late(now)) {
+            self.dialer.overload.note(now, late.overloaded.shard);
+        }
+        let patience = self.dialer.overload.patience(now);
         // If only the uplink is out, the homes' own connections will do when it is back.
         let are_silent = homes.iter().all(|home| home.is_silent(now));
         if !std::mem::replace(&mut self.were_silent, are_silent) && are_silent {
@@ -218,7 +237,7 @@ impl Search {
         for attempt in std::mem::take(&mut self.attempts) {
             let is_of_use =
                 healthy < 2 || self.worse_home(now, homes, attempt.endpoint.relay).is_some();
-            if is_of_use && now - attempt.since <= params().attempt_timeout {
+            if is_of_use && now - attempt.since <= params().attempt_timeout + patience {
                 self.attempts.push(attempt);
             } else {
                 let is_far = !self.zones.is_near(attempt.endpoint.relay);
@@ -240,7 +259,8 @@ impl Search {
             } else {
                 params().first_attempt_delay
             };
-            now - attempt.since < timeout && (attempt.is_open || !is_doubtful(&attempt.endpoint))
+            now - attempt.since < timeout + patience * 0.4
+                && (attempt.is_open || !is_doubtful(&attempt.endpoint))
         };
         while healthy + self.attempts.iter().filter(is_pending).count() < 2
             && spare > Rate::ZERO
@@ -251,7 +271,7 @@ impl Search {
             self.tried.insert(endpoint.relay, now);
             self.attempts.push(Attempt::new(now, net.dial_endpoint(&endpoint), endpoint));
         }
-        if is_cut_off && self.full.is_empty() {
+        if is_cut_off && self.full.is_empty() && now >= self.choosy_until {
             // Candidates that it knows come first, so most of what is spare is theirs.
             let spare = if spare < Rate::UNLIMITED { spare.max(Rate(2)) * 0.5 } else { spare };
             self.dialer.dial_urgently(now + params().candidates_timeout, spare);
@@ -282,14 +302,22 @@ impl Search {
                 self.attempts.extract_if(.., is_twin).for_each(|twin| net.close(twin.conn));
             }
             (Event::Message(Message::Welcome { relay }), Some(index)) => {
-                let Attempt { endpoint, partitioned, .. } = self.attempts.remove(index);
+                let Attempt { endpoint, partitioned, overloaded, .. } = self.attempts.remove(index);
+                if overloaded.shard.is_needed() && self.holds_out(now, *relay, net) {
+                    net.close(conn);
+                    return None;
+                }
                 return Some(Found {
                     endpoint: Endpoint { relay: *relay, ..endpoint },
                     partitioned,
+                    overloaded,
                 });
             }
             (Event::Message(Message::Partitioned { partitioned }), Some(index)) => {
                 self.attempts[index].partitioned = *partitioned
+            }
+            (Event::Message(Message::Overloaded(overloaded)), Some(index)) => {
+                self.attempts[index].overloaded = *overloaded
             }
             (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
                 self.was_put_off |= !self.is_running && !matches!(event, Event::Closed);
@@ -307,6 +335,33 @@ impl Search {
             _ => {}
         }
         None
+    }
+
+    /// Whether to turn down an overloaded relay for the best two candidates, when it has lost both homes. All relays
+    /// may just have restarted, and calls that land where they were placed need the fewest links.
+    fn holds_out(&mut self, now: Time, relay: RelayId, net: &mut dyn Net) -> bool {
+        if self.is_best(relay) {
+            return false;
+        }
+        if self.is_running && self.were_silent && self.choosy.allows(now, TimeDelta::ZERO) {
+            self.choosy_until = now + Patience::MOST.time();
+            self.dialer.overload.note(now, Patience::MOST);
+            self.dialer.shut(net);
+            // An attempt that has waited all through an outage retransmits only seldom.
+            for attempt in std::mem::take(&mut self.attempts) {
+                match attempt.is_open && self.is_best(attempt.endpoint.relay) {
+                    true => self.attempts.push(attempt),
+                    false => net.close(attempt.conn),
+                }
+            }
+            self.tried.clear();
+        }
+        now < self.choosy_until
+    }
+
+    /// Whether a relay is one of the two on which the call is placed.
+    fn is_best(&self, relay: RelayId) -> bool {
+        self.candidates.iter().take(2).any(|it| it.relay == relay)
     }
 
     /// Shows a home the latest ticket. It takes a connection, since a ticket is read only in a first message.
@@ -371,6 +426,7 @@ impl Search {
                     || self.attempts.iter().all(|attempt| attempt.endpoint.relay != endpoint.relay))
                 && tried(endpoint).is_none_or(|&at| now - at >= retry_after)
                 && !self.full.contains_key(&endpoint.relay)
+                && (now >= self.choosy_until || self.is_best(endpoint.relay))
                 && (may_go_far || self.zones.is_near(endpoint.relay))
         };
         let (mut kept, mut silent) = (Vec::new(), Vec::new());

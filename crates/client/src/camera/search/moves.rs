@@ -1,8 +1,10 @@
-//! Moves of sound homes: back into the camera's region, into two zones, and within reach of the catalog.
+//! Moves of sound homes: back into the camera's region, into two zones, within reach of the catalog, and
+//! from an overloaded relay that only stood in for another.
 
 use panorelay_proto::access::Right;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::overload::Patience;
 use panorelay_proto::recording::RecorderHello;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -15,12 +17,12 @@ impl Search {
     /// Whether a relay that has answered should take the place of the sound second home. If only the
     /// ingest is badly placed, that is made to leave instead, and so is replaced in the usual way.
     pub fn improves_homes(&mut self, now: Time, homes: &mut [Home], relay: RelayId) -> bool {
-        let (first, memory) = (params().candidates_timeout, params().max_move_backoff);
         if self.needs_vetting(now, homes) && !self.vetting.has_passed(now, relay) {
             return false;
         }
-        let worse =
-            self.worse_home(now, homes, relay).filter(|_| self.moves.allows(now, first, memory));
+        let worse = self
+            .worse_home(now, homes, relay)
+            .filter(|_| self.moves.allows(now, params().max_move_backoff));
         self.move_at = self.move_at.max(self.moves.next().unwrap_or(now));
         if worse == Some(0) {
             homes[0].told_to_leave(now);
@@ -30,7 +32,7 @@ impl Search {
     }
 
     /// The rank of a home that is worse placed than a relay: outside the camera's region, in the
-    /// zone of the other home, or cut off from the catalog along with that.
+    /// zone of the other home, cut off from the catalog along with that, or overloaded in its stead.
     pub(super) fn worse_home(&self, now: Time, homes: &[Home], relay: RelayId) -> Option<usize> {
         let [ingest, second] = homes else { return None };
         let relays @ [ingest, second] = [ingest, second].map(|home| home.endpoint.relay);
@@ -39,7 +41,17 @@ impl Search {
         let spreads =
             self.zones.are_together(ingest, second) && self.zones.are_apart(ingest, relay);
         let may_commit = returns && self.time_without_catalog(now).is_some();
-        away.or((spreads || may_commit).then_some(1))
+        away.or((spreads || may_commit).then_some(1)).or_else(|| self.stand_in(homes, relay))
+    }
+
+    /// The rank of an overloaded home whose place belongs to a relay, as when that has come back from an outage.
+    /// Calls go back only to where they were placed, so those that move together cannot overload another.
+    fn stand_in(&self, homes: &[Home], relay: RelayId) -> Option<usize> {
+        let is_missed = self.is_best(relay)
+            && self.region.is_own(relay)
+            && homes.iter().all(|home| home.endpoint.relay != relay);
+        let stands_in = |home: &Home| home.overloaded.any() && !self.is_best(home.endpoint.relay);
+        homes.iter().rposition(stands_in).filter(|_| is_missed)
     }
 
     /// For how long neither home has reached the catalog, once that is longer than an election takes.
@@ -95,6 +107,9 @@ impl Search {
             let interval = (spare * share).time_for(DIAL_BYTES).max(params().retry_interval);
             // If the catalog itself is down, all cameras ask, and so they ask ever less often.
             let backoff = self.time_without_catalog(now).unwrap_or_default() * 0.25;
+            let is_overloaded = homes.iter().any(|home| home.overloaded.any());
+            let interval =
+                if is_overloaded { interval.max(Patience::MOST.time()) } else { interval };
             self.move_at = now + interval.max(backoff.min(params().attempt_memory));
             self.tried.insert(endpoint.relay, now);
             if self.needs_vetting(now, homes) {

@@ -26,13 +26,11 @@ impl Uploader {
         let from = self.buffer.oldest_needed();
         let (at_ingest, at_second) = (ingest.synced().since(from), second.synced().since(from));
         let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
-        let since = self.holdup.replaced_at.map_or(params().max_move_backoff, |at| now - at);
-        let backoff = self.holdup.replace_wait;
+        let is_too_soon = self.holdup.replacements.next().is_some_and(|at| now < at);
         let waiting = (self.buffer.end() - self.buffer.oldest_unsaved()?) as usize;
-        let mut may_guess =
-            || self.holdup.guesses.allows(now, params().slow_after, params().max_move_backoff);
+        let mut may_guess = || self.holdup.guesses.allows(now, params().max_move_backoff);
         let culprit = match stuck {
-            _ if since < backoff => return None,
+            _ if is_too_soon => return None,
             [false, false] if !is_slow || !may_guess() => return None,
             // The second is to blame if the ingest has had most of what is waiting.
             [false, false] if 2 * at_ingest.without(&at_second).len() > waiting => second,
@@ -40,15 +38,8 @@ impl Uploader {
             [_, true] => second,
             [true, false] => ingest,
         };
-        let backoff = if since >= params().max_move_backoff + backoff {
-            params().min_move_backoff
-        } else {
-            backoff * 2.0
-        };
-        (self.holdup.replaced_at, self.holdup.replace_wait) =
-            (Some(now), backoff.clamp(params().min_move_backoff, params().max_move_backoff));
         self.holdup.trend = LagTrend::default();
-        Some(culprit.relay)
+        self.holdup.replacements.allows(now, params().max_move_backoff).then_some(culprit.relay)
     }
 
     /// The second home, if neither can enter frames in the catalog and another relay could.
@@ -56,7 +47,7 @@ impl Uploader {
         let [ingest, second] = &self.replicas[..] else { return None };
         let since = ingest.lacks_catalog_since?.max(second.lacks_catalog_since?);
         let is_due = now - since > params().stuck_timeout
-            && self.holdup.backoff.allows(now, params().min_move_backoff, params().holdup_memory);
+            && self.holdup.backoff.allows(now, params().holdup_memory);
         is_due.then_some(second.relay)
     }
 
@@ -68,7 +59,7 @@ impl Uploader {
 
     /// Whether a home may now be replaced although the uplink may be to blame. It is then counted.
     pub fn may_guess(&mut self, now: Time) -> bool {
-        let may = self.holdup.guesses.allows(now, params().slow_after, params().max_move_backoff);
+        let may = self.holdup.guesses.allows(now, params().max_move_backoff);
         self.holdup.is_guess_open |= may;
         may
     }
@@ -104,8 +95,7 @@ impl Uploader {
         waiting.take_if(|(relay, _)| is_over || awaited.is_some_and(|other| other != *relay));
         *awaited_at = awaited.map_or(*awaited_at, |_| now);
         let &mut (relay, since) = waiting.get_or_insert((awaited?, now));
-        let is_due = now - since > patience
-            && backoff.allows(now, params().min_move_backoff, params().holdup_memory);
+        let is_due = now - since > patience && backoff.allows(now, params().holdup_memory);
         *has_left_one |= is_due;
         is_due.then_some(relay)
     }
@@ -124,7 +114,7 @@ impl Uploader {
         let is_due = self.pause(now) > patience
             && has_witness
             && self.holdup.holders?.contains(&relay)
-            && self.holdup.backoff.allows(now, params().min_move_backoff, params().holdup_memory);
+            && self.holdup.backoff.allows(now, params().holdup_memory);
         is_due.then_some(relay)
     }
 

@@ -1,13 +1,13 @@
 //! What an uploader remembers of waiting for its homes, and of replacing them.
 
+use panorelay_proto::backoff::Backoff;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::trend::LagTrend;
-use crate::camera::backoff::Backoff;
 use crate::camera::params::params;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Holdup {
     /// The holders of the latest saved frame. Any other home has yet to be sent its chains.
     pub holders: Option<[RelayId; 2]>,
@@ -20,14 +20,31 @@ pub(super) struct Holdup {
     pub backoff: Backoff,
     /// Whether a home has been left for holding up the take's first frame.
     pub has_left_one: bool,
-    /// When a stuck home was last replaced, and how long to wait before the next.
-    pub replaced_at: Option<Time>,
-    pub replace_wait: TimeDelta,
+    /// Spaces the replacements of stuck homes.
+    pub replacements: Backoff,
     pub trend: LagTrend,
     /// Spaces the replacements that help only if it is not the uplink that is slow.
     pub guesses: Backoff,
     /// Whether the last of those has yet to show that it helped.
     pub is_guess_open: bool,
+}
+
+impl Default for Holdup {
+    fn default() -> Self {
+        let from = |first| Backoff::new(first, params().max_move_backoff);
+        Self {
+            holders: None,
+            saved_at: Time::default(),
+            waiting: None,
+            awaited_at: Time::default(),
+            backoff: from(params().min_move_backoff),
+            has_left_one: false,
+            replacements: from(params().min_move_backoff),
+            trend: LagTrend::default(),
+            guesses: from(params().slow_after),
+            is_guess_open: false,
+        }
+    }
 }
 
 impl Holdup {

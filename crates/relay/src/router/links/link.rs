@@ -67,6 +67,8 @@ pub(crate) struct Link {
     pub since: Time,
     /// When its last heartbeat came.
     pub heard: Option<Time>,
+    /// How much longer it may be silent, because either end is overloaded.
+    pub patience: TimeDelta,
     /// When its first load came.
     pub first_heard: Option<Time>,
     /// The token of the far end, if that dialled, and the generation of the keys by which it is good.
@@ -135,6 +137,7 @@ impl Link {
             dialled,
             since: now,
             heard: (!dialled).then_some(now),
+            patience: TimeDelta::ZERO,
             first_heard: None,
             token: None,
             signed_with: None,
@@ -185,11 +188,13 @@ impl Link {
     }
 
     pub fn is_alive(&self, now: Time) -> bool {
-        self.is_quiet() || self.heard.is_some_and(|heard| now - heard < params().suspect_after)
+        self.is_quiet()
+            || self.heard.is_some_and(|heard| now - heard < params().suspect_after + self.patience)
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
-        !self.is_quiet() && now - self.heard.unwrap_or(self.since) > params().suspect_after * 2.0
+        !self.is_quiet()
+            && now - self.heard.unwrap_or(self.since) > params().suspect_after * 2.0 + self.patience
     }
 
     pub fn is_quiet(&self) -> bool {

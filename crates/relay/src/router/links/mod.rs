@@ -51,6 +51,14 @@ pub(crate) struct Links {
 struct Sought {
     since: Time,
     dialled: Option<Time>,
+    /// How much longer it may take to answer, because either relay is overloaded.
+    patience: TimeDelta,
+}
+
+impl Sought {
+    fn is_overdue(&self, now: Time) -> bool {
+        now - self.since >= params().dial_timeout + self.patience
+    }
 }
 
 /// The call's best members, and the list that they were picked from.
@@ -174,9 +182,12 @@ impl Links {
 
     /// Whether a relay has had time to answer, and has not.
     pub fn is_missing(&self, now: Time, relay: RelayId) -> bool {
-        let overdue =
-            self.sought.get(&relay).is_some_and(|it| now - it.since >= params().dial_timeout);
-        overdue && !self.is_alive(now, relay)
+        self.sought.get(&relay).is_some_and(|it| it.is_overdue(now)) && !self.is_alive(now, relay)
+    }
+
+    /// How much later than usual anything may come, because a relay that it seeks is overloaded, or this one.
+    pub fn patience(&self) -> TimeDelta {
+        self.sought.values().map(|sought| sought.patience).max().unwrap_or_default()
     }
 
     /// Whether any relay that it was linked with has fallen silent, and has not been heard since.
@@ -195,7 +206,9 @@ impl Links {
 
     /// Whether it has been trying some relay for long enough to expect an answer.
     pub fn has_tried(&self, now: Time) -> bool {
-        self.sought.values().any(|sought| now - sought.since > params().suspect_after)
+        self.sought
+            .values()
+            .any(|sought| now - sought.since > params().suspect_after + sought.patience)
     }
 
     /// Whether it hears from any relay.
@@ -314,6 +327,9 @@ impl Links {
         let witnesses = asks_witnesses.then(|| witnesses.get_or_insert_with(choose).asked.clone());
         let witnesses = witnesses.unwrap_or_default();
         self.sought.retain(|relay, _| wanted.contains(relay));
+        for link in self.open.values_mut() {
+            link.patience = cx.shard.peers.patience(cx.now, link.relay);
+        }
         let outlived = self.outlived(cx.now);
         self.open.retain(|&conn, link| {
             let is_dead = link.is_dead(cx.now) || outlived.contains(&conn);
@@ -330,11 +346,19 @@ impl Links {
             .retain(|id, _| by_relay.range(all_of(*id)).next().is_some() || wanted.contains(id));
         for &relay in wanted.iter().filter(|&&relay| relay != me) {
             let linked = self.to(relay).is_some();
-            let sought =
-                self.sought.entry(relay).or_insert(Sought { since: cx.now, dialled: None });
-            if !linked && sought.dialled.is_none_or(|at| cx.now - at >= params().dial_timeout * 2.0)
+            let patience = cx.shard.peers.patience(cx.now, relay);
+            let new = Sought { since: cx.now, dialled: None, patience };
+            let sought = self.sought.entry(relay).or_insert(new);
+            sought.patience = patience;
+            if linked || sought.dialled.is_some_and(|at| cx.now - at < params().dial_timeout * 2.0)
             {
+                continue;
+            }
+            if cx.shard.peers.may_dial(cx.now, relay) {
                 self.dial(call, relay, cx);
+            } else if cx.shard.peers.is_heard(cx.now, relay) {
+                // A relay that answers other calls is not missing while this one waits for its turn.
+                sought.since = cx.now;
             }
         }
         self.asked_far_at = asks_far.then(|| self.ask(call, &far, self.asked_far_at, cx));
@@ -394,6 +418,7 @@ impl Links {
             cx.net.dial_endpoint(&member.peer_endpoint(placement::router_shard(call, member)));
         let mut link = Link::new(cx.now, relay, true);
         link.greet(call, conn, cx);
+        cx.shard.peers.on_dial(cx.now, relay, conn);
         cx.shard.dialled.push((conn, call.clone()));
         self.add(conn, link);
         self.sought.entry(relay).and_modify(|sought| sought.dialled = Some(cx.now));

@@ -56,7 +56,8 @@ impl Reach {
         if cx.now >= self.partition.deadline() {
             let filters = call.links.open.values().filter_map(|link| link.filter.as_ref());
             let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
-            let pinged = self.partition.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
+            let rtt = rtt.unwrap_or(params().initial_rtt) + call.links.patience();
+            let pinged = self.partition.pinged(cx.now, rtt);
             call.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
             self.set_reachable(call, pinged, cx);
         }
@@ -110,6 +111,6 @@ impl Reach {
         let partitioned = self.should_make_way(call, cx) || partitioned;
         call.sources
             .iter_mut()
-            .for_each(|(&conn, source)| source.send_partitioned(conn, partitioned, cx));
+            .for_each(|(&conn, source)| source.send_condition(conn, partitioned, cx));
     }
 }
