@@ -18,6 +18,9 @@ A review against etcd's source found that the catalog leaned on how etcd treats 
 | **Nest every put** | Chosen. A full etcd takes all writes or none. The client first did that by itself, until the fence that keeps a node to its cluster's catalog came to nest all its transactions |
 
 With none, the cluster is as in an outage, except that reads go on. The memory store models that, and the recorder's trials run on it. Only etcd 3.4 could be installed, so no newer release was run.
+Once I also gave every write one plain put, which makes 3.4 refuse what newer releases do, and filled a real etcd for 80 s during a recorded call of 50 s. Listings went on, a deletion failed and erased nothing,
+and afterwards the recording was whole and the stay was billed.
+
 Three things did differ from an outage.
 
 - A refusal counted as a dead member, so the connection was dropped twice a second. It is now kept, and the error names the commands that make room.
