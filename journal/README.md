@@ -86,6 +86,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Whole streams](whole-streams.md) | A stream has a name, is one recording, and is deleted whole |
 | [The cluster's id](cluster-id.md) | A folder says whose it is |
 | [Where the owner's orders last](lasting-orders.md) | Locks and ends are rebuilt with the catalog |
+| [Events on two disks](events-on-two-disks.md) | Events state what is stored, call silence unheard, and outlast the catalog |
+| [A full etcd](a-full-etcd.md) | It takes all writes or none, and reads stay out of its log |
 | [Usage by measured time](usage-by-measured-time.md) | Reports count by when they were measured |
 | [Which of another cluster's deletions hold](foreign-tombstones.md) | Tombstones in imported folders and logs |
 | [What no survivor can know](what-no-survivor-can-know.md) | Short reads and losses that look like a sound history |

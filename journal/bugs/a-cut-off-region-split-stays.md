@@ -6,6 +6,6 @@
 
 **Cause.** A stay waited only for relays that had reported it. Those went on reporting, and the one that now had the viewer could not.
 
-**Fix.** While all of a call's homes owe a report, and for 15 s more, a stay without a farewell waits, up to the usual two minutes. **Still open:** a move to another relay that cannot report, while a home can. An idle relay owes no report, so its silence shows nothing. The bill's seconds are right all the same.
+**Fix.** While all of a call's homes owe a report, and for 15 s more, a stay without a farewell waits, up to the usual two minutes. A move to any other relay that cannot report is [waited for too](../events-on-two-disks.md#silence), by the catalog's heartbeats.
 
-**Test.** `a_viewer_who_moves_into_the_cameras_region_while_that_is_cut_off_has_one_stay`, and the known issue beside it.
+**Test.** `a_viewer_who_moves_into_the_cameras_region_while_that_is_cut_off_has_one_stay`, and `a_move_to_an_edge_that_cannot_report_is_no_new_stay`.

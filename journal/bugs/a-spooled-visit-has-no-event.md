@@ -6,6 +6,6 @@
 
 **Cause.** `recording.finished` is looked for only after a `call.ended`, and no relay saw this call live.
 
-**Fix.** None yet, and none has been tried. Recorders would have to report such takes to the keeper of events, which must also remember what it has announced.
+**Fix.** The catalog [marks each take that ends](../events-on-two-disks.md#recordingfinished), whoever has saved it.
 
-**Test.** `known_issue_a_visit_that_comes_only_from_a_spool_has_no_event`.
+**Test.** `a_recording_that_comes_only_from_a_spool_has_its_event`.

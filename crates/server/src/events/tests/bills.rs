@@ -199,6 +199,17 @@ fn a_stay_that_outlasts_the_wait_for_its_relay_is_told_as_unheard_and_resumed() 
 }
 
 #[test]
+#[should_panic(expected = "the call is told as two")]
+fn known_issue_a_call_whose_homes_cannot_report_for_minutes_is_told_as_two() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1, 2], (1, 301), true);
+    cluster.cut(&[1, 2], (12, 200)).run_to(400);
+    assert_eq!(cluster.total(), [300.0, 0.0, 0.0]);
+    assert_eq!(cluster.told("call.ended")[0]["usage"]["unheard"], true);
+    assert_eq!(cluster.told("call.ended").len(), 1, "the call is told as two");
+}
+
+#[test]
 fn a_relay_that_has_long_been_down_delays_the_end_of_no_stay() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1], (1, 301), true);
