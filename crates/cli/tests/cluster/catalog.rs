@@ -255,6 +255,30 @@ fn running_relays_leave_a_lost_catalog_empty_and_name_the_command_that_refills_i
 }
 
 #[test]
+fn dead_bystanders_fail_no_read_until_etcd_and_all_other_relays_stop_together() {
+    let mut site = Site::new(4);
+    site.each([2, 3], LocalCluster::kill);
+    let frames = site.record();
+    for relay in [0, 1] {
+        site.cluster.kill(relay).unwrap();
+        site.cluster.restart(relay).unwrap();
+        assert_eq!(site.fetch(relay, ""), Ok(frames));
+    }
+    site.each([0, 1], LocalCluster::kill);
+    site.each([0, 1], LocalCluster::restart);
+    assert_eq!(site.fetch(0, ""), Ok(frames));
+
+    site.each([0, 1], LocalCluster::kill);
+    site.etcd.start("data");
+    site.each([0, 1], LocalCluster::restart);
+    site.status_comes_to_say(0, "relays 2, 3 have not checked the catalog");
+    let complaint = site.fetch(0, "").unwrap_err();
+    assert!(complaint.contains("`panorelay catalog accept-loss`"), "{complaint}");
+    site.administer("accept-loss");
+    assert_eq!(site.fetch(0, ""), Ok(frames));
+}
+
+#[test]
 fn a_restored_snapshot_is_noticed_by_a_relay_that_saw_nothing_newer() {
     let mut site = Site::new(3);
     let first = site.record();
