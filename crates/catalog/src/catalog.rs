@@ -375,7 +375,9 @@ impl Catalog {
                 return;
             }
         }
-        let importing = (self.registration.may_have_unlisted_takes().then_some(self.config.relay))
+        let is_entering = self.registration.may_have_unlisted_takes()
+            || !self.registration.has_reported_to(&self.view);
+        let importing = (is_entering.then_some(self.config.relay))
             .or_else(|| self.view.roster.checking(Unchecked::Takes).pop_first());
         if let Some(listing) = self.queries.absorb(now, id, results, &self.view, importing) {
             let takes = listing.iter().flat_map(|it| &it.takes);

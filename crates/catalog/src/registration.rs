@@ -78,6 +78,12 @@ impl Registration {
         }
     }
 
+    /// Whether the relay has told the view's epoch what it remembers, which may open the rebuild again.
+    pub fn has_reported_to(&self, view: &View) -> bool {
+        let own = view.roster.get(self.relay).map(|it| it.report.epoch);
+        own.is_some() && own == view.memory.position.epoch && !self.owes_report()
+    }
+
     /// Whether the disk's takes have yet to be reported to this epoch.
     pub fn owes_report(&self) -> bool {
         !self.wanted.report.is_done

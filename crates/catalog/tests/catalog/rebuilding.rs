@@ -336,3 +336,41 @@ fn an_unreadable_tombstone_whose_record_an_earlier_release_removed_fails_no_list
     cluster.run(20.0);
     assert_eq!(cluster.page(1, Scope::All, None).unwrap().doubt, None);
 }
+
+#[test]
+fn a_backup_from_before_any_relay_had_registered_lists_nothing_before_its_rebuild() {
+    let mut cluster = Cluster::unstarted("aaa", false);
+    let backup = cluster.store.clone();
+    cluster.run(1.0);
+    cluster.rebuild();
+    cluster.run(2.0);
+    cluster.record("hall", [0, 1]);
+    cluster.run(2.0);
+    cluster.store = backup;
+    for _ in 0..400 {
+        cluster.relays[0].catalog.list(cluster.now, Scope::All, None, 9);
+        cluster.run(0.005);
+    }
+    cluster.run(4.0);
+    let is_whole = |it: &Event| matches!(it, Event::Listed(_, Ok(it)) if it.takes.len() == 1);
+    let listed = cluster.answers.iter().filter(|it| matches!(it, Event::Listed(_, Ok(_))));
+    assert!(listed.clone().count() > 0 && listed.clone().all(is_whole), "a listing is short");
+}
+
+#[test]
+fn copied_folders_of_an_earlier_release_are_witnesses() {
+    let mut cluster = Cluster::new("aa");
+    let take = cluster.record("hall", [0, 1]);
+    cluster.run(3.0);
+    for relay in 0..2 {
+        let disk = &mut cluster.relays[relay].disk;
+        // That release's memory ends before the tally's revision and the two relays' zones.
+        let tail = [0, 2, 0, 0, 1, b'a', 1, 0, 1, b'a'];
+        disk.memory = disk.memory.strip_suffix(&tail).expect("the memory has those last").into();
+        disk.id.0 += 100;
+    }
+    cluster.store.restart();
+    (0..2).for_each(|relay| cluster.restart(relay));
+    cluster.run(10.0);
+    assert_eq!(cluster.page(0, Scope::Call(take.call), None).unwrap().doubt, None);
+}
