@@ -41,6 +41,8 @@ So "term 7 is witnessed", written in the store, cannot be true in a copy that is
 - A witness that holds frames need not have written anything, if it was cut off from the store. It now enters its new frames as in a rebuild before it counts.
 - Every disk that differed from the roster's was taken for a new one. A trial restored a copy from before one replacement, along with another. A disk that has served a witnessed catalog now counts.
 - A rebuild without one whole zone failed reads in 22 of 600 trials, since a lost store does not say where the missing disks were. The relay that ends the rebuild now looks that up in its memory.
+- A folder that is copied gets a new id, and those of earlier releases remember no zones. So an upgrade on copied folders took every disk for a replacement, and failed all reads.
+- One of 1,160 later trials had a short read. The backup was from before any relay had registered, so its empty roster needed no witness. A relay now lists nothing before it has reported to the store's epoch.
 - `remove-relay` was to accept the loss, as it had. But other messages recommend that command for other reasons, so it would have ended a doubt by accident. Only `accept-loss` does.
 
 **What is left.** Relays that joined after the copy are not in its roster. If they alone saved a take, no older relay saw them, and they are down when the files go back, nothing misses it. To close that, a new disk would have to refuse frames until
