@@ -1,5 +1,7 @@
 # Deletions in the stream
 
+This design has been replaced: a stream is now deleted whole, and [its log](one-log.md) is erased. It was last in fd232922.
+
 This design has been replaced: [streams are now deleted whole](whole-streams.md).
 
 Input outlives its frames: in a decoder's queue, in waiting connections, in the stream's log, and at a pool's front. [Each of those brought deleted pictures back](bugs/deleted-pictures-came-back-from-other-copies.md).

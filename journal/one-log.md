@@ -34,12 +34,16 @@ A backlog goes on a link of its own into a tiler's spool, and is recorded from t
 
 A deletion erases the log, ends all its loans and renames it. Only the pictures since the last keyframe stay, for decoding.
 
+An input in another container is put in MPEG-TS by a second ffmpeg, and then takes the same way. Logging its raw bytes was not built, since a log must know where a keyframe is in order to drop what is saved.
+Encoding our own converted pictures would take every input, but only as fast as they decode, so a burst would still be lost. Copying loses what only the container says, so such pictures are encoded with it, and a stated pose or bounds are refused.
+
 ## What each change gave
 
 | Change | Before | After |
 |---|---|---|
 | Trimming at the saved time, and backlogs | A tiler that was lost after 8 s without relays cost 107 pictures | None |
 | The log is written before any tiler is sought | A stream that no tiler answered for was dropped | It is recorded |
+| Remuxing | A killed `publish` lost what it had read of a pipe of Matroska | It loses none of 200 pictures |
 | One clock | A pool's tilers could not use arrival times, and a move waited for a keyframe | They can, and it does not |
 
 The front now writes each recorded stream to its disk, which is 7.5 MB/s for an 8K camera. That cost was not measured on a real disk. A tiler's death adds a short take, for the half second between saved and played.
@@ -50,6 +54,10 @@ The front now writes each recorded stream to its disk, which is 7.5 MB/s for an 
 - **One earlier keyframe was not enough for a gradual refresh.** x264 counts its length in reference pictures, so with B-frames ffmpeg showed nothing for over two periods, and two moves lost 1 and 9 pictures.
   A reader now begins two keyframes earlier, or six if pictures are reordered.
 - **Two tests of large backlogs padded their pictures with filler,** which the demuxer now drops. They passed without reaching the disk, and use side data instead.
+- **The export was not ready for three takes of one moment.** A tiler that is killed and returns records its own rest, beside the backlog that its front has lent. In one of six random runs the export then had picture 1148 before 1145.
+  Recovered frames that might be repeats did not count as part of their run, and a later take could be chosen for an earlier moment.
+- **Backlogs were numbered by a counter that wrapped,** so a later one could rank before an earlier. The next number is now kept with the take that they follow.
+- **Connections were joined into one stream by the text of their key,** which includes the RTMP application's name. They are joined by its salt.
 
 ## What stays
 

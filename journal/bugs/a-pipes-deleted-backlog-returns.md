@@ -6,4 +6,4 @@
 
 **Cause.** Probably that `Books::due_by` counts from the first arrival. That is not all, since one stall with no backlog at the start brought back 6 s too.
 
-**Fix.** None. It comes from 2b549732, which stays, since without it a deletion drops all the rest of a piped file.
+**Fix.** A stream is deleted whole, and [its log](../one-log.md) is erased, so no time is compared any longer.

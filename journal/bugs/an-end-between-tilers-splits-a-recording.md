@@ -6,6 +6,6 @@
 
 **Cause.** The next tiler's take does not name the last one's, and nothing joins by its time across an end.
 
-**Fix.** Still open, and none was built. A tiler would have to tell its front each take's number, which the next take would continue. That take would then share a deletion of the last, so [what follows a deletion](../deletions-in-the-stream.md) must be settled with it.
+**Fix.** The front names the stream in [its log](../one-log.md), and all takes of a stream are one recording.
 
-**Test.** `known_issue_an_end_between_two_tilers_splits_the_recording`.
+**Test.** `an_end_between_two_tilers_does_not_split_the_recording`.

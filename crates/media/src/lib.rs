@@ -37,7 +37,7 @@ pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
     Account, Backlog, Balance, Claim, Container, Fisheye, Input, InputTakes, Loan, LogFolder,
-    LogSetup, LogWatch, Probe, Push, Receipt, Sequel, Share, StreamLog, Unconfirmed,
+    LogSetup, LogWatch, NewLog, Probe, Push, Receipt, Sequel, Share, StreamLog, Unconfirmed,
     mpegts_loss_mark,
 };
 pub use jump::{Jump, JumpLog, Reading};

@@ -7,8 +7,8 @@ use std::sync::mpsc;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_media::{
-    Error, Format, Input, InputTakes, LiveEncoder, LogSetup, Pace, PreEncodedLoop, Scene, Settings,
-    Source,
+    Error, Format, Input, InputTakes, LiveEncoder, LogSetup, NewLog, Pace, PreEncodedLoop, Scene,
+    Settings, Source,
 };
 use panorelay_node::clock;
 use panorelay_proto::recording::StreamId;
@@ -59,13 +59,16 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
         max_width,
         ..LogSetup::default()
     };
-    let log = spool.map(|it| it.log_stream(&args.call, destination, setup, None)).transpose()?;
+    let (call, destination) = (&args.call, &destination);
+    let new_log = spool.map(|it| move || it.log_stream(call, destination.clone(), setup, None));
+    let new_log = new_log.as_ref().map(|it| it as NewLog);
     let input =
-        Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, log.clone())
+        Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, new_log)
             .map_err(|error| match error {
-            Error::Stalled(_) | Error::Io(_) => error.into(),
-            _ => bad_input(error),
-        })?;
+                Error::Stalled(_) | Error::Io(_) => error.into(),
+                _ => bad_input(error),
+            })?;
+    let log = input.account().recorded_log().cloned();
     let (closing, closed) = mpsc::channel();
     if config.record.is_on() {
         input.account().demand_all(move |balance, _| _ = closing.send(balance.lost));

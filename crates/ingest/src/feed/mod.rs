@@ -22,7 +22,7 @@ mod status;
 mod stream;
 
 use self::status::FeedStatus;
-pub use self::stream::Stream;
+pub use self::stream::{SILENCE_TIMEOUT, Stream};
 
 /// How long `advance` waits for a connection before it lets the publisher do its other work.
 const CONNECTION_WAIT: Duration = Duration::from_secs(1);

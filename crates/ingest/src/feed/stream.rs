@@ -18,7 +18,7 @@ use crate::registry::{Registry, Stop};
 const OPENING_TIMEOUT: Duration = Duration::from_secs(15);
 const OPENING_ROUNDS: u32 = 5;
 /// How long a silent connection stays open after its call has ended. A camera's TCP gives up in that time.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// A camera that returns slower by up to this share of its rate goes on in its take.
 const MAX_SLOWDOWN: f64 = 0.05;
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use panorelay_media::{Loan, Provenance, Sequel, StreamLog};
 use tokio::sync::watch;
@@ -14,10 +15,14 @@ use super::link::{self, Declined, Link};
 use super::wire::Purpose;
 use crate::closer::Verdict;
 use crate::connection::{self, Closer, Connection, Content, DRAINING, Fit, NO_ROOM, Offer, Writer};
+use crate::feed::SILENCE_TIMEOUT;
 use crate::key::Admission;
 use crate::peers::Peer;
 use crate::registry::{Protocol, Refusal, Registry};
 
+/// How long a stream whose last keyframe is no longer kept may take to bring the next.
+const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
+const NO_KEYFRAME: &str = "its tiler has gone, and the stream has had no keyframe for too long";
 const ENDED_BY_CAMERA: &str = "the stream has ended";
 const UNANSWERED: &str = "no ingest of the pool that has room answers";
 const UNWITNESSED: &str = "the stream is not live until the catalog or a relay's HTTP port answers, since its SRT \
@@ -234,7 +239,10 @@ impl Route {
     /// Offers the stream until a tiler takes it. Fails with what the camera is told.
     async fn find_tiler(&mut self, search: &mut Search) -> Result<Tiler, String> {
         self.registry.set_route_busy(&self.closer, true);
+        let (began, mut sending_since) = (Instant::now(), None);
         loop {
+            // No tiler has the stream that was deleted.
+            self.registry.take_erasure(&self.closer);
             if self.registry.is_route_ended(&self.closer) {
                 return Err(connection::ENDED.into());
             }
@@ -249,8 +257,14 @@ impl Route {
             // The old stream of a camera that has since connected anew must not take the call over.
             let is_sending = search.lost_at != Some(self.log.received());
             let Some(loan) = is_sending.then(|| self.log.lend_live()).flatten() else {
-                if has_ended {
+                if has_ended || began.elapsed() > SILENCE_TIMEOUT {
                     return Err(ENDED_BY_CAMERA.into());
+                }
+                if is_sending
+                    && sending_since.get_or_insert_with(Instant::now).elapsed() > KEYFRAME_WAIT
+                {
+                    self.registry.note_outcome(call, Some(NO_KEYFRAME.into()));
+                    return Err(NO_KEYFRAME.into());
                 }
                 sleep(LOOK_EVERY / 5).await;
                 continue;

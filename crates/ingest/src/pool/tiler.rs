@@ -15,6 +15,7 @@ use panorelay_node::clock;
 use panorelay_node::http::bearer;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::VERSION;
 use panorelay_publisher::new_take_id;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -115,7 +116,10 @@ fn take_live(
     let admission = registry.check_key(key)?;
     let call = admission.key.call.clone();
     let offer = Offer { is_unchecked: offer.is_unchecked || registry.is_unchecked(), ..offer };
-    let setup = LogSetup { first_take: new_take_id(), ..setup(registry, share) };
+    // The numbers that the front gives to backlogs before any take all have the parity of its first.
+    let (now, fronts) = (new_take_id().0, share.setup.first_take.0);
+    let first_take = TakeId(now + u64::from(now % 2 == fronts % 2));
+    let setup = LogSetup { first_take, ..setup(registry, share) };
     let log = registry.open_log(&admission, setup, offer.is_unchecked)?;
     let (writer, reader) = connection::pipe();
     writer.closer.allow_moving();

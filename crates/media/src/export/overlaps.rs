@@ -106,7 +106,8 @@ impl Overlaps {
             share,
         });
         (run.last, run.times_s.end) = (last, run.times_s.end.max(time_s + interval_s));
-        if !is_repeat {
+        // What a crashed take may or may not have kept is encoded again, with its pictures.
+        if !is_repeat || Note::all(unit).any(|it| it == Note::Recovered) {
             run.times_s.start = run.times_s.start.min(time_s);
             run.first_picture_s = run.first_picture_s.min(picture_s);
             let before = self.newest.replace(first).and_then(|it| self.runs.get_mut(&it));
@@ -193,7 +194,12 @@ impl Run {
             earlier.iter().rev().take_while(|it| beyond_s(it) > -self.interval_s / 2.0);
         let is_own =
             |it: &&mut Self| Some(it.take) == self.after && beyond_s(it) < self.interval_s / 2.0;
-        if let Some(back) = reaching.position(is_own) {
+        // The file has takes in their order, so a later one must not have what comes before this one.
+        let is_before = |it: &&mut Self| it.times_s.start < self.times_s.start;
+        let has_later = reaching.clone().any(|it| is_before(it) && it.take > self.take);
+        let mut leading = reaching.clone();
+        let in_order = || leading.position(|it| has_later && is_before(it) && it.take < self.take);
+        if let Some(back) = reaching.position(is_own).or_else(in_order) {
             let own = earlier.len() - 1 - back;
             earlier[own..].rotate_left(1);
         }

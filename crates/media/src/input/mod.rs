@@ -29,7 +29,7 @@ pub use self::account::Account;
 pub use self::decode::{Fisheye, Probe};
 pub use self::demux::{Container, mpegts_loss_mark};
 pub(crate) use self::jitter_buffer::HURRY;
-pub use self::open::Push;
+pub use self::open::{NewLog, Push};
 pub use self::push::Balance;
 pub use self::stream_log::{
     Backlog, Claim, Loan, LogFolder, LogSetup, LogWatch, Receipt, Share, StreamLog, Unconfirmed,

@@ -1,6 +1,6 @@
 //! Starts an input: one that has a name, or a stream whose bytes pass through our hands.
 
-use std::io::Read;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use super::demux::Container;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
 use super::local::{Local, Supply, other_options, repeats};
 use super::playback::Playback;
-use super::pull::Pull;
+use super::pull::{self, Pull};
 use super::push::{
     Books, Pump, Remainder, Study, Thinning, TimedPieces, Window, decoded_s, undecoded,
 };
@@ -26,6 +26,9 @@ use crate::{Error, Lineage, Picture};
 
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Begins a log in a spool.
+pub type NewLog<'a> = &'a dyn Fn() -> io::Result<Arc<StreamLog>>;
 
 impl Input {
     /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
@@ -41,14 +44,14 @@ impl Input {
     }
 
     /// Like `open`. With the field of view of each lens, pictures that look like dual fisheye are stitched.
-    /// With a `log`, a stream whose bytes pass through our hands is kept there until takes have it.
+    /// With a way to begin a log, an input that could not be read again is kept in one until takes have it.
     pub fn open_with_lenses(
         name: &str,
         options: &[String],
         fps: Option<f64>,
         fisheye_fov_deg: Option<f32>,
         timeout: Duration,
-        log: Option<Arc<StreamLog>>,
+        new_log: Option<NewLog>,
     ) -> Result<Self, Error> {
         // ffmpeg takes whatever precedes a colon for a protocol.
         let is_ambiguous =
@@ -61,12 +64,22 @@ impl Input {
             return Err(Error::NoSuchFile(name.into()));
         }
         let began = Instant::now();
-        let open = |name: &str, pipe, options: &[String]| {
-            Decoder::open(name, pipe, options, fisheye_fov_deg, timeout)
-        };
         let decode = |push: Push| {
             let fps = fps.unwrap_or(push.found().fps);
             Push { fisheye_fov_deg, timeout, ..push }.decode(fps)
+        };
+        // A file outlasts a crash, and what ffmpeg generates can be made again.
+        let is_lasting = Path::new(name).is_file() || options.iter().any(|it| it == "lavfi");
+        let log = || new_log.filter(|_| !is_lasting).map(|new_log| new_log()).transpose();
+        let is_live = is_live(name);
+        let open = |name: &str, pipe: Option<Arc<Pipe>>, options: &[String]| {
+            let wants_log = new_log.is_some() && !is_lasting;
+            let remuxed = wants_log.then(|| pull::remuxed(name, pipe.as_ref(), options, timeout));
+            if let Some(bytes) = remuxed.transpose()?.flatten() {
+                return decode(Push::resume(Sequel::of_remuxed(bytes, is_live, log()?))?);
+            }
+            let decoder = Decoder::open(name, pipe, options, fisheye_fov_deg, timeout)?;
+            Self::retimed(decoder, fps, is_live, began, timeout)
         };
         let pipe = Pipe::named(name);
         let names_format =
@@ -77,7 +90,7 @@ impl Input {
             local.as_ref().map(|it| other_options(options, it.container)).unwrap_or_default();
         let more = repeats(&others).filter(|_| is_mpegts && pipe.is_none());
         if let Some(local) = local.filter(|_| others.is_empty() || more.is_some())
-            && let Ok(push) = Push::resume(Sequel::of_local(local, log.clone()))
+            && let Ok(push) = Push::resume(Sequel::of_local(local, log()?))
         {
             pipe.inspect(|pipe| pipe.limit_keeping());
             // One pass is probed first, since an endless stream without pictures would be probed for ever.
@@ -85,21 +98,17 @@ impl Input {
             drop(push);
             return decode(Push::resume(Sequel::of_local(Local::repeated(name, more)?, None))?);
         }
-        let decoder = match Pull::start(name, options, timeout)? {
-            None if is_mpegts => {
-                open(name, pipe, &[&FOLLOW_PIDS.map(String::from), options].concat())?
-            }
-            None => open(name, pipe, options)?,
-            Some(pull) => match pull
-                .container()
-                .map(|it| Push::probe_timed(it, pull.bytes(), pull.arrivals(), log))
-            {
-                Some(Ok(push)) => return decode(push),
-                // ffmpeg knows many more containers and codecs.
-                _ => pull.leave_to(|name, options| open(name, Pipe::named(name), options))?,
-            },
+        let Some(pull) = Pull::start(name, options, timeout)? else {
+            let following = FOLLOW_PIDS.map(String::from).into_iter().filter(|_| is_mpegts);
+            return open(name, pipe, &Vec::from_iter(following.chain(options.iter().cloned())));
         };
-        Self::retimed(decoder, fps, is_live(name), began, timeout)
+        if let Some(container) = pull.container()
+            && let Ok(push) = Push::probe_timed(container, pull.bytes(), pull.arrivals(), log()?)
+        {
+            return decode(push);
+        }
+        // ffmpeg knows many more containers and codecs.
+        pull.leave_to(|name, options| open(name, Pipe::named(name), options))
     }
 
     /// Starts to decode what a crash has left in a `log`.
@@ -168,15 +177,31 @@ impl Sequel {
         )
     }
 
-    /// The same for a file or a pipe. A file outlasts a crash, so it is not written to the log's folder.
+    /// The same for a file or a pipe.
     fn of_local(local: Local, log: Option<Arc<StreamLog>>) -> Self {
         let (longest_gap_s, Local { container, supply, bytes }) = (local.longest_gap_s(), local);
         let pieces =
             TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(longest_gap_s);
-        let mut whole = Self::of_pieces(container, pieces, log.filter(|_| supply == Supply::Pipe));
+        let mut whole = Self::of_pieces(container, pieces, log);
         // A file's sound is played from its start, however late its pictures begin.
         whole.remainder.window.owed = (supply == Supply::File).then_some(i64::MIN);
         Self { supply, ..whole }
+    }
+
+    /// The same for an input that ffmpeg puts in MPEG-TS. It has a pace of its own if it `is_live`.
+    fn of_remuxed(
+        bytes: impl Read + Send + 'static,
+        is_live: bool,
+        log: Option<Arc<StreamLog>>,
+    ) -> Self {
+        let began = Instant::now();
+        let whole = Self::of_stream(
+            Container::MpegTs,
+            bytes,
+            move || is_live.then(|| began.elapsed()),
+            log,
+        );
+        Self { supply: if is_live { Supply::Live } else { Supply::Pipe }, ..whole }
     }
 
     fn of_pieces(container: Container, pieces: TimedPieces, log: Option<Arc<StreamLog>>) -> Self {

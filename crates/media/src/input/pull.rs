@@ -5,10 +5,11 @@ use std::io::{self, Cursor, ErrorKind, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use super::decode::is_live;
+use super::decode::{Pipe, is_live, remux};
 use super::demux::Container;
 use crate::Error;
 use crate::ffmpeg::Ffmpeg;
@@ -29,6 +30,31 @@ struct Fetcher {
     ffmpeg: Ffmpeg,
     socket: UnixStream,
     copy: Weak<Mutex<Vec<u8>>>,
+}
+
+impl Fetcher {
+    fn start(name: &str, mut command: Command, timeout: Duration) -> Result<Self, Error> {
+        let (socket, theirs) = UnixStream::pair()?;
+        socket.set_read_timeout(Some(timeout))?;
+        let ffmpeg = Ffmpeg::spawn(command.stdout(OwnedFd::from(theirs)))?;
+        Ok(Self { name: name.into(), ffmpeg, socket, copy: Weak::new() })
+    }
+}
+
+/// Any input as MPEG-TS, read from a `pipe` if it is one. None if it can be read again after a crash.
+pub fn remuxed(
+    name: &str,
+    pipe: Option<&Arc<Pipe>>,
+    options: &[String],
+    timeout: Duration,
+) -> Result<Option<impl Read + Send + use<>>, Error> {
+    let Some(mut command) = remux::command(name, pipe, options, timeout)? else { return Ok(None) };
+    command.stdin(if pipe.is_some() { Stdio::piped() } else { Stdio::inherit() });
+    let mut fetcher = Fetcher::start(name, command, timeout)?;
+    if let Some((pipe, input)) = pipe.zip(fetcher.ffmpeg.take_stdin()) {
+        pipe.clone().feed(input);
+    }
+    Ok(Some(fetcher))
 }
 
 impl Read for Fetcher {
@@ -82,15 +108,12 @@ impl Pull {
         }
         let (input, output) =
             if is_rtp(name) { (LIVE_INPUT, RTP_OUTPUT) } else { (RAW_INPUT, RAW_OUTPUT) };
-        let ((socket, theirs), mut command) = (UnixStream::pair()?, Ffmpeg::command());
-        socket.set_read_timeout(Some(timeout))?;
+        let mut command = Ffmpeg::command();
         command.args(input.split_whitespace()).args(options).args(["-i", name]);
         command.args(output.split_whitespace()).args(["-flush_packets", "1", "pipe:1"]);
-        let ffmpeg = Ffmpeg::spawn(command.stdout(OwnedFd::from(theirs)))?;
-        drop(command);
         let (copy, mut first) = (Arc::default(), [0]);
-        let mut fetcher =
-            Fetcher { name: name.into(), ffmpeg, socket, copy: Arc::downgrade(&copy) };
+        let mut fetcher = Fetcher::start(name, command, timeout)?;
+        fetcher.copy = Arc::downgrade(&copy);
         match fetcher.read_exact(&mut first) {
             Ok(()) => {}
             Err(error) if error.kind() == ErrorKind::WouldBlock => {

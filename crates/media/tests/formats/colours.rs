@@ -64,12 +64,14 @@ fn tags_end_with_the_encoder_that_gave_them() {
 
 #[test]
 fn tags_of_h264_end_in_any_container() {
-    for (extension, b_frames) in [("mp4", 2), ("mkv", 2), ("avi", 0), ("h264", 2)] {
+    for (extension, b_frames) in [("mp4", 2), ("mkv", 2), ("avi", 0), ("h264", 0), ("h264", 2)] {
         let codec = format!("{H264} -bf {b_frames}");
         let (filter, encoding) = graded(&codec, FULL_601);
         let stream = changing([(&filter, &encoding), (BT709, &codec)], "ts");
         let file = remuxed(&stream, extension);
-        shows_chart(extension, &file, 20);
+        // Reordered pictures without timestamps are encoded again to be logged, with the tags of the first.
+        let is_copied = |way: &Way| *way != Way::Logged || (extension, b_frames) != ("h264", 2);
+        Way::all_for(&file).filter(is_copied).for_each(|way| way.shows_chart(extension, &file, 20));
         if extension == "mkv" {
             Way::Socket.shows_chart(extension, &file, 20);
         }

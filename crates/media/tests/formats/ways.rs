@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use panorelay_media::sound::Sample;
 use panorelay_media::{
-    Advance, Container, Error, Fisheye, Format, Input, Picture, Push, Size, Source,
+    Advance, Container, Error, Fisheye, Format, Input, LogSetup, NewLog, Picture, Push, Size,
+    Source, StreamLog,
 };
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 
@@ -16,6 +17,8 @@ use crate::chart;
 pub enum Way {
     File,
     Pipe,
+    /// A pipe that is recorded, and so must be put in a container that can be logged.
+    Logged,
     Url,
     Push,
     /// A live URL that can be opened only once.
@@ -36,7 +39,8 @@ impl Way {
     pub fn all_for(clip: &[u8]) -> impl Iterator<Item = Self> {
         let [data_at, index_at] =
             [b"mdat", b"moov"].map(|name| clip.windows(4).position(|it| it == name));
-        let pipe = (index_at <= data_at).then_some(Self::Pipe);
+        let pipe =
+            (index_at <= data_at).then_some([Self::Pipe, Self::Logged]).into_iter().flatten();
         [Self::File, Self::Url].into_iter().chain(pipe).chain(container(clip).map(|_| Self::Push))
     }
 
@@ -56,12 +60,15 @@ impl Way {
     pub fn play_with_lenses(self, clip: &[u8], fov_deg: Option<f32>) -> Result<Played, Error> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, clip)?;
+        let new_log: NewLog = &|| Ok(StreamLog::in_memory(LogSetup::default()));
         let open = |name: &str| {
-            Input::open_with_lenses(name, &[], Some(10.0), fov_deg, Duration::from_secs(120), None)
+            let (timeout, new_log) =
+                (Duration::from_secs(120), (self == Self::Logged).then_some(new_log));
+            Input::open_with_lenses(name, &[], Some(10.0), fov_deg, timeout, new_log)
         };
         let mut input = match self {
             Self::File => open(file.path().to_str().unwrap())?,
-            Self::Pipe => {
+            Self::Pipe | Self::Logged => {
                 let (path, clip) = (file.path().to_owned(), clip.to_vec());
                 std::fs::remove_file(&path)?;
                 assert!(std::process::Command::new("mkfifo").arg(&path).status()?.success());

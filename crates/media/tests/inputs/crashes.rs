@@ -202,6 +202,24 @@ fn a_backlog_of_a_stream_that_had_moved_keeps_its_place_among_the_other_tilers_t
 }
 
 #[test]
+fn a_tilers_own_backlog_and_the_one_that_its_front_has_lent_again_are_exported_in_order() {
+    for (released, kept) in [(95, 95), (95, 97), (98, 98)] {
+        // The front had heard of 90 saved pictures and 100 that were played.
+        let mut shares = shares(&tags(30, "-an -g 10"), &[0..110, 90..100, 100..180]);
+        let (process, stream) = Process::of_tiler(shares.remove(0));
+        let (mut takes, claims) = first_take(stream, kept);
+        claims.into_iter().take(released).for_each(Claim::release);
+        takes.extend(process.crash());
+        takes.extend(tiled(shares));
+        assert_eq!(
+            Played::exported(&takes, 30).0.pictures,
+            Vec::from_iter(0..180),
+            "{released} {kept}"
+        );
+    }
+}
+
+#[test]
 fn a_stream_that_had_no_take_is_recorded_even_if_its_clock_had_timed_nothing() {
     for count in [3, 90] {
         let process = Process::new();

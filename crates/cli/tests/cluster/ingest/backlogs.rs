@@ -177,11 +177,15 @@ fn a_publish_of_a_pipe_that_is_killed_has_what_it_had_read_recorded_by_the_next(
 }
 
 #[test]
-#[should_panic(expected = "pictures are missing")]
-fn known_issue_a_publish_of_a_pipe_of_matroska_that_is_killed_loses_what_it_had_read() {
-    let cluster =
-        after_a_kill_with_a_pipe_of(send("-f matroska -"), |line| !line.contains(" 0 saved"));
-    assert!(recorded_shades(&cluster, "hall").len() >= FRAMES, "pictures are missing");
+fn so_has_one_of_a_pipe_of_matroska() {
+    has_the_ramp(&after_a_kill_with_a_pipe_of(send("-f matroska -"), |line| {
+        !line.contains(" 0 saved")
+    }));
+}
+
+#[test]
+fn and_one_of_a_codec_that_no_camera_pushes() {
+    has_the_ramp(&after_a_kill_with_a_pipe_of(send("-c:v mjpeg -q:v 1 -f nut -"), |_| true));
 }
 
 /// A cluster whose publisher has read a whole clip from a pipe, was killed, and has had its spool saved.

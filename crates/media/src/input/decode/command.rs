@@ -53,7 +53,7 @@ pub fn is_live(name: &str) -> bool {
 }
 
 /// Has ffmpeg open `name`, with the user's `options` before it.
-pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
+pub fn opening(name: &str, options: &[String]) -> Command {
     let mut command = Ffmpeg::command();
     if is_live(name) {
         // By default ffmpeg studies a stream for five seconds before it passes anything on.
@@ -67,6 +67,12 @@ pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
     }
     // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
     command.args(hardware_options()).args(["-threads:a", "1"]).args(options).args(["-i", name]);
+    command
+}
+
+/// Has it decode that too.
+pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
+    let mut command = opening(name, options);
     add_output(&mut command, "", choice);
     if options.iter().any(|it| it == FOLLOW_PIDS[0]) {
         // Only at this level does it say that it has followed one.
@@ -159,7 +165,7 @@ fn add_output(command: &mut Command, thinning: &str, choice: Choice) {
 
 /// Two cardioids, to the left and to the right, of the channels W and Y of ACN and SN3D. A head-locked
 /// pair of channels may follow those of the sound field. `pan` ignores any that are missing.
-fn ambisonic_mix(order: usize) -> String {
+pub fn ambisonic_mix(order: usize) -> String {
     let (left, right) = ((order + 1).pow(2), (order + 1).pow(2) + 1);
     format!("pan=stereo|c0=0.5*c0+0.5*c1+c{left}|c1=0.5*c0-0.5*c1+c{right},")
 }

@@ -17,6 +17,7 @@ mod nut;
 mod omission;
 mod pipe;
 mod probe;
+pub mod remux;
 mod tracks;
 mod warp;
 

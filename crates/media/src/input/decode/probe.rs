@@ -64,6 +64,14 @@ impl Prober {
         ambisonic_order(&prober.answer().ok()?["streams"][0])
     }
 
+    /// Whether the pictures in the `start` of a pipe are decoded in another order than they are shown in.
+    pub(super) fn reorders(start: &[u8]) -> Option<bool> {
+        let mut prober = Self::start(&["-select_streams", "v:0", "-i", "pipe:0"]).ok()?;
+        // ffprobe hangs up when it has seen enough.
+        _ = prober.socket.write_all(start);
+        Some(prober.answer().ok()?["streams"][0]["has_b_frames"].as_u64()? > 0)
+    }
+
     fn start(arguments: &[&str]) -> Result<Self, Error> {
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(STUDY_TIMEOUT))?;

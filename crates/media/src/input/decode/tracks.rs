@@ -36,6 +36,11 @@ impl Tracks {
         }
     }
 
+    /// What is said of a track of pictures.
+    pub fn picture_line(&self, nth: usize) -> Option<String> {
+        self.of_kind(": Video: ").into_iter().nth(nth)
+    }
+
     /// What is said of a track of sound.
     pub fn sound_line(&self, nth: usize) -> Option<String> {
         self.of_kind(": Audio: ").into_iter().nth(nth)

@@ -47,8 +47,9 @@ pub struct Coverage {
 impl Coverage {
     /// Takes in how far a take has come, and returns its stretch.
     pub fn extend(&mut self, news: Stretch) -> &Stretch {
-        let (kept_s, encoded_s) = (news.kept_s, news.encoded_s);
+        let Stretch { kept_s, encoded_s, skipped_numbers, .. } = news;
         let stretch = self.stretches.entry(news.take.id).or_insert(news);
+        stretch.skipped_numbers = stretch.skipped_numbers.max(skipped_numbers);
         stretch.kept_s = stretch.kept_s.max(kept_s);
         stretch.encoded_s = stretch.encoded_s.max(encoded_s);
         stretch

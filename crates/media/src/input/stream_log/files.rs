@@ -236,8 +236,10 @@ impl Stretch {
     }
 
     pub fn create(&self, folder: &Path) -> io::Result<File> {
-        let mut file = File::create(self.path(folder))?;
-        file.write_all(&[self.ends(), serde_json::to_vec(self)?].concat()).map(|()| file)
+        let new = folder.join("take.new");
+        let mut file = File::create(&new)?;
+        file.write_all(&[self.ends(), serde_json::to_vec(self)?].concat())?;
+        fs::rename(new, self.path(folder)).map(|()| file)
     }
 
     pub fn update(&self, file: &File) -> io::Result<()> {

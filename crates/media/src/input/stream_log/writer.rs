@@ -1,6 +1,6 @@
 //! Writes a log's files.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -81,7 +81,8 @@ pub struct Writer {
     next_timed: u64,
     /// The records of the pieces that wait for the clock. Each segment begins with them.
     untimed: VecDeque<(u64, Vec<u8>)>,
-    stretches: BTreeMap<TakeId, File>,
+    /// Each take's file, and the numbers that this says to be skipped.
+    stretches: BTreeMap<TakeId, (File, u64)>,
     /// How many of the voices that it was given no kept frame carries.
     voices: usize,
 }
@@ -240,10 +241,11 @@ impl Writer {
 
     fn note_take(&mut self, stretch: &Stretch) -> io::Result<()> {
         let folder = self.folder.path();
-        match self.stretches.entry(stretch.take.id) {
-            btree_map::Entry::Occupied(file) => stretch.update(file.get())?,
-            btree_map::Entry::Vacant(new) => {
-                new.insert(stretch.create(folder)?);
+        match self.stretches.get(&stretch.take.id) {
+            Some((file, skipped)) if *skipped == stretch.skipped_numbers => stretch.update(file)?,
+            _ => {
+                self.stretches
+                    .insert(stretch.take.id, (stretch.create(folder)?, stretch.skipped_numbers));
                 self.syncer.add(folder);
             }
         }

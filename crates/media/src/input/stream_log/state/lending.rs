@@ -20,10 +20,10 @@ use crate::input::push::decoded_s;
 const MAX_LIVE_WAIT: Duration = Duration::from_secs(5);
 /// A share is ended only where the next tiler has no more than this to decode before its first picture.
 const MAX_REWIND: i64 = 10 * SECOND;
-/// A tiler numbers the rest of its take just above that, even after a crash. Each other process that may record
-/// the same pictures keeps this far from the last, for so many turns. The catalog takes up to 64 more for a rest.
+/// A tiler numbers the rest of its take just above that, even after a crash. Each other process that records what
+/// follows keeps this far above the last, up to the most that the catalog takes for a rest.
 const NUMBER_STEP: u64 = 8;
-const NUMBER_TURNS: u64 = 6;
+const MAX_SKIPPED: u64 = 56;
 
 impl State {
     /// Reserves all of the stream for live tilers, or with `false` no more of it.
@@ -59,12 +59,28 @@ impl State {
     /// Lends the oldest backlog, if there is one.
     pub fn lend_backlog(&mut self) -> Option<(ReaderId, Share)> {
         let mut gap = self.backlog()?;
-        let step = NUMBER_STEP * (1 + self.lent.backlogs % NUMBER_TURNS);
-        self.lent.backlogs += 1;
-        gap.after.iter_mut().for_each(|it| it.skipped_numbers = NUMBER_STEP + step);
-        let (reader, mut share) = self.lend(gap)?;
-        share.setup.first_take = TakeId(share.setup.first_take.0.saturating_sub(step));
+        gap.after
+            .iter_mut()
+            .for_each(|it| it.skipped_numbers = it.skipped_numbers.max(NUMBER_STEP));
+        let after = gap.after.as_ref().map(|it| it.take.id);
+        let (reader, share) = self.lend(gap)?;
+        self.lent.unnumbered = Some((reader, after));
         Some((reader, share))
+    }
+
+    /// Notes that a tiler has a backlog that comes `after` a take or before any, so that the next is numbered above.
+    fn use_number(&mut self, after: Option<TakeId>) {
+        let Some(take) = after else {
+            let first_take = TakeId(self.setup.first_take.0 + NUMBER_STEP);
+            return self.rename(LogSetup { first_take, ..self.setup });
+        };
+        if let Some(stretch) = self.coverage.stretches.get(&take).cloned() {
+            let skipped_numbers = stretch.skipped_numbers.max(NUMBER_STEP) + NUMBER_STEP;
+            self.note_take(Stretch {
+                skipped_numbers: skipped_numbers.min(MAX_SKIPPED),
+                ..stretch
+            });
+        }
     }
 
     fn lend(&mut self, Gap { pictures_s, after, resumes_s }: Gap) -> Option<(ReaderId, Share)> {
@@ -146,6 +162,9 @@ impl State {
             && receipt.stream.is_some_and(|it| Some(it) != self.setup.stream)
         {
             self.rename(LogSetup { stream: receipt.stream, ..self.setup });
+        }
+        if let Some((_, after)) = self.lent.unnumbered.take_if(|it| it.0 == reader) {
+            self.use_number(after);
         }
         for take in receipt.takes {
             self.note_take(Stretch { skipped_numbers: NUMBER_STEP, ..take.into_stretch() });

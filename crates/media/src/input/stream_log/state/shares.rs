@@ -26,7 +26,8 @@ pub struct Lent {
     pub live: Option<ReaderId>,
     /// From where on the stream is reserved for the next live tiler, while it may need one.
     pub live_from_s: Option<f64>,
-    pub backlogs: u64,
+    /// The newest backlog and the take that it follows, until its tiler has been heard from.
+    pub unnumbered: Option<(ReaderId, Option<TakeId>)>,
 }
 
 impl Lent {
