@@ -1,5 +1,7 @@
 # Which of another cluster's deletions hold
 
+This design has been replaced: [an import is an upload](an-import-is-an-upload.md).
+
 An import [could delete our own recording, or bring back a deleted one](bugs/import-brought-deletions.md). Three stories must come out right.
 
 1. We record a take, and another cluster deletes its copy. Ours stays.

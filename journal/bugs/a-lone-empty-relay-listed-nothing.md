@@ -11,3 +11,5 @@
 **Test.** `a_lone_relay_with_an_empty_disk_and_an_empty_etcd_fails_its_listing`, `known_issue_a_majority_of_empty_disks_passes_for_a_new_cluster`.
 
 **Cost.** A new cluster's `list` and `expire` fail, and `recording.finished` waits, until its second recording relay has started.
+
+**Replaced.** [Only a command fills an empty catalog](../founding-a-cluster.md), so that fix and its tests are gone. The test is now `a_majority_of_empty_disks_does_not_pass_for_a_new_cluster`.

@@ -11,3 +11,5 @@
 **Test.** `an_imported_folder_founds_no_cluster`, and the two tests beside it.
 
 **Cost.** A move that also gives the first relay a new id needs `catalog join`.
+
+**Replaced.** [Only a command fills an empty catalog](../founding-a-cluster.md), so that fix and its tests are gone. The test is now `a_folder_without_an_id_is_admitted_only_while_a_restore_names_its_relay`.
