@@ -89,6 +89,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Events on two disks](events-on-two-disks.md) | Events state what is stored, call silence unheard, and outlast the catalog |
 | [A full etcd](a-full-etcd.md) | It takes all writes or none, and reads stay out of its log |
 | [Usage by measured time](usage-by-measured-time.md) | Reports count by when they were measured |
+| [Who fills an empty catalog](founding-a-cluster.md) | Only a command, and every transaction is fenced by the cluster's id |
+| [An import is an upload](an-import-is-an-upload.md) | Only frames pass between clusters, and a folder knows its own logs |
 | [Which of another cluster's deletions hold](foreign-tombstones.md) | Tombstones in imported folders and logs |
 | [What no survivor can know](what-no-survivor-can-know.md) | Short reads and losses that look like a sound history |
 | [Silence confirms nothing](silence-confirms-nothing.md) | An order waits while two relays are silent, and a handshake until one answers |

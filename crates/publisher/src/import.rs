@@ -80,6 +80,7 @@ fn begin(
         // The source's stream may have been deleted in this very cluster.
         stream: Some(StreamId::new(format!("import of {stream}").as_bytes())),
         stream_ms: source.stream_ms,
+        stream_leap: source.stream_leap,
         continues: before.filter(is_same_recording).map(|it| it.take.id),
         follows: before.map(|it| it.take.id),
         span_ms: Some(source.length_ms()),
