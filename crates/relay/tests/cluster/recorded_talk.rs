@@ -173,3 +173,31 @@ fn speech_that_was_held_up_goes_whole_to_the_camera_alone() {
         assert!(voices(&world, listener).len() < 4 * 50, "a burst has reached a listener");
     }
 }
+
+#[test]
+#[should_panic(expected = "speech is lost")]
+fn known_issue_what_is_said_before_the_mark_falls_is_lost_if_its_stream_never_returns() {
+    let (mut world, first, guide) = call_with_guide(RecordMode::Top);
+    world.nodes[first] = Node::Dead;
+    let said = speak(&mut world, guide, 4000);
+    let second = add_camera(&mut world, 2, RecordMode::Top, "second");
+    world.run(1000);
+    assert_follows_mark(&recorded(&world, second), &said);
+}
+
+#[test]
+#[should_panic(expected = "the talk is late")]
+fn known_issue_what_is_said_between_two_takes_is_recorded_when_the_second_begins() {
+    let (mut world, first, guide) = call_with_guide(RecordMode::Top);
+    world.nodes[first] = Node::Dead;
+    talk(&mut world, &[guide], 1500);
+    let second = add_camera(&mut world, 2, RecordMode::Top, "first");
+    world.run(1000);
+    let Node::Camera(.., outputs) = &world.nodes[second] else { panic!("not a camera") };
+    for output in outputs {
+        if let camera::Output::Voice(at, voice) = output {
+            let late_ms = at.0 / 1000 - 20 * i64::from(voice.index);
+            assert!(late_ms < 500, "the talk is late by {late_ms} ms");
+        }
+    }
+}
