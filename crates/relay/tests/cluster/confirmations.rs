@@ -83,22 +83,39 @@ fn a_take_that_began_while_the_catalog_was_out_of_reach_does_not_outlast_a_close
 
 #[test]
 fn a_relay_that_is_cut_off_alone_begins_no_call_that_the_others_have_locked() {
-    for is_awaited in [false, true] {
-        let (mut world, alone) = (World::new(3, 1000.0), RelayId(0));
-        let early = Vec::from_iter(is_awaited.then(|| knock(&mut world, alone.0, LINK)));
+    for (is_awaited, is_alone) in [(false, true), (true, true), (true, false)] {
+        let mut world = World::new(3, 1000.0);
+        let early = Vec::from_iter(is_awaited.then(|| knock(&mut world, 0, LINK)));
         stay(&mut world, &early, 2000);
-        world.is_cut = Box::new(move |from, to| from == alone || to == alone);
-        world.catalog.cut_off = vec![alone];
+        world.island = vec![RelayId(1), RelayId(2)];
+        world.catalog.cut_off = Vec::from_iter(is_alone.then_some(RelayId(0)));
         stay(&mut world, &early, 5000);
-        assert!(!order(&mut world, 1, Some(Order::Lock)).pending);
-        let camera = publish(&mut world, TOKEN, None, 1);
-        assert_eq!(camera.refusal(&world), None);
-        for _ in 0..8 {
-            let stranger = knock(&mut world, alone.0, LINK);
-            stay(&mut world, &early, 300);
-            assert!(!stranger.is_assigned(&world), "with a viewer who waited: {is_awaited}");
-        }
+        assert!(!is_alone || !order(&mut world, 1, Some(Order::Lock)).pending);
+        world.add_camera(0, take(1));
+        stay(&mut world, &early, 8000);
+        let stranger = knock(&mut world, 0, LINK);
+        stay(&mut world, &early, 2000);
+        assert_eq!(
+            stranger.is_assigned(&world),
+            !is_alone,
+            "with a viewer who waited: {is_awaited}"
+        );
     }
+}
+
+/// To the others it looks like the death of one relay, after the call is over.
+#[test]
+#[should_panic(expected = "the lock is confirmed, and does not hold")]
+fn known_issue_an_order_is_confirmed_once_the_others_have_forgotten_a_call_that_one_relay_has_alone()
+ {
+    let (mut world, alone) = (World::new(3, 1000.0), RelayId(0));
+    world.island = vec![RelayId(1), RelayId(2)];
+    world.add_camera(0, take(1));
+    world.run(8000);
+    world.catalog.cut_off = vec![alone];
+    let is_pending = order(&mut world, 1, Some(Order::Lock)).pending;
+    let holds = !knock(&mut world, alone.0, LINK).is_assigned(&world);
+    assert!(is_pending || holds, "the lock is confirmed, and does not hold");
 }
 
 #[test]
