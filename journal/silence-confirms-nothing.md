@@ -18,7 +18,7 @@ An order is confirmed when the catalog has it, and also one of these holds.
 3. No take is under way as far as anyone says, and at most one relay is silent.
 
 The third rests on a relay that is alone beginning no call: it takes and records the camera, but admits nobody until it has heard the catalog or another relay.
-The relay that has the order asks up to 16 others, first those that etcd has lost. Any more that are lost count as silent.
+The relay that has the order asks up to 16 others, first those that etcd has lost. Any more that are lost count as silent, and so do those that the member list has forgotten and the catalog's roster still has.
 
 | Option | Why not |
 |---|---|

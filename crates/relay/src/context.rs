@@ -1,7 +1,7 @@
 //! The state and the network that every part of a shard may use.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use panorelay_proto::access::{Secret, Ticket};
@@ -44,6 +44,9 @@ pub(super) struct ShardState {
     pub key_generation: u64,
     pub ticket_expiry_s: u64,
     pub catalog: Requests,
+    /// The registered relays whose heartbeats the catalog misses, and those that have drained or been given up.
+    pub relays_down: BTreeSet<RelayId>,
+    pub relays_gone: BTreeSet<RelayId>,
     pub pacer: Pacer,
     /// Its viewers' feeds at the last tick, and those that have started since.
     pub feeds: Feeds,
@@ -110,6 +113,8 @@ impl ShardState {
             secrets: config.authority.secrets(),
             ticket_expiry_s: config.authority.latest_s() + Ticket::LIFE_S,
             catalog: Requests::default(),
+            relays_down: BTreeSet::new(),
+            relays_gone: BTreeSet::new(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             feeds: Feeds::default(),

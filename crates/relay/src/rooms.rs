@@ -1,11 +1,13 @@
 //! What a shard's driver does for the calls' rooms: it carries requests to the catalog, saves the
 //! decisions in a file, and brings the owner's orders.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Seat, SeatState};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::{Reply, Request};
@@ -18,6 +20,12 @@ use crate::router::Memory;
 use crate::session::ViewerSession;
 
 impl Shard {
+    /// Tells it which registered relays are `down`, and which are `gone` by a drain or an operator's word. An
+    /// order waits for the former even if they are not listed, and never for the latter.
+    pub fn set_roster(&mut self, down: BTreeSet<RelayId>, gone: BTreeSet<RelayId>) {
+        (self.state.relays_down, self.state.relays_gone) = (down, gone);
+    }
+
     /// Takes its requests to the catalog. Each must be answered once, by [`Self::on_store`].
     pub fn store_requests(&mut self) -> impl Iterator<Item = Request> + '_ {
         self.state.catalog.unsent.drain(..)

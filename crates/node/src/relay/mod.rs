@@ -7,6 +7,7 @@ mod event_log;
 mod memory;
 mod metrics;
 mod one_port;
+mod roster;
 mod shard;
 mod status;
 mod usage;
@@ -187,6 +188,7 @@ impl Relay {
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("wall clock", control.keep_time());
+        vital::task("roster", roster::follow(Arc::downgrade(&control)));
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
         drop(entered);
         Ok(Self { control, threads, recorder, runtime, _event_log })

@@ -1,5 +1,6 @@
 //! When an order is confirmed, and what comes before and after it whatever the clocks say.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use panorelay_proto::member::RelayId;
@@ -216,6 +217,17 @@ fn an_end_is_pending_while_a_silent_home_may_have_the_camera_and_not_if_the_othe
         let stranger = knock(&mut world, others[1].0, LINK);
         world.run(1500);
         assert_eq!(stranger.refusal(&world), Some(Reason::Ended));
+    }
+}
+
+#[test]
+fn an_order_waits_for_two_relays_that_the_list_has_forgotten_until_one_is_given_up() {
+    let mut world = World::new(2, 1000.0);
+    for (down, gone, is_pending) in [(&[7, 8][..], &[][..], true), (&[7], &[8], false)] {
+        let [down, gone] =
+            [down, gone].map(|it| BTreeSet::from_iter(it.iter().copied().map(RelayId)));
+        world.each_shard(RelayId(0), |_, shard, _| shard.set_roster(down.clone(), gone.clone()));
+        assert_eq!(order(&mut world, 0, Some(Order::Lock)).pending, is_pending);
     }
 }
 

@@ -193,7 +193,7 @@ impl Target {
             )));
         }
         let why = "the camera's relays or the catalog have yet to confirm that, and it may not hold at relays \
-                   that are silent: send it again, or see `panorelay status`";
+                   that are silent: send it again once they are back, or given up with `panorelay catalog remove-relay`";
         if state.pending {
             return Err(std::io::Error::other(why).into());
         }

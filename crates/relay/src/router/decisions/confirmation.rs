@@ -55,7 +55,7 @@ impl DecisionKeeper {
         since: Time,
         cx: &Context<'_>,
     ) -> bool {
-        let may_be_hidden = || self.decisions.has_any() && call.links.may_hide_call(since);
+        let may_be_hidden = || self.decisions.has_any() && call.links.may_hide_call(since, cx);
         let Some(homes) = &call.homes else {
             return !call.may_miss_homes(cx.now) && !may_be_hidden();
         };
@@ -73,8 +73,11 @@ impl DecisionKeeper {
         if self.is_finished(homes) {
             return !may_be_hidden();
         }
-        let is_informed =
-            |home| home == cx.shard.id() || censuses.latest.get(&home).filter(is_echo).is_some();
+        let is_informed = |home| {
+            home == cx.shard.id()
+                || cx.shard.relays_gone.contains(&home)
+                || censuses.latest.get(&home).filter(is_echo).is_some()
+        };
         homes.relays().all(is_informed)
             && (self.decisions.is_ended()
                 || (call.links.hears_all_sought(cx.now) && !call.is_live(cx.now)))

@@ -143,9 +143,10 @@ impl Links {
     }
 
     /// Whether relays that have been silent since then could have the call between them.
-    pub fn may_hide_call(&self, since: Time) -> bool {
+    pub fn may_hide_call(&self, since: Time, cx: &Context<'_>) -> bool {
         let witnesses = self.ranking.witnesses.as_ref();
-        witnesses.is_none_or(|it| it.may_hide_call(|relay| self.has_heard_since(since, relay)))
+        witnesses
+            .is_none_or(|it| it.may_hide_call(|relay| self.has_heard_since(since, relay), cx.shard))
     }
 
     /// A link on which a relay has lately spoken, whoever dialled it.
