@@ -9,7 +9,8 @@ one of 50, which was then thinned to 25 in silence. The first fix had excepted o
 
 For MPEG-TS that could not be done packet by packet, since a PES packet may hold any part of the stream. It is now read as one stream of units, and put in new packets.
 Matroska, as for FLV, would have needed every codec of sound framed anew, and a second stored format. Each picture begins with a packet that has only its timestamps and a delimiter,
-so ffmpeg's parser lets go of a picture when the next begins, and not a frame later.
+so ffmpeg's parser lets go of a picture when the next begins, and not a frame later. From the push to a native viewer, 1280 wide, the median was 284 ms by SRT and 285 by RTMP,
+against 356 by SRT with fd232922. Those three ran once, side by side on an overloaded machine.
 
 The two fields of an interlaced picture still count twice if each has a timestamp. No encoder at hand makes such a stream.
 
