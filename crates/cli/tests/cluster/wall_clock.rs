@@ -39,6 +39,10 @@ fn serve_clock(identity: Identity) -> u16 {
 /// One relay that has just started, whose machine is three days behind the three other members.
 fn slow_machine() -> Cluster {
     let mut cluster = Cluster::start(1);
+    // A new catalog would wait for the mocks' disks.
+    eventually("the catalog is ready", || {
+        cluster.relays.get(0, "/status/relay").is_ok_and(|it| it.contains(r#""state":"ready""#))
+    });
     let list = cluster.relays.plan().folder.join("members.jsonl");
     let mut list = std::fs::File::options().append(true).open(list).unwrap();
     let certificate = cluster.relays.plan().folder.join("certificate.pem");
