@@ -50,6 +50,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Admission](admission.md) | The ingest decides once, and no relay refuses a ticket |
 | [Load balancing](load-balancing.md) | Draw edges from the lighter half, migrate viewers, keep to regions |
 | [CPU overload](cpu-overload.md) | Admit by the measured CPU that cannot be shed |
+| [Recovering from an overload](recovery.md) | A relay says how late it is, and others wait for it |
 | [A seat is a lease](seats-as-leases.md) | Two classes of feed, and no ages |
 | [A lock names its seats](seats-and-locks.md) | Numbered seats in place of clocks |
 | [Runs of a call](runs-of-a-call.md) | The room is in the catalog, and no wall clock ends a run |

@@ -41,7 +41,7 @@ fn a_tour_survives_the_loss_of_the_relays_that_forward_it() {
     assert!(sweep.failures.is_empty() && sweep.faults >= 8, "{sweep:#?}");
 }
 
-/// Without patience for overloaded relays, half of these trials end with every viewer frozen.
+/// Without patience for overloaded relays, five of these trials end with most viewers frozen.
 #[test]
 fn busy_relays_do_not_collapse_after_an_overload_a_zones_outage_or_a_restart() {
     let sweep = Sweep::run(FIRST_RECOVERY_SEED..FIRST_RECOVERY_SEED + 18, None, || {});
