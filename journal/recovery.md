@@ -33,6 +33,8 @@ So the patience is what ends the collapse. The limit on dials shows no gain by i
 Points 3, 4 and 6 were not switched off alone. A first version of 1 to 3 failed 7 of 30 trials, and with 4 and 5 it failed 4 of 45.
 Point 6 changed little in the simulator, from 4 failures of 45 to 3. On real relays, in one run each, it cut the routers after a restart from 137 to 116.
 
+Of the first 135 trials, 7 failed with all of it. In none was a viewer still frozen: six were short of bytes, by 20 to 69%, and in one a recording paused.
+
 ## On real relays
 
 Nine relays shared one core of a busy machine, with 20 recorded calls of four viewers, which had 19 or 20 Mbit/s before the trigger.
@@ -53,7 +55,8 @@ The longest freeze was 2.7 s against 2.5 s, of which 2 s were the outage. Two ru
 ## What failed, and wrong guesses
 
 - **A fixed patience of 2.5 s, held for 3 s,** recovered as well. But a short lag in a rush would then have made a real death 2 s later cost the whole patience. It now follows the lag, and falls by half every 700 ms.
-  Even so one of the first 24 trials of a rush and a failure froze that had not before, so that two did.
+- **Trials of a rush and a failure fail more often than before:** 7 of the first 72, against 4. Seed 15000000018 passes without the patience, and 15000000045 without gathering. In 15000000025 one viewer freezes either way.
+  Calling a relay overloaded only at 150 ms mended the first, but then 6 of 45 trials of recovery failed instead of 3.
 - **Budgets without any word from the relays** were not built. A viewer cannot tell an overloaded cluster from its own tunnel, after which it must have a picture within 500 ms. So it still dials every 65 ms while it hears nobody.
 - **Gathering soon whenever a relay was busy** moved viewers after each false swap of homes, on a core that was full already. Viewers at the second home now wait 20 s, unless a relay is overloaded.
 - A home's silence can be negative, so `silence < patience` held for a patience of zero. That slowed every camera's search, and one trial of a region's loss caught it.
