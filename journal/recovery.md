@@ -52,6 +52,8 @@ fd232922 rode out the first two triggers at that load, in one run each. With 24 
 Six relays with twelve small calls and a tour were all restarted. Their trunks ended at 0.9 to 1.2 times their bytes in three runs, against 2.4 on fd232922.
 The longest freeze was 2.7 s against 2.5 s, of which 2 s were the outage. Two runs on half the cores had 4.5 and 6.7 s. The load driver was late in all of them.
 
+In the simulator, a minute after such a restart, recorded calls are within 1.2 times. Unrecorded ones fall from 27 times to 1.31, and at six times the bitrate from 82 to 1.21.
+
 ## What failed, and wrong guesses
 
 - **A fixed patience of 2.5 s, held for 3 s,** recovered as well. But a short lag in a rush would then have made a real death 2 s later cost the whole patience. It now follows the lag, and falls by half every 700 ms.
