@@ -96,7 +96,7 @@ impl Playback {
                 (self.next, self.arrived, self.unanswered) = (Some(frame), arrived, Duration::ZERO);
                 Ok(Advance::Frame)
             }
-            Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.timeout => {
+            Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.patience() => {
                 if self.pump.as_ref().is_some_and(|pump| pump.has_offered()) {
                     self.unanswered += STALL;
                 }
@@ -116,6 +116,12 @@ impl Playback {
                 }
             }
         }
+    }
+
+    /// How long a frame is awaited. Whatever reads a pumped stream gives up after the same timeout, and only that
+    /// releases its last picture from the demuxer. So the decoder gets a moment more to put it in this take.
+    fn patience(&self) -> Duration {
+        self.timeout.saturating_add(if self.pump.is_some() { STALL } else { Duration::ZERO })
     }
 
     /// Waits until the frame that was last taken is due, and returns that moment. None unless it is live.
