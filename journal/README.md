@@ -182,6 +182,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of cameras, the room and replay](check-of-cameras-room-and-replay.md) | Odd streams through a pool, blank relays, shared links and webhooks |
 | [Tests that were eased](eased-tests.md) | Which were put back, and which were as strict |
 | [Tests that fixes have changed](changed-tests.md) | A second reader's verdict on each |
+| [Tests that the new rules have changed](tests-changed-by-the-rules.md) | The same since fd232922, and which promises moved |
 | [A check of operations and the promises](check-of-operations-and-promises.md) | The guide's procedures with an archive, zones and regions, and old bugs again |
 
 ## Bugs
