@@ -44,9 +44,11 @@ pub enum Unfit {
     Lost(BTreeSet<u64>),
     /// Each has other ids.
     #[error(
-        "this node's folder is of cluster {}, and the catalog is of cluster {}. Give the node its \
-         own cluster's catalog, or an empty folder. `panorelay recording import` brings recordings \
-         from one cluster to another", list(.folder), list(.catalog)
+        "this node's folder is of cluster {own}, and the catalog is of cluster {other}. If its \
+         catalog was lost, and this one was filled by mistake, run `panorelay catalog restore --id \
+         {own} RELAY...`. Otherwise give the node its own cluster's catalog, or an empty folder. \
+         `panorelay recording import` brings recordings from one cluster to another",
+        own = list(.folder), other = list(.catalog)
     )]
     Foreign {
         /// The folder's ids.

@@ -88,6 +88,13 @@ fn another_clusters_folder_is_refused_even_if_a_restore_names_its_relay() {
 }
 
 #[test]
+fn the_refusal_of_a_folder_names_the_command_that_undoes_a_mistaken_init() {
+    let claim = Claim { ids: [7].into(), veteran: Some(RelayId(2)), disk: None };
+    let refusal = Cluster::new("aaa").overview().admit(&claim).unwrap_err().to_string();
+    assert!(refusal.contains("panorelay catalog restore --id 7 "), "{refusal}");
+}
+
+#[test]
 fn no_command_gives_a_catalog_that_is_in_use_to_another_cluster() {
     let overview = Cluster::new("aaa").overview();
     let occupied = Err(Occupied::By([ID].into()));
@@ -105,4 +112,27 @@ fn a_fenced_transaction_does_nothing_in_an_empty_store_or_in_another_clusters() 
         assert_eq!(unfenced(store.transact(&fenced(id, put())).unwrap()).is_some(), is_own);
         assert_eq!(store.entries().any(|it| it.key == "key"), is_own);
     }
+}
+
+#[test]
+#[should_panic(expected = "the read lacks a take, and succeeds")]
+fn known_issue_a_loss_that_nobody_has_accepted_outlasts_a_second_loss_of_the_catalog() {
+    let mut cluster = Cluster::new("aaaa");
+    cluster.record("hall", [0, 1]);
+    [0, 1].into_iter().for_each(|relay| cluster.kill(relay));
+    cluster.lose_store();
+    cluster.run(2.0);
+    [0, 1].into_iter().for_each(|relay| cluster.remove_relay(relay));
+    for relay in [2, 3] {
+        cluster.relays[relay].catalog.set_members(&cluster.members[2..]);
+    }
+    cluster.run(5.0);
+    assert!(cluster.page(2, Scope::All, None).unwrap().doubt.is_some());
+
+    // The operator does not name the relays that have been given up.
+    cluster.store = MemoryStore::default();
+    cluster.restore(&[2, 3]);
+    cluster.run(5.0);
+    let page = cluster.page(2, Scope::All, None);
+    assert!(!page.is_ok_and(|it| it.doubt.is_none()), "the read lacks a take, and succeeds");
 }
