@@ -1,0 +1,26 @@
+# An independent check of the records
+
+The rules for founding, restoring, reading and importing had been replaced. This check followed the guides on real processes, and tried to get a loss or a wrong answer. The checker wrote none of that code.
+The program was a dev build of efebcb4e. Each node had a network namespace of its own, the catalog was in etcd 3.4, and eight cores were shared by up to ten clusters, so nothing here says anything about speed.
+
+## What broke
+
+| What was seen | Cause | Now |
+|---|---|---|
+| A fetched file was imported into the call that it came from. The import succeeded, and `fetch` and `export` then failed with "several cameras have used this number". The API and a second `recording.finished` gave 6.07 s for a recording of 3.03 s. This came three times of three, and not if the original had been deleted first. Importing a fetch from mid-call and then the whole take failed the fetch too, in its one try | An import keeps a take's number, and names its camera after the source's key and saved frames. It does not look at what the call has, and its token need not have the right to read | [Open](../docs/known-issues.md#recordings). Both copies could be read with `--camera`, and deleting one left the other whole |
+| Three relays with the only copies of a take were given up in a restore, and reads rightly failed. The catalog was lost again, and `restore` named only the relay that was left. `list` then said "No recordings" and succeeded. This came twice of twice, and not if all four were named | Only the catalog's epoch says that disks are missing, and relays forget those that have been given up | [Open](../docs/known-issues.md#saved-frames). The take came back when the three were started |
+| After `catalog init` by mistake, or a wrong `--id`, relays and reads advised "an empty folder", and did not name `restore`. A relay that joins on an empty folder also ends the chance of a simple restore | The message was written for another cluster's folder | It names `catalog restore` with the right id first |
+| An import that is killed with SIGKILL leaves its copy of a take in `$TMPDIR` | Nothing removes it later | Left as it is |
+
+## What held
+
+Each case ran once. Fetches were compared frame by frame with those from before the fault.
+
+- **A lost catalog, `init` by mistake, a wrong id, and then the right one,** under a recorded call. Reads failed until the last step. All 896 frames of the call were then saved, a deleted take stayed deleted, a lock held, and the webhook had exactly the listed events. `init` and a wrong `restore` were refused on the full catalog.
+- **Bills.** A call began and ended while the catalog was empty, all three relays were killed, and one lost its disk. After the restore both stays were there once, and the earlier events were unchanged.
+- **Two of six relays down, in different zones.** No read failed after a short restart of etcd, a rolling restart of the other four, a second restart of etcd, or a crash of all four. After an outage of 16 s reads failed and named `accept-loss`, which ended that, also through a further restart.
+- **A `restore` that named one relay of four** waited for the three that it remembered. Neither `remove-relay` nor `rebuild` accepted their loss.
+- **Imports** were whole after a repeat, after being killed at three points and run again, and through a relay's death. Truncated and damaged files and a viewer's token were refused, and a deleted import did not return.
+- **Locks** of live and idle calls, with one and with two of five relays down, kept a stranger out at every relay after those had returned. The idle call's lock was answered with 503 while two were down.
+- **One relay's clock was 400 days ahead, and then two days behind.** From its start it took no expired token, refused no good one, dated new calls rightly and expired no recording.
+- **Ten reproductions of earlier bugs** no longer showed them: short reads from an old copy of the catalog, a zone that dies with etcd, frames confirmed in one zone, lost bills, a missing or uncorrected `recording.finished`, and stays that were left out or called `timed_out`.
