@@ -9,7 +9,7 @@ Each remaining expected failure has a row in the known issues, and each test tha
 |---|---|---|
 | The router's tests of what outlasts a restart: the three `decisions_outlast_*` that restart relays, `a_new_ingest_admits_nobody_before_it_has_heard_of_the_lock`, `a_cameras_ticket_keeps_more_removals_than_it_can_list` and `an_empty_call_stays_locked_when_its_camera_and_all_relays_restart` | Their text is the same, but every simulated cluster now has a catalog that answers. That can supply the lock which a ticket, a peer or a folder had to supply, so these clauses of P188 are no longer shown by them | Put the catalog out of reach just before the restart |
 | `the_owners_word_outlasts_idle_days` and `the_owners_word_holds_for_weeks` | The runs in which only the relays kept the word now have a catalog. All seeds are kept | Nothing: no cluster is without a catalog for days, and an order is then pending |
-| `tags_of_h264_end_in_any_container` | A recorded pipe of bare H.264 with B-frames now takes another path, and that one case is left out, since its colours are wrong there. Pipes that are not recorded are still tried | Mend the path and drop the exception, or add an expected failure |
+| `tags_of_h264_end_in_any_container` | A recorded pipe of bare H.264 with B-frames now takes another path, and that one case is left out, since its colours are wrong there. Pipes that are not recorded are still tried | Mend the path and drop the exception. Until then the case is the expected failure `a_recorded_pipe_that_is_encoded_again_keeps_its_first_colour_tags` |
 | `a_camera_moves_at_the_end_of_a_long_group_of_pictures_without_a_loss` | It asks for every picture, which is stricter. But its groups have 1.5 MB in place of 150 MB, so no move has a group that is larger than the log's memory | Send 150 MB again, as side data, since filler is now dropped |
 | `an_order_waits_for_no_relay_that_has_drained_and_not_for_one_other` | An order was pending while a region's last relay was silent, and is now confirmed. That follows [the new rule](silence-confirms-nothing.md), but the one relay may have the call, which is a new expected failure | Keep an order pending while a silent relay may have the call alone |
 | `a_clip_is_prepared_played_in_a_loop_and_scored_as_its_views_are_drawn` | It asks for some view in the report, and no longer for their number. Its other assertions are stricter | Count the views |

@@ -62,20 +62,31 @@ fn tags_end_with_the_encoder_that_gave_them() {
     }
 }
 
+/// H.264 whose first half has the tags of full-range BT.601, and whose second half has none.
+fn h264_whose_tags_end(extension: &str, b_frames: usize) -> Vec<u8> {
+    let codec = format!("{H264} -bf {b_frames}");
+    let (filter, encoding) = graded(&codec, FULL_601);
+    remuxed(&changing([(&filter, &encoding), (BT709, &codec)], "ts"), extension)
+}
+
 #[test]
 fn tags_of_h264_end_in_any_container() {
     for (extension, b_frames) in [("mp4", 2), ("mkv", 2), ("avi", 0), ("h264", 0), ("h264", 2)] {
-        let codec = format!("{H264} -bf {b_frames}");
-        let (filter, encoding) = graded(&codec, FULL_601);
-        let stream = changing([(&filter, &encoding), (BT709, &codec)], "ts");
-        let file = remuxed(&stream, extension);
-        // Reordered pictures without timestamps are encoded again to be logged, with the tags of the first.
+        let file = h264_whose_tags_end(extension, b_frames);
+        // The one case that is not copied is the expected failure below.
         let is_copied = |way: &Way| *way != Way::Logged || (extension, b_frames) != ("h264", 2);
         Way::all_for(&file).filter(is_copied).for_each(|way| way.shows_chart(extension, &file, 20));
         if extension == "mkv" {
             Way::Socket.shows_chart(extension, &file, 20);
         }
     }
+}
+
+/// Reordered pictures without timestamps are encoded again to be logged, all with the tags of the first.
+#[test]
+#[should_panic(expected = "wrong colours, Logged: [")]
+fn known_issue_a_recorded_pipe_that_is_encoded_again_keeps_its_first_colour_tags() {
+    Way::Logged.shows_chart("wrong colours", &h264_whose_tags_end("h264", 2), 20);
 }
 
 #[test]
