@@ -1,13 +1,13 @@
 # An independent check of the records
 
 The rules for founding, restoring, reading and importing had been replaced. This check followed the guides on real processes, and tried to get a loss or a wrong answer. The checker wrote none of that code.
-The program was a dev build of efebcb4e. Each node had a network namespace of its own, the catalog was in etcd 3.4, and eight cores were shared by up to ten clusters, so nothing here says anything about speed.
+The program was a dev build of efebcb4e. Each node had a network namespace of its own, the catalog was in etcd 3.4, and eight cores were shared by about ten clusters, so nothing here says anything about speed.
 
 ## What broke
 
 | What was seen | Cause | Now |
 |---|---|---|
-| A fetched file was imported into the call that it came from. The import succeeded, and `fetch` and `export` then failed with "several cameras have used this number". The API and a second `recording.finished` gave 6.07 s for a recording of 3.03 s. This came three times of three, and not if the original had been deleted first. Importing a fetch from mid-call and then the whole take failed the fetch too, in its one try | An import keeps a take's number, and names its camera after the source's key and saved frames. It does not look at what the call has, and its token need not have the right to read | [Open](../docs/known-issues.md#recordings). Both copies could be read with `--camera`, and deleting one left the other whole |
+| A fetched file was imported into the call that it came from. The import succeeded, and `fetch` then failed with "several cameras have used this number", three times of three, and not if the original had been deleted first. In one try each, `export` failed too, and the API and a second `recording.finished` gave 6.07 s for a recording of 3.03 s. Importing a fetch from mid-call and then the whole take failed the fetch too, in its one try | An import keeps a take's number, and names its camera after the source's key and saved frames. It does not look at what the call has, and its token need not have the right to read | [Open](../docs/known-issues.md#recordings). Both copies could be read with `--camera`, and deleting one left the other whole |
 | Three relays with the only copies of a take were given up in a restore, and reads rightly failed. The catalog was lost again, and `restore` named only the relay that was left. `list` then said "No recordings" and succeeded. This came twice of twice, and not if all four were named | Only the catalog's epoch says that disks are missing, and relays forget those that have been given up | [Open](../docs/known-issues.md#saved-frames). The take came back when the three were started |
 | After `catalog init` by mistake, or a wrong `--id`, relays and reads advised "an empty folder", and did not name `restore`. A relay that joins on an empty folder also ends the chance of a simple restore | The message was written for another cluster's folder | It names `catalog restore` with the right id first |
 | An import that is killed with SIGKILL leaves its copy of a take in `$TMPDIR` | Nothing removes it later | Left as it is |
@@ -24,3 +24,23 @@ Each case ran once. Fetches were compared frame by frame with those from before 
 - **Locks** of live and idle calls, with one and with two of five relays down, kept a stranger out at every relay after those had returned. The idle call's lock was answered with 503 while two were down.
 - **One relay's clock was 400 days ahead, and then two days behind.** From its start it took no expired token, refused no good one, dated new calls rightly and expired no recording.
 - **Ten reproductions of earlier bugs** no longer showed them: short reads from an old copy of the catalog, a zone that dies with etcd, frames confirmed in one zone, lost bills, a missing or uncorrected `recording.finished`, and stays that were left out or called `timed_out`.
+
+## Whole clusters under load and faults
+
+Four runs of 300 s each had six relays, three members of etcd, a bucket, a front and two tilers. They had single faults, overlapping ones, an operator's procedures, and disasters such as a lost catalog: 88 faults in all.
+What every client sent and got was checked against the promises. The runs overlapped, and the machine's load reached 300, so **they say nothing about freezes or other times, and should be repeated on quiet cores.**
+In the runs of single faults and of disasters `bench` left no history, so its pictures were not checked there, and the checker's test of itself could not end. The other clients' records were checked in all four.
+
+No saved frame was lost or altered, no read that succeeded was short, and no admission, event or bill was wrong. The checker reported these:
+
+| Report | Verdict |
+|---|---|
+| A recording's `seconds` were fewer than its takes' frames, 30 times | The checker is outdated: what two takes both have now counts once. Every pushed call's last figure matched its export's pictures |
+| Four fetches were "short" and "crashed" | They gave no answer in 150 s, and were killed. Relays logged that the bucket did not answer, and it ran at a low priority, so this is probably the load. One listing by the API timed out too |
+| The archive alone differed for two calls | It lacked a take of no frames |
+| Five killed cameras left too few frames | They had started 1.5 to 4.5 s late. From its start, each lacked at most 1 s |
+| A camera was refused, although six of its frames were recorded | It started late, just as its call was closed |
+| A recording with a `keep_s` of 30 was still there five minutes after its end | A round of expiry had failed after minutes, and the pause after a round is ten times its length, up to ten minutes |
+| A front ended an SRT camera's connection as "too busy" | One tiler had been killed, and the other had been restarted only 6 s earlier. What had arrived was recorded. This was not repeated |
+| A viewer's two relays, or a camera's homes, were in one zone, 20 times | Not looked into |
+| Freezes, gaps in voices, and pauses in saving of over 2 s | Not judged, for the load |
