@@ -421,6 +421,23 @@ fn a_pipes_recording_is_not_deleted_while_it_runs_and_its_backlog_goes_with_it_o
 }
 
 #[test]
+#[should_panic(expected = "the live pipe is no longer recorded")]
+fn known_issue_a_live_pipe_does_not_go_on_as_a_new_stream_after_a_deletion() {
+    let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let pipe = folder.path().join("pipe").display().to_string();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut publisher = publish(&cluster, &spool, &format!("{pipe} --record --keep-size"));
+    let _filming = camera(&shaded("16"), &format!("-y {pipe}"));
+    while !publisher.line().contains("Recording") {}
+    delete_behind(&cluster, &publisher);
+    let token = cluster.relays.token(&[Right::Administer]).unwrap();
+    let is_recorded = || cluster.run(&format!("recording verify hall --token {token}")).succeeds();
+    let mut has_ended = || publisher.child.try_wait().unwrap().is_some();
+    eventually("it ends, or records anew", || has_ended() || is_recorded());
+    assert!(!has_ended(), "the live pipe is no longer recorded");
+}
+
+#[test]
 fn a_stream_goes_on_as_another_take_when_its_take_alone_has_been_deleted() {
     let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
     let mut publisher = publish(&cluster, &spool, "--width 384 --fps 10 --record");
