@@ -66,7 +66,7 @@ fn a_clip_is_prepared_played_in_a_loop_and_scored_as_its_views_are_drawn() {
         assert!((shares.sum::<f64>() - 1.0).abs() < 1e-9);
         assert!(cohort["bytes"]["on_screen"].as_f64().unwrap() > 0.0);
     }
-    assert!(read("run/report.html").contains("data:image/png"));
+    assert_eq!(read("run/report.html").matches("data:image/png").count(), 2);
 
     // A faster link than any rival's is judged by the nearest, and the report says so.
     std::fs::write(folder.join("fast.toml"), SCENARIO.replace("mbps = 0.5", "mbps = 5")).unwrap();

@@ -106,6 +106,7 @@ fn a_relay_that_had_not_heard_of_the_call_obeys_its_guide_once_it_has() {
 fn decisions_outlast_relays_that_restart_in_turn_while_nobody_watches() {
     let (mut world, guide) = guarded(2);
     leave(&mut world, guide);
+    world = world.without_catalog();
     restart(&mut world, &[0]);
     restart(&mut world, &[1]);
     assert_guarded(&mut world);
@@ -115,6 +116,7 @@ fn decisions_outlast_relays_that_restart_in_turn_while_nobody_watches() {
 fn decisions_outlast_all_relays_restarting_at_once_under_a_guide_who_stays() {
     let (mut world, _) = guarded(2);
     stop_camera(&mut world);
+    world = world.without_catalog();
     restart(&mut world, &[0, 1]);
     world.add_camera(0, take(2));
     world.run(2000);
@@ -125,6 +127,7 @@ fn decisions_outlast_all_relays_restarting_at_once_under_a_guide_who_stays() {
 fn decisions_outlast_all_relays_restarting_at_once_under_a_camera_that_runs_on() {
     let (mut world, guide) = guarded(2);
     leave(&mut world, guide);
+    world = world.without_catalog();
     restart(&mut world, &[0, 1]);
     assert_guarded(&mut world);
 }
@@ -179,6 +182,7 @@ fn a_new_ingest_admits_nobody_before_it_has_heard_of_the_lock() {
     world.run(3000);
     lock(&mut world, guide);
     let list = world.members.clone().into();
+    world = world.without_catalog();
     world.start(first, &list);
     world.run(5000);
     stop_camera(&mut world);

@@ -312,6 +312,7 @@ fn a_cameras_ticket_keeps_more_removals_than_it_can_list() {
     }
     for _ in 0..2 {
         world.run(2000);
+        world = world.without_catalog();
         restart(&mut world, &[0, 1]);
         for number in (0..300).step_by(10) {
             let viewer = knock(&mut world, 0, &format!("good for v{number}"));

@@ -168,6 +168,7 @@ fn an_empty_call_stays_locked_when_its_camera_and_all_relays_restart() {
     world.disks = Some(Default::default());
     leave(&mut world, guide);
     stop_camera(&mut world);
+    world = world.without_catalog();
     restart(&mut world, &[0, 1]);
     world.add_camera(0, take(2));
     world.run(2000);

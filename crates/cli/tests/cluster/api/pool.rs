@@ -369,12 +369,12 @@ fn a_camera_moves_at_the_end_of_a_long_group_of_pictures_without_a_loss() {
     let service = Service::new();
     let [front, first, second] = service.pool_with([0, 8, 2], 600);
     let url = front.url("rtmp", &service.recorded_key("site"));
-    // All pictures have one size.
-    let padded = "-b:v 2M -minrate 2M -maxrate 2M -bufsize 200k -x264-params nal-hrd=cbr";
     let clip = ffmpeg(&format!(
-        "-f lavfi -i {} -t 9 -c:v libx264 -preset ultrafast {padded} -g 60 -f flv -",
+        "-f lavfi -i {} -t 9 -c:v libx264 -preset ultrafast -g 60 -f flv -",
         shaded("20+mod(N\\,25)*8")
     ));
+    // A whole group of pictures has 150 MB.
+    let clip = with_side_data(&clip, 2_500_000);
     let mut pushing = raw_camera(&url);
     let mut send =
         |bytes| std::io::Write::write_all(pushing.0.stdin.as_mut().unwrap(), bytes).unwrap();
@@ -494,6 +494,29 @@ fn a_draining_ingest_passes_new_cameras_on() {
     eventually("it drains", || draining.status()["draining"] == true);
     let _second = camera(PATTERN, &draining.url("rtmp", &service.recorded_key("yard")));
     idle.saves_more("yard");
+}
+
+/// Adds a message of so many bytes to each picture of H.264 in FLV. The demuxer would drop filler.
+fn with_side_data(flv: &[u8], bytes: usize) -> Vec<u8> {
+    let size = [vec![0xff; bytes / 255], vec![(bytes % 255) as u8]].concat();
+    let unit = [&[6, 3], &size[..], &vec![0xff; bytes], &[0x80]].concat();
+    let (header, mut rest) = flv.split_at(13);
+    let mut padded = header.to_vec();
+    while !rest.is_empty() {
+        let length = 11 + u32::from_be_bytes([0, rest[1], rest[2], rest[3]]) as usize;
+        let mut tag = rest[..length].to_vec();
+        let is_picture = tag[0] == 9 && tag[12] == 1;
+        if is_picture {
+            tag.extend((unit.len() as u32).to_be_bytes());
+            tag.extend(&unit);
+        }
+        let padded_length = tag.len() as u32;
+        tag[1..4].copy_from_slice(&(padded_length - 11).to_be_bytes()[1..]);
+        padded.extend(tag);
+        padded.extend(padded_length.to_be_bytes());
+        rest = &rest[length + 4..];
+    }
+    padded
 }
 
 /// A camera that sends the bytes of FLV that it is given.
