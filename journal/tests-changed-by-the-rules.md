@@ -7,15 +7,22 @@ Each remaining expected failure has a row in the known issues, and each test tha
 
 | Test | Change | What would make it as strict |
 |---|---|---|
-| The router's tests of what outlasts a restart: the three `decisions_outlast_*` that restart relays, `a_new_ingest_admits_nobody_before_it_has_heard_of_the_lock`, `a_cameras_ticket_keeps_more_removals_than_it_can_list` and `an_empty_call_stays_locked_when_its_camera_and_all_relays_restart` | Their text is the same, but every simulated cluster now has a catalog that answers. That can supply the lock which a ticket, a peer or a folder had to supply, so these clauses of P188 are no longer shown by them | Put the catalog out of reach just before the restart |
 | `the_owners_word_outlasts_idle_days` and `the_owners_word_holds_for_weeks` | The runs in which only the relays kept the word now have a catalog. All seeds are kept | Nothing: no cluster is without a catalog for days, and an order is then pending |
 | `tags_of_h264_end_in_any_container` | A recorded pipe of bare H.264 with B-frames now takes another path, and that one case is left out, since its colours are wrong there. Pipes that are not recorded are still tried | Mend the path and drop the exception. Until then the case is the expected failure `a_recorded_pipe_that_is_encoded_again_keeps_its_first_colour_tags` |
-| `a_camera_moves_at_the_end_of_a_long_group_of_pictures_without_a_loss` | It asks for every picture, which is stricter. But its groups have 1.5 MB in place of 150 MB, so no move has a group that is larger than the log's memory | Send 150 MB again, as side data, since filler is now dropped |
 | `an_order_waits_for_no_relay_that_has_drained_and_not_for_one_other` | An order was pending while a region's last relay was silent, and is now confirmed. That follows [the new rule](silence-confirms-nothing.md), but the one relay may have the call, which is a new expected failure | Keep an order pending while a silent relay may have the call alone |
-| `a_clip_is_prepared_played_in_a_loop_and_scored_as_its_views_are_drawn` | It asks for some view in the report, and no longer for their number. Its other assertions are stricter | Count the views |
 
 Two expected failures now pass by the same seeds, with no known cure: `nobody_freezes_in_a_full_clusters_trial_that_once_froze_a_viewer` and `viewers_do_not_freeze_before_a_slow_relay_is_left`.
-Their rows stay, and each needs a seed that fails again. The new `busy_relays_do_not_collapse_after_an_overload_a_zones_outage_or_a_restart` lets three of 18 trials recover late, and its family counts freezes only at a trial's end. So it shows that nothing collapses, and does not show P301.
+Their rows stay, and each needs a seed that fails again. A search of a few minutes found none in 150 more trials of a full cluster, nor in about 400 more seeds of the slow relay. The new `busy_relays_do_not_collapse_after_an_overload_a_zones_outage_or_a_restart` lets three of 18 trials recover late, and its family counts freezes only at a trial's end. So it shows that nothing collapses, and does not show P301.
+
+## Eased, and strict again
+
+Each of these passes in its strict form.
+
+| Test | How it had been eased | What it does now |
+|---|---|---|
+| The three `decisions_outlast_*` that restart relays, `a_new_ingest_admits_nobody_before_it_has_heard_of_the_lock`, `a_cameras_ticket_keeps_more_removals_than_it_can_list` and `an_empty_call_stays_locked_when_its_camera_and_all_relays_restart` | Every simulated cluster has a catalog that answers. That could supply the lock which a ticket, a peer or a folder has to supply by P188 | The catalog is out of reach from just before the restart |
+| `a_camera_moves_at_the_end_of_a_long_group_of_pictures_without_a_loss` | Its groups had 1.5 MB in place of 150 MB, so none was larger than the log's memory | They have 150 MB of side data, since filler is dropped, and it asks for every picture |
+| `a_clip_is_prepared_played_in_a_loop_and_scored_as_its_views_are_drawn` | It asked for some view in the report, and not for their number | It asks for two, one for each cohort |
 
 ## Changed by an amendment or a condition
 
