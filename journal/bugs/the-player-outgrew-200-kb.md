@@ -42,3 +42,6 @@ It then measured 199.3 kB, built with Debian's compiler, so the limit of 200 is 
 
 **Later: over again, by 0.7 kB.** Putting the data before the stack brought it back, but an overflow of the stack then no longer trapped, and that was a bad trade.
 One stable sort by a boolean turned out to cost 2 kB. A partition gives the same order, so the stack is first again, and the player is 198.5 kB.
+
+**Later: over again, by 0.6 kB,** with the handling of overloaded relays. Two calls of `expect` on results of `serde_json` kept the code that prints its errors. Without them the player is 199.0 kB.
+The next 3 kB or so are in `sinf`, `cosf` and `tanf`, with their reduction of huge angles, and 1 kB in one `select_nth_unstable`; neither was tried.

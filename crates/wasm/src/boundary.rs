@@ -408,7 +408,10 @@ impl Outbox {
     }
 
     pub(crate) fn push(&mut self, output: &Output<'_>, bytes: &[u8]) {
-        let json = serde_json::to_vec(output).expect("outputs have only string keys");
+        // With `expect`, the code that prints the error would be part of the player.
+        let Ok(json) = serde_json::to_vec(output) else {
+            unreachable!("outputs have only string keys")
+        };
         for part in [&json, bytes] {
             self.bytes.extend_from_slice(&(part.len() as u32).to_le_bytes());
             self.bytes.extend_from_slice(part);

@@ -556,7 +556,10 @@ impl Message {
             out.extend(len.to_be_bytes().into_iter().chain([PIECE]));
             return piece.encode_head(out);
         }
-        let json = serde_json::to_vec(self).expect("messages have only string keys");
+        // With `expect`, the code that prints the error would be part of the player.
+        let Ok(json) = serde_json::to_vec(self) else {
+            unreachable!("messages have only string keys")
+        };
         out.extend_from_slice(&(json.len() as u32).to_be_bytes());
         out.extend_from_slice(&json);
         bytes::Bytes::new()
