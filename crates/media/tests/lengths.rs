@@ -68,20 +68,24 @@ fn play_piped(path: &Path) -> (usize, Result<(), Error>) {
     played
 }
 
-/// Plays a file from a web server that knows no ranges.
 fn play_served(path: &Path) -> (usize, Result<(), Error>) {
+    play(&serve(path, usize::MAX), "")
+}
+
+/// The address of a file on a web server that knows no ranges, and answers only so many requests.
+fn serve(path: &Path, requests: usize) -> String {
     let (listener, bytes) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), std::fs::read(path).unwrap());
     let url = format!("http://{}/clip", listener.local_addr().unwrap());
     let head = format!("HTTP/1.0 200 OK\r\nContent-Length: {}\r\n\r\n", bytes.len());
     std::thread::spawn(move || {
-        for mut client in listener.incoming().flatten() {
+        for mut client in listener.incoming().flatten().take(requests) {
             _ = client.write_all(&[head.as_bytes(), &bytes].concat());
             _ = client.shutdown(std::net::Shutdown::Write);
             std::thread::spawn(move || std::io::copy(&mut client, &mut std::io::sink()));
         }
     });
-    play(&url, "")
+    url
 }
 
 #[track_caller]
@@ -121,6 +125,17 @@ fn so_does_one_that_comes_by_a_pipe_or_from_a_web_server() {
         breaks_off(play_piped(&path), name);
         breaks_off(play_served(&path), name);
     }
+}
+
+#[test]
+fn a_file_on_a_web_server_is_recorded_from_one_request_and_needs_no_log() {
+    let (folder, (name, options)) = (tempfile::tempdir().unwrap(), CONTAINERS[0]);
+    let url = serve(&write(folder.path(), name, &format!("{SOURCES} {options}")), 1);
+    let new_log = || Err(std::io::Error::other("a log was begun"));
+    let timeout = Duration::from_secs(120);
+    let mut input =
+        Input::open_with_lenses(&url, &[], None, None, timeout, Some(&new_log)).unwrap();
+    assert_eq!(input.advance().unwrap(), Advance::Frame);
 }
 
 #[test]

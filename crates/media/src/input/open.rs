@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::account::Account;
 use super::clock::MAX_DRIFT;
-use super::decode::{Decoder, FOLLOW_PIDS, Pipe, Probe, Process, Pushed, is_live, stall_or};
+use super::decode::{Decoder, FOLLOW_PIDS, Pipe, Probe, Process, Pushed, is_live, remux, stall_or};
 use super::demux::Container;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
 use super::local::{Local, Supply, other_options, repeats};
@@ -74,12 +74,19 @@ impl Input {
         let is_live = is_live(name);
         let open = |name: &str, pipe: Option<Arc<Pipe>>, options: &[String]| {
             let wants_log = new_log.is_some() && !is_lasting;
+            let direct = || Decoder::open(name, pipe.clone(), options, fisheye_fov_deg, timeout);
+            // A file on a web server needs no log, and its address may be good for only one request.
+            if wants_log && name.starts_with("http") && !remux::listens(name, options) {
+                let decoder = direct()?;
+                if decoder.1.streams.has_length {
+                    return Self::retimed(decoder, fps, is_live, began, timeout);
+                }
+            }
             let remuxed = wants_log.then(|| pull::remuxed(name, pipe.as_ref(), options, timeout));
             if let Some(bytes) = remuxed.transpose()?.flatten() {
                 return decode(Push::resume(Sequel::of_remuxed(bytes, is_live, log()?))?);
             }
-            let decoder = Decoder::open(name, pipe, options, fisheye_fov_deg, timeout)?;
-            Self::retimed(decoder, fps, is_live, began, timeout)
+            Self::retimed(direct()?, fps, is_live, began, timeout)
         };
         let pipe = Pipe::named(name);
         let names_format =

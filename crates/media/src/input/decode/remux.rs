@@ -47,9 +47,7 @@ pub fn command(
 ) -> Result<Option<Command>, Error> {
     let name = if pipe.is_some() { "pipe:0" } else { name };
     let mut command = command::opening(name, options);
-    let listens = options.iter().any(|it| it.ends_with("listen"))
-        || name.split_once('?').is_some_and(|(_, query)| query.contains("listen"));
-    if listens {
+    if listens(name, options) {
         // Its sender may connect only once, so it cannot be surveyed first.
         add_output(&mut command, Choice::default(), ENCODING);
         return Ok(Some(command));
@@ -88,6 +86,12 @@ pub fn command(
     };
     add_output(&mut command, choice, &pictures);
     Ok(Some(command))
+}
+
+/// Whether ffmpeg is to wait for a sender to connect to it.
+pub fn listens(name: &str, options: &[String]) -> bool {
+    options.iter().any(|it| it.ends_with("listen"))
+        || name.split_once('?').is_some_and(|(_, query)| query.contains("listen"))
 }
 
 fn add_output(command: &mut Command, choice: Choice, pictures: &str) {
