@@ -16,9 +16,10 @@ All three are in `publish pipe:0 --record`. None has a fix or a test yet, and th
 
 Each of these ran once, unless it says otherwise.
 
-- A pool under random drains, pauses and a kill lost none of 1,056 pictures, and showed the last one twice. A lone ingest under random outages and reconnections lost none of 1,140. That seed drew no kill.
+- A pool under random drains, pauses and a kill lost none of 1,056 pictures, and showed the last one twice. A lone ingest under random outages and reconnections lost none of 1,140. That seed drew no kill, and another with four kills lost none of 625.
 - A front was killed while its tiler lived, and a tiler was drained with 9 s of backlog in flight. Each export had all 480 pictures, once and in order.
-- A tiler was restarted during an outage of the relays. Two runs lost nothing, and one showed the last picture twice, for a reason that is not known.
+- A tiler was restarted during an outage of the relays. Two runs lost nothing, and one showed the last picture twice. So did a run without any fault, so the fault is not its cause.
+- The front's disk was full for 5 s, in two runs. Nothing was lost, but the call's `problem` was empty at the front and at the tiler. No tiler was lost meanwhile.
 - The earlier reproductions pass: voices without an ingest, `seconds` after a tiler's death, a lost tiler, a front without a tiler, side data, half a Matroska file, a camera that slows down, and SRT's repairs and lost packets.
 - Recorded pipes of y4m, and of MPEG-TS with gradual refresh and B-frames, were exact. No container was refused. MPEG-TS that was cut within a packet exited with 1. Cut NUT, y4m and fragmented MP4 exited with 0, and it was not checked where the MP4's cut fell.
 
