@@ -48,3 +48,7 @@ No saved frame was lost or altered, no read that succeeded was short, and no adm
 
 Two more runs of 110 s, of single faults and of disasters, then had the cores to themselves, and `bench` ran in both. They had 12 faults, no freeze and no read that timed out.
 The checker reported only the outdated sum of seconds, and the earlier `locked` that is described above.
+
+## Afterwards
+
+`recording import` now lists the call before it uploads each take, and refuses a number that another camera has there. Two imports of different files of one take that run at the same moment can still both pass that check.

@@ -11,16 +11,23 @@ use panorelay_proto::recording::{
 use crate::config::Config;
 use crate::spool::{CallSpool, Destination};
 
+/// A fetched take that waits in a spool.
+pub struct SpooledTake {
+    /// The camera as which it will be saved; none if it has no frames.
+    pub camera: Option<CameraId>,
+    /// The frames that its manifest calls saved, and that the file lacks.
+    pub lacking: FrameSet,
+}
+
 /// Puts one fetched take into the spool of a call. `before` is the take that came before it in the file.
 ///
 /// The take's new name follows from what it holds, so that a second import finishes the first and adds nothing.
-/// Returns the frames that its manifest calls saved, and that the file lacks.
 pub fn spool_fetched(
     config: &Config,
     source: &Manifest,
     before: Option<&Manifest>,
     frames: impl Iterator<Item = anyhow::Result<RecordedFrame>>,
-) -> anyhow::Result<FrameSet> {
+) -> anyhow::Result<SpooledTake> {
     let folder = config.saving.spool.clone().context("an import needs a spool")?;
     let destination = Destination::new(&config.entries, &config.token);
     let mut spool = CallSpool::new(folder, &config.call, destination).for_backlog(Vec::new());
@@ -54,7 +61,8 @@ pub fn spool_fetched(
         checkpoint(&mut spool, state, &present);
         ensure!(spool.problems.is_empty(), spool.problems.join("; "));
     }
-    Ok(source.saved.without(&present))
+    let camera = state.and_then(|state| state.manifest.camera);
+    Ok(SpooledTake { camera, lacking: source.saved.without(&present) })
 }
 
 fn checkpoint(spool: &mut CallSpool, state: &TakeState, needed: &FrameSet) {

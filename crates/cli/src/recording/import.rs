@@ -7,15 +7,18 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{anyhow, ensure};
-use panorelay_node::recording::{Record, read_fetched};
+use anyhow::{Context, anyhow, bail, ensure};
+use panorelay_node::recording::{Record, operate, read_fetched};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Manifest, RecordMode};
+use panorelay_proto::recording::{CameraId, Manifest, RecordMode};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{
-    Config, Publisher, Report, Saving, Spool, Unfinished, new_stream_id, spool_fetched,
+    Config, Publisher, Report, Saving, Spool, SpooledTake, Unfinished, new_stream_id, spool_fetched,
 };
+use panorelay_reader::{Finding, Request, Task};
 
+use super::read::hidden_takes;
 use crate::failure::{Outcome, bad_input};
 use crate::options::{self, Cluster};
 use crate::output::{complain, say};
@@ -64,10 +67,20 @@ pub fn run(args: Args) -> Outcome {
         let is_deleted = Arc::new(AtomicBool::new(false));
         let config = args.config(&source, scratch.path(), is_deleted.clone())?;
         let (call, take) = (config.call.clone(), source.take.id.0);
-        let lacking = spool_fetched(&config, &source, before.as_ref(), frames)?;
+        let SpooledTake { camera, lacking } =
+            spool_fetched(&config, &source, before.as_ref(), frames)?;
         if !lacking.is_empty() && !args.partial {
             return Err(bad_input(format!(
                 "the file lacks saved frames {lacking} of take {take} (--partial imports the rest)"
+            )));
+        }
+        if let Some(camera) = camera
+            && args
+                .has_other_copy(&call, source.take.id, camera)
+                .with_context(|| format!("cannot list {call}"))?
+        {
+            return Err(bad_input(format!(
+                "{call} already has a take {take}: give another --call, or delete that take first"
             )));
         }
         let has_frames =
@@ -92,6 +105,28 @@ pub fn run(args: Args) -> Outcome {
 }
 
 impl Args {
+    /// Whether a call has a take of this number from another camera. Beside that, neither could be read.
+    fn has_other_copy(
+        &self,
+        call: &CallName,
+        take: TakeId,
+        camera: CameraId,
+    ) -> anyhow::Result<bool> {
+        let (entries, token) = (self.cluster.addresses()?, self.cluster.token.clone());
+        let request = Request::new(entries, token, Some(call.clone()), Task::List);
+        for finding in operate(request, self.cluster.trust()?)? {
+            let Finding::Listed(listing) = finding? else { continue };
+            if let Some(doubt) = hidden_takes(&listing) {
+                bail!(doubt);
+            }
+            let mut kept = listing.kept().map(|copies| &copies.manifest);
+            if kept.any(|it| it.take.id == take && it.camera != Some(camera)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn config(
         &self,
         source: &Manifest,

@@ -195,16 +195,14 @@ fn an_import_has_the_same_frames_once_and_no_deletion_passes_between_the_cluster
 }
 
 #[test]
-#[should_panic(expected = "the call can no longer be fetched")]
-fn known_issue_an_import_into_the_call_that_has_its_takes_leaves_that_readable() {
+fn an_import_into_the_call_that_has_its_takes_leaves_that_readable() {
     let service = Service::new();
     let run = |task: &str| service.start(&format!("recording {task}"), &service.token).succeeds();
     let [before, after] = ["before", "after"].map(|it| service.etcd.folder.path().join(it));
     record(&service, "tour");
     assert!(run(&format!("fetch tour -o {}", before.display())));
 
-    // The import may be refused, or may add nothing.
-    run(&format!("import {}", before.display()));
+    assert!(!run(&format!("import {}", before.display())));
     let is_fetched = run(&format!("fetch tour -o {}", after.display()));
     assert!(is_fetched, "the call can no longer be fetched");
     assert_eq!(frames_in(&after), frames_in(&before));
