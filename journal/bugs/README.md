@@ -731,3 +731,4 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [`serve` lost its rounds of retention to its relays](serve-lost-its-rounds-of-retention.md)
 - [`status` said safe after the archive had lost frames](safe-after-the-archive-lost-frames.md)
 - [`status` said safe with a dead member of etcd](safe-with-a-dead-member-of-etcd.md)
+- [A hang-up dropped pictures that were not yet sent](a-hang-up-dropped-unsent-pictures.md)

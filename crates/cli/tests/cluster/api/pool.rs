@@ -384,6 +384,8 @@ fn a_camera_moves_at_the_end_of_a_long_group_of_pictures_without_a_loss() {
     drop(first);
     send(rest);
     eventually("it is saved", || second.status()["calls"]["site"]["saved"].as_u64() > Some(20));
+    // ffmpeg closes its socket with acknowledgements unread, so its system drops whatever it has yet to send.
+    eventually("all has been sent", || second.status()["calls"]["site"]["state"] != "live");
     drop(pushing.0.stdin.take());
     await_saving(&service, &["ingest0"]);
     let numbers = service.exported_shades().into_iter().map(|it| usize::from(it - 16) / 8);
