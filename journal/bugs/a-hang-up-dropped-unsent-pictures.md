@@ -17,3 +17,5 @@ My first guess was that the front let its log go one frame early. Reading showed
 
 **What changed.** The test is about a move between tilers, so its camera now waits before it hangs up, and all 90 pictures are still demanded. The loss itself is open.
 A reset in the middle of a message could be counted as a lost picture. Acknowledging only for senders that ask might prevent it, but some cameras may wait for acknowledgements, and none was at hand to try.
+
+A second reader found the changed test as strict, and the cause likely but not proven: the two variants do not exclude that the ingest drops bytes which it has received when the reset comes.
