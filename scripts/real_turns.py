@@ -80,6 +80,7 @@ class Case:
     scenario: str
     decoders: int
     scale: float
+    max_mbps: float | None
 
     def name(self) -> str:
         return f"{self.clip}-{self.scenario}-{self.decoders}"
@@ -100,6 +101,8 @@ decoders = {self.decoders}
 head = {{ {viewers.head} }}
 link = {{ mbps = [{low}, {high}], {viewers.link}, jitter_ms = 3, loss = 0.002 }}
 """
+        if self.max_mbps:
+            text += f"max_mbps = {self.max_mbps * self.scale}\n"
         for at_s, yaw, pitch in STORMS if viewers.has_storms else []:
             storm = f"call = 0, yaw_deg = {yaw}, pitch_deg = {pitch}, within_ms = 200, hold_s = 3"
             text += f"[[events]]\nat_s = {at_s}\nstorm = {{ share = 1.0, {storm} }}\n"
@@ -202,6 +205,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--clips", nargs="+", default=["hall", "lean", "steep"])
     parser.add_argument("--only", default="", help="a pattern for names such as hall-swing-16")
     parser.add_argument("--decoders", type=int, nargs="+", default=[16])
+    parser.add_argument("--max-mbps", type=float, help="each viewer's budget, as it would be at 8K")
     parser.add_argument("--seed", dest="seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--traces", type=Path, help="without it, modelled heads and LTE stand in")
     parser.add_argument("--footage", type=Path, default=ROOT / "target/footage")
@@ -219,7 +223,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def cases_of(args: argparse.Namespace, clip: str, scale: float) -> list[Case]:
     """Writes the scenarios of one clip, and encodes the rivals that they lack."""
-    cases = [Case(clip, name, count, scale) for count in args.decoders for name in SCENARIOS]
+    kinds = [(name, count) for count in args.decoders for name in SCENARIOS]
+    cases = [Case(clip, name, count, scale, args.max_mbps) for name, count in kinds]
     # `swing` has the widest range of rates, so its rivals serve the others.
     widest = args.out / f"{cases[0].name()}.toml"
     for case in cases:

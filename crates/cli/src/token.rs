@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use panorelay_ingest::StreamKey;
-use panorelay_node::keys::Keys;
-use panorelay_proto::access::Right;
+use panorelay_node::keys::{Bearer, Keys};
+use panorelay_proto::access::{BUDGETS_MBPS, Right};
 
 use crate::failure::{Outcome, bad_input};
 use crate::options;
@@ -37,11 +37,16 @@ pub struct Args {
     /// Make it for one viewer alone, who then cannot take more room than a few viewers do
     #[arg(long, value_name = "NAME")]
     viewer: Option<String>,
+    // Gains a bound on what its bearer costs. Off because a budget lowers the picture on a fast link.
+    // Turn it on where traffic is paid for. See journal/a-budget-for-each-viewer.md.
+    /// Send its bearer no more than this many Mbit/s over any 10 s
+    #[arg(long, value_name = "RATE", value_parser = budget)]
+    max_mbps: Option<f64>,
     // Gains a key that can be typed into a camera, where a token has about 170 characters. Off
     // because only `ingest` takes one. Turn it on for a camera that pushes by RTMP or SRT. See
     // journal/ingest.md.
     /// Print a short stream key instead, for a camera to show to `ingest`. It lasts to a midnight
-    #[arg(long, conflicts_with_all = ["right", "viewer"])]
+    #[arg(long, conflicts_with_all = ["right", "viewer", "max_mbps"])]
     stream_key: bool,
     // Gains a recording. Off because nobody should be recorded unasked, and for its cost, which is
     // at `Args::record` in publish/args.rs. Turn it on for a call that is to be kept. See
@@ -56,6 +61,11 @@ fn right(word: &str) -> Result<Right, &'static str> {
     right.ok_or("expected publish, watch, speak, guide, replay, read, monitor or administer")
 }
 
+fn budget(text: &str) -> Result<f64, String> {
+    let mbps = text.parse().ok().filter(|mbps| BUDGETS_MBPS.contains(mbps));
+    mbps.ok_or(format!("expected a number from {} to {}", BUDGETS_MBPS.start(), BUDGETS_MBPS.end()))
+}
+
 pub fn run(args: Args) -> Outcome {
     let keys = Keys::load(&args.keys).map_err(bad_input)?;
     if args.stream_key {
@@ -65,7 +75,8 @@ pub fn run(args: Args) -> Outcome {
         return Ok(ExitCode::SUCCESS);
     }
     let scope = args.call.parse().map_err(bad_input)?;
-    println!("{}", keys.issue_to(args.viewer, &scope, &args.right, args.valid));
+    let bearer = Bearer { viewer: args.viewer, max_mbps: args.max_mbps };
+    println!("{}", keys.issue_to(bearer, &scope, &args.right, args.valid));
     Ok(ExitCode::SUCCESS)
 }
 

@@ -45,12 +45,14 @@ pub struct CallTerms {
     pub is_open: bool,
     /// When its own key stops admitting cameras. The key itself has room only for the day.
     pub expires_s: Option<u64>,
+    /// The most pixels around the horizon, if its owner has set that.
+    pub width: Option<u16>,
 }
 
 impl Default for CallTerms {
     /// Those of a call of which nothing is known.
     fn default() -> Self {
-        Self { salts: vec![0], is_open: true, expires_s: None }
+        Self { salts: vec![0], is_open: true, expires_s: None, width: None }
     }
 }
 

@@ -104,16 +104,18 @@ pub(crate) struct Troubles {
     pub warning: Option<String>,
     /// When pictures were last dropped with their connection, and why. A new decoder does not put that right.
     pub loss: Option<(Instant, String)>,
+    /// The width that its owner and this ingest allow. Being narrowed to that is as it should be.
+    pub max_width: usize,
     /// The width that it has the cores for.
     pub granted_width: usize,
     pub fisheye: Option<Fisheye>,
 }
 
 impl Troubles {
-    /// All that is wrong with a call, worst first. Being narrowed to `max_width` is as it should be.
-    pub fn problem(&self, call: &CallStatus, max_width: usize) -> Option<String> {
+    /// All that is wrong with a call, worst first.
+    pub fn problem(&self, call: &CallStatus) -> Option<String> {
         let outage = "no relay answers: viewers have no picture, and nothing is being saved";
-        let wanted = call.input.map_or(0, |input| input.size.width).min(max_width);
+        let wanted = call.input.map_or(0, |input| input.size.width).min(self.max_width);
         let narrowing = (1..wanted).contains(&call.width).then(|| {
             let why = match call.width < self.granted_width {
                 true => "encoding cannot keep up",

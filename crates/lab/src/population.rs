@@ -152,6 +152,12 @@ impl Population {
         cohort.expect("the population was made from these cohorts").1
     }
 
+    /// A viewer's budget, if it has one.
+    pub fn budget(&self, viewer: usize) -> Option<Rate> {
+        let (calls, cohort) = self.scenario.cohorts().nth(self.viewers[viewer].cohort)?;
+        calls.budget(cohort)
+    }
+
     /// Makes a viewer's head: the same each time.
     pub fn head(&self, viewer: usize) -> Head {
         let Viewer { call, join, leave, .. } = self.viewers[viewer];

@@ -456,6 +456,8 @@ fn voices_are_heard_on_a_jittery_link_that_has_room_for_them() {
     assert!(reports.iter().all(|report| report.voices.missed < 0.01), "voices were left out");
 }
 
+#[path = "freezes/budgets.rs"]
+mod budgets;
 #[path = "freezes/crowds.rs"]
 mod crowds;
 #[path = "freezes/sacrifice.rs"]

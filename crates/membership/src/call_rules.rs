@@ -17,6 +17,9 @@ pub struct CallRules {
     pub deleted: bool,
     /// The most viewers at a time.
     pub max_viewers: Option<u32>,
+    /// Each viewer's budget.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_kbps: Option<u32>,
 }
 
 impl CallRules {

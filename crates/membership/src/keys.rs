@@ -15,11 +15,12 @@ use std::{fmt, thread};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use panorelay_proto::access::{Authority, EXPIRED, Right, Secret, Withdrawal};
+use panorelay_proto::access::{Authority, BUDGETS_MBPS, EXPIRED, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::room::Role;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Rate;
 use panorelay_transport::wall_clock::{WALL_CLOCK, WallClock};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,22 @@ pub const PEER_TOKEN_LIFE: Duration = Duration::from_secs(600);
 #[derive(Debug, thiserror::Error)]
 #[error("keys in {0}: {1}")]
 pub struct KeysError(PathBuf, String);
+
+/// What a token says of its bearer, beyond its rights.
+#[derive(Clone, Debug, Default)]
+pub struct Bearer {
+    /// The one viewer that it is for.
+    pub viewer: Option<String>,
+    /// The bearer's budget.
+    pub max_mbps: Option<f64>,
+}
+
+impl Bearer {
+    /// One viewer, without a budget of its own.
+    pub fn named(viewer: &str) -> Self {
+        Self { viewer: Some(viewer.into()), max_mbps: None }
+    }
+}
 
 /// The keys of a cluster, which can be replaced while it runs.
 pub struct Keys {
@@ -115,6 +132,9 @@ struct Claims {
     /// The ranks of the first and the last take that it may play. A recording can gain takes after it is shared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     ranks: Option<(u64, u64)>,
+    /// Its bearer's budget.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    max_mbps: Option<f64>,
     /// Only tells a token from another with the same claims (RFC 7519, 4.1.7).
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     jti: Option<String>,
@@ -142,7 +162,17 @@ impl Claims {
     fn of_link(call: &CallName, right: Right, expires_s: u64) -> Self {
         let (call, jti) = (call.as_str().into(), Some(new_jti()));
         let (right, exp) = (Rights::One(right), expires_s.into());
-        Self { call, right, exp, nbf: None, viewer: None, recording: None, ranks: None, jti }
+        Self {
+            call,
+            right,
+            exp,
+            nbf: None,
+            viewer: None,
+            recording: None,
+            ranks: None,
+            max_mbps: None,
+            jti,
+        }
     }
 }
 
@@ -270,7 +300,8 @@ impl Keys {
             false => all.insert(call.to_string(), rules.clone()),
         };
         // A new generation has every session's token checked again, which a cap does not need.
-        let before = CallRules { max_viewers: rules.max_viewers, ..before.unwrap_or_default() };
+        let CallRules { max_viewers, max_kbps, .. } = *rules;
+        let before = CallRules { max_viewers, max_kbps, ..before.unwrap_or_default() };
         self.generation.fetch_add((before != *rules).into(), Ordering::SeqCst);
     }
 
@@ -303,13 +334,18 @@ impl Keys {
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
         let life = life
             .saturating_add(Duration::from_secs(self.latest_s().saturating_sub(self.calendar_s())));
-        self.issue_to(None, &call.cloned().map_or(Scope::Every, Scope::Call), rights, life)
+        self.issue_to(
+            Bearer::default(),
+            &call.cloned().map_or(Scope::Every, Scope::Call),
+            rights,
+            life,
+        )
     }
 
-    /// Like [`Self::issue`], but for any scope, and the token may name the one viewer that it is for.
+    /// Like [`Self::issue`], but for any scope, and for a particular bearer.
     pub fn issue_to(
         &self,
-        viewer: Option<String>,
+        Bearer { viewer, max_mbps }: Bearer,
         scope: &Scope,
         rights: &[Right],
         life: Duration,
@@ -322,8 +358,17 @@ impl Keys {
         let exp = self.calendar_s().saturating_add(life.as_secs()).into();
         // A viewer's new token must differ from one that has just been revoked.
         let jti = viewer.as_ref().map(|_| new_jti());
-        let claims =
-            Claims { call, right, exp, nbf: None, viewer, recording: None, ranks: None, jti };
+        let claims = Claims {
+            call,
+            right,
+            exp,
+            nbf: None,
+            viewer,
+            recording: None,
+            ranks: None,
+            max_mbps,
+            jti,
+        };
         self.sign(&claims, signed_as)
     }
 
@@ -495,6 +540,15 @@ impl Authority for Keys {
 
     fn max_viewers(&self, call: &CallName) -> Option<u32> {
         self.rules.read().unwrap_or_else(PoisonError::into_inner).get(call.as_str())?.max_viewers
+    }
+
+    fn budget_of_call(&self, call: &CallName) -> Option<Rate> {
+        let rules = self.rules.read().unwrap_or_else(PoisonError::into_inner);
+        Some(Rate(i64::from(rules.get(call.as_str())?.max_kbps?) * 1000))
+    }
+
+    fn budget_of_token(&self, token: &str) -> Option<Rate> {
+        Some(Rate::mbps(unverified(token)?.max_mbps?.clamp(0.0, *BUDGETS_MBPS.end())))
     }
 
     fn kept_decisions(&self, call: &CallName) -> Option<Decisions> {

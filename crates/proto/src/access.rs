@@ -9,6 +9,7 @@ use crate::decisions::Decisions;
 use crate::room::{ParticipantId, Role, is_default};
 use crate::stays::Stays;
 use crate::unit::TakeId;
+use crate::units::Rate;
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +53,9 @@ impl std::fmt::Display for Right {
         self.serialize(out)
     }
 }
+
+/// The budgets that a call or a token can have, in Mbit/s.
+pub const BUDGETS_MBPS: RangeInclusive<f64> = 0.1..=1000.0;
 
 /// A MAC key that all relays of a cluster share.
 pub type Secret = [u8; 32];
@@ -124,6 +128,14 @@ pub trait Authority: Send + Sync {
     }
     /// The most seats that a call may have, if its owner has set a limit.
     fn max_viewers(&self, _call: &CallName) -> Option<u32> {
+        None
+    }
+    /// The budget of each of a call's viewers, if its owner has set one.
+    fn budget_of_call(&self, _call: &CallName) -> Option<Rate> {
+        None
+    }
+    /// The budget that a token gives its bearer, if any. The token must have been checked.
+    fn budget_of_token(&self, _token: &str) -> Option<Rate> {
         None
     }
     /// A token that gives this relay [`Right::Peer`] at the others.

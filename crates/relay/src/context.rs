@@ -179,6 +179,11 @@ impl ShardState {
         self.curb(call).map_or(u32::MAX, |curb| curb.viewers[self.config.shard])
     }
 
+    /// The budget of each of a call's viewers.
+    pub fn budget_of(&self, call: &CallName) -> Rate {
+        self.config.authority.budget_of_call(call).unwrap_or(Rate::UNLIMITED)
+    }
+
     /// What other calls would give up for this one, of the committed and of the firm egress.
     pub fn excess_beside(&self, call: Option<&CallName>) -> [Rate; 2] {
         let (greedy, mut sum) = (&self.summary.greedy, [Rate::ZERO; 2]);

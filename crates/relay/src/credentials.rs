@@ -12,7 +12,7 @@ use panorelay_proto::room::{ParticipantId, Role};
 use panorelay_proto::stays::Stays;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Newcomer, Reason, Refusal};
 
 use super::context::Context;
@@ -57,6 +57,8 @@ pub(super) struct Credentials {
     /// Why its token is no good, if its ticket is past its date too. It then gets in only while the
     /// ticket's take is live, which shows that a wall clock is wrong or that the run goes on.
     pub overdue: Option<Box<Refusal>>,
+    /// A viewer's own budget. Its call may have a lower one.
+    pub budget: Rate,
     /// The call that it is used in. Its token may be for many.
     call: CallName,
     token: String,
@@ -91,6 +93,7 @@ impl Credentials {
         Self {
             viewer: pass.viewer,
             overdue: None,
+            budget: Rate::UNLIMITED,
             call: call.clone(),
             run: pass.terms.decisions.run(),
             void_take: None,

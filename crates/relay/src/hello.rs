@@ -6,6 +6,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::replay::Subject;
 use panorelay_proto::room::Presence;
+use panorelay_proto::units::Rate;
 use panorelay_proto::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved};
 
 use super::context::Context;
@@ -74,14 +75,24 @@ fn identify_viewer(
     cx: &mut Context<'_>,
 ) -> Result<Identity, Refusal> {
     let (token, is_newcomer) = (&hello.token, hello.newcomer.is_some());
-    let applicant =
-        |subject| Applicant { call: call.clone(), subject, token: token.clone(), is_newcomer };
+    let asked = hello.max_kbps.map(|kbps| Rate(i64::from(kbps) * 1000));
+    let budgets = asked.into_iter().chain(cx.shard.config.authority.budget_of_token(token));
+    let budget = budgets.fold(Rate::UNLIMITED, Rate::min);
+    let applicant = |subject| Applicant {
+        call: call.clone(),
+        subject,
+        token: token.clone(),
+        is_newcomer,
+        budget,
+    };
     if let Some(subject @ Subject::Recording(_)) = hello.replay {
         // Which recording it is shows only when that has been looked up.
         cx.shard.config.authority.check(token, call, Right::Replay).map_err(denial)?;
         return Ok(Identity::Replayer(applicant(subject), None));
     }
-    Ok(match authorise(call, token, ticket, Right::Watch, cx)? {
+    let mut credentials = authorise(call, token, ticket, Right::Watch, cx)?;
+    credentials.budget = budget;
+    Ok(match credentials {
         it if it.is_waiting() || is_newcomer => Identity::Newcomer(it, hello.newcomer.clone()),
         it if hello.replay.is_some() => Identity::Replayer(applicant(Subject::Live), Some(it)),
         it => Identity::Viewer(it),

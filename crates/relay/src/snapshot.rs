@@ -14,6 +14,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Piece, SnapshotRequest};
 
 use crate::context::Context;
+use crate::feed::Feed;
 use crate::limits::RateLimit;
 use crate::params::room::params;
 
@@ -114,15 +115,18 @@ impl SnapshotSender {
         !self.is_done() && (now - self.sent_at > patience || now - self.asked_at > MAX_AGE)
     }
 
-    /// Sends what fits a link of this `bandwidth`, after a burst of `live` bytes. Returns its size.
+    /// Sends what fits the `feed`'s link and budget and its `cap`, after a burst of `live` bytes. Returns its size.
     pub fn send(
         &mut self,
         now: Time,
-        bandwidth: Rate,
+        feed: &mut Feed,
+        cap: Rate,
         live: usize,
         conn: ConnId,
         net: &mut dyn Net,
     ) -> usize {
+        let (bandwidth, most) = feed.download_room();
+        let bandwidth = bandwidth.min(cap);
         let step = (now - std::mem::replace(&mut self.sent_at, now)).min(MAX_STEP);
         let room = (bandwidth * params().snapshot_link_share).bytes_in(step);
         let spare = room.saturating_sub(self.deficit + live);
@@ -130,6 +134,7 @@ impl SnapshotSender {
             (self.deficit + live).saturating_sub(room).min(bandwidth.bytes_in(MAX_DEFICIT));
         let least = (bandwidth * params().snapshot_least_share).bytes_in(step);
         self.credit += spare.max(least).min(MAX_RATE.bytes_in(step));
+        self.credit = self.credit.min(most);
         let mut sent = 0;
         while let Some(unit) = self.units.last()
             && self.credit >= PIECE_BYTES as usize
@@ -144,6 +149,7 @@ impl SnapshotSender {
                 self.offset = 0;
             }
         }
+        feed.spend_budget(sent);
         sent
     }
 }

@@ -63,6 +63,8 @@ pub(super) struct Subscribers {
     pub bases: Rate,
     /// Its viewers that were being fed at the last tick, and those that have started since.
     pub feeds: u32,
+    /// The budget that the call gives each viewer, as of the last tick.
+    pub budget: Rate,
     /// Whether no other relay answers the router.
     pub is_cut_off: bool,
     /// Whether neither home answers it.
@@ -83,7 +85,7 @@ pub(super) struct Subscribers {
 }
 
 impl Subscribers {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, budget: Rate) -> Self {
         let (conns, told, counted) = Default::default();
         Self {
             homes: None,
@@ -97,6 +99,7 @@ impl Subscribers {
             fallbacks: Fallbacks::default(),
             snapshots: SnapshotQueue::new(now),
             work: CallWork::new(now),
+            budget,
             told,
             counted,
             bases: Rate::ZERO,

@@ -78,8 +78,10 @@ impl Viewers {
         // All viewers of a call share one copy of its name, which then stays in the CPU cache.
         let call = self.by_call.get_key_value(&call).map_or(call, |(name, _)| name.clone());
         let is_first = !self.by_call.contains_key(&call);
-        let subscribers =
-            self.by_call.entry(call.clone()).or_insert_with(|| Subscribers::new(cx.now));
+        let subscribers = self
+            .by_call
+            .entry(call.clone())
+            .or_insert_with(|| Subscribers::new(cx.now, cx.shard.budget_of(&call)));
         subscribers.room.decided.adopt(&call, &credentials.take_decisions(), cx);
         if is_first {
             tell(&call, subscribers, cx);

@@ -61,6 +61,7 @@ impl Viewers {
             let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
             subscribers.bases = base * counted.viewers.into();
             subscribers.feeds = counted.viewers;
+            subscribers.budget = cx.shard.budget_of(call);
             subscribers.fallbacks.renewals = 0;
             subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
             settle_seats(call, subscribers, &mut usage, cx);

@@ -50,6 +50,9 @@ pub struct Call {
     pub ends_ms: Vec<u64>,
     /// How long after its end a recording is deleted.
     pub keep_s: Option<u64>,
+    /// The most pixels around the horizon.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub width: Option<u16>,
     /// The digest of the request that made it, and of the last few that changed it.
     pub made_by: String,
     pub changed_by: VecDeque<String>,

@@ -15,7 +15,13 @@ export interface CallSummary {
   readonly camera_problem?: string;
 }
 
-export interface Call extends CallSummary {
+/** What an owner can set of a call on its card. Null is no limit. */
+export interface Limits {
+  readonly max_mbps: number | null;
+  readonly width: number | null;
+}
+
+export interface Call extends CallSummary, Limits {
   readonly name: string;
   /** Who has ended it, if it refuses cameras until it is opened again. */
   readonly closed_by: "owner" | "guide" | null;

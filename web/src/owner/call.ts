@@ -1,7 +1,7 @@
 /** One call's card: its state, what to enter in the camera, and its links. */
 
 import { copyOnClick, find, instantiate, setText, type View } from "../dom";
-import { type Call, sentence } from "./api";
+import { type Call, type Limits, sentence } from "./api";
 
 type Protocol = "rtmp" | "rtmps" | "srt";
 
@@ -26,7 +26,7 @@ export interface Actions {
   close(): void;
   open(): void;
   /** What only the owner can do. */
-  readonly owner?: { loadCodes(): void; remove(): void };
+  readonly owner?: { loadCodes(): void; remove(): void; limit(change: Partial<Limits>): void };
 }
 
 export class CallCard implements View<Call> {
@@ -43,7 +43,7 @@ export class CallCard implements View<Call> {
     const { element } = this;
     element.open = open;
     element.ontoggle = () => this.renewCodes();
-    for (const radio of element.querySelectorAll("input")) {
+    for (const radio of element.querySelectorAll<HTMLInputElement>("[type=radio]")) {
       radio.name = `protocol-${call.name}`;
       radio.onchange = () => {
         this.protocol = radio.value as Protocol;
@@ -55,6 +55,13 @@ export class CallCard implements View<Call> {
     }
     copyOnClick(find(element, ".guide button"), () => this.call.guide_link);
     copyOnClick(find(element, ".viewer button"), () => this.call.viewer_link);
+    for (const input of this.limitFields()) {
+      input.onchange = () => {
+        const value = input.value === "" ? null : input.valueAsNumber;
+        if (input.reportValidity()) actions.owner?.limit({ [input.name]: value });
+      };
+    }
+    find(element, ".limits").hidden = !actions.owner;
     find(element, ".talk").hidden = Boolean(actions.owner);
     find(element, ".replace").onclick = actions.replaceLink;
     // One button does both, so that the keyboard's focus stays on it.
@@ -67,7 +74,15 @@ export class CallCard implements View<Call> {
     this.call = call;
     this.showState(isCurrent ? call : undefined);
     this.showKeyAndLinks();
+    for (const input of this.limitFields()) {
+      const isBeingTyped = input === document.activeElement;
+      if (!isBeingTyped) input.value = String(call[input.name as keyof Limits] ?? "");
+    }
     if (isCurrent) this.renewCodes();
+  }
+
+  private limitFields(): Iterable<HTMLInputElement> {
+    return this.element.querySelectorAll<HTMLInputElement>(".limits input");
   }
 
   /** Shows all that changes without this page's doing. Without `current`, none of it is known. */

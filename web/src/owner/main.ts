@@ -9,6 +9,7 @@ import {
   Api,
   type Call,
   type Export,
+  type Limits,
   type Recording,
   type Share,
   STATE_TIMEOUT_MS,
@@ -171,6 +172,7 @@ function cardOf(api: Api, call: Call, open: boolean): CallCard {
         () => {},
       ),
     remove: () => confirm(question) && act(api.request("DELETE", path)),
+    limit: (change: Partial<Limits>) => act(api.request("PATCH", path, { body: change })),
   };
   const card: CallCard = new CallCard(call, open, { ...actionsOf(api, call, path), owner });
   return card;

@@ -1,5 +1,6 @@
 //! The API on three relays and a real etcd. Every answer is checked against the OpenAPI description.
 
+mod budgets;
 mod calls;
 mod events;
 mod exports;
@@ -57,7 +58,8 @@ impl Service {
     fn act_for(&mut self, scope: &str) {
         let keys = Keys::load(&self.cluster.plan().keys_file().unwrap()).unwrap();
         let rights = [Right::Administer, Right::Publish, Right::Guide];
-        self.token = keys.issue_to(None, &scope.parse().unwrap(), &rights, 99 * TIMEOUT);
+        self.token =
+            keys.issue_to(Default::default(), &scope.parse().unwrap(), &rights, 99 * TIMEOUT);
     }
 
     /// The status and body of the answer to `METHOD PATH [IDEMPOTENCY-KEY]`.

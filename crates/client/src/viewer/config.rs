@@ -23,6 +23,8 @@ pub struct Config {
     pub fov_deg: [u8; 2],
     /// What its device can use.
     pub limits: Limits,
+    /// The most that it wants to be sent, in kbit/s over any ten seconds.
+    pub max_kbps: Option<u32>,
     /// The playout delay that its page asks for.
     pub delay: Delay,
     /// How long after it is due a picture reaches the screen. The longest playout delay is so much shorter.
@@ -57,6 +59,7 @@ impl Config {
             token,
             fov_deg: [90, 90],
             limits: Limits::default(),
+            max_kbps: None,
             delay: Delay::Auto,
             render_delay: TimeDelta::ZERO,
             video: true,

@@ -50,7 +50,7 @@ pub(super) struct Signaling {
 impl Signaling {
     pub fn new(now: Time, config: Config) -> Self {
         Self {
-            hello: Hello::new(&config.call, &config.token),
+            hello: Hello { max_kbps: config.max_kbps, ..Hello::new(&config.call, &config.token) },
             dialer: match config.discovery {
                 Discovery::Dial => Dialer::new(now, config.entries),
                 Discovery::Probe { secure } => Dialer::probing(now, secure),

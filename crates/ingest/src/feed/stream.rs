@@ -215,7 +215,7 @@ impl Opening<'_> {
     fn reserve(&self, size: Size, camera_fps: f64, is_converted: bool) -> Result<Grant, Failure> {
         let grant =
             self.registry.reserve(self.call, size, camera_fps, is_converted, self.fit == Fit::Any);
-        let full_width = size.width.min(self.registry.config.tiling.max_width);
+        let full_width = size.width.min(self.registry.max_width(self.call));
         if self.fit == Fit::Full && !grant.as_ref().is_ok_and(|it| it.width >= full_width) {
             return Err(("passed_on", NO_ROOM.into()));
         }

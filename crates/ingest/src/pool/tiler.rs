@@ -100,9 +100,13 @@ pub async fn serve(
 }
 
 /// How this ingest records a share.
-fn setup(registry: &Registry, share: &Share) -> LogSetup {
+fn setup(registry: &Registry, call: &CallName, share: &Share) -> LogSetup {
     let tiling = registry.config.tiling;
-    LogSetup { fisheye_fov_deg: tiling.fisheye_fov_deg, max_width: tiling.max_width, ..share.setup }
+    LogSetup {
+        fisheye_fov_deg: tiling.fisheye_fov_deg,
+        max_width: registry.max_width(call),
+        ..share.setup
+    }
 }
 
 fn take_live(
@@ -119,7 +123,7 @@ fn take_live(
     // The numbers that the front gives to backlogs before any take all have the parity of its first.
     let (now, fronts) = (new_take_id().0, share.setup.first_take.0);
     let first_take = TakeId(now + u64::from(now % 2 == fronts % 2));
-    let setup = LogSetup { first_take, ..setup(registry, share) };
+    let setup = LogSetup { first_take, ..setup(registry, &admission.key.call, share) };
     let log = registry.open_log(&admission, setup, offer.is_unchecked)?;
     let (writer, reader) = connection::pipe();
     writer.closer.allow_moving();
@@ -139,7 +143,8 @@ fn take_backlog(
     if registry.is_draining() {
         return Err(Refusal::Draining);
     }
-    let log = registry.open_folder(&call, setup(registry, &share), None).ok_or(Refusal::Busy)?;
+    let log =
+        registry.open_folder(&call, setup(registry, &call, &share), None).ok_or(Refusal::Busy)?;
     let log = log.map_err(|_| Refusal::Busy)?;
     let (writer, reader) = connection::pipe();
     let (watch, closer) = (log.watch(), writer.closer.clone());

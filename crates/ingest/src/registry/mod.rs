@@ -30,6 +30,7 @@ use crate::config::Config;
 use crate::connection::{self, Closer, Connection, Content, Offer, Writer};
 use crate::key::{Admission, NEW_KEY_LAG};
 use crate::peers::Peer;
+use crate::status::Incoming;
 pub use crate::status::LOSS_NOTICE;
 use crate::status::{CallState, CallStatus, Status};
 
@@ -224,7 +225,14 @@ impl Registry {
         is_converted: bool,
         is_running: bool,
     ) -> Result<Grant, String> {
-        self.calls().reserve(call, size, fps, is_converted, is_running)
+        let max_width = self.max_width(call);
+        self.calls().reserve(call, Incoming { size, fps }, max_width, is_converted, is_running)
+    }
+
+    /// The most pixels around the horizon that this ingest and a call's owner allow.
+    pub fn max_width(&self, call: &CallName) -> usize {
+        let of_call = (self.config.terms)(call).width.map_or(usize::MAX, usize::from);
+        of_call.min(self.config.tiling.max_width)
     }
 
     /// Sets aside for a call what it had before, since its take goes on as it was.

@@ -38,7 +38,7 @@ impl Registry {
         let setup = LogSetup {
             fisheye_fov_deg: tiling.fisheye_fov_deg,
             first_take: new_take_id(),
-            max_width: tiling.max_width,
+            max_width: self.max_width(&admission.key.call),
             ..LogSetup::default()
         };
         if !admission.records() {

@@ -48,6 +48,7 @@ impl ViewerActor {
         let limits = Limits { decoders, ..Limits::default() };
         Config {
             limits,
+            max_kbps: population.budget(viewer).map(|rate| (rate.0 / 1000) as u32),
             delay: population.cohort(viewer).delay,
             fov_deg: population.fov_deg(viewer).map(|deg| deg.ceil() as u8),
             ..config

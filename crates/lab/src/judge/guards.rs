@@ -1,11 +1,11 @@
 //! Checks each cohort's tally against the guards: the conditions under which a figure counts.
 
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::merge::Merge;
 use super::recording;
 use super::tally::{CohortTally, Share, Tally};
-use super::viewer::{AGE_LIMIT, JOIN_LIMIT};
+use super::viewer::{AGE_LIMIT, BUDGET_WINDOW, JOIN_LIMIT};
 use crate::histogram::Histogram;
 use crate::history::{ByteSeries, CameraLog, Run};
 use crate::report::{Guard, Guards, Limit, Measure};
@@ -33,6 +33,8 @@ pub fn of_cohort(
     let refused = Some(found.wrongly_refused as f64);
     let stall_ms_per_min = found.stall.value().map(|share| share * 60e3);
     let tracks = cohort.decoders.map(|_| found.most_tracks.0 as f64);
+    let budget = run.scenario.calls[group].budget(cohort).map(Rate::as_mbps);
+    let most_mbps = budget.map(|_| Rate::of(found.most_in_window.0, BUDGET_WINDOW).as_mbps());
     let measures = [
         ("age", "p99_ms", p99_ms(&found.age), AtMost(AGE_LIMIT.as_ms())),
         ("smooth", "frames_displayed", found.frames_shown.value(), AtLeast(0.95)),
@@ -56,6 +58,7 @@ pub fn of_cohort(
             AtLeast(0.9),
         ),
         ("decoders", "most_tracks", tracks, AtMost(cohort.decoders.unwrap_or(0) as f64)),
+        ("budget", "most_mbps_in_10s", most_mbps, AtMost(budget.unwrap_or(0.0))),
     ];
     let waived_share = |name: &str| match name {
         "viewport_above_base" if run.scenario.cluster.floor == Floor::Low => 0.0,

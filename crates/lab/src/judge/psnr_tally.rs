@@ -60,7 +60,7 @@ pub fn frames_seen(stay: &Stay, warm: Time) -> Vec<Seen> {
                     at,
                     frame,
                     gaze: degrees(stay.gaze(at)),
-                    link: stay.link(at),
+                    link: stay.link(at).min(stay.setting.budget),
                     fov_deg,
                     levels,
                 });

@@ -27,6 +27,8 @@ pub struct Setting<'a> {
     pub cohort: &'a Cohort,
     pub sights: Arc<Sights>,
     pub base: Rate,
+    /// Each viewer's budget. No more is asked of it than of a link of that rate.
+    pub budget: Rate,
     /// One tile's nominal rate at each grade.
     pub tile_rates: [Rate; 4],
     /// How views are scored, if the camera plays footage.
@@ -108,7 +110,8 @@ impl<'a> PreparedRun<'a> {
             let [low, middle, top] = camera.level_rates().map(tile);
             let (base, tile_rates) = (camera.base_rate(), [Rate::ZERO, low, middle, top]);
             let scoring = Scoring::new(camera, sights.fov_deg);
-            settings.push(Setting { camera, cohort, sights, base, tile_rates, scoring });
+            let budget = calls.budget(cohort).unwrap_or(Rate::UNLIMITED);
+            settings.push(Setting { camera, cohort, sights, base, budget, tile_rates, scoring });
         }
         let over = |(slot, crowd): (usize, &Crowd)| {
             crowd.links > egress(run, relays_up(run, Time(slot as i64 * Crowd::SPAN.0)).count())

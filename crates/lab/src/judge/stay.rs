@@ -116,8 +116,10 @@ impl<'a> Stay<'a> {
             for (step, at) in steps.iter_mut().zip([at - OWED_BEFORE, at, at + OWED_AFTER]) {
                 *step += link[*step + 1..].iter().take_while(|(from, _)| *from <= at).count();
             }
-            let lowest =
-                link[steps[0]..=steps[2]].iter().map(|step| step.1).min().unwrap_or_default();
+            let lowest = link[steps[0]..=steps[2]]
+                .iter()
+                .map(|step| step.1)
+                .fold(self.setting.budget, Rate::min);
             let next_step = at + TimeDelta(STEP.0 - (at - join).0 % STEP.0);
             let until = next_step.min(self.pictures.get(shown).map_or(leave, |next| next.at));
             let sight = self.setting.sights.at(self.gaze(at));

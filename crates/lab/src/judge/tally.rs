@@ -80,6 +80,8 @@ merged! {
         even_age: Share,
         /// The most tracks in one displayed frame.
         most_tracks: Most<usize>,
+        /// The most bytes that a viewer with a budget received in one window of that.
+        most_in_window: Most<usize>,
         /// Guarded time in which the viewers' links added up to more than the egress.
         overloaded: Share,
         eye: EyeTally,

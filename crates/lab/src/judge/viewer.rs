@@ -26,6 +26,8 @@ const LONG_GAP: TimeDelta = TimeDelta::ms(300);
 pub const JOIN_LIMIT: TimeDelta = TimeDelta::ms(1000);
 /// A frame may be this old when it is displayed.
 pub const AGE_LIMIT: TimeDelta = TimeDelta::ms(300);
+/// A budget is a mean over this long.
+pub const BUDGET_WINDOW: TimeDelta = TimeDelta::ms(10_000);
 /// The largest call that counts as small.
 const SMALL_CALL: usize = 40;
 /// Fairness is judged among viewers with so many turns.
@@ -50,6 +52,7 @@ pub fn judge(prepared: &PreparedRun, history: &ViewerHistory, stored: bool, tall
     check.frames(cohort);
     check.moments(cohort);
     check.link(cohort);
+    check.budget(cohort);
     cohort.eye.merge(&eye::tally(stay, check.warm));
     if let Some(scoring) = &setting.scoring {
         cohort.psnr.add(scoring, stay, check.warm, stored);
@@ -166,10 +169,8 @@ impl ViewerCheck<'_> {
             let overloaded = self.prepared.is_overloaded(moment.at);
             cohort.overloaded.count(us, overloaded);
             let is_kept = !overloaded || self.prepared.run.scenario.cluster.floor == Floor::Low;
-            if is_kept
-                && !moment.fast
-                && setting.fits(viewport.0.len(), 1, OWED_PERCENT, moment.link)
-            {
+            let allowed = moment.link.min(setting.budget);
+            if is_kept && !moment.fast && setting.fits(viewport.0.len(), 1, OWED_PERCENT, allowed) {
                 let above = viewport.at_least(1, &picture.grades) >= VIEWPORT_SHARE;
                 cohort.viewport_above_base.count(us, above && !picture.frozen);
             }
@@ -180,7 +181,7 @@ impl ViewerCheck<'_> {
             let rate = |tile: usize| setting.tile_rates[usize::from(picture.grades[tile])];
             shown_bits +=
                 bits(viewport.tiles().map(rate).fold(setting.base, |sum, rate| sum + rate));
-            link_bits += bits(moment.link);
+            link_bits += bits(allowed);
             top_bits += bits(setting.nominal(viewport.0.len(), moment.ceiling));
             if !moment.fast && setting.defines_sharp() {
                 cohort.focus_sharp.count(us, stay.is_sharp(moment));
@@ -202,6 +203,23 @@ impl ViewerCheck<'_> {
             let rate = Rate::of(self.bytes_received() as usize, watched).0 as u64;
             let found = SharedTally { viewers: 1, sum: rate, least: Most(Some(Reverse(rate))) };
             cohort.shared_links.entry(link).or_default().merge(&found);
+        }
+    }
+
+    /// Judges the guard `budget`, from the start and through faults. A unit that came twice counts twice.
+    fn budget(&self, cohort: &mut CohortTally) {
+        if self.stay.setting.budget == Rate::UNLIMITED {
+            return;
+        }
+        let units = &self.stay.history.received;
+        let (mut first, mut bytes) = (0, 0);
+        for unit in units {
+            bytes += unit.size as usize;
+            while units[first].at + BUDGET_WINDOW <= unit.at {
+                bytes -= units[first].size as usize;
+                first += 1;
+            }
+            cohort.most_in_window.see(bytes);
         }
     }
 

@@ -17,6 +17,9 @@ pub struct Cohort {
     pub gaze_hz: f64,
     /// The most tracks that a viewer decodes for one frame, the base included.
     pub decoders: Option<usize>,
+    /// Each viewer's budget. The lower holds if the call has one too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_mbps: Option<f64>,
     /// The playout delay that the page asks for.
     pub delay: Delay,
     /// What carries its connections.
@@ -34,6 +37,7 @@ impl Default for Cohort {
             fov_deg: [Range::exactly(90.0); 2],
             gaze_hz: 60.0,
             decoders: None,
+            max_mbps: None,
             delay: Delay::Auto,
             transport: Transport::Quic,
             head: Head::default(),

@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use panorelay_proto::access::BUDGETS_MBPS;
+
 use super::{BadInput, Calls, Camera, Event, Head, Link, Range, Scenario, Target};
 
 /// The longest run, which keeps every moment far from overflow.
@@ -50,6 +52,7 @@ impl Scenario {
         within("start_s", calls.start_s, 0.0..=self.duration_s)?;
         within("join_over_s", calls.join_over_s, 0.0..=DAY_S)?;
         ranged("stay_s", calls.stay_s, 0.1..=DAY_S)?;
+        within("max_mbps", calls.max_mbps.unwrap_or(1.0), BUDGETS_MBPS)?;
         under("camera", check_camera(&calls.camera))?;
         for (index, cohort) in calls.audience.iter().enumerate() {
             let checked = within("share", cohort.share, 0.0..=1e6)
@@ -57,6 +60,7 @@ impl Scenario {
                 .and(ranged("fov_deg", cohort.fov_deg[1], 1.0..=179.0))
                 .and(within("gaze_hz", cohort.gaze_hz, 0.1..=1000.0))
                 .and(within("decoders", cohort.decoders.unwrap_or(1) as f64, 1.0..=255.0))
+                .and(within("max_mbps", cohort.max_mbps.unwrap_or(1.0), BUDGETS_MBPS))
                 .and(under("head", check_head(&cohort.head)))
                 .and(under("link", check_link(&cohort.link)));
             under(&format!("audience[{index}]"), checked)?;

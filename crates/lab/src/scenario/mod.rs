@@ -207,10 +207,20 @@ pub struct Calls {
     pub stay_s: Option<Range>,
     /// How many of each call's viewers talk all the time.
     pub voices: usize,
+    /// Each viewer's budget.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_mbps: Option<f64>,
     /// Each call's camera.
     pub camera: Camera,
     /// The kinds of viewer.
     pub audience: Vec<Cohort>,
+}
+
+impl Calls {
+    /// The budget of each viewer in one of its cohorts, if there is any.
+    pub fn budget(&self, cohort: &Cohort) -> Option<Rate> {
+        self.max_mbps.into_iter().chain(cohort.max_mbps).map(Rate::mbps).min()
+    }
 }
 
 impl Default for Calls {
@@ -224,6 +234,7 @@ impl Default for Calls {
             join_over_s: 3.0,
             stay_s: None,
             voices: 0,
+            max_mbps: None,
             camera: Camera::default(),
             audience: vec![Cohort::default()],
         }

@@ -21,7 +21,7 @@ fn a_token_gives_only_its_rights_in_only_its_call() {
     let keys = Keys::parse(KEY).unwrap();
     let token = keys.issue(Some(&hall()), &[Right::Watch, Right::Administer], HOUR);
     let gives = |call, right| keys.verify(&token, call, right).is_ok();
-    let named = keys.issue_to(Some("eve".into()), &Scope::Every, &[Right::Watch], HOUR);
+    let named = keys.issue_to(Bearer::named("eve"), &Scope::Every, &[Right::Watch], HOUR);
     assert_eq!([keys.viewer(&token), keys.viewer(&named)], [None, Some("eve".into())]);
     let (hall, yard) = (hall(), "yard".parse().unwrap());
     assert!(gives(Some(&hall), Right::Watch) && gives(Some(&hall), Right::Read));
@@ -115,7 +115,8 @@ fn every_key_verifies_and_the_first_signs() {
 #[test]
 fn a_token_for_a_prefix_gives_nothing_outside_it() {
     let keys = Keys::parse(KEY).unwrap();
-    let token = keys.issue_to(None, &"acme_*".parse().unwrap(), &[Right::Administer], HOUR);
+    let token =
+        keys.issue_to(Default::default(), &"acme_*".parse().unwrap(), &[Right::Administer], HOUR);
     let gives = |call: &str| keys.verify(&token, call.parse().ok().as_ref(), Right::Read).is_ok();
     assert_eq!(["acme_1", "acme", "acme2_1", "x-acme_1"].map(gives), [true, false, false, false]);
     assert!(keys.verify(&token, None, Right::Monitor).is_err());
@@ -126,7 +127,7 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
     let keys = Keys::parse(KEY).unwrap();
     let rights = [Right::Watch, Right::Publish];
     let [here, elsewhere] = ["hall", "yard"]
-        .map(|call| keys.issue_to(Some("eve".into()), &call.parse().unwrap(), &rights, HOUR));
+        .map(|call| keys.issue_to(Bearer::named("eve"), &call.parse().unwrap(), &rights, HOUR));
     let mut rules = CallRules::default();
     rules.revoked_viewers.insert("eve".into());
     keys.set_rules(&hall(), &rules);
@@ -181,7 +182,7 @@ fn a_revoked_name_loses_the_call_and_its_recordings_whatever_its_tokens_scope() 
     );
     for scope in ["acme_hall", "acme_*", "*"] {
         let rights = [Right::Guide, Right::Read];
-        let token = keys.issue_to(Some("eve".into()), &scope.parse().unwrap(), &rights, HOUR);
+        let token = keys.issue_to(Bearer::named("eve"), &scope.parse().unwrap(), &rights, HOUR);
         for right in [Right::Watch, Right::Replay, Right::Read] {
             assert!(keys.check(&token, &call, right).is_err(), "{scope} {right}");
             assert_eq!(keys.withdrawal(&token, &call, right), Some(Withdrawal::Revoked));
@@ -254,7 +255,7 @@ fn a_token_is_good_from_a_fractional_nbf_and_not_after_its_expiry() {
 #[test]
 fn each_token_of_a_viewer_is_new() {
     let keys = Keys::parse(KEY).unwrap();
-    let issue = || keys.issue_to(Some("ann".into()), &Scope::Every, &[Right::Watch], HOUR);
+    let issue = || keys.issue_to(Bearer::named("ann"), &Scope::Every, &[Right::Watch], HOUR);
     assert_ne!(issue(), issue());
 }
 

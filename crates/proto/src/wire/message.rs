@@ -470,13 +470,18 @@ pub struct Hello {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
     pub replay: Option<Subject>,
+    /// A budget that a viewer asks for, in kbit/s. It gets the least of this, its token's and its call's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    pub max_kbps: Option<u32>,
 }
 
 impl Hello {
     /// A hello in this version.
     pub fn new(call: &CallName, token: &str) -> Self {
         let (call, token) = (call.to_string(), token.to_owned());
-        Self { version: VERSION, call, token, secret: None, newcomer: None, replay: None }
+        let (secret, newcomer, replay, max_kbps) = Default::default();
+        Self { version: VERSION, call, token, secret, newcomer, replay, max_kbps }
     }
 }
 

@@ -43,7 +43,7 @@ impl Feed {
         if self.predictor.is_slow() && flow.plan.made_at().is_some_and(|at| now - at < interval) {
             return;
         }
-        self.predictor.note_rate(self.sender.payload_rate().min(cap), cache.take());
+        self.predictor.note_rate(self.steady_rate(cap), cache.take());
         let lead = self.arrival(now) - self.predictor.view().at;
         let forecast = self.predictor.forecast(lead.clamp(TimeDelta::ZERO, LONGEST_LEAD));
         let situation = Situation {
@@ -56,13 +56,20 @@ impl Feed {
             gross_gain: (self.sender.claimable_rate() / self.sender.payload_rate().max(Rate(1)))
                 as f32,
             cap,
+            budget: self.budget.rate(),
             is_measured: self.sender.is_measured(),
         };
         match self.strategy {
             Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),
             Strategy::Sphere => flow.plan.cover_sphere(&situation),
         }
-        flow.demand = self.sender.rate().min(flow.plan.appetite).max(cache.take().base_rate);
+        let wanted = self.sender.rate().min(flow.plan.appetite).min(self.budget.rate());
+        flow.demand = wanted.max(cache.take().base_rate);
+    }
+
+    /// The rate of units that the link, the relay and the viewer's budget can all keep up.
+    fn steady_rate(&self, cap: Rate) -> Rate {
+        self.sender.payload_rate().min(cap).min(self.budget.rate())
     }
 
     /// Chooses a burst, and says whether more was wanted than there was room for.
@@ -81,7 +88,7 @@ impl Feed {
         self.sender.set_urgent(flow.is_late && !self.is_in_comeback(now));
         let mut burst = Burst::default();
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
-        let room = link_room.min(flow.capped.earn(now, cap));
+        let room = link_room.min(flow.capped.earn(now, cap)).min(self.budget.room());
         if let Some(recovery) = &mut flow.recovery {
             recovery.do_others_wait |= self.yielding;
             recovery.queue_copies(now, self.sender.essential_room(now), &mut flow.history);
@@ -128,8 +135,10 @@ impl Feed {
         } else {
             usize::MAX
         };
-        let may_prefetch =
-            is_roomy && cap >= self.sender.rate() && self.strategy == Strategy::Chain;
+        let may_prefetch = is_roomy
+            && cap >= self.sender.rate()
+            && self.budget.has_spare()
+            && self.strategy == Strategy::Chain;
         let keyframes = if may_prefetch { &flow.plan.keyframes[..] } else { &[] };
         let is_out_of_room =
             scheduler.fill(&flow.plan.requests, keyframes, room, essential_room.min(most));

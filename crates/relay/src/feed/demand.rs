@@ -31,7 +31,8 @@ impl Feed {
     /// So the top level is of use once a link could carry the whole low level. One that could carry the
     /// whole top level has no use for the middle.
     pub fn add_wanted(&self, cache: &Cache, cap: Rate, wanted: &mut Tracks) {
-        let (limits, rate) = (self.predictor.view().limits, self.sender.rate().min(cap));
+        let limits = self.predictor.view().limits;
+        let rate = self.sender.rate().min(cap).min(self.budget.rate());
         if limits.tiles() == 0 || limits.highest_level() == Level::Low {
             return;
         }

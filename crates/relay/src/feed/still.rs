@@ -72,7 +72,8 @@ impl Feed {
         (flow.recovery, flow.settled) = (None, None);
         let mut sent = 0;
         if !self.sender.is_stalled(now) {
-            let room = self.sender.room(now).min(flow.capped.earn(now, cap));
+            let room =
+                self.sender.room(now).min(flow.capped.earn(now, cap)).min(self.budget.room());
             let burst = fill(room, wanted, &mut flow.history, cache);
             sent = self.send(now, &mut flow, &burst, conn, net);
             if sent > 0 && sent >= room {

@@ -17,6 +17,7 @@ use super::recordings::{Allowed, Recording};
 use super::segments::Segments;
 use super::still;
 use super::usage::Account;
+use crate::admission::base_reservation;
 use crate::config::TICK;
 use crate::context::Context;
 use crate::feed::Feed;
@@ -34,6 +35,8 @@ pub(crate) struct Applicant {
     pub token: String,
     /// Whether it only asks which relays to play from.
     pub is_newcomer: bool,
+    /// Its own budget. Its call may have a lower one.
+    pub budget: Rate,
 }
 
 pub(super) struct ReplaySession {
@@ -197,6 +200,8 @@ impl ReplaySession {
         if cap < cache.base_rate() || !cx.shard.pacer.has_room_for_tiles(now) {
             return None;
         }
+        let budget = self.applicant.budget.min(cx.shard.budget_of(&self.applicant.call));
+        self.feed.limit_to(now, budget.max(base_reservation(cache)), cache);
         let mut sent = if due.has_shown {
             self.feed.wake_playing(now, cache, cap, conn, cx.net)
         } else {
@@ -207,7 +212,7 @@ impl ReplaySession {
             self.snapshot = Some(next);
         }
         if let Some(snapshot) = &mut self.snapshot {
-            sent += snapshot.send(now, self.feed.rate().min(cap), sent, conn, cx.net);
+            sent += snapshot.send(now, &mut self.feed, cap, sent, conn, cx.net);
             self.snapshot.take_if(|it| it.is_done());
         }
         if sent > 0 {

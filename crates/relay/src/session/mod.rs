@@ -396,6 +396,8 @@ impl ViewerSession {
         let gap = cx.shard.gaps.at(self.velocity_deg_s);
         feed.space_bursts(gap.max(cx.shard.stall));
         feed.expect_signals(subscribers.room.signal_rate(cx.now));
+        let budget = self.credentials.budget.min(subscribers.budget);
+        feed.limit_to(cx.now, budget.max(cx.shard.config.floor.reservation(cache)), cache);
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
         let mut sent =
             cache.starting_at(first, |cache| feed.wake(cx.now, cache, cap, conn, cx.net));
@@ -405,7 +407,7 @@ impl ViewerSession {
         if let Some(snapshot) = &mut self.snapshot
             && !is_short
         {
-            sent += snapshot.send(cx.now, feed.rate().min(cap), sent, conn, cx.net);
+            sent += snapshot.send(cx.now, feed, cap, sent, conn, cx.net);
             self.snapshot.take_if(|snapshot| snapshot.is_done());
         }
         if sent > 0 {

@@ -52,6 +52,7 @@ pub fn hello(call: &str) -> Hello {
         secret: None,
         newcomer: None,
         replay: None,
+        max_kbps: None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! Making, listing, changing and deleting calls.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use axum::Json;
 use axum::extract::Query;
 use axum::http::StatusCode;
 use panorelay_node::keys::{Keys, Scope, signed_part};
-use panorelay_proto::access::{Authority, Right};
+use panorelay_proto::access::{Authority, BUDGETS_MBPS, Right};
 use panorelay_proto::call::CallName;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -25,6 +26,7 @@ const DAY_S: u64 = 86_400;
 /// How long a new call waits to hear whether the archive has recordings under its name.
 const ARCHIVE_WAIT: Duration = Duration::from_secs(2);
 const MAX_TITLE_CHARS: usize = 100;
+const WIDTHS: RangeInclusive<u16> = 768..=16384;
 const ZERO_WIDTH: [char; 5] = ['\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'];
 /// The longest that anything is valid or kept for: ten years.
 pub const MAX_LIFE_S: u64 = 3650 * DAY_S;
@@ -55,6 +57,12 @@ struct NewCall {
     /// The most viewers at a time. A guide always gets in.
     #[schema(minimum = 1)]
     max_viewers: Option<u32>,
+    /// The most that each viewer is sent, as a mean over any 10 s.
+    #[schema(minimum = 0.1, maximum = 1000)]
+    max_mbps: Option<f64>,
+    /// The most pixels around the horizon. A wider picture is scaled down, in the recording too.
+    #[schema(minimum = 768, maximum = 16384)]
+    width: Option<u16>,
     /// How long after its end a recording is deleted.
     #[schema(minimum = 1, maximum = 315360000)]
     keep_s: Option<u64>,
@@ -62,8 +70,17 @@ struct NewCall {
 
 impl Default for NewCall {
     fn default() -> Self {
-        let (name, max_viewers, keep_s) = Default::default();
-        Self { name, title: "Call".into(), record: false, valid_days: 365, max_viewers, keep_s }
+        let (name, max_viewers, max_mbps, width, keep_s) = Default::default();
+        Self {
+            name,
+            title: "Call".into(),
+            record: false,
+            valid_days: 365,
+            max_viewers,
+            max_mbps,
+            width,
+            keep_s,
+        }
     }
 }
 
@@ -77,6 +94,14 @@ struct CallChange {
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<u32>, minimum = 1)]
     max_viewers: Option<Option<u32>>,
+    /// It holds at once, also for those who are watching.
+    #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = Option<f64>, minimum = 0.1, maximum = 1000)]
+    max_mbps: Option<Option<f64>>,
+    /// It holds from the camera's next connection.
+    #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = Option<u16>, minimum = 768, maximum = 16384)]
+    width: Option<Option<u16>>,
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<u64>, minimum = 1, maximum = 315360000)]
     keep_s: Option<Option<u64>>,
@@ -102,12 +127,17 @@ impl CallChange {
             _ => {}
         }
         check_range("max_viewers", self.max_viewers.flatten(), 1..=u32::MAX)?;
+        check_range("max_mbps", self.max_mbps.flatten(), BUDGETS_MBPS)?;
+        check_range("width", self.width.flatten(), WIDTHS)?;
         check_range("keep_s", self.keep_s.flatten(), 1..=MAX_LIFE_S)
     }
 
     fn apply(&self, call: &mut Call) {
         call.title = self.title.as_deref().map_or(&*call.title, str::trim).into();
         call.rules.max_viewers = self.max_viewers.unwrap_or(call.rules.max_viewers);
+        let max_kbps = self.max_mbps.map(|it| it.map(|mbps| (mbps * 1000.0).round() as u32));
+        call.rules.max_kbps = max_kbps.unwrap_or(call.rules.max_kbps);
+        call.width = self.width.unwrap_or(call.width);
         call.keep_s = self.keep_s.unwrap_or(call.keep_s);
     }
 }
@@ -167,16 +197,22 @@ async fn list_calls(
 async fn create_call(
     site: Shared,
     owner: Owner,
-    Json(NewCall { name, title, record, valid_days, max_viewers, keep_s }): Json<NewCall>,
+    Json(new): Json<NewCall>,
 ) -> Answer<(StatusCode, Json<Description>)> {
+    let NewCall { name, title, record, valid_days, max_viewers, max_mbps, width, keep_s } = new;
     let request = owner.request.clone().unwrap_or_else(|| format!("{:.20}", Keys::generate()));
     let names = match (name, &owner.scope) {
         (Some(name), _) => owner.check(&name).map(|()| vec![name])?,
         (None, Scope::Call(name)) => vec![name.clone()],
         (None, scope) => call::names(scope.prefix(), &title, &request),
     };
-    let settings =
-        CallChange { title: Some(title), max_viewers: Some(max_viewers), keep_s: Some(keep_s) };
+    let settings = CallChange {
+        title: Some(title),
+        max_viewers: Some(max_viewers),
+        max_mbps: Some(max_mbps),
+        width: Some(width),
+        keep_s: Some(keep_s),
+    };
     settings.check()?;
     check_range("valid_days", Some(valid_days), 1..=MAX_LIFE_S / DAY_S)?;
     let created_ms = site.keys.calendar_ms();

@@ -33,6 +33,10 @@ pub struct Description {
     /// When the stream key and the links stop working.
     expires_s: u64,
     max_viewers: Option<u32>,
+    /// The most that each viewer is sent, as a mean over any 10 s.
+    max_mbps: Option<f64>,
+    /// The most pixels around the horizon.
+    width: Option<u16>,
     /// How long after its end a recording is deleted.
     keep_s: Option<u64>,
     stream_key: String,
@@ -131,6 +135,8 @@ fn of_record(
         created_s: call.created_s,
         expires_s: call.expires_s,
         max_viewers: call.rules.max_viewers,
+        max_mbps: call.rules.max_kbps.map(|kbps| f64::from(kbps) / 1000.0),
+        width: call.width,
         keep_s: call.keep_s,
         stream_key,
         rtmp_url,

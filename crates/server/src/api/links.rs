@@ -22,6 +22,8 @@ use super::description::{Description, describe_one};
 use super::owner::{DELETED, Guided, IdempotencyKey, Named, Target};
 use super::participants::{ViewerRight, check_viewer};
 use crate::site::Site;
+use panorelay_node::keys::Bearer;
+use panorelay_proto::access::BUDGETS_MBPS;
 
 /// How long a summary waits to hear how the camera stands.
 const CAMERA_WAIT: Duration = Duration::from_secs(1);
@@ -47,6 +49,9 @@ struct NewToken {
     /// For how long it admits its bearer, by default an hour. Whoever is in by then may stay.
     #[schema(minimum = 1, maximum = 315360000)]
     valid_s: Option<u64>,
+    /// The most that its bearer is sent, as a mean over any 10 s. A lower budget of the call holds too.
+    #[schema(minimum = 0.1, maximum = 1000)]
+    max_mbps: Option<f64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -90,12 +95,14 @@ async fn replace_key(target: Target) -> Answer<Json<Description>> {
     request_body = NewToken, responses((status = OK, body = Token), Failure))]
 async fn create_token(
     Target { site, name, .. }: Target,
-    Json(NewToken { viewer, right, valid_s }): Json<NewToken>,
+    Json(NewToken { viewer, right, valid_s, max_mbps }): Json<NewToken>,
 ) -> Answer<Json<Token>> {
     check_viewer(&viewer)?;
     check_range("valid_s", valid_s, 1..=MAX_LIFE_S)?;
+    check_range("max_mbps", max_mbps, BUDGETS_MBPS)?;
+    let bearer = Bearer { viewer: Some(viewer), max_mbps };
     let life = Duration::from_secs(valid_s.unwrap_or(3600));
-    let token = site.keys.issue_to(Some(viewer), &Scope::Call(name.clone()), &[right.into()], life);
+    let token = site.keys.issue_to(bearer, &Scope::Call(name.clone()), &[right.into()], life);
     let view = if right == ViewerRight::Guide { "&guide" } else { "" };
     Ok(Json(Token { link: format!("{}/?call={name}{view}#token={token}", site.origin), token }))
 }

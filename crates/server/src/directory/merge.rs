@@ -14,6 +14,7 @@ const REST: &str = "";
 /// With more entries than this, a change counts as one of the whole record.
 const MAX_VERSIONS: usize = 1024;
 const MAX_VIEWERS: &str = "rules.max_viewers";
+const MAX_KBPS: &str = "rules.max_kbps";
 
 /// The entry for the last time that a revoked viewer was let in again.
 fn readmission(viewer: &str) -> String {
@@ -28,7 +29,9 @@ impl Call {
             before.keys().chain(after.keys()).filter(|it| before.get(*it) != after.get(*it));
         let readmitted = old.rules.revoked_viewers.difference(&self.rules.revoked_viewers);
         let limit = (old.rules.max_viewers != self.rules.max_viewers).then(|| MAX_VIEWERS.into());
-        let changed = names.cloned().chain(readmitted.map(|it| readmission(it))).chain(limit);
+        let budget = (old.rules.max_kbps != self.rules.max_kbps).then(|| MAX_KBPS.into());
+        let limits = limit.into_iter().chain(budget);
+        let changed = names.cloned().chain(readmitted.map(|it| readmission(it))).chain(limits);
         let mut versions = old.versions.clone();
         versions.insert(REST.into(), old.version_of(REST));
         versions.extend(changed.map(|name| (name, version)));
@@ -53,6 +56,9 @@ impl Call {
         merged.rules.revoked_viewers = &self.still_revoked(earlier) | &earlier.still_revoked(self);
         if is_behind(MAX_VIEWERS) {
             merged.rules.max_viewers = earlier.rules.max_viewers;
+        }
+        if is_behind(MAX_KBPS) {
+            merged.rules.max_kbps = earlier.rules.max_kbps;
         }
         let mut ends_ms = BTreeSet::from_iter(self.ends_ms.iter().chain(&earlier.ends_ms));
         merged.ends_ms.iter().for_each(|end_ms| _ = ends_ms.remove(end_ms));

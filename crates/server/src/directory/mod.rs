@@ -121,7 +121,12 @@ impl Directory {
     pub fn terms(&self, name: &CallName) -> Option<CallTerms> {
         let call = self.cached(name)?;
         let is_open = call.closure.is_none() && !call.rules.deleted;
-        Some(CallTerms { salts: call.salts.clone(), is_open, expires_s: Some(call.expires_s) })
+        Some(CallTerms {
+            salts: call.salts.clone(),
+            is_open,
+            expires_s: Some(call.expires_s),
+            width: call.width,
+        })
     }
 
     /// A call as it was last heard of, even if it is deleted.
@@ -174,6 +179,7 @@ impl Directory {
                         let Call { shares, revoked_shares, room, mut rules, .. } =
                             std::mem::take(call);
                         rules.max_viewers = new.rules.max_viewers;
+                        rules.max_kbps = new.rules.max_kbps;
                         *call = Call { shares, revoked_shares, room, rules, ..new };
                     }
                     io::Result::Ok(())

@@ -147,8 +147,12 @@ fn a_viewer_is_revoked_although_the_camera_and_a_home_are_dead() {
     let mut service = Service::new();
     service.ask(0, "POST calls", json!({ "name": "site" }));
     let keys = Keys::load(&service.cluster.plan().keys_file().unwrap()).unwrap();
-    let eve =
-        keys.issue_to(Some("eve".into()), &"site".parse().unwrap(), &[Right::Watch], 9 * TIMEOUT);
+    let eve = keys.issue_to(
+        panorelay_node::keys::Bearer::named("eve"),
+        &"site".parse().unwrap(),
+        &[Right::Watch],
+        9 * TIMEOUT,
+    );
     let (camera, _viewer) = (service.publish("site", "--record"), service.watch(&eve));
     eventually("the viewer watches", || {
         service.ask(0, "GET calls/site/participants", NONE)["participants"][0]["viewer"] == "eve"

@@ -8,7 +8,6 @@ mod trials;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use panorelay_media::Size;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use panorelay_publisher::Report;
@@ -102,7 +101,6 @@ impl<T> Running<T> {
 
 /// The calls of one ingest, whose connections each bring a `T`.
 pub struct Calls<T> {
-    max_width: usize,
     pub status: Status,
     pub running: BTreeMap<CallName, Running<T>>,
     ended: BTreeMap<CallName, Instant>,
@@ -118,7 +116,6 @@ pub struct Calls<T> {
 impl<T> Calls<T> {
     pub fn new(tiling: Tiling) -> Self {
         Self {
-            max_width: tiling.max_width,
             status: Status { cores: tiling.cores, ..Status::default() },
             running: BTreeMap::new(),
             ended: BTreeMap::new(),
@@ -215,12 +212,15 @@ impl<T> Calls<T> {
     pub fn reserve(
         &mut self,
         call: &CallName,
-        size: Size,
-        fps: f64,
+        Incoming { size, fps }: Incoming,
+        max_width: usize,
         is_converted: bool,
         is_running: bool,
     ) -> Result<Grant, String> {
-        let (free, max_width) = (self.status.cores - self.status.busy_cores(), self.max_width);
+        let free = self.status.cores - self.status.busy_cores();
+        if let Some(running) = self.running.get_mut(call) {
+            running.troubles.max_width = max_width;
+        }
         let own = self.status_of(call);
         own.input = Some(Incoming { size, fps });
         let grant =
@@ -315,7 +315,7 @@ impl<T> Calls<T> {
         status.peers_free_cores = self.peers.iter().fold(0.0, |sum, it| sum + it.free_cores);
         for (name, running) in &self.running {
             let call = status.calls.entry(name.clone()).or_default();
-            call.problem = running.troubles.problem(call, self.max_width);
+            call.problem = running.troubles.problem(call);
             call.state = match (call.state, running.troubles.is_carried) {
                 (CallState::Live, None) => CallState::Starting,
                 (CallState::Live, Some(false)) => CallState::Reconnecting,

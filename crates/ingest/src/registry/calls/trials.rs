@@ -11,6 +11,8 @@ use fastrand::Rng;
 use panorelay_node::keys::Keys;
 use panorelay_proto::access::Authority;
 
+use panorelay_media::Size;
+
 use super::*;
 use crate::connection::{Fit, Offer};
 use crate::key::{Admission, StreamKey};
@@ -112,7 +114,13 @@ impl Trial<'_> {
             assert!(!self.handed_back.contains(&content) && self.played.insert(content));
             let width = self.random.choice([768, 1920, 3840]).unwrap();
             let size = Size { width, height: width / 2 };
-            match self.calls.reserve(call, size, 30.0, self.random.bool(), self.random.bool()) {
+            match self.calls.reserve(
+                call,
+                Incoming { size, fps: 30.0 },
+                TILING.max_width,
+                self.random.bool(),
+                self.random.bool(),
+            ) {
                 Ok(_) => self.calls.status_of(call).state = CallState::Live,
                 Err(why) => closer.close(&why),
             }

@@ -113,7 +113,8 @@ impl Plan {
 
     /// Plans for a viewer's gaze, unless the last plan still holds.
     pub fn follow_gaze(&mut self, it: &Situation<'_>) {
-        let steady = it.bandwidth.min(it.cap * f64::from(params().share_fill));
+        let allowed = it.bandwidth.min(it.budget);
+        let steady = allowed.min(it.cap * f64::from(params().share_fill));
         if self.made.is_some_and(|(at, forecast, bandwidth)| {
             it.now - at < LONGEST_KEPT
                 && it.forecast.is_like(&forecast)
@@ -122,7 +123,7 @@ impl Plan {
             return;
         }
         let mut link = self.link.observe(it.now, steady, it.is_measured);
-        link.present = it.bandwidth.min(it.cap * f64::from(params().share_keep)).0 as f32;
+        link.present = allowed.min(it.cap * f64::from(params().share_keep)).0 as f32;
         let mut items = self.items(it);
         self.steps += ITEM_STEPS * items.len() as u64;
         let budget = budget(it, link);

@@ -24,6 +24,8 @@ pub struct Situation<'a> {
     pub gross_gain: f32,
     /// The viewer's share of its relay's egress.
     pub cap: Rate,
+    /// The rate of units that its operator allows on average. A burst may go as fast as the link.
+    pub budget: Rate,
 }
 
 /// How the planner divides a link between the focus, the rest of the viewport and what lies beside it.
@@ -124,6 +126,7 @@ mod tests {
             is_measured: true,
             gross_gain: 1.0,
             cap: Rate::UNLIMITED,
+            budget: Rate::UNLIMITED,
         };
         situation.weights().highest_focus
     }

@@ -90,6 +90,7 @@ impl Viewer {
                 gross_gain: self.gross_gain,
                 is_measured: self.is_measured,
                 cap: self.cap,
+                budget: Rate::UNLIMITED,
             });
         }
         self
