@@ -36,14 +36,20 @@ pub fn losses(epoch: &Epoch, roster: &Roster, retired: Retired) -> Vec<Loss> {
         );
         losses.push(Loss { cause, remedy: "start them on their disks" });
     }
-    let missing = &epoch.missing | &epoch.missed_before;
-    if roster.could_confirm(&missing, |it| !it.report.is_blank) {
+    if let Some(missing) = epoch.unaccepted_loss(roster) {
         let cause = format!(
             "the catalog was rebuilt without the earlier disks of relays {}, so it lacks what only \
              they saved",
             names(&missing)
         );
-        losses.push(Loss { cause, remedy: "start them on those disks" });
+        // After a second rebuild, nothing shows whether a relay's disk is the one that the first lacked.
+        let remedy = match epoch.missed_before.is_empty() {
+            true => "start them on those disks",
+            false => {
+                "start them on those disks and then confirm that with the command that follows"
+            }
+        };
+        losses.push(Loss { cause, remedy });
     }
     if retired == Retired::Missed {
         let cause = "the catalog was rebuilt, and the archive lacks takes that only it held".into();

@@ -95,6 +95,26 @@ impl Epoch {
         &self.named - &roster.those(|it| it.report.epoch == self.number)
     }
 
+    /// The relays whose earlier disks it lacks, if they could have confirmed a frame by themselves.
+    pub fn unaccepted_loss(&self, roster: &Roster) -> Option<BTreeSet<RelayId>> {
+        let missing = &self.missing | &self.missed_before;
+        roster.could_confirm(&missing, |it| !it.report.is_blank).then_some(missing)
+    }
+
+    /// The missing disks that a later epoch could not find out by itself. It would wait for a relay that this
+    /// one has yet to do without, but would take a disk that is new in this one for the relay's earlier disk.
+    pub fn to_remember(&self, roster: &Roster) -> BTreeSet<RelayId> {
+        if self.is_ready {
+            return self.unaccepted_loss(roster).unwrap_or_default();
+        }
+        let is_new = |it: &RelayRecord| {
+            it.report.epoch == self.number && it.report.is_blank && it.disk.is_some()
+        };
+        let replaced = &self.finished(roster, 0).missing & &roster.those(is_new);
+        // A rebuild that has been opened again still has those of its first end.
+        &(&replaced | &self.missing) | &self.missed_before
+    }
+
     /// A relay's record once it has been given up.
     pub fn given_up(&self, mut record: RelayRecord) -> RelayRecord {
         record.state = DiskState::Removed;
@@ -118,6 +138,11 @@ impl Epoch {
         let missing: BTreeSet<_> =
             roster.iter().filter(is_missing).map(|(relay, _)| relay).collect();
         let (ready_ms, missing) = (wall_clock_ms.max(1), &missing & &known_before);
-        Self { is_ready: true, ready_ms, missing, ..self.clone() }
+        let mut finished = Self { is_ready: true, ready_ms, missing, ..self.clone() };
+        // One missing disk hides nothing, and must not count along with one that a later epoch lacks.
+        if (&finished.missing | &finished.missed_before).len() == 1 {
+            finished.missed_before.clear();
+        }
+        finished
     }
 }

@@ -7,7 +7,6 @@ use panorelay_store::{Op, Revision};
 
 use crate::interface::{Config, Inventory};
 use crate::keys;
-use crate::rebuild::Epoch;
 use crate::roster::{DiskState, RelayRecord, Report, Unchecked};
 use crate::unentered::Unentered;
 use crate::view::{Memory, View};
@@ -151,12 +150,18 @@ impl Registration {
         let mut unchanged = vec![view.epoch_unchanged()];
         let then = if !self.is_stored(view) {
             let mut ops = view.roster.write([(self.relay, self.wanted.clone())]);
+            let mut amended = epoch.clone();
             if epoch.is_ready && self.shows_rebuild_incomplete(view) {
-                ops.push(Epoch { is_ready: false, ..epoch.clone() }.put());
-            } else if !epoch.is_ready && epoch.earlier.is_empty() && view.left.is_some() {
+                amended.is_ready = false;
+            } else if !epoch.is_ready && epoch.earlier.is_empty() {
                 // The command that refills a lost store cannot know which epoch that had.
-                ops.push(Epoch { earlier: Vec::from_iter(view.left), ..epoch.clone() }.put());
+                amended.earlier.extend(view.left);
             }
+            let (missed_in, missed) = &view.memory.missed;
+            if *missed_in != epoch.number {
+                amended.missed_before.extend(missed);
+            }
+            ops.extend((amended != *epoch).then(|| amended.put()));
             ops
         } else if !epoch.is_ready && epoch.awaited(&view.roster).is_empty() {
             unchanged.push((keys::ROSTER.into(), view.roster.version()));

@@ -42,6 +42,10 @@ pub struct Memory {
     /// The region and the zone of each registered disk, when the catalog was last ready and witnessed.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub zones: BTreeMap<RelayId, (String, String)>,
+    /// The last epoch that it has reported to, and the relays whose earlier disks that was known to lack. A new
+    /// epoch is told of them, so that no loss of the store passes for an operator's acceptance.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub missed: (u64, BTreeSet<RelayId>),
 }
 
 impl Memory {
@@ -238,7 +242,11 @@ impl View {
     fn remember_relays(&mut self) {
         // Until its report is stored, this relay may be the only one that knows of the others.
         let own = self.roster.get(self.relay).filter(|it| it.state != DiskState::Removed);
-        if self.is_ready() && own.map(|it| it.report.epoch) == self.memory.position.epoch {
+        let has_reported = own.map(|it| it.report.epoch) == self.memory.position.epoch;
+        if let Some(epoch) = self.epoch().filter(|_| has_reported) {
+            self.memory.missed = (epoch.number, epoch.to_remember(&self.roster));
+        }
+        if self.is_ready() && has_reported {
             self.memory.relays.clear();
             if self.roster.is_witnessed() {
                 self.remember_zones();

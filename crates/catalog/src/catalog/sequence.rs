@@ -256,6 +256,7 @@ impl Catalog {
                 || kept.tally.version != memory.tally.version
                 || kept.relays != memory.relays
                 || kept.zones != memory.zones
+                || kept.missed != memory.missed
                 || kept.fingerprint != memory.fingerprint;
             kept.position.epoch != memory.position.epoch
                 || now - *at >= params().heartbeat * if has_news { 1.0 } else { 10.0 }

@@ -115,8 +115,7 @@ fn a_fenced_transaction_does_nothing_in_an_empty_store_or_in_another_clusters() 
 }
 
 #[test]
-#[should_panic(expected = "the read lacks a take, and succeeds")]
-fn known_issue_a_loss_that_nobody_has_accepted_outlasts_a_second_loss_of_the_catalog() {
+fn a_loss_that_nobody_has_accepted_outlasts_a_second_loss_of_the_catalog() {
     let mut cluster = Cluster::new("aaaa");
     cluster.record("hall", [0, 1]);
     [0, 1].into_iter().for_each(|relay| cluster.kill(relay));
@@ -135,4 +134,34 @@ fn known_issue_a_loss_that_nobody_has_accepted_outlasts_a_second_loss_of_the_cat
     cluster.run(5.0);
     let page = cluster.page(2, Scope::All, None);
     assert!(!page.is_ok_and(|it| it.doubt.is_none()), "the read lacks a take, and succeeds");
+}
+
+#[test]
+fn replaced_disks_stay_missed_through_losses_of_the_catalog_until_that_is_accepted() {
+    for is_first_rebuild_over in [true, false] {
+        let mut cluster = Cluster::new("aaaa");
+        cluster.record("hall", [0, 1]);
+        cluster.lose_store();
+        [0, 1].into_iter().for_each(|relay| cluster.wipe(relay));
+        if !is_first_rebuild_over {
+            cluster.kill(3);
+        }
+        cluster.run(5.0);
+        let is_doubted_after_a_loss = |cluster: &mut Cluster| {
+            cluster.lose_store();
+            (0..4).for_each(|relay| cluster.restart(relay));
+            cluster.run(5.0);
+            cluster.page(2, Scope::All, None).unwrap().doubt.is_some()
+        };
+        assert!(is_doubted_after_a_loss(&mut cluster), "{is_first_rebuild_over}");
+        assert!(is_doubted_after_a_loss(&mut cluster), "{is_first_rebuild_over}");
+
+        // A relay that has missed the acceptance does not undo it.
+        cluster.kill(3);
+        cluster.accept_losses();
+        cluster.restart(3);
+        cluster.run(5.0);
+        assert_eq!(cluster.page(2, Scope::All, None).unwrap().doubt, None);
+        assert!(!is_doubted_after_a_loss(&mut cluster));
+    }
 }
