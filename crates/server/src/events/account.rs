@@ -38,11 +38,13 @@ impl Source {
 
 /// The format of the keeper's report at which something takes effect. A stored one may have had its events told
 /// already, so it must make the same events as it did then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Format {
     /// That of fd232922, which does not say which relays are down.
     Second,
+    /// It gives up on a relay that has been down for two minutes.
     Third,
+    Fourth,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,6 +104,9 @@ impl Account {
         }
         match row {
             Row::Live { take, record } => self.on_live(take, record, source, news),
+            Row::Ingest(ingest) => {
+                self.run.iter_mut().for_each(|run| run.on_ingest(ingest, source.at_ms));
+            }
             // A home says so after a second without frames.
             Row::Silent => self.on_stop(source.relay, source.at_ms.saturating_sub(1000)),
             Row::Ended(take) => self.on_ended(take, source),
@@ -127,12 +132,12 @@ impl Account {
                     run.finished_ms.is_some_and(|end_ms| at_ms <= end_ms + GRACE_MS)
                         && run.is_followed_by(*take, relay, at_ms)
                 };
-                format == Format::Third
+                format >= Format::Third
                     && !is_late
                     && self.run.as_ref().is_some_and(is_too_soon)
                     && self.stays.values().any(|it| !it.has_left)
             }
-            Row::Live { .. } | Row::Silent | Row::Ended(_) => is_holding,
+            Row::Live { .. } | Row::Ingest(_) | Row::Silent | Row::Ended(_) => is_holding,
             Row::Viewer(reading) => {
                 let is_known = |it: &Stay| it.has_session((relay, reading.session));
                 is_holding && !self.stays.get(&reading.id.0).is_some_and(is_known)
@@ -238,7 +243,7 @@ impl Account {
         let told_ms = self.past.stays.get(&id).map(Spans::end_ms);
         let is_in_past_run = self.past.runs.last().is_some_and(|it| at_ms <= it.ends_ms());
         // A session that begins and ends between two readings has only one, which vouches for no time.
-        let is_apart = format == Format::Third
+        let is_apart = format >= Format::Third
             && reading.watched_ms == 0
             && told_ms.is_some_and(|end_ms| span.start > end_ms + GRACE_MS);
         let is_addition = match self.stays.get(&id) {
@@ -255,7 +260,7 @@ impl Account {
         }
         let start_ms = span.start.max(told_ms.unwrap_or(0));
         let resumed =
-            format == Format::Third && reading.watched_ms > 0 && self.goes_on(id, span.start);
+            format >= Format::Third && reading.watched_ms > 0 && self.goes_on(id, span.start);
         let stay = self.stays.entry(id).or_insert_with(|| {
             let (viewer, name) = (reading.viewer.clone(), reading.name.clone());
             let joined_ms = date_ms.saturating_sub(at_ms.saturating_sub(start_ms));
@@ -288,7 +293,7 @@ impl Account {
             stay.is_from_before(end_ms) && (stay.has_left || start_ms > end_ms + GRACE_MS)
         });
         let is_later = start_ms > stay.ends_ms();
-        let may_go_on = source.format == Format::Third && stay.may_have_gone_on(source.relay);
+        let may_go_on = source.format >= Format::Third && stay.may_have_gone_on(source.relay);
         let is_over = stay.doubted_until_ms.is_some()
             || (is_later && !may_go_on)
             || (has_seen_end && (is_later || reading.next_s > 0));
@@ -333,7 +338,7 @@ impl Account {
         };
         news.tell(Some(run.heard_date_ms()), EventKind::Ended { usage });
         news.recorded.extend(run.takes.iter().filter(|_| run.record));
-        self.past.runs.push(run);
+        self.past.runs.push(Run { is_out_of_reach: false, ..run });
     }
 
     /// Closes what is over by this time.
@@ -343,16 +348,24 @@ impl Account {
             self.unseen_until_ms = now_ms + PATIENCE_MS;
         }
         let is_unseen = now_ms <= self.unseen_until_ms;
+        let mut may_go_on = false;
+        if let Some(run) = self.run.as_mut().filter(|_| format >= Format::Fourth) {
+            run.is_out_of_reach = run.finished_ms.is_none() && run.has_silent_home(hearing);
+            may_go_on = run.finished_ms.is_none() && !run.is_over(now_ms);
+        }
         let is_over = |stay: &mut Stay| match stay.doubted_until_ms {
             Some(until_ms) => now_ms > until_ms,
-            None => stay.review(now_ms, hearing, is_unseen || hearing.may_hide_move(stay.span.end)),
+            None => {
+                let may_have_moved = is_unseen || hearing.may_hide_move(stay.span.end);
+                stay.review(now_ms, hearing, may_have_moved, may_go_on)
+            }
         };
         self.close_stays(is_over, news);
         match &mut self.run {
             Some(Run { doubted_until_ms: Some(until_ms), .. }) if now_ms <= *until_ms => {}
             Some(Run { doubted_until_ms: Some(_), .. }) => self.drop_run(),
             Some(run) => {
-                let is_unheard = format == Format::Third && run.awaits_home(hearing);
+                let is_unheard = format >= Format::Third && run.awaits_home(hearing);
                 let is_news = !run.is_lost || (run.is_unheard && !is_unheard);
                 if run.finished_ms.is_none() && now_ms > run.lost_ms() && is_news {
                     (run.is_lost, run.is_unheard) = (true, is_unheard);
@@ -360,7 +373,7 @@ impl Account {
                         if is_unheard { EventKind::CameraUnheard } else { EventKind::CameraLost };
                     news.tell(Some(run.heard_date_ms()), kind);
                 }
-                if now_ms > run.ends_ms() && self.stays.is_empty() {
+                if run.is_over(now_ms) && self.stays.is_empty() {
                     self.close_run(news);
                 }
             }

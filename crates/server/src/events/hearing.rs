@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reports::GRACE_MS;
 
-/// How long a stay waits for a relay that may know more of it.
+/// How long a stay waits for a relay that may know more of it, if its call is over or that relay is not down.
 pub const MAX_RELAY_WAIT_MS: u64 = 120_000;
 /// A relay that reaches the catalog again has begun on its backlog within so many ticks.
 const TICKS_TO_RETURN: u8 = 6;
@@ -43,6 +43,11 @@ impl Hearing {
             absence.ticks_left -= 1;
             absence.ticks_left > 0
         });
+    }
+
+    /// Whether a relay has no heartbeat, or has yet to begin on its backlog. One that is given up is not down.
+    pub fn is_down(&self, relay: u32) -> bool {
+        self.down.contains_key(&relay)
     }
 
     /// Whether a relay that spoke of something at `said_ms` has yet to report the time of its next word on it.

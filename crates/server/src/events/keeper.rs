@@ -109,6 +109,7 @@ impl Keeper {
             calls,
             down: Some(liveness.down.iter().map(|relay| relay.0).collect()),
             last_id: span.last.parse().unwrap_or(0),
+            awaits_down: true,
             is_delayed,
             ..Report::default()
         };

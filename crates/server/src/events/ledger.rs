@@ -128,7 +128,11 @@ impl Ledger {
         self.is_copied &= report.last_id <= self.last_id;
         self.last_id = self.last_id.max(report.last_id);
         let (steps, until_ms) = self.timeline.tick(&report, self.is_at_rest());
-        let format = if report.down.is_some() { Format::Third } else { Format::Second };
+        let format = match report.down {
+            Some(_) if report.awaits_down => Format::Fourth,
+            Some(_) => Format::Third,
+            None => Format::Second,
+        };
         let down = report.down.clone().unwrap_or_default();
         self.hearing.on_tick(&down, until_ms.unwrap_or(0).max(self.now_ms));
         // The time up to a restart is closed in the knowledge that no more will come of it.
@@ -210,7 +214,8 @@ impl Ledger {
                 (self.accounts.entry(name.clone()).or_default(), News::default());
             for row in rows {
                 match row {
-                    Row::Live { .. } | Row::Silent | Row::Ended(_) if is_too_old => {}
+                    Row::Live { .. } | Row::Ingest(_) | Row::Silent | Row::Ended(_)
+                        if is_too_old => {}
                     Row::Viewer(reading) if is_too_old => account.past.add(reading, 0),
                     row => account.on_row(row, source, &mut news),
                 }

@@ -9,6 +9,7 @@ use panorelay_node::clock;
 use panorelay_node::relay::Control;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_relay::CameraReading;
@@ -41,7 +42,7 @@ impl Reporter {
         let copy = folder.as_ref().map(|folder| folder.join("events"));
         let outbox = Arc::new(Outbox::open(own, folder));
         outbox.push(Report { is_first: true, ..Report::of(own, clock::calendar_ms(), []) });
-        let cameras = Mutex::new(Some(Cameras::default()));
+        let cameras = Mutex::new(Some(Cameras { own: RelayId(own), ..Cameras::default() }));
         Self { relay, store, outbox, copy, has_news: Notify::new(), cameras }
     }
 
@@ -131,7 +132,10 @@ impl Reporter {
 
 /// The calls of which a relay is a home, as they were a second ago.
 #[derive(Default)]
-struct Cameras(BTreeMap<CallName, Camera>);
+struct Cameras {
+    own: RelayId,
+    calls: BTreeMap<CallName, Camera>,
+}
 
 #[derive(Default)]
 struct Camera {
@@ -144,7 +148,7 @@ struct Camera {
 
 impl Cameras {
     fn review(&mut self, readings: Vec<CameraReading>) -> Vec<(CallName, Row)> {
-        let (mut earlier, mut rows) = (std::mem::take(&mut self.0), Vec::new());
+        let (mut earlier, mut rows) = (std::mem::take(&mut self.calls), Vec::new());
         for CameraReading { call: name, homes, frame, captured, ended, is_heard } in readings {
             let (take, record, Some(frame)) = (homes.take.id, homes.record.is_on(), frame) else {
                 continue;
@@ -157,6 +161,9 @@ impl Cameras {
             let has_advanced = (!may_be_old || ended) && before.newest != Some((take, captured));
             if has_advanced && (before.live_s % LIVE_EVERY_S == 0 || is_new_take) {
                 rows.push((name.clone(), Row::Live { take, record }));
+                if homes.ingest != self.own {
+                    rows.push((name.clone(), Row::Ingest(homes.ingest.0)));
+                }
             }
             if ended && (has_advanced || !before.has_ended) {
                 rows.push((name.clone(), Row::Ended(take)));
@@ -164,7 +171,7 @@ impl Cameras {
                 rows.push((name.clone(), Row::Silent));
             }
             let live_s = if has_advanced && !ended { before.live_s + 1 } else { 0 };
-            self.0
+            self.calls
                 .insert(name, Camera { newest: Some((take, captured)), live_s, has_ended: ended });
         }
         rows.extend(earlier.into_iter().filter(|it| it.1.live_s > 0).map(|it| (it.0, Row::Silent)));
@@ -175,7 +182,6 @@ impl Cameras {
 #[cfg(test)]
 mod tests {
     use panorelay_proto::call::Homes;
-    use panorelay_proto::member::RelayId;
     use panorelay_proto::recording::RecordMode;
 
     use super::*;
@@ -209,6 +215,12 @@ mod tests {
         [900, 930, 930].into_iter().for_each(|frame| drop(cameras.review(reading(frame))));
         let stills = CameraReading { frame: Some(932), ended: true, ..reading(930).remove(0) };
         assert!(matches!(cameras.review(vec![stills])[..], [(_, Row::Ended(_))]));
+    }
+
+    #[test]
+    fn a_second_home_names_the_ingest() {
+        let rows = Cameras { own: RelayId(1), ..Cameras::default() }.review(reading(20));
+        assert!(matches!(rows[..], [(_, Row::Live { .. }), (_, Row::Ingest(0))]));
     }
 
     #[test]

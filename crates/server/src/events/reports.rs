@@ -90,6 +90,9 @@ pub struct Report {
     pub down: Option<BTreeSet<u32>>,
     #[serde(default)]
     pub last_id: u64,
+    /// Whether open calls and stays wait for the relays that are `down`. Earlier keepers gave those two minutes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_down: bool,
     /// Whether the keeper has seen reports in an earlier turn, in which it could not tick.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_delayed: bool,
@@ -134,6 +137,8 @@ pub enum Row {
         take: TakeId,
         record: bool,
     },
+    /// They come through this other relay, which knows best when they stop.
+    Ingest(u32),
     /// They have stopped coming to this relay.
     Silent,
     /// The camera has finished this take, and with it the call.

@@ -24,10 +24,16 @@ pub struct Run {
     pub heard_ms: u64,
     /// When each home last said that frames are coming, and of which take, unless it has since said otherwise.
     pub homes: BTreeMap<u32, (u64, TakeId)>,
+    /// When another home last named the ingest, and which relay that is, unless that has since said that frames have stopped.
+    #[serde(default)]
+    pub ingest: Option<(u64, u32)>,
     /// Whether the camera has been told as lost or as unheard, and whether it was the latter.
     pub is_lost: bool,
     #[serde(default)]
     pub is_unheard: bool,
+    /// Whether the camera may be live at a home that is down for the catalog. The run then cannot time out.
+    #[serde(default)]
+    pub is_out_of_reach: bool,
     /// When the camera finished, or the call was closed.
     pub finished_ms: Option<u64>,
     /// Whether only the keeper has said so. Homes that were cut off then show how long the camera went on.
@@ -55,8 +61,15 @@ impl Run {
         self.count(live, since_ms.filter(|it| at_ms <= it + PATIENCE_MS).unwrap_or(at_ms), at_ms)
     }
 
+    /// Takes a home's word that frames are coming through another relay, which may be unable to say so itself.
+    pub fn on_ingest(&mut self, ingest: u32, at_ms: u64) {
+        self.ingest = self.ingest.max(Some((at_ms, ingest)));
+    }
+
     /// Takes a home's word that frames came until this time. Returns the live time that this adds.
     pub fn on_stop(&mut self, live: &mut Spans, relay: u32, at_ms: u64) -> u64 {
+        self.ingest.take_if(|it| it.1 == relay);
+        self.is_out_of_reach &= self.ingest.is_some() || self.homes.keys().any(|&it| it != relay);
         let since_ms =
             self.homes.remove(&relay).map(|it| it.0).filter(|it| at_ms <= it + PATIENCE_MS);
         since_ms.map_or(0, |since_ms| self.count(live, since_ms, at_ms.max(since_ms)))
@@ -85,6 +98,7 @@ impl Run {
                 .get(&relay)
                 .is_some_and(|it| it.0 > end_ms && at_ms <= it.0 + PATIENCE_MS),
             Some(end_ms) => at_ms + GRACE_MS > end_ms,
+            None if self.is_out_of_reach && self.takes.contains(&take) => false,
             None => at_ms > self.ends_ms() || self.followed_ms.is_some_and(|it| at_ms >= it),
         }
     }
@@ -100,10 +114,26 @@ impl Run {
 
     /// Whether a home that was among the last to get frames has yet to say if more came.
     pub fn awaits_home(&self, hearing: &Hearing) -> bool {
-        self.homes.iter().any(|(&home, &(said_ms, _))| {
+        self.awaited_homes(hearing).next().is_some()
+    }
+
+    /// Whether such a home is down, and has not been given up.
+    pub fn has_silent_home(&self, hearing: &Hearing) -> bool {
+        self.awaited_homes(hearing).any(|home| hearing.is_down(home))
+    }
+
+    fn awaited_homes(&self, hearing: &Hearing) -> impl Iterator<Item = u32> {
+        let homes = self.homes.iter().map(|(&home, &(said_ms, _))| (said_ms, home));
+        homes.chain(self.ingest.filter(|it| hearing.is_down(it.1))).filter_map(|(said_ms, home)| {
             let due_ms = said_ms + 1000 * LIVE_EVERY_S;
-            due_ms + GRACE_MS >= self.heard_ms && hearing.owes(home, said_ms, due_ms)
+            let is_among_last = due_ms + GRACE_MS >= self.heard_ms;
+            (is_among_last && hearing.owes(home, said_ms, due_ms)).then_some(home)
         })
+    }
+
+    /// Whether its time is up, and no relay may know better.
+    pub fn is_over(&self, now_ms: u64) -> bool {
+        now_ms > self.ends_ms() && !self.is_out_of_reach
     }
 
     /// When the camera counts as lost, unless more is heard.

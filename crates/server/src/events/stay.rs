@@ -121,16 +121,28 @@ impl Stay {
 
     /// Whether it is over. A relay's silence is not its viewer's, so it waits for one that has the last word
     /// on it, and for any if the viewer `may_have_moved` there.
-    pub fn review(&mut self, now_ms: u64, hearing: &Hearing, may_have_moved: bool) -> bool {
+    ///
+    /// While `call_may_go_on`, so may the stay, and the wait for a relay that is down has no limit.
+    pub fn review(
+        &mut self,
+        now_ms: u64,
+        hearing: &Hearing,
+        may_have_moved: bool,
+        call_may_go_on: bool,
+    ) -> bool {
         let is_owed = |it: &&Session| {
             it.read_ms + PATIENCE_MS >= self.span.end
                 && hearing.owes(it.id.0, it.read_ms, it.due_ms)
         };
-        let owed_ms = self.sessions.iter().filter(is_owed).map(|it| it.due_ms).max();
+        let mut owed = self.sessions.iter().filter(is_owed);
+        let owed_ms = owed.clone().map(|it| it.due_ms).max();
+        let is_hidden =
+            hearing.may_hide_move(self.span.end) || owed.any(|it| hearing.is_down(it.id.0));
         let since_ms = owed_ms.max(may_have_moved.then_some(self.span.end));
         let since_ms = since_ms.filter(|_| !self.has_left);
         self.is_unheard = since_ms.is_some();
-        now_ms > self.ends_ms() && since_ms.is_none_or(|ms| now_ms > ms + MAX_RELAY_WAIT_MS)
+        let has_waited = |ms| now_ms > ms + MAX_RELAY_WAIT_MS && !(call_may_go_on && is_hidden);
+        now_ms > self.ends_ms() && since_ms.is_none_or(has_waited)
     }
 
     pub fn length_ms(&self) -> u64 {

@@ -65,7 +65,12 @@ async fn publish(store: &StoreClient) {
 
 /// The keeper's report, while these relays are down.
 fn tick(time_ms: u64, down: impl IntoIterator<Item = u32>) -> Report {
-    Report { time_ms, down: Some(down.into_iter().collect()), ..Report::default() }
+    Report {
+        time_ms,
+        down: Some(down.into_iter().collect()),
+        awaits_down: true,
+        ..Report::default()
+    }
 }
 
 #[derive(Default)]

@@ -26,6 +26,7 @@ struct Cluster {
     plan: Vec<(u64, usize, Row)>,
     queues: [VecDeque<Report>; 3],
     is_cut: [bool; 3],
+    is_given_up: [bool; 3],
     skews_s: [i64; 3],
     events: Vec<Event>,
 }
@@ -73,7 +74,8 @@ impl Cluster {
             }
             self.now_s += 1;
             if let Some(keeper) = (0..3).find(|it| !self.is_cut[*it]) {
-                let down = (0..3).filter(|it| self.is_cut[*it as usize]);
+                let down =
+                    (0..3).filter(|&it| self.is_cut[it as usize] && !self.is_given_up[it as usize]);
                 self.events.extend(self.ledger.apply(tick(self.date_ms(keeper), down)));
             }
         }
@@ -184,11 +186,25 @@ fn a_move_from_an_edge_that_cannot_report_is_no_new_stay_and_only_time_that_it_v
 }
 
 #[test]
-fn a_stay_that_outlasts_the_wait_for_its_relay_is_told_as_unheard_and_resumed() {
+fn a_stay_whose_relay_cannot_report_for_minutes_is_told_as_one() {
+    for (first, back_s) in [(2, 200), (2, 3000), (0, 200), (0, 3000)] {
+        let (mut cluster, end_s) = (Cluster::default(), back_s + 101);
+        cluster.camera(1, &[1], (1, end_s), true);
+        cluster.viewer(7, first, (2, 13), Some(false));
+        cluster.viewer(7, 2, (13, end_s), Some(true));
+        cluster.cut(&[2], (12, back_s)).run_to(end_s + 100);
+        assert_eq!(types(&cluster.events), USUAL, "{first}, {back_s}");
+        assert_eq!(cluster.stays(), [((end_s - 2) as f64, false)]);
+    }
+}
+
+#[test]
+fn a_stay_whose_relay_is_given_up_is_told_as_unheard_and_resumed() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1], (1, 301), true);
     cluster.viewer(7, 2, (1, 301), Some(true));
-    cluster.cut(&[2], (12, 200)).run_to(400);
+    cluster.cut(&[2], (12, 150)).is_given_up[2] = true;
+    cluster.cut(&[2], (150, 200)).run_to(400);
     assert_eq!(cluster.total(), [300.0, 300.0, 30_000.0]);
     let flags = |kind, flag| {
         Vec::from_iter(cluster.told(kind).iter().map(|it| it["participants"][0][flag] == true))
@@ -199,14 +215,47 @@ fn a_stay_that_outlasts_the_wait_for_its_relay_is_told_as_unheard_and_resumed() 
 }
 
 #[test]
-#[should_panic(expected = "the call is told as two")]
-fn known_issue_a_call_whose_homes_cannot_report_for_minutes_is_told_as_two() {
+fn a_call_whose_homes_cannot_report_for_minutes_is_told_as_one() {
+    for back_s in [200, 3000] {
+        let (mut cluster, end_s) = (Cluster::default(), back_s + 101);
+        cluster.camera(1, &[1, 2], (1, end_s), true);
+        cluster.cut(&[1, 2], (12, back_s)).run_to(end_s + 100);
+        assert_eq!(cluster.bills(), [[(end_s - 1) as f64, 0.0, 0.0]], "the call is told as two");
+        let told = ["call.started", "camera.unheard", "camera.returned", "call.ended"];
+        assert_eq!(types(&cluster.events), told);
+    }
+}
+
+#[test]
+fn a_camera_that_turns_from_silent_homes_to_another_relay_has_one_call() {
     let mut cluster = Cluster::default();
-    cluster.camera(1, &[1, 2], (1, 301), true);
-    cluster.cut(&[1, 2], (12, 200)).run_to(400);
-    assert_eq!(cluster.total(), [300.0, 0.0, 0.0]);
-    assert_eq!(cluster.told("call.ended")[0]["usage"]["unheard"], true);
-    assert_eq!(cluster.told("call.ended").len(), 1, "the call is told as two");
+    cluster.camera(1, &[1, 2], (1, 202), false);
+    cluster.camera(1, &[0], (201, 301), true);
+    cluster.cut(&[1, 2], (12, 250)).run_to(400);
+    assert_eq!(cluster.bills(), [[300.0, 0.0, 0.0]]);
+}
+
+#[test]
+fn a_camera_whose_ingest_has_never_been_able_to_report_is_not_called_lost() {
+    for back_s in [40, 300] {
+        let mut cluster = Cluster::default();
+        cluster.camera(1, &[2], (10, 11), false);
+        cluster.plan.extend([(10, 2, Row::Ingest(1)), (12, 2, Row::Silent)]);
+        cluster.camera(1, &[1], (10, 330), true);
+        cluster.cut(&[1], (5, back_s)).run_to(400);
+        let told = ["call.started", "camera.unheard", "camera.returned", "call.ended"];
+        assert_eq!(types(&cluster.events), told);
+        assert_eq!(cluster.bills(), [[320.0, 0.0, 0.0]]);
+    }
+}
+
+#[test]
+fn a_call_whose_homes_stay_away_ends_once_they_are_given_up() {
+    let mut cluster = one_call();
+    assert_eq!(cluster.cut(&[1, 2], (12, 600)).told("call.ended").len(), 0);
+    cluster.is_given_up = [false, true, true];
+    let ended = cluster.cut(&[1, 2], (600, 630)).told("call.ended");
+    assert_eq!(ended[0]["usage"]["unheard"], true);
 }
 
 #[test]
