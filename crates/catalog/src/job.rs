@@ -11,6 +11,7 @@ use crate::params::params;
 use crate::progress::Holder;
 use crate::record::Record;
 use crate::update::Commit;
+use crate::uploads::Number;
 
 /// A take with the place that a survey has given it.
 #[derive(Clone, Debug)]
@@ -88,6 +89,8 @@ pub struct Attachment {
 pub struct Job {
     /// The record as it was last read or written, or its absence.
     pub known: Option<(Option<Record>, Revision)>,
+    /// What has been read of an upload's number, until a write uses it.
+    pub number: Option<Number>,
     pub demands: Demands,
     pub placement: Placement,
     pub attachment: Option<Attachment>,

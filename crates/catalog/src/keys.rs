@@ -44,6 +44,11 @@ pub fn visits(call: &CallName) -> String {
     format!("visits/{}", checksum(call.as_str().as_bytes()) % 4096)
 }
 
+/// An empty key that is written with the first record of each upload to a take's call. Calls share these too.
+pub fn uploads(key: &Key) -> String {
+    format!("uploads/{}", checksum(key.call.as_str().as_bytes()) % 4096)
+}
+
 /// A relay's record.
 pub fn relay(relay: RelayId) -> String {
     format!("{RELAYS}{}/{relay}", relay.0 % RELAY_BUCKETS)

@@ -44,6 +44,7 @@ mod tally;
 mod terms;
 mod unentered;
 mod update;
+mod uploads;
 mod view;
 mod witness;
 mod writer;

@@ -4,21 +4,22 @@
 //! rewrite the relay's progress key. Every transaction compares that key's revision, and whoever takes a
 //! writer off a record rewrites its progress key too. So no frame is confirmed where no reader would look.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::recording::Key;
+use panorelay_proto::recording::{Extent, Key};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
 use crate::interface::{CatalogError, Config, Event, Inventory};
-use crate::job::{Attachment, Demands, Job};
+use crate::job::{Attachment, Demands, Job, Placement};
 use crate::keys;
 use crate::params::{params, spacing};
 use crate::progress::ProgressByTake;
 use crate::record::Record;
 use crate::results::{Results, if_unchanged, put_empty};
 use crate::update::{self, Commit, MAX_BATCH, MAX_RECORD_BYTES, TooLarge, Update};
+use crate::uploads;
 
 /// The most bytes of one take in a progress key. A commit that would make more writes the record.
 const MAX_ENTRY_BYTES: usize = 1024;
@@ -66,6 +67,9 @@ pub struct Writer {
     /// What the transaction under way writes to the progress key, and to records.
     fast_commits: Vec<(Key, Commit)>,
     writes: Vec<Settled>,
+    /// The uploads whose numbers it reads, and the keys that it writes for others.
+    read_numbers: Vec<Key>,
+    written_uploads: BTreeSet<String>,
     is_writing_progress: bool,
     /// Whether a record has been written since the progress key. That is then written soon too, so that
     /// a backup without the record shows an older revision of it.
@@ -132,6 +136,7 @@ impl Writer {
         if self.is_writing_progress {
             ops.push(Op::Put(keys::progress(turn.config.relay), encode(&self.progress)));
         }
+        (self.read_numbers, self.written_uploads) = Default::default();
         let mut bytes = 0;
         for key in self.batch(turn.is_ready) {
             if bytes < MAX_RECORD_BYTES {
@@ -213,27 +218,40 @@ impl Writer {
             return None;
         }
         let visits = visits.zip(job.demands.begins_visit_at());
-        let mut demands = job.take_demands(turn.is_ready);
-        let is_found = demands.scan && demands.commit.is_none();
+        let is_found = job.demands.scan
+            && (job.demands.commit.is_none() || job.placement == Placement::UnderWay);
         let stored = turn.inventory.stored(&key);
         let has_frames =
             stored.as_ref().is_some_and(|it| !it.frames.union(&it.manifest.saved).is_empty());
+        // Frames that a scan finds without a record were confirmed by another store, if by any.
+        let is_recovery =
+            turn.is_recovery || job.demands.recovery || is_found && has_frames && old.is_none();
+        let committed = job.demands.commit.as_ref().map(|it| &it.manifest);
+        let manifest = stored.as_ref().map(|it| &it.manifest).or(committed);
+        let mut number = None;
+        if old.is_none() && !is_recovery && manifest.is_some_and(uploads::is_new) {
+            number = job.number.take();
+            if number.is_none() || !self.written_uploads.insert(keys::uploads(&key)) {
+                let read = uploads::read(&key);
+                self.read_numbers.push(key);
+                return Some(read);
+            }
+        }
+        let refusal = number.filter(|it| it.is_taken).map(|_| Extent::Take);
+        let mut demands = job.take_demands(turn.is_ready);
         let update = Update {
             key: &key,
             config: turn.config,
             stored,
             may_have_more: turn.inventory.hides_takes(),
-            // Frames that a scan finds without a record were confirmed by another store, if by any.
-            is_recovery: turn.is_recovery
-                || demands.recovery
-                || is_found && has_frames && old.is_none(),
+            is_recovery,
             is_found,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),
             placed: demands.placed.as_ref().map(|it| &it.take),
             is_writer: (demands.commit.as_ref())
                 .map_or(job.stays_attached(turn.now), |commit| !commit.manifest.is_closed()),
-            deletes: demands.deletions.iter().map(|&(_, extent, _)| extent).max(),
+            deletes: demands.deletions.iter().map(|&(_, extent, _)| extent).chain(refusal).max(),
             retired: demands.retired.as_ref(),
             inspection: demands.inspection.as_ref(),
         };
@@ -272,6 +290,10 @@ impl Writer {
             unchanged.push((name.clone(), revision));
             then.push(put_empty(&name));
             otherwise.push(Op::Get(name));
+        }
+        if let (Some(number), Op::If { unchanged, then, .. }) = (number, &mut write) {
+            unchanged.push((keys::uploads(&key), number.revision));
+            then.push(put_empty(keys::uploads(&key)));
         }
         Some(write)
     }
@@ -320,6 +342,9 @@ impl Writer {
         }
         self.absorb_notices(config, results);
         self.absorb_records(config, results, out);
+        for key in std::mem::take(&mut self.read_numbers) {
+            self.job(&key).number = uploads::found(&key, results);
+        }
         for (key, commit) in std::mem::take(&mut self.fast_commits) {
             let job = self.job(&key);
             if job.demands.notice {
@@ -418,7 +443,7 @@ impl Writer {
         self.revision = None;
         for job in self.jobs.values_mut() {
             job.demands.report |= job.attachment.take().is_some();
-            job.known = None;
+            (job.known, job.number) = (None, None);
         }
     }
 

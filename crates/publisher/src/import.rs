@@ -85,6 +85,7 @@ fn begin(
         |it: &&Manifest| it.visit_id().is_some() && it.visit_id() == source.visit_id();
     let manifest = Manifest {
         camera: Some(CameraId::of(Some(secret), "")),
+        is_upload: true,
         // The source's stream may have been deleted in this very cluster.
         stream: Some(StreamId::new(format!("import of {stream}").as_bytes())),
         stream_ms: source.stream_ms,

@@ -1,7 +1,7 @@
 //! Commits, ranks, listings and deletions.
 
 use panorelay_catalog::{CatalogError, Event, Scope};
-use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_proto::recording::{CameraId, Extent, FrameSet, Manifest, TakeSecret};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::Op;
 
@@ -195,5 +195,36 @@ fn takes_that_begin_in_an_outage_of_the_store_are_one_visit_whatever_their_homes
         let takes = takes.map(|it| cluster.find(2, &it).manifest);
         assert_eq!(takes.each_ref().map(|it| it.visit.unwrap()), [takes[0].visit.unwrap(); 3]);
         assert!(takes.is_sorted_by_key(|it| it.rank.unwrap()));
+    }
+}
+
+#[test]
+fn of_two_uploads_of_one_number_just_one_is_saved_however_they_overlap() {
+    for (lag_ms, homes) in
+        (0..40).flat_map(|it| [[0, 1], [1, 0], [2, 3]].map(|homes| (3 * it, homes)))
+    {
+        let mut cluster = Cluster::new("aaaa");
+        let upload = |secret: &[u8]| Manifest {
+            is_upload: true,
+            camera: Some(CameraId::of(Some(TakeSecret::new(secret)), "")),
+            ..manifest("hall", 1)
+        };
+        cluster.save(&mut upload(b"part"), 0..10, [0, 1]);
+        cluster.run(f64::from(lag_ms) / 1000.0);
+        cluster.save(&mut upload(b"whole"), 0..30, homes);
+        cluster.run(3.0);
+        let takes = cluster.page(0, Scope::All, None).unwrap().takes;
+        let kept = takes.iter().map(|it| &it.manifest).filter(|it| !it.deleted);
+        let kept = Vec::from_iter(kept.map(Manifest::key));
+        assert_eq!(kept.len(), 1, "{lag_ms} ms, {homes:?}");
+        assert_eq!(Vec::from_iter(cluster.told.keys().cloned()), kept, "{lag_ms} ms, {homes:?}");
+
+        // The number is free once that take is deleted.
+        cluster.relays[0].catalog.delete(cluster.now, kept[0].clone(), Extent::Take);
+        cluster.run(1.0);
+        let mut third = upload(b"third");
+        cluster.save(&mut third, 0..30, homes);
+        cluster.run(1.0);
+        assert_eq!(cluster.told[&third.key()], (0..30).into());
     }
 }

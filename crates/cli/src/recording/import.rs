@@ -4,10 +4,8 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail};
 use panorelay_node::recording::{Record, operate, read_fetched};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{CameraId, Manifest, RecordMode};
@@ -64,8 +62,7 @@ pub fn run(args: Args) -> Outcome {
                 other => other.err().map(Err),
             }
         });
-        let is_deleted = Arc::new(AtomicBool::new(false));
-        let config = args.config(&source, scratch.path(), is_deleted.clone())?;
+        let config = args.config(&source, scratch.path())?;
         let (call, take) = (config.call.clone(), source.take.id.0);
         let SpooledTake { camera, lacking } =
             spool_fetched(&config, &source, before.as_ref(), frames)?;
@@ -74,69 +71,69 @@ pub fn run(args: Args) -> Outcome {
                 "the file lacks saved frames {lacking} of take {take} (--partial imports the rest)"
             )));
         }
-        if let Some(camera) = camera
-            && args
-                .has_other_copy(&call, source.take.id, camera)
-                .with_context(|| format!("cannot list {call}"))?
-        {
-            return Err(bad_input(format!(
-                "{call} already has a take {take}: give another --call, or delete that take first"
-            )));
+        let Some(camera) = camera else { continue };
+        // The catalog refuses the take too, but only once frames have been sent.
+        let list = || {
+            args.cameras_of(&call, source.take.id).with_context(|| format!("cannot list {call}"))
+        };
+        check_number(&call, take, camera, &list()?)?;
+        Publisher::save_spool(config).map_err(|error| match error.downcast_ref() {
+            // That error would name the temporary spool, which is about to go.
+            Some(Unfinished::Spooled { frames, .. }) => {
+                anyhow!("{frames} frames of take {take} are not saved: run this again")
+            }
+            _ => error.context(format!("take {take} is not wholly imported")),
+        })?;
+        let cameras = list()?;
+        if !cameras.contains(&Some(camera)) {
+            check_number(&call, take, camera, &cameras)?;
+            bail!(
+                "take {take} has been imported into {call} before, and deleted there: give another --call"
+            );
         }
-        let has_frames =
-            Publisher::save_spool(config).map_err(|error| match error.downcast_ref() {
-                // That error would name the temporary spool, which is about to go.
-                Some(Unfinished::Spooled { frames, .. }) => {
-                    anyhow!("{frames} frames of take {take} are not saved: run this again")
-                }
-                _ => error.context(format!("take {take} is not wholly imported")),
-            })?;
-        ensure!(
-            !is_deleted.load(Ordering::Relaxed),
-            "take {take} has been imported into {call} before, and deleted there: give another --call"
-        );
-        if has_frames {
-            say!("Imported take {take} into {call}");
-            before = Some(*source);
-        }
+        say!("Imported take {take} into {call}");
+        before = Some(*source);
     }
     before.ok_or_else(|| bad_input(format!("{} has no frames", args.file.display())))?;
     Ok(ExitCode::SUCCESS)
 }
 
+/// Fails if another of a number's `cameras` has a take in the call, since neither could then be read.
+fn check_number(
+    call: &CallName,
+    take: u64,
+    own: CameraId,
+    cameras: &[Option<CameraId>],
+) -> anyhow::Result<()> {
+    if cameras.iter().any(|&it| it != Some(own)) {
+        return Err(bad_input(format!(
+            "{call} already has a take {take}: give another --call, or delete that take first"
+        )));
+    }
+    Ok(())
+}
+
 impl Args {
-    /// Whether a call has a take of this number from another camera. Beside that, neither could be read.
-    fn has_other_copy(
-        &self,
-        call: &CallName,
-        take: TakeId,
-        camera: CameraId,
-    ) -> anyhow::Result<bool> {
+    /// The cameras of a call's takes of one number, but for deleted ones.
+    fn cameras_of(&self, call: &CallName, take: TakeId) -> anyhow::Result<Vec<Option<CameraId>>> {
         let (entries, token) = (self.cluster.addresses()?, self.cluster.token.clone());
         let request = Request::new(entries, token, Some(call.clone()), Task::List);
+        let mut cameras = Vec::new();
         for finding in operate(request, self.cluster.trust()?)? {
             let Finding::Listed(listing) = finding? else { continue };
             if let Some(doubt) = hidden_takes(&listing) {
                 bail!(doubt);
             }
-            let mut kept = listing.kept().map(|copies| &copies.manifest);
-            if kept.any(|it| it.take.id == take && it.camera != Some(camera)) {
-                return Ok(true);
-            }
+            let kept = listing.kept().map(|copies| &copies.manifest);
+            cameras.extend(kept.filter(|it| it.take.id == take).map(|it| it.camera));
         }
-        Ok(false)
+        Ok(cameras)
     }
 
-    fn config(
-        &self,
-        source: &Manifest,
-        scratch: &Path,
-        is_deleted: Arc<AtomicBool>,
-    ) -> anyhow::Result<Config> {
-        let report = move |report| match report {
+    fn config(&self, source: &Manifest, scratch: &Path) -> anyhow::Result<Config> {
+        let report = |report| match report {
             Report::Warning(text) => complain!("WARNING: {text}"),
             Report::Carried(false) => complain!("WARNING: no relay answers"),
-            Report::StreamDeleted(_) => is_deleted.store(true, Ordering::Relaxed),
             _ => {}
         };
         let spool = Some(Spool::open(scratch.into(), u64::MAX)?);

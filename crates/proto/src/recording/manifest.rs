@@ -57,6 +57,9 @@ pub struct Manifest {
     /// The clusters that have imported its logs, as fd232922 could.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub imports: BTreeSet<Import>,
+    /// Whether it was uploaded from a fetched file. The catalog refuses it if the call has another take of its number.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_upload: bool,
     /// The stream that it was made of. Earlier releases named none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<StreamId>,
@@ -175,6 +178,7 @@ impl Manifest {
             rank: None,
             visit: None,
             imports: BTreeSet::new(),
+            is_upload: false,
             stream: None,
             stream_ms: None,
             stream_leap: None,
@@ -347,6 +351,7 @@ impl Manifest {
         self.rank = self.rank.max(other.rank);
         self.visit = self.visit.max(other.visit);
         self.imports.extend(&other.imports);
+        self.is_upload |= other.is_upload;
         self.stream = self.stream.max(other.stream);
         self.stream_ms = self.stream_ms.max(other.stream_ms);
         self.stream_leap = self.stream_leap.max(other.stream_leap);

@@ -49,6 +49,7 @@ impl Camera<'_> {
         let mut manifest = Manifest {
             camera: self.key.camera,
             renewals: said.renewals,
+            is_upload: said.is_upload,
             stream: said.stream,
             stream_ms: said.stream_ms,
             stream_leap: said.stream_leap,

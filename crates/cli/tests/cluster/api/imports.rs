@@ -207,3 +207,46 @@ fn an_import_into_the_call_that_has_its_takes_leaves_that_readable() {
     assert!(is_fetched, "the call can no longer be fetched");
     assert_eq!(frames_in(&after), frames_in(&before));
 }
+
+#[test]
+fn of_two_files_of_one_take_that_are_imported_at_once_just_one_is_kept() {
+    let service = Service::new();
+    let start = |task: String| service.start(&format!("recording {task}"), &service.token);
+    let [whole, part, after] =
+        ["whole", "part", "after"].map(|it| service.etcd.folder.path().join(it));
+    record(&service, "tour");
+    assert!(start(format!("fetch tour -o {}", whole.display())).succeeds());
+    let mut writer = FetchedWriter::new(fs::File::create(&part).unwrap());
+    for record in read_fetched(BufReader::new(fs::File::open(&whole).unwrap())).take(11) {
+        let mut record = record.unwrap();
+        if let Record::Manifest(manifest) = &mut record {
+            (manifest.saved, manifest.settled, manifest.ended) = ((0..10).into(), 10, None);
+        }
+        writer.write(&record).unwrap();
+    }
+    drop(writer);
+
+    for call in ["a", "b", "c", "d"] {
+        let import = |file: &Path| start(format!("import {} --call {call}", file.display()));
+        let [has_whole, has_part] = [import(&whole), import(&part)].map(|mut it| it.succeeds());
+        assert_ne!(has_whole, has_part);
+        let (kept, after) = (if has_whole { &whole } else { &part }, after.with_extension(call));
+        assert!(start(format!("fetch {call} -o {}", after.display())).succeeds());
+        assert_eq!(frames_in(&after), frames_in(kept));
+    }
+}
+
+#[test]
+fn an_import_of_a_take_that_was_deleted_by_itself_fails() {
+    let service = Service::new();
+    let run = |task: &str| service.start(&format!("recording {task}"), &service.token).succeeds();
+    let file = service.etcd.folder.path().join("file");
+    record(&service, "tour");
+    assert!(run(&format!("fetch tour -o {}", file.display())));
+    let first = read_fetched(BufReader::new(fs::File::open(&file).unwrap())).next();
+    let Some(Ok(Record::Manifest(manifest))) = first else { panic!("the file has no take") };
+
+    let import = format!("import {} --call yard", file.display());
+    assert!(run(&import) && run(&format!("delete yard --take {}", manifest.take.id.0)));
+    assert!(!run(&import));
+}
