@@ -7,8 +7,8 @@ The program was a dev build of efebcb4e. Each node had a network namespace of it
 
 | What was seen | Cause | Now |
 |---|---|---|
-| A fetched file was imported into the call that it came from. The import succeeded, and `fetch` then failed with "several cameras have used this number", three times of three, and not if the original had been deleted first. In one try each, `export` failed too, and the API and a second `recording.finished` gave 6.07 s for a recording of 3.03 s. Importing a fetch from mid-call and then the whole take failed the fetch too, in its one try | An import keeps a take's number, and names its camera after the source's key and saved frames. It does not look at what the call has, and its token need not have the right to read | [Open](../docs/known-issues.md#recordings). Both copies could be read with `--camera`, and deleting one left the other whole |
-| Three relays with the only copies of a take were given up in a restore, and reads rightly failed. The catalog was lost again, and `restore` named only the relay that was left. `list` then said "No recordings" and succeeded. This came twice of twice, and not if all four were named | Only the catalog's epoch says that disks are missing, and relays forget those that have been given up | [Open](../docs/known-issues.md#saved-frames). The take came back when the three were started |
+| A fetched file was imported into the call that it came from. The import succeeded, and `fetch` then failed with "several cameras have used this number", three times of three, and not if the original had been deleted first. In one try each, `export` failed too, and the API and a second `recording.finished` gave 6.07 s for a recording of 3.03 s. Importing a fetch from mid-call and then the whole take failed the fetch too, in its one try | An import keeps a take's number, and names its camera after the source's key and saved frames. It does not look at what the call has, and its token need not have the right to read | [Mended](#afterwards). Both copies could be read with `--camera`, and deleting one left the other whole |
+| Three relays with the only copies of a take were given up in a restore, and reads rightly failed. The catalog was lost again, and `restore` named only the relay that was left. `list` then said "No recordings" and succeeded. This came twice of twice, and not if all four were named | Only the catalog's epoch says that disks are missing, and relays forget those that have been given up | [Mended](four-last-wrong-answers.md#a-loss-that-nobody-has-accepted). The take came back when the three were started |
 | Just after etcd had started on an old copy of its files, with no `catalog rebuild`, `GET /api/calls/NAME` gave the `locked` from before a confirmed order. The next answer was right, and so was admission throughout. It came once in a whole cluster's run, in one of two tries by itself, and not in a plain restart | Not proved. The API probably reads the room before relays have noticed the old copy and written theirs back | [Open](../docs/known-issues.md#access) |
 | After `catalog init` by mistake, or a wrong `--id`, relays and reads advised "an empty folder", and did not name `restore`. A relay that joins on an empty folder also ends the chance of a simple restore | The message was written for another cluster's folder | It names `catalog restore` with the right id first |
 | An import that is killed with SIGKILL leaves its copy of a take in `$TMPDIR` | Nothing removes it later | Left as it is |
@@ -51,4 +51,4 @@ The checker reported only the outdated sum of seconds, and the earlier `locked` 
 
 ## Afterwards
 
-`recording import` now lists the call before it uploads each take, and refuses a number that another camera has there. Two imports of different files of one take that run at the same moment can still both pass that check.
+`recording import` now lists the call before it uploads each take, and refuses a number that another camera has there. Two imports of different files of one take that run at the same moment could still both pass that check, so [the catalog now refuses one](four-last-wrong-answers.md#two-imports-of-one-take).

@@ -88,6 +88,6 @@ So the rules that differ apply only at a keeper's report of the new format. That
 
 ## What is left
 
-- A call whose homes are both unheard for over two minutes ends with `unheard`, and starts again when they return. Its totals are right.
+- A call whose homes are both unheard for over two minutes ended with `unheard`, and started again when they returned. It [now waits](four-last-wrong-answers.md#calls-whose-relays-cannot-report).
 - `call.ended` does not wait for a relay that has never reported a viewer of that call. Its viewers come as additions.
 - After a rebuild, a recording that is still on disks and whose event has expired is told again.

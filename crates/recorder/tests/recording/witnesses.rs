@@ -1,7 +1,7 @@
 //! After the catalog's store has restarted, reads need witnesses that it is no old copy, and no more than that.
 
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_recorder::Redundancy;
+use panorelay_recorder::{ArchiveMode, Redundancy};
 
 use crate::checks::{assert_whole, lists_all_that_is_saved};
 use crate::site::Site;
@@ -214,20 +214,52 @@ fn a_second_rebuild_accepts_no_loss() {
     assert_whole(&mut site);
 }
 
-#[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_an_old_copy_of_the_catalog_hides_relays_that_joined_unseen() {
-    let mut site = Site::prepared(4, |site| site.members = site.members[..2].into());
+/// Relays 0 and 1 stop, and the store is copied. Two relays may then join and save a call, before they stop too.
+/// The store and the member list are put back, and no relay runs yet.
+fn put_back_to_before_newcomers(archive_mode: ArchiveMode, do_join: bool) -> Site {
+    let mut site = Site::prepared(4, |site| {
+        (site.members, site.archive_mode) = (site.members[..2].into(), archive_mode);
+    });
     site.record(3.0);
     (0..2).for_each(|relay| site.kill(relay));
     let (copy, first) = (site.store.clone(), site.members.clone());
-    let newcomer = |id| Member { id: RelayId(id), recorder_port: id as u16, ..first[0].clone() };
-    site.set_members(first.iter().cloned().chain([2, 3].map(newcomer)).collect());
-    (2..4).for_each(|relay| site.start(relay));
-    site.begin_call("yard".parse().unwrap(), &[2, 3]);
-    assert!(!site.record(3.0).is_empty());
-    (2..4).for_each(|relay| site.kill(relay));
+    if do_join {
+        let newcomer =
+            |id| Member { id: RelayId(id), recorder_port: id as u16, ..first[0].clone() };
+        site.set_members(first.iter().cloned().chain([2, 3].map(newcomer)).collect());
+        (2..4).for_each(|relay| site.start(relay));
+        site.begin_call("yard".parse().unwrap(), &[2, 3]);
+        assert!(!site.record(3.0).is_empty());
+        site.run(10.0);
+        (2..4).for_each(|relay| site.kill(relay));
+    }
     (site.store, site.members) = (copy, first);
+    site
+}
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_an_old_copy_of_the_catalog_hides_relays_that_joined_unseen() {
+    let mut site = put_back_to_before_newcomers(ArchiveMode::Off, true);
     site.start_all();
     assert!(site.listing().may_hide_takes(), "a take is missed in silence");
+}
+
+/// After a plain power cut reads must succeed, so no rule can fail them in the other case.
+#[test]
+fn relays_that_joined_unseen_leave_the_survivors_with_just_what_a_power_cut_does() {
+    let [power_cut, put_back] = [false, true].map(|do_join| {
+        let site = put_back_to_before_newcomers(ArchiveMode::Off, do_join);
+        let disks = [0, 1].map(|relay| format!("{:?}", site.relays[relay].disk));
+        (Vec::from_iter(site.store.entries().cloned()), site.members.clone(), disks)
+    });
+    assert!(power_cut == put_back);
+}
+
+#[test]
+fn the_archive_gives_a_read_the_takes_of_relays_that_joined_unseen() {
+    let mut site = put_back_to_before_newcomers(ArchiveMode::Durable, true);
+    site.start_all();
+    assert!(lists_all_that_is_saved(&mut site));
+    assert!(site.verify().present.covers(&site.saved()));
 }

@@ -98,3 +98,15 @@ fn the_tombstones_of_an_earlier_release_hold_for_good_even_if_they_were_unreadab
         (0..2).for_each(|_| assert_eq!(load(&folder).1, [true]));
     }
 }
+
+/// Before logs were named by their cameras, a folder had no secret. Its own tombstone, beside the frames that a
+/// crash kept it from erasing, is then as good as this one.
+#[test]
+#[should_panic(expected = "our take is erased")]
+fn known_issue_an_early_releases_tombstone_that_is_copied_in_before_the_upgrade_is_obeyed() {
+    let numbered = |deleted| Manifest { camera: None, ..named(deleted) };
+    let (folder, other) = (with_log(numbered(false), false), with_log(numbered(true), false));
+    let key = numbered(false).key();
+    fs::copy(path_of(other.path(), &key, 0), path_of(folder.path(), &key, 1)).unwrap();
+    assert_eq!(load(&folder).1, [false], "our take is erased");
+}
