@@ -74,6 +74,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The catalog](catalog.md) | One record of what is saved, with one key of progress for each relay |
 | [Its stores](catalog-stores.md) | etcd's transactions, also on an embedded database |
 | [Witnesses by term](witnesses-by-term.md) | The roster says how many zones a frame needs, and each term of the store needs one witness |
+| [Forgotten losses, double imports and split calls](four-last-wrong-answers.md) | Relays remember a loss, the catalog refuses a second import, and events wait for silent relays |
 | [Retired takes](retired-takes.md) | The catalog keeps naming a take until it is deleted |
 | [The recorder on the catalog](recorder-on-the-catalog.md) | Compare a take only when something has happened to it |
 | [Reading by the catalog](reading-by-the-catalog.md) | A read owes what the catalog says |
