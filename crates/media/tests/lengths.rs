@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use panorelay_media::{Advance, Error, Input, Source};
+use panorelay_media::{Advance, Error, Input, LogSetup, NewLog, Source, StreamLog};
 
 const SOURCES: &str = "-f lavfi -i testsrc2=s=128x64:r=10:d=6 -f lavfi -i sine=d=6:r=48000";
 /// A name for each container, and how it is written.
@@ -41,8 +41,13 @@ fn cut(path: &Path, share: f64) {
 
 /// How many frames an input has, and how it ends.
 fn play(name: &str, options: &str) -> (usize, Result<(), Error>) {
+    play_logged(name, options, None)
+}
+
+fn play_logged(name: &str, options: &str, log: Option<NewLog>) -> (usize, Result<(), Error>) {
     let options = Vec::from_iter(options.split_whitespace().map(String::from));
-    let mut input = Input::open(name, &options, None, Duration::from_secs(120)).unwrap();
+    let timeout = Duration::from_secs(120);
+    let mut input = Input::open_with_lenses(name, &options, None, None, timeout, log).unwrap();
     let mut frames = 0;
     loop {
         match input.advance() {
@@ -58,11 +63,19 @@ fn play_file(path: &Path, options: &str) -> (usize, Result<(), Error>) {
 }
 
 fn play_piped(path: &Path) -> (usize, Result<(), Error>) {
+    pipe_logged(path, None)
+}
+
+fn record_piped(path: &Path) -> (usize, Result<(), Error>) {
+    pipe_logged(path, Some(&|| Ok(StreamLog::in_memory(LogSetup::default()))))
+}
+
+fn pipe_logged(path: &Path, log: Option<NewLog>) -> (usize, Result<(), Error>) {
     let (fifo, bytes) = (path.with_extension("fifo"), std::fs::read(path).unwrap());
     assert!(Command::new("mkfifo").arg(&fifo).status().unwrap().success());
     let played = std::thread::scope(|scope| {
         scope.spawn(|| std::fs::write(&fifo, bytes));
-        play_file(&fifo, "")
+        play_logged(fifo.to_str().unwrap(), "", log)
     });
     std::fs::remove_file(fifo).unwrap();
     played
@@ -124,6 +137,17 @@ fn so_does_one_that_comes_by_a_pipe_or_from_a_web_server() {
         cut(&path, 0.6);
         breaks_off(play_piped(&path), name);
         breaks_off(play_served(&path), name);
+    }
+}
+
+#[test]
+fn so_does_a_pipe_that_is_recorded_whether_it_is_copied_or_encoded_again() {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, options) in [0, 4, 5, 6].map(|nth| CONTAINERS[nth]) {
+        let path = write(folder.path(), name, &format!("{SOURCES} -pix_fmt yuv420p {options}"));
+        is_whole(record_piped(&path), name);
+        cut(&path, 0.6);
+        breaks_off(record_piped(&path), name);
     }
 }
 
@@ -197,5 +221,6 @@ fn a_pipe_may_end_before_the_limit_that_its_writer_had_announced() {
         let stream = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout;
         std::fs::write(folder.path().join("stream"), stream).unwrap();
         is_whole(play_piped(&folder.path().join("stream")), format);
+        is_whole(record_piped(&folder.path().join("stream")), format);
     }
 }

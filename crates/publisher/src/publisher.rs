@@ -117,11 +117,13 @@ impl Publisher {
         }
         let (mut last_notice, mut is_stopped, mut is_cut) = (None, false, false);
         loop {
-            if !is_stopped && !self.wait_until(clock::now())? {
+            let must_stop = !is_stopped && !self.wait_until(clock::now())?;
+            // A source whose recording is deleted is not stopped, since it may go on as a new stream.
+            self.check_deletion()?;
+            if must_stop {
                 is_stopped = true;
                 live.stop();
             }
-            self.check_deletion()?;
             is_cut = is_cut || self.due_number.is_some() && live.cut();
             match live.step()? {
                 Step::Frame(units) => {

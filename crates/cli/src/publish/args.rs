@@ -140,13 +140,24 @@ impl Args {
         layout
     }
 
-    /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C.
-    pub(super) fn start(&self, take: Take, stream: StreamId) -> anyhow::Result<Publisher> {
+    /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C. `on_deletion` is told
+    /// of each stream whose recording has been deleted, before the publisher fails for that.
+    pub(super) fn start(
+        &self,
+        take: Take,
+        stream: StreamId,
+        on_deletion: impl Fn(StreamId) + Send + 'static,
+    ) -> anyhow::Result<Publisher> {
         let (stop, ends) = (Stop::listen()?, self.duration_s.map(|length| clock::now() + length));
         let should_stop = move || stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends);
         let mut config = self.config(Box::new(should_stop))?;
         config.saving.spool.take_if(|_| self.record.is_none());
-        Publisher::start(Config { stream, ..config }, take)
+        let print = config.report;
+        let report = Box::new(move |report| match report {
+            Report::StreamDeleted(stream) => on_deletion(stream),
+            other => print(other),
+        });
+        Publisher::start(Config { stream, report, ..config }, take)
     }
 
     pub(super) fn config(

@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, Weak, mpsc};
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_media::{
     Error, Format, Input, InputTakes, LiveEncoder, LogSetup, NewLog, Pace, PreEncodedLoop, Scene,
-    Settings, Source,
+    Settings, Source, StreamLog,
 };
 use panorelay_node::clock;
 use panorelay_proto::recording::StreamId;
@@ -19,7 +19,7 @@ use panorelay_publisher::{
 
 use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
-use crate::output::say;
+use crate::output::{complain, say};
 
 /// The scene is painted finely enough for 4K.
 const SCENE_WIDTH: usize = 3840;
@@ -70,18 +70,36 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
             })?;
     let log = input.account().recorded_log().cloned();
     let (closing, closed) = mpsc::channel();
-    if config.record.is_on() {
-        input.account().demand_all(move |balance, _| _ = closing.send(balance.lost));
-    }
+    let demand_all = |input: &Input| {
+        if config.record.is_on() {
+            let closing = closing.clone();
+            input.account().demand_all(move |balance, _| _ = closing.send(balance.lost));
+        }
+    };
+    // What is refused before it has begun is not recorded either.
+    let first_width = input.size().width.min(max_width);
+    format(args, first_width, input.fps())
+        .inspect_err(|_| log.iter().for_each(|it| it.discard()))?;
     let outcome = with_publisher(|publisher| {
         let mut next = Some(input);
         while let Some(input) = next {
+            demand_all(&input);
             let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
             say!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
             let width = size.width.min(max_width);
+            let stream = log.as_ref().and_then(|it| it.setup().stream).unwrap_or(stream);
             let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
-            take(args, format(args, width, source.fps())?, Box::new(source), stream, publisher)?;
-            next = successor.try_recv().ok();
+            let format = format(args, width, source.fps())?;
+            next = match (take(args, format, Box::new(source), stream, publisher), &log) {
+                (Err(error), Some(log))
+                    if error.is::<StreamDeleted>() && log.setup().stream != Some(stream) =>
+                {
+                    let input = Input::of_new_stream(log, args.fps, timeout)?.ok_or(error)?;
+                    complain!("WARNING: the recording has been deleted, so a new one begins");
+                    Some(input)
+                }
+                (outcome, _) => outcome.map(|()| successor.try_recv().ok())?,
+            };
         }
         Ok(())
     });
@@ -90,9 +108,18 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     {
         log.discard();
     }
-    match closed.try_recv() {
-        Ok(lost @ 1..) => combine(outcome, Err(Unfinished::Unrecorded(lost).into())),
-        _ => outcome,
+    match closed.try_iter().sum() {
+        0 => outcome,
+        lost => combine(outcome, Err(Unfinished::Unrecorded(lost).into())),
+    }
+}
+
+/// Erases the `log` of a stream whose recording has been deleted. What still arrives is a new stream.
+fn on_deletion(log: Weak<StreamLog>) -> impl Fn(StreamId) + Send {
+    move |stream| match log.upgrade().filter(|it| it.setup().stream == Some(stream)) {
+        Some(log) if log.has_ended() => log.discard(),
+        Some(log) => log.begin_anew(new_stream_id(), new_take_id()),
+        None => {}
     }
 }
 
@@ -128,6 +155,7 @@ fn take(
         keep_size: args.keep_size,
     };
     let least = publisher.as_ref().and_then(Publisher::renumbered).map_or(0, |it| it.0 + 1);
+    let log = source.log().map_or_else(Weak::new, Arc::downgrade);
     let mut live =
         LiveEncoder::new(source, format, new_take_id().max(TakeId(least)), settings, clock::now)?;
     let take = live.encoder().take().clone();
@@ -135,7 +163,7 @@ fn take(
         Some(publisher) => {
             publisher.begin(take, args.record.unwrap_or_default(), stream).map(|()| publisher)?
         }
-        None => publisher.insert(args.start(take, stream)?),
+        None => publisher.insert(args.start(take, stream, on_deletion(log))?),
     };
     publisher.run(live)
 }
@@ -150,7 +178,7 @@ pub fn pre_encoded(args: &Args, path: &Path) -> anyhow::Result<()> {
         PreEncodedLoop::load(path, &format).map_or_else(|| encode_loop(path, &format), Ok)?;
     let take = stored.take(new_take_id());
     let (mut id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
-    let mut publisher = args.start(take, new_stream_id())?;
+    let mut publisher = args.start(take, new_stream_id(), drop)?;
     publisher.describe(stored.catalog(id))?;
     let mut frame = 0;
     while publisher.wait_until(clock::now())? {

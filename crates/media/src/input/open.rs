@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use super::account::Account;
 use super::clock::MAX_DRIFT;
-use super::decode::{Decoder, FOLLOW_PIDS, Pipe, Probe, Process, Pushed, is_live, remux, stall_or};
+use super::decode::{Decoder, FOLLOW_PIDS, Named, Pipe, Probe, Process, Pushed, is_live, stall_or};
 use super::demux::Container;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
 use super::local::{Local, Supply, other_options, repeats};
 use super::playback::Playback;
-use super::pull::{self, Pull};
+use super::pull::Pull;
 use super::push::{
     Books, Pump, Remainder, Study, Thinning, TimedPieces, Window, decoded_s, undecoded,
 };
@@ -73,20 +73,14 @@ impl Input {
         let log = || new_log.filter(|_| !is_lasting).map(|new_log| new_log()).transpose();
         let is_live = is_live(name);
         let open = |name: &str, pipe: Option<Arc<Pipe>>, options: &[String]| {
-            let wants_log = new_log.is_some() && !is_lasting;
-            let direct = || Decoder::open(name, pipe.clone(), options, fisheye_fov_deg, timeout);
-            // A file on a web server needs no log, and its address may be good for only one request.
-            if wants_log && name.starts_with("http") && !remux::listens(name, options) {
-                let decoder = direct()?;
-                if decoder.1.streams.has_length {
-                    return Self::retimed(decoder, fps, is_live, began, timeout);
-                }
+            let input = Named { name, pipe, options, timeout };
+            let opened = input.decode(fisheye_fov_deg)?;
+            // A file on a web server can be published again too.
+            let is_file = input.pipe.is_none() && opened.1.streams.has_length;
+            if new_log.is_none() || is_lasting || is_file {
+                return Self::retimed(opened, fps, is_live, began, timeout);
             }
-            let remuxed = wants_log.then(|| pull::remuxed(name, pipe.as_ref(), options, timeout));
-            if let Some(bytes) = remuxed.transpose()?.flatten() {
-                return decode(Push::resume(Sequel::of_remuxed(bytes, is_live, log()?))?);
-            }
-            Self::retimed(direct()?, fps, is_live, began, timeout)
+            decode(Push::resume(Sequel::of_remuxed(input.remux(opened)?, is_live, log()?))?)
         };
         let pipe = Pipe::named(name);
         let names_format =
@@ -99,7 +93,7 @@ impl Input {
         if let Some(local) = local.filter(|_| others.is_empty() || more.is_some())
             && let Ok(push) = Push::resume(Sequel::of_local(local, log()?))
         {
-            pipe.inspect(|pipe| pipe.limit_keeping());
+            pipe.inspect(|pipe| _ = pipe.limit_keeping());
             // One pass is probed first, since an endless stream without pictures would be probed for ever.
             let Some(more) = more else { return decode(push) };
             drop(push);
@@ -116,6 +110,27 @@ impl Input {
         }
         // ffmpeg knows many more containers and codecs.
         pull.leave_to(|name, options| open(name, Pipe::named(name), options))
+    }
+
+    /// Starts to decode what has come since a `log` [began anew](StreamLog::begin_anew), with the arguments that its
+    /// first input was opened with. None if the stream has ended without a picture.
+    pub fn of_new_stream(
+        log: &Arc<StreamLog>,
+        fps: Option<f64>,
+        timeout: Duration,
+    ) -> Result<Option<Self>, Error> {
+        let Some(loan) = log.await_live_loan() else { return Ok(None) };
+        let sequel = Sequel::of_loan(&loan);
+        loan.keep();
+        let input = Push::resume(sequel).and_then(|push| {
+            let (fps, fisheye_fov_deg) =
+                (fps.unwrap_or(push.found().fps), log.setup().fisheye_fov_deg);
+            Push { fisheye_fov_deg, timeout, ..push }.decode(fps)
+        });
+        match input {
+            Err(Error::Unreadable(_)) if log.has_ended() => Ok(None),
+            input => input.map(Some),
+        }
     }
 
     /// Starts to decode what a crash has left in a `log`.
@@ -196,19 +211,16 @@ impl Sequel {
     }
 
     /// The same for an input that ffmpeg puts in MPEG-TS. It has a pace of its own if it `is_live`.
-    fn of_remuxed(
-        bytes: impl Read + Send + 'static,
-        is_live: bool,
-        log: Option<Arc<StreamLog>>,
-    ) -> Self {
-        let began = Instant::now();
-        let whole = Self::of_stream(
-            Container::MpegTs,
-            bytes,
-            move || is_live.then(|| began.elapsed()),
-            log,
-        );
-        Self { supply: if is_live { Supply::Live } else { Supply::Pipe }, ..whole }
+    fn of_remuxed(bytes: Box<dyn Read + Send>, is_live: bool, log: Option<Arc<StreamLog>>) -> Self {
+        let (container, began) = (Container::MpegTs, Instant::now());
+        if is_live {
+            return Self::of_stream(container, bytes, move || Some(began.elapsed()), log);
+        }
+        // Its gaps and its first sound are kept, as they would be without a log.
+        let pieces = TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(f64::MAX);
+        let mut whole = Self::of_pieces(container, pieces, log);
+        whole.remainder.window.owed = Some(i64::MIN);
+        Self { supply: Supply::Pipe, ..whole }
     }
 
     fn of_pieces(container: Container, pieces: TimedPieces, log: Option<Arc<StreamLog>>) -> Self {

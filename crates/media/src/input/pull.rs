@@ -5,11 +5,11 @@ use std::io::{self, Cursor, ErrorKind, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use super::decode::{Pipe, is_live, remux};
+use super::decode::is_live;
 use super::demux::Container;
 use crate::Error;
 use crate::ffmpeg::Ffmpeg;
@@ -39,22 +39,6 @@ impl Fetcher {
         let ffmpeg = Ffmpeg::spawn(command.stdout(OwnedFd::from(theirs)))?;
         Ok(Self { name: name.into(), ffmpeg, socket, copy: Weak::new() })
     }
-}
-
-/// Any input as MPEG-TS, read from a `pipe` if it is one. None if it can be read again after a crash.
-pub fn remuxed(
-    name: &str,
-    pipe: Option<&Arc<Pipe>>,
-    options: &[String],
-    timeout: Duration,
-) -> Result<Option<impl Read + Send + use<>>, Error> {
-    let Some(mut command) = remux::command(name, pipe, options, timeout)? else { return Ok(None) };
-    command.stdin(if pipe.is_some() { Stdio::piped() } else { Stdio::inherit() });
-    let mut fetcher = Fetcher::start(name, command, timeout)?;
-    if let Some((pipe, input)) = pipe.zip(fetcher.ffmpeg.take_stdin()) {
-        pipe.clone().feed(input);
-    }
-    Ok(Some(fetcher))
 }
 
 impl Read for Fetcher {

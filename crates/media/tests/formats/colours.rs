@@ -73,20 +73,11 @@ fn h264_whose_tags_end(extension: &str, b_frames: usize) -> Vec<u8> {
 fn tags_of_h264_end_in_any_container() {
     for (extension, b_frames) in [("mp4", 2), ("mkv", 2), ("avi", 0), ("h264", 0), ("h264", 2)] {
         let file = h264_whose_tags_end(extension, b_frames);
-        // The one case that is not copied is the expected failure below.
-        let is_copied = |way: &Way| *way != Way::Logged || (extension, b_frames) != ("h264", 2);
-        Way::all_for(&file).filter(is_copied).for_each(|way| way.shows_chart(extension, &file, 20));
+        shows_chart(extension, &file, 20);
         if extension == "mkv" {
             Way::Socket.shows_chart(extension, &file, 20);
         }
     }
-}
-
-/// Reordered pictures without timestamps are encoded again to be logged, all with the tags of the first.
-#[test]
-#[should_panic(expected = "wrong colours, Logged: [")]
-fn known_issue_a_recorded_pipe_that_is_encoded_again_keeps_its_first_colour_tags() {
-    Way::Logged.shows_chart("wrong colours", &h264_whose_tags_end("h264", 2), 20);
 }
 
 #[test]

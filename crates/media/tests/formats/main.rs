@@ -3,6 +3,7 @@
 
 mod chart;
 mod colours;
+mod recorded_pipes;
 mod rtmp;
 mod shapes;
 mod sound;

@@ -58,13 +58,25 @@ impl Way {
     }
 
     pub fn play_with_lenses(self, clip: &[u8], fov_deg: Option<f32>) -> Result<Played, Error> {
+        self.play_at(Some(10.0), clip, fov_deg)
+    }
+
+    pub fn play_at_own_rate(self, clip: &[u8]) -> Result<Played, Error> {
+        self.play_at(None, clip, None)
+    }
+
+    fn play_at(self, fps: Option<f64>, clip: &[u8], fov_deg: Option<f32>) -> Result<Played, Error> {
+        let decode = |push: Push| {
+            let fps = fps.unwrap_or(push.found().fps);
+            push.decode(fps)
+        };
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, clip)?;
         let new_log: NewLog = &|| Ok(StreamLog::in_memory(LogSetup::default()));
         let open = |name: &str| {
             let (timeout, new_log) =
                 (Duration::from_secs(120), (self == Self::Logged).then_some(new_log));
-            Input::open_with_lenses(name, &[], Some(10.0), fov_deg, timeout, new_log)
+            Input::open_with_lenses(name, &[], fps, fov_deg, timeout, new_log)
         };
         let mut input = match self {
             Self::File => open(file.path().to_str().unwrap())?,
@@ -85,7 +97,7 @@ impl Way {
             Self::Push => {
                 let mut push = Push::probe(container(clip).unwrap(), Cursor::new(clip.to_vec()))?;
                 push.set_lenses(fov_deg);
-                push.decode(10.0)?
+                decode(push)?
             }
         };
         let layout = Layout::grid(Projection::Erp, 1, 1);
@@ -99,7 +111,7 @@ impl Way {
                 Advance::Ended => {
                     input = match (input.rest(), input.sequel()) {
                         (Some(rest), _) => rest,
-                        (_, Some(sequel)) => Push::resume(sequel)?.decode(10.0)?,
+                        (_, Some(sequel)) => decode(Push::resume(sequel)?)?,
                         _ => return Ok(played),
                     };
                     input.prepare(&format);

@@ -19,7 +19,7 @@ use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{RecordMode, StreamId, TakeSecret};
-use panorelay_proto::sphere::Layout;
+use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -286,6 +286,9 @@ fn encoder(backlog: &Backlog, input: Input) -> anyhow::Result<LiveEncoder> {
         let top_rate = earlier.level_rates.last().copied();
         format = Format { layout: earlier.layout, width, top_rate, ..format };
         settings.codec = Codec::of(earlier)?;
+    } else if format.check().is_err() {
+        // Its publisher had another grid, or crashed before it could refuse the stream.
+        format.layout = Layout::grid(Projection::Erp, 1, 1);
     }
     let source = Box::new(InputTakes::of_backlog(input, backlog.setup.fisheye_fov_deg));
     let mut live = LiveEncoder::new(source, format, backlog.take, settings, clock::now)?;

@@ -421,20 +421,38 @@ fn a_pipes_recording_is_not_deleted_while_it_runs_and_its_backlog_goes_with_it_o
 }
 
 #[test]
-#[should_panic(expected = "the live pipe is no longer recorded")]
-fn known_issue_a_live_pipe_does_not_go_on_as_a_new_stream_after_a_deletion() {
+fn a_live_pipe_goes_on_as_a_new_stream_after_a_deletion() {
     let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
     let pipe = folder.path().join("pipe").display().to_string();
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     let mut publisher = publish(&cluster, &spool, &format!("{pipe} --record --keep-size"));
-    let _filming = camera(&shaded("16"), &format!("-y {pipe}"));
+    let filming = camera(&shaded("min(30+N\\,235)"), &format!("-y {pipe}"));
     while !publisher.line().contains("Recording") {}
-    delete_behind(&cluster, &publisher);
     let token = cluster.relays.token(&[Right::Administer]).unwrap();
     let is_recorded = || cluster.run(&format!("recording verify hall --token {token}")).succeeds();
+    eventually("a second is recorded", || {
+        is_recorded() && recorded_shades(&cluster, "hall").len() > 10
+    });
+    delete_behind(&cluster, &publisher);
     let mut has_ended = || publisher.child.try_wait().unwrap().is_some();
     eventually("it ends, or records anew", || has_ended() || is_recorded());
     assert!(!has_ended(), "the live pipe is no longer recorded");
+    drop(filming);
+    assert!(publisher.succeeds() && is_empty(&spool));
+    let shades = recorded_shades(&cluster, "hall");
+    assert!(shades[0] > 38 && shades.is_sorted_by(|a, b| a.abs_diff(*b) < 5), "{shades:?}");
+}
+
+#[test]
+fn a_pipe_that_is_refused_leaves_nothing_in_the_spool() {
+    let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let pipe = folder.path().join("pipe").display().to_string();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut refused = publish(&cluster, &spool, &format!("{pipe} --record"));
+    let _filming = camera("color=s=256x128:r=10", &format!("-y {pipe}"));
+    assert_eq!(refused.child.wait().unwrap().code(), Some(2));
+    assert!(is_empty(&spool));
+    assert!(publish(&cluster, &spool, "--width 384 --fps 10 --record --duration-s 1").succeeds());
 }
 
 #[test]

@@ -26,7 +26,7 @@ const QUICK_CONCEALMENT: [&str; 2] = ["-ec:v", "favor_inter"];
 /// What limits the harm of a hostile stream: a few decoders, pictures of up to 8K, and no files.
 const CONFINEMENT: [&str; 10] = [
     "-codec_whitelist",
-    "h264,hevc,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le",
+    "h264,hevc,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le,s302m",
     "-protocol_whitelist",
     "pipe",
     "-max_pixels",
@@ -67,6 +67,9 @@ pub fn opening(name: &str, options: &[String]) -> Command {
     }
     // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
     command.args(hardware_options()).args(["-threads:a", "1"]).args(options).args(["-i", name]);
+    // Only at the higher level does it say that it has followed a change of PIDs.
+    let follows_pids = options.iter().any(|it| it == FOLLOW_PIDS[0]);
+    add_logging(&mut command, if follows_pids { "verbose" } else { "info" });
     command
 }
 
@@ -74,10 +77,6 @@ pub fn opening(name: &str, options: &[String]) -> Command {
 pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
     let mut command = opening(name, options);
     add_output(&mut command, "", choice);
-    if options.iter().any(|it| it == FOLLOW_PIDS[0]) {
-        // Only at this level does it say that it has followed one.
-        command.args(["-loglevel", "repeat+level+verbose"]);
-    }
     command
 }
 
@@ -106,6 +105,7 @@ pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -
     command.args(pushed_options(stream.container, stream.analysis_s)).args(["-fpsprobesize", "0"]);
     command.args(hardware_options()).args(QUICK_CONCEALMENT);
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
+    add_logging(&mut command, "info");
     add_output(
         command.stdin(Stdio::piped()),
         stream.thinning,
@@ -134,26 +134,30 @@ pub fn pushed_options(container: Container, analysis_s: f64) -> Vec<String> {
     [format, &analysis, &CONFINEMENT].concat().into_iter().map(String::from).collect()
 }
 
+fn add_logging(command: &mut Command, level: &str) {
+    command.args(["-loglevel", &format!("repeat+level+{level}"), "-hide_banner", "-nostats"]);
+}
+
+/// Has an output take the chosen tracks, with the sound in short packets at 48 kHz.
+pub fn add_tracks(command: &mut Command, choice: Choice) {
+    command.args(["-map", &format!("0:v:{}", choice.pictures)]);
+    command.args(["-map", &format!("0:a:{}?", choice.sound)]);
+    // The muxer holds its newest packet back, so those of sound are short.
+    let mix = choice.ambisonic_order.map(ambisonic_mix).unwrap_or_default();
+    command.args(["-af", &format!("{mix}aresample=48000,asetnsamples=256:pad=0")]);
+}
+
 /// Has ffmpeg write every picture and sample at its own time, and log what is said of each picture.
 fn add_output(command: &mut Command, thinning: &str, choice: Choice) {
-    command.args(["-loglevel", "repeat+level+info", "-hide_banner", "-nostats"]);
     // This converts the range, the sampling and RGB. The matrix of YUV pictures is left alone.
     let pictures = format!(
         "{thinning}showinfo=checksum=0,setparams=colorspace=bt709,\
          scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:interl=-1,\
          format=yuv420p|yuv420p10le"
     );
-    command.args([
-        "-map",
-        &format!("0:v:{}", choice.pictures),
-        "-map",
-        &format!("0:a:{}?", choice.sound),
-    ]);
+    add_tracks(command, choice);
     command.args(["-vf", &pictures, "-noautoscale"]);
     command.args([Ffmpeg::fps_mode(), "passthrough", "-enc_time_base:v", "1:90000"]);
-    // The muxer holds its newest packet back, so those of sound are short.
-    let mix = choice.ambisonic_order.map(ambisonic_mix).unwrap_or_default();
-    command.args(["-af", &format!("{mix}aresample=48000,asetnsamples=256:pad=0")]);
     command.args(["-c:v", "rawvideo", "-ar", "48000", "-ac", "2", "-c:a", "pcm_f32le"]);
     command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string()]);
     // With more threads, even the raw encoder holds a frame back until it is given the next.
@@ -165,7 +169,7 @@ fn add_output(command: &mut Command, thinning: &str, choice: Choice) {
 
 /// Two cardioids, to the left and to the right, of the channels W and Y of ACN and SN3D. A head-locked
 /// pair of channels may follow those of the sound field. `pan` ignores any that are missing.
-pub fn ambisonic_mix(order: usize) -> String {
+fn ambisonic_mix(order: usize) -> String {
     let (left, right) = ((order + 1).pow(2), (order + 1).pow(2) + 1);
     format!("pan=stereo|c0=0.5*c0+0.5*c1+c{left}|c1=0.5*c0-0.5*c1+c{right},")
 }

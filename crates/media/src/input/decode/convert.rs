@@ -35,7 +35,7 @@ impl fmt::Display for Fisheye {
 /// Converts the pictures of one stream. Its tables are made anew when the description changes.
 #[derive(Default)]
 pub struct Converter {
-    fisheye_fov_deg: Option<f32>,
+    pub fisheye_fov_deg: Option<f32>,
     resembles_fisheye: bool,
     recolour: Option<(ColourTags, Recolour)>,
     geometry: Option<(Shape, Geometry)>,

@@ -14,6 +14,7 @@ use bytes::Buf;
 
 use super::command::{TIME_OFFSET_S, is_live};
 use crate::ffmpeg::Ffmpeg;
+use crate::input::demux::{Container, Demuxer, Kind, SECOND};
 
 /// By how much an input may fall short of its length, for rounding and for what codecs add to sound.
 const TOLERANCE_S: f64 = 0.15;
@@ -43,8 +44,8 @@ pub struct Length {
     are_listed: bool,
     /// Whether it only says for how long its writer meant to go on.
     pub is_provisional: bool,
-    /// The pictures and the sound that have been decoded.
-    decoded: [Reach; 2],
+    /// The pictures and the sound that have been decoded, by the decoder's timestamps.
+    pub decoded: [Reach; 2],
 }
 
 /// How far an input goes, and how far it says that it does.
@@ -99,6 +100,42 @@ impl Reach {
     }
 }
 
+/// How far the tracks of a stream in FLV or MPEG-TS go.
+pub struct PacketReach {
+    demuxer: Box<dyn Demuxer>,
+    /// The bytes of a tag or packet that is not yet whole.
+    pub partial: Vec<u8>,
+    pub tracks: [Reach; 2],
+}
+
+impl PacketReach {
+    pub fn new(container: Container) -> Self {
+        Self { demuxer: container.demuxer(), partial: Vec::new(), tracks: Default::default() }
+    }
+
+    /// Takes the stream's next bytes, or none at its end.
+    pub fn follow(&mut self, bytes: &[u8]) {
+        self.partial.extend(bytes);
+        let (mut rest, mut pieces) = (&self.partial[..], Vec::new());
+        self.demuxer.split(&mut rest, &mut pieces);
+        self.partial.drain(..self.partial.len() - rest.len());
+        if bytes.is_empty() {
+            pieces.extend(std::iter::from_fn(|| self.demuxer.finish()));
+        }
+        for piece in pieces {
+            let Some(time) = piece.time else { continue };
+            let ticks = [time, time + piece.shown_after, piece.length.unwrap_or(0)];
+            let [decoded_s, shown_s, length_s] = ticks.map(|it| it as f64 / SECOND as f64);
+            self.tracks[piece.kind as usize].add(
+                decoded_s,
+                shown_s,
+                length_s,
+                piece.kind == Kind::Picture,
+            );
+        }
+    }
+}
+
 impl Length {
     /// For an input with this name, before which ffmpeg is given `options`.
     pub fn new(name: &str, options: &[String]) -> Self {
@@ -129,8 +166,7 @@ impl Length {
 
     /// Notes a picture, or sound that lasts so long, by the decoder's timestamp.
     pub fn see(&mut self, time_s: f64, sound_s: Option<f64>) {
-        let (time_s, track) =
-            (time_s - TIME_OFFSET_S, &mut self.decoded[usize::from(sound_s.is_some())]);
+        let track = &mut self.decoded[usize::from(sound_s.is_some())];
         track.add(time_s, time_s, sound_s.unwrap_or(0.0), sound_s.is_none());
     }
 
@@ -145,7 +181,7 @@ impl Length {
 
     fn by_duration(&self) -> Option<String> {
         let (stated_s, start_s) = self.stated_s.filter(|_| !self.is_guessed)?;
-        let decoded = Ending { reached_s: Reach::of_all(self.decoded)?, stated_s };
+        let decoded = Ending { reached_s: Reach::of_all(self.decoded)? - TIME_OFFSET_S, stated_s };
         // Other options may skip, repeat or stretch the input.
         let is_comparable = self.options.iter().step_by(2).all(|it| it == "-f") && !self.is_avi;
         if is_comparable && decoded.shortfall().is_none() {

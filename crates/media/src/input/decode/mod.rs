@@ -17,7 +17,8 @@ mod nut;
 mod omission;
 mod pipe;
 mod probe;
-pub mod remux;
+mod process;
+mod remux;
 mod tracks;
 mod warp;
 
@@ -26,7 +27,7 @@ use std::io::{ErrorKind, PipeReader, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::{ChildStdin, Command, Stdio};
+use std::process::{ChildStdin, Command};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -37,11 +38,12 @@ use self::convert::Converter;
 pub use self::convert::Fisheye;
 use self::description::{Description, LogReader};
 use self::length::Length;
-pub use self::length::{Ending, Reach};
+pub use self::length::{Ending, PacketReach, Reach};
 pub use self::pipe::Pipe;
 pub use self::probe::{Probe, Prober};
+pub use self::process::Process;
+pub use self::remux::Named;
 use self::tracks::{Choice, Tracks};
-use crate::ffmpeg::Ffmpeg;
 use crate::sound::{SAMPLE_RATE, Sample};
 use crate::{Error, Picture, Size};
 
@@ -52,6 +54,9 @@ const BYTES_A_PIXEL: usize = 128;
 const BYTES_A_PIXEL_AND_THREAD: usize = 8;
 /// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
 const PIXELS_A_THREAD: f64 = 120e6;
+
+/// Is given each line of ffmpeg's log.
+type ReadLog = Box<dyn FnMut(&str) + Send>;
 
 /// What a stream begins with.
 #[derive(Clone, Copy)]
@@ -70,65 +75,6 @@ pub enum Packet {
     Sound(f64, Vec<Sample>),
 }
 
-/// The child process of a [`Decoder`], which ends when this is dropped.
-pub struct Process {
-    ffmpeg: Ffmpeg,
-    input_name: String,
-    /// Why it has left out part of its input, if it has.
-    omission: Arc<OnceLock<String>>,
-    length: Arc<Mutex<Length>>,
-    /// Set once a picture has had to be recoloured or reprojected.
-    pub converted: Arc<OnceLock<()>>,
-    fisheye: Arc<Mutex<Option<Fisheye>>>,
-}
-
-impl Process {
-    /// Whether it has had no room for a picture.
-    pub fn lacks_memory(&self) -> bool {
-        self.ffmpeg.lacks_memory()
-    }
-
-    /// Why it may have lost pictures, going by what it has complained of.
-    pub fn complaints(&self) -> String {
-        match self.lacks_memory() {
-            true => "the decoder has too little memory: send smaller pictures or fewer references"
-                .into(),
-            false => self.conceal(&self.ffmpeg.complaints()),
-        }
-    }
-
-    /// What has been done about its latest picture, if that was taken for dual fisheye.
-    pub fn fisheye(&self) -> Option<Fisheye> {
-        *lock(&self.fisheye)
-    }
-
-    /// Waits for it to end. The error holds its own words.
-    pub fn wait(&mut self) -> Result<(), Error> {
-        match self.ffmpeg.wait() {
-            Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(self.conceal(&words))),
-            Ok(()) => match (lock(&self.length).shortfall(), self.omission.get()) {
-                (Some(place), _) => Err(Error::BreaksOff(place)),
-                (None, Some(why)) => Err(Error::Ffmpeg(self.conceal(why))),
-                (None, None) => Ok(()),
-            },
-            ending => ending,
-        }
-    }
-
-    /// Why it ended without a picture.
-    pub fn refusal(&mut self) -> Error {
-        Error::Unreadable(match self.wait() {
-            Err(Error::Ffmpeg(words)) if !words.contains("matches no streams") => words,
-            _ => "it has no pictures".into(),
-        })
-    }
-
-    /// Its words without the input's name, since a stream's address may hold a password.
-    fn conceal(&self, words: &str) -> String {
-        words.replace(&format!("{}: ", self.input_name), "").replace(&self.input_name, "the input")
-    }
-}
-
 /// Reads what a [`Process`] decodes, and converts it.
 pub struct Decoder {
     pub streams: Streams,
@@ -140,6 +86,10 @@ pub struct Decoder {
     converted: Arc<OnceLock<()>>,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
     length: Arc<Mutex<Length>>,
+    /// What ffmpeg has said of the input's tracks and of its first picture, and which tracks are decoded.
+    tracks: Arc<Tracks>,
+    first_picture: Option<Description>,
+    choice: Choice,
     /// What was read up to the first picture.
     opening: VecDeque<Packet>,
 }
@@ -155,23 +105,18 @@ impl Decoder {
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         let tracks = Arc::<Tracks>::default();
-        pipe.iter().for_each(|pipe| pipe.limit_keeping());
+        if pipe.as_ref().is_some_and(|pipe| !pipe.limit_keeping()) {
+            return Err(Error::Unreadable("its first picture comes too late".into()));
+        }
         let start = |choice, options: &[String]| {
             let name = if pipe.is_some() { "pipe:0" } else { name };
             let mut command = command::named(name, options, choice);
-            command.stdin(if pipe.is_some() { Stdio::piped() } else { Stdio::inherit() });
             let copy = Some(command::add_coded_copy(&mut command, choice)?);
-            let feed = |ffmpeg: &mut Ffmpeg| {
-                if let Some((pipe, decoder)) = pipe.clone().zip(ffmpeg.take_stdin()) {
-                    pipe.feed(decoder);
-                }
-            };
-            let length = Length::new(name, options);
-            let started =
-                Self::start(length, command, copy, feed, tracks.clone(), fisheye_fov_deg, timeout)?;
-            lock(&started.0.length).is_provisional =
-                pipe.as_ref().is_some_and(|it| length::is_being_written(&it.kept()));
-            Ok(started)
+            let spawn =
+                |command, log| Process::of_named(command, name, pipe.as_ref(), options, log);
+            let (process, decoder) =
+                Self::start(command, spawn, copy, tracks.clone(), fisheye_fov_deg, timeout)?;
+            Ok((process, Self { choice, ..decoder }))
         };
         // ffmpeg copies no stream whose first keyframe comes after the part that it studies. It is then
         // started again, to study more.
@@ -231,28 +176,21 @@ impl Decoder {
     ) -> Result<(Process, Self), Error> {
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
         let command = command::pushed(stream, threads, probe.ambisonic_order);
-        let confine_and_feed = |ffmpeg: &mut Ffmpeg| {
+        let spawn = |command, log| {
+            let mut process = Process::spawn(command, Length::new("pipe:0", &[]), log)?;
             let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
-            ffmpeg.limit_memory(MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
-            feed(ffmpeg.take_stdin().expect("it is piped"));
+            process.ffmpeg.limit_memory(MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
+            feed(process.ffmpeg.take_stdin().expect("it is piped"));
+            Ok(process)
         };
-        Self::start(
-            Length::new("pipe:0", &[]),
-            command,
-            None,
-            confine_and_feed,
-            Arc::default(),
-            fisheye_fov_deg,
-            timeout,
-        )
+        Self::start(command, spawn, None, Arc::default(), fisheye_fov_deg, timeout)
     }
 
-    /// `tracks` is given what ffmpeg logs of the input's, whose name is that of its `length`.
+    /// Has `spawn` start a command with a reader of its log. `tracks` is given what that says of the input's.
     fn start(
-        length: Length,
         mut command: Command,
+        spawn: impl FnOnce(Command, ReadLog) -> Result<Process, Error>,
         coded_copy: Option<PipeReader>,
-        on_spawn: impl FnOnce(&mut Ffmpeg),
         tracks: Arc<Tracks>,
         fisheye_fov_deg: Option<f32>,
         timeout: Duration,
@@ -261,36 +199,18 @@ impl Decoder {
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(timeout))?;
         let (mut log, (describe, descriptions)) = (LogReader::default(), mpsc::channel());
-        let (name, length) = (length.name.clone(), Arc::new(Mutex::new(length)));
-        let logged_length = length.clone();
         let (coded, copy_watcher) = coded_copy.map(CodedCopy::start).unzip();
-        let omission = Arc::<OnceLock<String>>::default();
-        let (omitted, input_name, mut hides_end) = (omission.clone(), name.clone(), false);
+        let logged_tracks = tracks.clone();
         let read_log = move |line: &str| {
-            hides_end |= omission::hides_end(line);
-            if let Some(why) = omission::told_by(line, &input_name).filter(|_| !hides_end) {
-                omitted.get_or_init(|| why);
-            }
             copy_watcher.iter().for_each(|watcher| watcher.read(line));
-            lock(&logged_length).read(line);
-            tracks.read(line);
+            logged_tracks.read(line);
             if let Some(description) = log.read(line) {
                 // The decoder may have been dropped.
                 let _ = describe.send(description);
             }
         };
-        let mut ffmpeg = Ffmpeg::spawn_logged(command.stdout(OwnedFd::from(theirs)), read_log)?;
-        // The command holds the other end, which must close when ffmpeg ends.
-        drop(command);
-        on_spawn(&mut ffmpeg);
-        let mut process = Process {
-            ffmpeg,
-            input_name: name,
-            omission,
-            length: length.clone(),
-            converted: Arc::default(),
-            fisheye: Arc::default(),
-        };
+        command.stdout(OwnedFd::from(theirs));
+        let mut process = spawn(command, Box::new(read_log))?;
 
         let stalled = |error| stall_or(error, timeout);
         let frames = nut::Reader::new(socket.try_clone()?).map_err(stalled)?;
@@ -312,7 +232,10 @@ impl Decoder {
             converter,
             converted,
             fisheye,
-            length,
+            length: process.length.clone(),
+            tracks,
+            first_picture: None,
+            choice: Choice::default(),
             opening,
         };
         while decoder.streams.size.area() == 0 {
@@ -354,6 +277,7 @@ impl Decoder {
         // It was logged before the picture was written.
         let said = self.descriptions.recv_timeout(Duration::from_secs(30));
         let mut said = said.map_err(|_| Error::Ffmpeg("it has not described a picture".into()))?;
+        self.first_picture.get_or_insert_with(|| said.clone());
         let corrected = match &mut self.coded {
             Some(coded) => {
                 correct::picture(coded, time_s, &mut said, (&mut bytes).take(len as u64))?
@@ -395,16 +319,8 @@ mod tests {
     fn failure(script: &str, timeout: Duration) -> Option<Error> {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Decoder::start(
-            Length::new("input", &[]),
-            command,
-            None,
-            |_| (),
-            Arc::default(),
-            None,
-            timeout,
-        )
-        .err()
+        let spawn = |command, log| Process::spawn(command, Length::new("input", &[]), log);
+        Decoder::start(command, spawn, None, Arc::default(), None, timeout).err()
     }
 
     #[test]

@@ -46,9 +46,14 @@ impl Pipe {
         self.kept().len() < self.max_kept_bytes.load(Ordering::Relaxed)
     }
 
-    /// Has it keep only a little more. Until then it keeps all that is read.
-    pub fn limit_keeping(&self) {
-        self.max_kept_bytes.store(self.kept().len() + MAX_KEPT_BYTES, Ordering::Relaxed);
+    /// Has it keep only a little more. Until then it keeps all that is read. False if it cannot rewind.
+    pub fn limit_keeping(&self) -> bool {
+        let kept = self.kept();
+        let can_rewind = kept.len() < self.max_kept_bytes.load(Ordering::Relaxed);
+        if can_rewind {
+            self.max_kept_bytes.store(kept.len() + MAX_KEPT_BYTES, Ordering::Relaxed);
+        }
+        can_rewind
     }
 
     /// Has a thread give a reader all of it from the first byte, until either ends or it has another.

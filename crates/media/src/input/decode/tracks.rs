@@ -2,6 +2,9 @@
 
 use std::sync::{Mutex, MutexGuard};
 
+/// What goes before the container's name.
+const CONTAINER: &str = "Input #0, ";
+
 /// What is decoded of an input. Each track is counted among those of its kind.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Choice {
@@ -11,7 +14,7 @@ pub struct Choice {
     pub ambisonic_order: Option<usize>,
 }
 
-/// The line of each track, and whether the list has ended.
+/// The line of the container and of each track, and whether the list has ended.
 #[derive(Default)]
 pub struct Tracks(Mutex<(Vec<String>, bool)>);
 
@@ -20,7 +23,7 @@ impl Tracks {
     pub fn read(&self, line: &str) {
         let (lines, has_ended) = &mut *self.lock();
         *has_ended |= line.contains("Stream mapping:");
-        if !*has_ended && line.contains(" Stream #") {
+        if !*has_ended && (line.contains(" Stream #") || line.contains(CONTAINER)) {
             lines.push(line.into());
         }
     }
@@ -34,6 +37,11 @@ impl Tracks {
             sound: default(": Audio: "),
             ambisonic_order: None,
         }
+    }
+
+    /// Whether ffmpeg's first name for the container is one of these.
+    pub fn is_container_among(&self, names: &[&str]) -> bool {
+        names.iter().any(|name| !self.of_kind(&format!("{CONTAINER}{name},")).is_empty())
     }
 
     /// What is said of a track of pictures.

@@ -61,6 +61,16 @@ pub fn opus_in_mpegts(bytes: &[u8]) -> Option<i64> {
     })
 }
 
+/// Packets of PCM by SMPTE 302M, in which each sample has four bits of flags.
+pub fn smpte_302m(bytes: &[u8]) -> Option<i64> {
+    sum_frames(bytes, |frame| {
+        let &[high, low, channels, depth, ..] = frame else { return None };
+        let len = usize::from(u16::from_be_bytes([high, low]));
+        let bits = usize::from(2 + 2 * (channels >> 6)) * usize::from(20 + 4 * (depth >> 4 & 3));
+        Some((4 + len, (8 * len / bits) as f64 / 48_000.0))
+    })
+}
+
 /// So many samples, at so many a second.
 pub fn samples(count: usize, rate: u32) -> i64 {
     ticks(count as f64 / f64::from(rate))

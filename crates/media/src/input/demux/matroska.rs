@@ -18,11 +18,7 @@ pub struct Track<'a> {
 impl Track<'_> {
     /// Its `TrackEntry`, which is a [`Codec`]'s setup.
     pub fn entry(&self, kind: Kind) -> Vec<u8> {
-        let number = [kind as u8 + 1];
-        // TrackNumber, TrackUID and TrackType are all the same.
-        let mut parts = Vec::from([0xd7, 0x73c5, 0x83].map(|id| element(id, &number)));
-        parts.push(element(0x86, self.codec_id.as_bytes()));
-        parts.push(element(0x63a2, self.codec_private));
+        let mut parts = vec![element(0x63a2, self.codec_private)];
         parts.extend(self.name.map(|name| element(0x536e, name.as_bytes())));
         // Without a `Video` element, ffmpeg takes the container to say that there is one eye.
         parts.extend((kind == Kind::Picture).then(|| element(0xe0, &element(0x9a, &[0]))));
@@ -31,31 +27,47 @@ impl Track<'_> {
             let audio = [rate, element(0x9f, &[channels]), element(0x6264, &[16])];
             parts.push(element(0xe1, &audio.concat()));
         }
-        element(0xae, &parts.concat())
+        track_entry(kind, self.codec_id, &parts)
     }
 }
 
-/// The EBML header, and the start of a segment of unknown size whose timestamps are milliseconds.
+/// A `TrackEntry` with some further elements.
+pub fn track_entry(kind: Kind, codec_id: &str, elements: &[Vec<u8>]) -> Vec<u8> {
+    // TrackNumber, TrackUID and TrackType are all the same.
+    let numbers = [0xd7, 0x73c5, 0x83].map(|id| element(id, &[kind as u8 + 1])).concat();
+    element(0xae, &[numbers, element(0x86, codec_id.as_bytes()), elements.concat()].concat())
+}
+
+/// What goes before the clusters of these tracks, whose timestamps are milliseconds.
 pub fn header(picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
-    let tracks = [&picture.setup[..], sound.map_or(&[], |it| &it.setup)].concat();
+    segment(1_000_000, &[&picture.setup[..], sound.map_or(&[], |it| &it.setup)].concat())
+}
+
+/// The EBML header, and the start of a segment of unknown size.
+pub fn segment(tick_ns: u32, tracks: &[u8]) -> Vec<u8> {
     [
         element(0x1a45_dfa3, &element(0x4282, b"matroska")),
         vec![0x18, 0x53, 0x80, 0x67, 0xff],
-        element(0x1549_a966, &element(0x2a_d7b1, &1_000_000_u32.to_be_bytes())),
-        element(0x1654_ae6b, &tracks),
+        element(0x1549_a966, &element(0x2a_d7b1, &tick_ns.to_be_bytes())),
+        element(0x1654_ae6b, tracks),
     ]
     .concat()
 }
 
 /// A cluster with one packet, to be shown at `time`.
 pub fn cluster(kind: Kind, is_key: bool, time: i64, packet: &[&[u8]]) -> Vec<u8> {
-    let start = [0x81 + kind as u8, 0, 0, u8::from(is_key) << 7];
-    let len = start.len() + packet.iter().map(|part| part.len()).sum::<usize>();
-    let inner = [element(0xe7, &[0; 8]), element_head(0xa3, len), start.into()].concat();
-    let head = element_head(0x1f43_b675, inner.len() + len - start.len());
-    let mut bytes = [&[&head[..], &inner], packet].concat().concat();
+    let head = cluster_head(kind, is_key, 0, packet.iter().map(|part| part.len()).sum());
+    let mut bytes = [&[&head[..]], packet].concat().concat();
     restamp(&mut bytes, time);
     bytes
+}
+
+/// All of a cluster but the `len` bytes of its one packet.
+pub fn cluster_head(kind: Kind, is_key: bool, timestamp: u64, len: usize) -> Vec<u8> {
+    let start = [0x81 + kind as u8, 0, 0, u8::from(is_key) << 7];
+    let block = element_head(0xa3, start.len() + len);
+    let inner = [element(0xe7, &timestamp.to_be_bytes()), block, start.into()].concat();
+    [element_head(0x1f43_b675, inner.len() + len), inner].concat()
 }
 
 /// The packet of a [`cluster`].
@@ -69,7 +81,7 @@ pub fn restamp(cluster: &mut [u8], time: i64) {
     cluster[TIMESTAMP_AT..][..8].copy_from_slice(&time_ms.to_be_bytes());
 }
 
-fn element(id: u32, body: &[u8]) -> Vec<u8> {
+pub fn element(id: u32, body: &[u8]) -> Vec<u8> {
     [&element_head(id, body.len()), body].concat()
 }
 

@@ -9,7 +9,7 @@ mod flv_tag;
 mod flv_track;
 mod h264;
 mod keys;
-mod matroska;
+pub mod matroska;
 mod mpegts;
 mod pes;
 mod piece;

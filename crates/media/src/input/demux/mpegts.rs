@@ -15,6 +15,8 @@ const SOUND_PID: u16 = 0x101;
 const MAP_PID: u16 = 0x1000;
 /// The stream type of whatever its descriptors name.
 const PRIVATE: u8 = 0x06;
+/// The name of the uncompressed sound of SMPTE 302M.
+const PCM: &[u8; 4] = b"BSSD";
 /// The most of a track's descriptors that is kept, so that the program map fits one packet.
 const MAX_DESCRIPTOR_BYTES: usize = 72;
 const MAX_SECTION_BYTES: usize = 1024;
@@ -153,6 +155,7 @@ impl MpegTs {
         piece.length = match piece.codec.id {
             0x03 | 0x04 => duration::mpeg(data),
             0x0f => duration::adts(data),
+            PRIVATE if is_named(&piece.codec, PCM) => duration::smpte_302m(data),
             PRIVATE => duration::opus_in_mpegts(data),
             _ => None,
         };
@@ -247,21 +250,24 @@ pub fn header(picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
 
 /// 0 for a track of this kind that can be decoded, 1 for one that cannot, and none for any other.
 fn rank(kind: Kind, codec: &Codec) -> Option<u8> {
-    let is_named = |name: &[u8]| codec.setup.windows(4).any(|it| it == name);
+    let has_any = |names: [&[u8; 4]; 2]| names.iter().any(|name| is_named(codec, name));
     match (kind, codec.id) {
         (Kind::Picture, H264 | HEVC) => Some(0),
         // MPEG-1, -2 and -4.
         (Kind::Picture, 0x01 | 0x02 | 0x10) => Some(1),
         // MPEG audio, and AAC in ADTS or in LATM.
         (Kind::Sound, 0x03 | 0x04 | 0x0f | 0x11) => Some(0),
-        (Kind::Sound, PRIVATE) if is_named(b"Opus") => Some(0),
-        (Kind::Sound, PRIVATE) if [b"AC-3", b"EAC3", b"BSSD"].iter().any(|it| is_named(*it)) => {
-            Some(1)
-        }
+        (Kind::Sound, PRIVATE) if has_any([b"Opus", PCM]) => Some(0),
+        (Kind::Sound, PRIVATE) if has_any([b"AC-3", b"EAC3"]) => Some(1),
         // AC-3, DTS and E-AC-3.
         (Kind::Sound, 0x81 | 0x82 | 0x87) => Some(1),
         _ => None,
     }
+}
+
+/// Whether a track's descriptors register it under a name.
+fn is_named(codec: &Codec, name: &[u8; 4]) -> bool {
+    codec.setup.windows(4).any(|it| it == name)
 }
 
 fn pid_of(bytes: &[u8]) -> u16 {

@@ -3,8 +3,8 @@
 use std::io::{self, Read};
 
 use crate::Error;
-use crate::input::decode::{Ending, Reach};
-use crate::input::demux::{Container, Demuxer, Kind, SECOND};
+use crate::input::decode::{Ending, PacketReach, Reach};
+use crate::input::demux::Container;
 
 /// FLV's metadata is within so many bytes of its start.
 const METADATA_BYTES: usize = 4096;
@@ -14,39 +14,19 @@ pub struct Checked<R> {
     bytes: R,
     container: Container,
     is_file: bool,
-    demuxer: Box<dyn Demuxer>,
-    /// The first bytes, and those of a tag or packet that is not yet whole.
+    /// The first bytes.
     start: Vec<u8>,
-    partial: Vec<u8>,
-    tracks: [Reach; 2],
+    reach: PacketReach,
 }
 
 impl<R> Checked<R> {
     pub fn new(container: Container, bytes: R, is_file: bool) -> Self {
-        let (demuxer, (start, partial, tracks)) = (container.demuxer(), Default::default());
-        Self { bytes, container, is_file, demuxer, start, partial, tracks }
+        Self { bytes, container, is_file, start: Vec::new(), reach: PacketReach::new(container) }
     }
 
     fn follow(&mut self, bytes: &[u8]) {
         self.start.extend(bytes.iter().take(METADATA_BYTES - self.start.len()));
-        self.partial.extend(bytes);
-        let (mut rest, mut pieces) = (&self.partial[..], Vec::new());
-        self.demuxer.split(&mut rest, &mut pieces);
-        self.partial.drain(..self.partial.len() - rest.len());
-        if bytes.is_empty() {
-            pieces.extend(std::iter::from_fn(|| self.demuxer.finish()));
-        }
-        for piece in pieces {
-            let Some(time) = piece.time else { continue };
-            let ticks = [time, time + piece.shown_after, piece.length.unwrap_or(0)];
-            let [decoded_s, shown_s, length_s] = ticks.map(|it| it as f64 / SECOND as f64);
-            self.tracks[piece.kind as usize].add(
-                decoded_s,
-                shown_s,
-                length_s,
-                piece.kind == Kind::Picture,
-            );
-        }
+        self.reach.follow(bytes);
     }
 
     /// A number in FLV's metadata, which follows its name and AMF's marker of 0.
@@ -58,14 +38,14 @@ impl<R> Checked<R> {
     }
 
     fn shortfall(&self) -> Option<String> {
-        let reached_s = Reach::of_all(self.tracks)?;
+        let reached_s = Reach::of_all(self.reach.tracks)?;
         // A program that writes to a pipe can only say for how long it means to, and leaves the size at 0.
         let is_final = self.is_file || self.metadata("filesize").is_some_and(|it| it > 0.0);
         let stated_s = self.metadata("duration").filter(|_| is_final);
         let short = stated_s.and_then(|stated_s| Ending { reached_s, stated_s }.shortfall());
         // Some writers pad their files, which begins no tag or packet.
         let is_within_packet = matches!(
-            (self.container, self.partial.first()),
+            (self.container, self.reach.partial.first()),
             (Container::Flv, Some(8 | 9 | 18)) | (Container::MpegTs, Some(0x47))
         );
         short.or(is_within_packet.then(|| "in the middle of a packet".into()))

@@ -16,6 +16,17 @@ impl StreamLog {
         Some(Loan { log: self.clone(), reader, share: share.into() })
     }
 
+    /// The same, once a decoder could begin there. None if the stream ends before that.
+    pub(in crate::input) fn await_live_loan(self: &Arc<Self>) -> Option<Loan> {
+        loop {
+            let has_ended = self.has_ended();
+            match self.lend_live() {
+                None if !has_ended => drop(self.0.wait(self.0.lock())),
+                loan => return loan,
+            }
+        }
+    }
+
     /// Lends the oldest pictures that are not saved, and that no tiler has or will get live.
     pub fn lend_backlog(self: &Arc<Self>) -> Option<Loan> {
         let (reader, share) = self.0.lock().state.lend_backlog()?;

@@ -1,0 +1,128 @@
+//! Puts any input in MPEG-TS, so that it can be logged like a pushed stream.
+//!
+//! It is first opened as if it were not recorded. If its pictures are H.264 or HEVC that need nothing of their
+//! container, it is opened again and they are `copied`. Otherwise they are `encoded` as that decoder converts
+//! them, so both ways give what an input that is not recorded would.
+
+mod copied;
+mod encoded;
+mod raw;
+
+use std::io::Read;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::copied::Copied;
+use self::encoded::Encoded;
+use super::description::{ColourTags, Description, Sphere};
+use super::pipe::Pipe;
+use super::probe::Prober;
+use super::{Decoder, Process};
+use crate::Error;
+use crate::ffmpeg::Ffmpeg;
+
+/// Has a decoder go by the colours that the pictures themselves state.
+const UNTAGGED: &str =
+    "-colorspace:v unknown -color_primaries:v unknown -color_trc:v unknown -color_range:v unknown";
+/// The PCM of SMPTE 302M. Any codec that compresses would add sound before the first sample and after the last.
+const SOUND: &str = "-c:a s302m -strict:a -2 -sample_fmt s16 -ac 2 -ar 48000";
+/// An encoder that follows another begins its continuity counters anew, which must not be taken for a loss.
+const MUXING: &str = "-muxdelay 0 -flush_packets 1 -pes_payload_size 0 \
+    -mpegts_flags initial_discontinuity -f mpegts pipe:1";
+/// ffmpeg's names of the containers that do not say when pictures are shown.
+const UNTIMED: [&str; 3] = ["h264", "hevc", "avi"];
+/// Those of the containers that have seconds of one track, and then the same seconds of the other.
+const COARSELY_INTERLEAVED: [&str; 2] = ["mov", "ogg"];
+
+/// An input, and how it is opened.
+pub struct Named<'a> {
+    pub name: &'a str,
+    pub pipe: Option<Arc<Pipe>>,
+    /// What ffmpeg is given before its name.
+    pub options: &'a [String],
+    pub timeout: Duration,
+}
+
+impl Named<'_> {
+    /// Opens it, and waits for its first picture.
+    pub fn decode(&self, fisheye_fov_deg: Option<f32>) -> Result<(Process, Decoder), Error> {
+        Decoder::open(self.name, self.pipe.clone(), self.options, fisheye_fov_deg, self.timeout)
+    }
+
+    /// All of it as MPEG-TS, given that it has been `opened`.
+    pub fn remux(&self, opened: (Process, Decoder)) -> Result<Box<dyn Read + Send>, Error> {
+        let decoder = &opened.1;
+        let is_coarse = decoder.tracks.is_container_among(&COARSELY_INTERLEAVED);
+        // Sound that has stopped is awaited too, which must not be taken for a stall.
+        let sorting = if is_coarse { self.timeout / 2 } else { Duration::ZERO };
+        let Some(picture) = self.copyable_picture(decoder) else {
+            return Ok(Box::new(Encoded::start(opened, sorting)?));
+        };
+        let (choice, fisheye_fov_deg) = (decoder.choice, decoder.converter.fisheye_fov_deg);
+        let is_untimed = decoder.tracks.is_container_among(&UNTIMED);
+        drop(opened);
+        if !has_plain_colours(&picture) && !self.states_its_colours(&picture)? {
+            return Ok(Box::new(Encoded::start(self.decode(fisheye_fov_deg)?, sorting)?));
+        }
+        Ok(Box::new(Copied::start(self, choice, is_untimed, sorting)?))
+    }
+
+    /// What is said of its first picture. None if it cannot be copied, whatever its colours are.
+    fn copyable_picture(&self, decoder: &Decoder) -> Option<Description> {
+        let line = decoder.tracks.picture_line(decoder.choice.pictures)?;
+        let is_h26x = ["Video: h264", "Video: hevc"].iter().any(|codec| line.contains(codec));
+        // Only a decoder knows when reordered pictures are to be shown.
+        let is_in_order = || {
+            let start = self.pipe.as_ref().map(|pipe| pipe.kept().clone());
+            start.is_some_and(|start| Prober::reorders(&start) == Some(false))
+        };
+        let picture = decoder.first_picture.clone().filter(has_plain_shape)?;
+        let is_timed = || !decoder.tracks.is_container_among(&UNTIMED) || is_in_order();
+        (is_h26x && is_timed() && self.can_be_opened_again()).then_some(picture)
+    }
+
+    /// A sender for which ffmpeg listens may connect only once.
+    fn can_be_opened_again(&self) -> bool {
+        let listens = self.options.iter().any(|it| it.ends_with("listen"))
+            || self.name.split_once('?').is_some_and(|(_, query)| query.contains("listen"));
+        !listens && self.pipe.as_ref().is_none_or(|pipe| pipe.limit_keeping())
+    }
+
+    /// Whether its first `picture` has the same colours without what its container says.
+    fn states_its_colours(&self, picture: &Description) -> Result<bool, Error> {
+        let untagged = UNTAGGED.split_whitespace().map(String::from);
+        let options = &Vec::from_iter(self.options.iter().cloned().chain(untagged));
+        let (_process, decoder) =
+            Named { options, pipe: self.pipe.clone(), ..*self }.decode(None)?;
+        Ok(decoder.first_picture.is_some_and(|own| {
+            (own.colours, own.is_full_range) == (picture.colours.clone(), picture.is_full_range)
+        }))
+    }
+}
+
+/// Has ffmpeg write MPEG-TS, in which a packet waits for the other track for up to the time of `sorting`.
+fn add_output(command: &mut Command, sorting: Duration) {
+    command.args([Ffmpeg::fps_mode(), "passthrough"]).args(SOUND.split_whitespace());
+    // ffmpeg would take 0 for no limit.
+    let sorting_us = sorting.as_micros().clamp(1, i32::MAX as u128);
+    command.args(["-max_interleave_delta", &sorting_us.to_string()]);
+    command.args(MUXING.split_whitespace());
+}
+
+/// Whether a picture's colours are those that it would be taken to have if nothing were said of them.
+fn has_plain_colours(said: &Description) -> bool {
+    let ColourTags { matrix, primaries, transfer } = &said.colours;
+    let is_usual = |tag: &&String| tag.starts_with("bt709") || tag.starts_with("unknown");
+    [matrix, primaries, transfer].iter().all(is_usual) && !said.is_full_range
+}
+
+/// The same for its shape.
+fn has_plain_shape(said: &Description) -> bool {
+    let shape = &said.shape;
+    let upright = Sphere { projection: "equirectangular".into(), ..Sphere::default() };
+    !said.is_turned
+        && (shape.size.width, shape.pixel_aspect) == (2 * shape.size.height, 1.0)
+        && shape.stereo.as_ref().is_none_or(|it| ["2D", "unspecified"].contains(&&*it.packing))
+        && shape.sphere.as_ref().is_none_or(|sphere| *sphere == upright)
+}
