@@ -187,6 +187,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Tests that the new rules have changed](tests-changed-by-the-rules.md) | The same since fd232922, and which promises moved |
 | [A check of operations and the promises](check-of-operations-and-promises.md) | The guide's procedures with an archive, zones and regions, and old bugs again |
 | [A check of the records](check-of-the-records.md) | Restores, imports, bills, locks and clocks, and whole clusters under faults |
+| [Recorded pipes](recorded-pipes.md) | Why a pipe is opened by the usual decoder before it is logged, and its sound is PCM |
 | [A check of the input](check-of-the-input.md) | Numbered pictures through pipes, kills, drains and outages |
 
 ## Bugs

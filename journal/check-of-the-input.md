@@ -4,7 +4,7 @@ A short, independent check of the one log. Numbered pictures went through real p
 
 ## Finds
 
-All three are in `publish pipe:0 --record`. None has a fix or a test yet, and their causes were not traced in the code.
+All three are in `publish pipe:0 --record`. [Recorded pipes](recorded-pipes.md) has their causes and their fixes.
 
 | Find | Runs | Without its trigger | fd232922 |
 |---|---|---|---|

@@ -8,7 +8,7 @@ Each remaining expected failure has a row in the known issues, and each test tha
 | Test | Change | What would make it as strict |
 |---|---|---|
 | `the_owners_word_outlasts_idle_days` and `the_owners_word_holds_for_weeks` | The runs in which only the relays kept the word now have a catalog. All seeds are kept | Nothing: no cluster is without a catalog for days, and an order is then pending |
-| `tags_of_h264_end_in_any_container` | A recorded pipe of bare H.264 with B-frames now takes another path, and that one case is left out, since its colours are wrong there. Pipes that are not recorded are still tried | Mend the path and drop the exception. Until then the case is the expected failure `a_recorded_pipe_that_is_encoded_again_keeps_its_first_colour_tags` |
+| `tags_of_h264_end_in_any_container` | A recorded pipe of bare H.264 with B-frames now takes another path, and that one case is left out, since its colours are wrong there. Pipes that are not recorded are still tried | The path [has been mended](recorded-pipes.md), and the exception is gone |
 | `an_order_waits_for_no_relay_that_has_drained_and_not_for_one_other` | An order was pending while a region's last relay was silent, and is now confirmed. That follows [the new rule](silence-confirms-nothing.md), but the one relay may have the call, which is a new expected failure | Keep an order pending while a silent relay may have the call alone |
 
 Two expected failures now pass by the same seeds, with no known cure: `nobody_freezes_in_a_full_clusters_trial_that_once_froze_a_viewer` and `viewers_do_not_freeze_before_a_slow_relay_is_left`.

@@ -1,0 +1,32 @@
+# Recorded pipes
+
+The log holds only H.264 or HEVC in FLV or MPEG-TS, so any other pipe, device or live URL is put in MPEG-TS first. [A check](check-of-the-input.md#finds) found that this gave wrong answers which an unrecorded pipe does not.
+
+## Causes
+
+| Symptom | Cause |
+|---|---|
+| The first picture twice | The sound was encoded as AAC, which puts 21 ms before the first sample. With the 21 ms of the source's own AAC that is more than a frame, and a file's sound is played from its start. The B-frames had nothing to do with it |
+| 139 frames for 91 | A fragment of MP4 has all its pictures and then all its sound. The copy kept that order, and a pushed stream waits only a second for its first sound |
+| The first colours and size for ever | One ffmpeg decoded and encoded, and its encoder is set up once |
+| Half a file was a success | Only the decoder compared what came with the stated length |
+| A refused pipe failed every later run | Its log was left as a backlog, which the usual grid could not encode either |
+
+The first four have one cause: a second way of reading an input, which had to repeat all that the first knows.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Log the pipe's own bytes, and decode them as if unrecorded | Exact, but a log must be cut wherever frames are saved, and resumed there. That needs a parser for every container. Not built |
+| Copy AAC, and encode other sound | Leaves the error for other codecs, and loses an MP4's edit list. Not built |
+| Have ffmpeg's filters convert colours before its encoder | They cannot tell that H.264's tags have ended, and cannot change the size. Not built |
+| Open every input with the usual decoder. Copy if its first picture allows, and otherwise encode what that decoder gives. Carry sound as PCM (SMPTE 302M) | Chosen |
+
+The survey and the table of encoder options for each shape are gone, and so is the refusal of a pose or bounds, since the decoder has already made the sphere upright. PCM has no lead-in, so an encoder can be replaced at a change of size without a seam in the sound. It takes 1.9 Mbit/s of the spool where AAC took 0.26. A pipe that is encoded again passes its raw pictures through this process once more; that cost was not measured.
+
+Only MP4 and Ogg are sorted by time on their way. Sorting holds a picture until its sound comes, where a crash would lose it, and a track that stops delays the other.
+
+## What is still not the same
+
+The log's times are whole milliseconds, so sound can lie up to 1 ms otherwise against its picture. It has 16 bits.
