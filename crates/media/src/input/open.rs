@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use super::account::Account;
 use super::clock::MAX_DRIFT;
-use super::decode::{Decoder, FOLLOW_PIDS, Named, Pipe, Probe, Process, Pushed, is_live, stall_or};
+use super::decode::remux::Named;
+use super::decode::{Decoder, FOLLOW_PIDS, Pipe, Probe, Process, Pushed, is_live, stall_or};
 use super::demux::Container;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
 use super::local::{Local, Supply, other_options, repeats};

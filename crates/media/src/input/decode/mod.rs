@@ -18,7 +18,7 @@ mod omission;
 mod pipe;
 mod probe;
 mod process;
-mod remux;
+pub mod remux;
 mod tracks;
 mod warp;
 
@@ -29,7 +29,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{ChildStdin, Command};
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use self::coded_copy::CodedCopy;
@@ -42,7 +42,7 @@ pub use self::length::{Ending, PacketReach, Reach};
 pub use self::pipe::Pipe;
 pub use self::probe::{Probe, Prober};
 pub use self::process::Process;
-pub use self::remux::Named;
+use self::process::lock;
 use self::tracks::{Choice, Tracks};
 use crate::sound::{SAMPLE_RATE, Sample};
 use crate::{Error, Picture, Size};
@@ -292,10 +292,6 @@ impl Decoder {
         }
         Ok(Some(Packet::Picture(time_s, picture)))
     }
-}
-
-fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("nothing panics with it")
 }
 
 /// Why ffmpeg's first output could not be read. Only a timeout means that the input has stalled.

@@ -1,12 +1,12 @@
 //! An ffmpeg that reads an input, and what its log and its end say of that.
 
 use std::process::{Command, Stdio};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use super::convert::Fisheye;
 use super::length::{Length, is_being_written};
+use super::omission;
 use super::pipe::Pipe;
-use super::{lock, omission};
 use crate::Error;
 use crate::ffmpeg::Ffmpeg;
 
@@ -117,4 +117,8 @@ impl Process {
     fn conceal(&self, words: &str) -> String {
         words.replace(&format!("{}: ", self.input_name), "").replace(&self.input_name, "the input")
     }
+}
+
+pub(super) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("nothing panics with it")
 }

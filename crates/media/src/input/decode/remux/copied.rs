@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use super::super::command::{self, TIME_OFFSET_S};
 use super::super::length::PacketReach;
+use super::super::process::{Process, lock};
 use super::super::tracks::Choice;
-use super::super::{Process, lock};
-use super::{Named, add_output};
+use super::named::Named;
+use super::output::add_output;
 use crate::Error;
 use crate::input::demux::Container;
 

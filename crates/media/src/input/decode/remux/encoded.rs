@@ -11,7 +11,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use super::super::{Decoder, Packet, Process, Streams};
-use super::{add_output, raw};
+use super::output::add_output;
+use super::raw;
 use crate::ffmpeg::Ffmpeg;
 use crate::input::demux::Kind;
 use crate::sound::{SAMPLE_RATE, Sample};

@@ -6,50 +6,30 @@
 
 mod copied;
 mod encoded;
+mod named;
+mod output;
 mod raw;
 
 use std::io::Read;
-use std::process::Command;
-use std::sync::Arc;
 use std::time::Duration;
 
 use self::copied::Copied;
 use self::encoded::Encoded;
+pub use self::named::Named;
 use super::description::{ColourTags, Description, Sphere};
-use super::pipe::Pipe;
 use super::probe::Prober;
 use super::{Decoder, Process};
 use crate::Error;
-use crate::ffmpeg::Ffmpeg;
 
 /// Has a decoder go by the colours that the pictures themselves state.
 const UNTAGGED: &str =
     "-colorspace:v unknown -color_primaries:v unknown -color_trc:v unknown -color_range:v unknown";
-/// The PCM of SMPTE 302M. Any codec that compresses would add sound before the first sample and after the last.
-const SOUND: &str = "-c:a s302m -strict:a -2 -sample_fmt s16 -ac 2 -ar 48000";
-/// An encoder that follows another begins its continuity counters anew, which must not be taken for a loss.
-const MUXING: &str = "-muxdelay 0 -flush_packets 1 -pes_payload_size 0 \
-    -mpegts_flags initial_discontinuity -f mpegts pipe:1";
 /// ffmpeg's names of the containers that do not say when pictures are shown.
 const UNTIMED: [&str; 3] = ["h264", "hevc", "avi"];
 /// Those of the containers that have seconds of one track, and then the same seconds of the other.
 const COARSELY_INTERLEAVED: [&str; 2] = ["mov", "ogg"];
 
-/// An input, and how it is opened.
-pub struct Named<'a> {
-    pub name: &'a str,
-    pub pipe: Option<Arc<Pipe>>,
-    /// What ffmpeg is given before its name.
-    pub options: &'a [String],
-    pub timeout: Duration,
-}
-
 impl Named<'_> {
-    /// Opens it, and waits for its first picture.
-    pub fn decode(&self, fisheye_fov_deg: Option<f32>) -> Result<(Process, Decoder), Error> {
-        Decoder::open(self.name, self.pipe.clone(), self.options, fisheye_fov_deg, self.timeout)
-    }
-
     /// All of it as MPEG-TS, given that it has been `opened`.
     pub fn remux(&self, opened: (Process, Decoder)) -> Result<Box<dyn Read + Send>, Error> {
         let decoder = &opened.1;
@@ -99,15 +79,6 @@ impl Named<'_> {
             (own.colours, own.is_full_range) == (picture.colours.clone(), picture.is_full_range)
         }))
     }
-}
-
-/// Has ffmpeg write MPEG-TS, in which a packet waits for the other track for up to the time of `sorting`.
-fn add_output(command: &mut Command, sorting: Duration) {
-    command.args([Ffmpeg::fps_mode(), "passthrough"]).args(SOUND.split_whitespace());
-    // ffmpeg would take 0 for no limit.
-    let sorting_us = sorting.as_micros().clamp(1, i32::MAX as u128);
-    command.args(["-max_interleave_delta", &sorting_us.to_string()]);
-    command.args(MUXING.split_whitespace());
 }
 
 /// Whether a picture's colours are those that it would be taken to have if nothing were said of them.
