@@ -20,6 +20,7 @@ pub struct Args {
     /// The first seed. From 4000000000 on, recordings lose one replica after another. From
     /// 5000000000 on, there are regions, large calls, whole keyframes and very long outages. From
     /// 6000000000 on, the cluster is full. From 7000000000 on, links are rough and uplinks thin.
+    /// From 7500000000 on, delays wander, and links have gaps or a congested way back.
     /// From 8000000000 on, links lose nothing and playout is short. From 9000000000 on, there is an
     /// archive that fails too. From 10000000000 on, relays fail in part while recordings are read.
     /// From 11000000000 on, whole zones fail, and so does the catalog. From 14000000000 on, viewers

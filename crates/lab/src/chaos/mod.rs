@@ -37,6 +37,8 @@ pub const FIRST_RARE_SEED: u64 = 5_000_000_000;
 pub const FIRST_CROWD_SEED: u64 = 6_000_000_000;
 /// Seeds from this one on have shared, policed, rerouted and radio links, and thin uplinks.
 pub const FIRST_ROUGH_SEED: u64 = 7_000_000_000;
+/// Seeds from this one on have delays that wander, gaps, and congested ways back.
+pub const FIRST_UNSTEADY_SEED: u64 = 7_500_000_000;
 /// Seeds from this one on have links without loss, and either playout delay.
 pub const FIRST_LOSSLESS_SEED: u64 = 8_000_000_000;
 /// Seeds from this one on have an archive, which has faults of its own.
@@ -73,7 +75,8 @@ impl Trial {
             FIRST_LOSS_SEED..FIRST_RARE_SEED => losses::draw(seed),
             FIRST_RARE_SEED..FIRST_CROWD_SEED => rarities::draw(seed),
             FIRST_CROWD_SEED..FIRST_ROUGH_SEED => crowds::draw(seed),
-            FIRST_ROUGH_SEED..FIRST_LOSSLESS_SEED => networks::rough(seed),
+            FIRST_ROUGH_SEED..FIRST_UNSTEADY_SEED => networks::rough(seed),
+            FIRST_UNSTEADY_SEED..FIRST_LOSSLESS_SEED => networks::unsteady(seed),
             FIRST_LOSSLESS_SEED..FIRST_ARCHIVE_SEED => networks::lossless(seed),
             FIRST_ARCHIVE_SEED..FIRST_AILING_SEED => archives::draw(seed),
             FIRST_AILING_SEED..FIRST_CATALOG_SEED => ailments::draw(seed),

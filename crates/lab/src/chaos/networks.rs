@@ -1,4 +1,4 @@
-//! Ordinary random scenarios on other networks: rough ones, and ones that lose nothing.
+//! Ordinary random scenarios on other networks: rough ones, ones whose delay varies, and ones that lose nothing.
 
 use super::draw::Dice;
 use crate::population::{Population, stream};
@@ -27,6 +27,21 @@ pub fn rough(seed: u64) -> (Population, Options) {
                 cohort.link.shared = shared;
                 cohort.link.mbps = cohort.link.mbps.map(times);
             }
+        }
+    }
+    (dice.troubles(scenario, &mut options, false), options)
+}
+
+/// A trial on paths whose delay wanders, which have gaps, or whose way back is congested.
+pub fn unsteady(seed: u64) -> (Population, Options) {
+    let dice = &mut Dice(stream(seed, "unsteady", 0));
+    let (mut scenario, mut options) = dice.outline(seed);
+    scenario.cluster.zones = dice.pick([1, scenario.cluster.relays]);
+    scenario.cluster.wander_ms = dice.pick([0.0, 2.0, 8.0]);
+    for calls in &mut scenario.calls {
+        dice.unsettle(&mut calls.camera.uplink);
+        for cohort in &mut calls.audience {
+            dice.unsettle(&mut cohort.link);
         }
     }
     (dice.troubles(scenario, &mut options, false), options)
@@ -63,6 +78,18 @@ impl Dice {
         self.roughen(uplink);
         if calls.record.is_on() && self.chance(0.7) {
             calls.record = Record::Fit;
+        }
+    }
+
+    fn unsettle(&mut self, link: &mut Link) {
+        link.wander_ms = Range::exactly(self.pick([0.0, 2.0, 4.0, 8.0, 16.0]));
+        if self.chance(0.25) {
+            link.gap_every_s = Some(self.range(2.0, 15.0));
+            link.gap_ms = self.range(20.0, 80.0);
+            link.gap_loss = Range::exactly(self.pick([0.0, 0.5]));
+        }
+        if self.chance(0.25) {
+            link.back_queue_ms = self.range(10.0, 60.0);
         }
     }
 

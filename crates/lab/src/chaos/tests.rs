@@ -99,6 +99,12 @@ fn rough_links_and_thin_uplinks_break_no_promise() {
 }
 
 #[test]
+fn wandering_delays_gaps_and_congested_ways_back_break_no_promise() {
+    let sweep = Sweep::run(FIRST_UNSTEADY_SEED..FIRST_UNSTEADY_SEED + 32, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.faults > 32, "{sweep:#?}");
+}
+
+#[test]
 fn a_short_playout_delay_breaks_no_promise() {
     let sweep = Sweep::run(FIRST_LOSSLESS_SEED..FIRST_LOSSLESS_SEED + 16, None, || {});
     assert!(sweep.failures.is_empty() && sweep.faults > 16, "{sweep:#?}");

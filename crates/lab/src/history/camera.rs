@@ -25,6 +25,9 @@ pub struct CameraLog {
     pub rtt: TimeDelta,
     /// Each later change of route, with the RTT from then on.
     pub reroutes: Vec<(Time, TimeDelta)>,
+    /// The extra delay in the direction of the media, which moves evenly from each of these to the next.
+    #[serde(default)]
+    pub wander: Vec<(Time, TimeDelta)>,
     /// The uplink's true rate, from each moment on.
     pub uplink: Vec<(Time, Rate)>,
     /// All that the camera made.
@@ -149,12 +152,14 @@ impl CameraLog {
     pub fn new(population: &Population, call: usize) -> Self {
         let crate::population::Call { group, slots, start, .. } = population.calls[call];
         let link = population.uplink(call);
-        let uplink = link.rate.steps([start, population.scenario.end()]);
+        let stay = [start, population.scenario.end()];
+        let uplink = link.rate.steps(stay);
         Self {
             call,
             group,
             slots,
             rtt: link.rtt,
+            wander: link.wander_draws(stay),
             reroutes: link.reroutes,
             uplink,
             ..Self::default()

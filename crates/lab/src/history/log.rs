@@ -245,6 +245,7 @@ fn truth(population: &Population, viewer: usize) -> ViewerHistory {
         fov_deg: population.fov_deg(viewer),
         rtt: link.rtt,
         reroutes: link.reroutes.clone(),
+        wander: link.wander_draws([join, leave]),
         shared_link,
         gaze: gaze.collect(),
         storms: head.storm_turns().to_vec(),

@@ -25,6 +25,9 @@ pub struct ViewerHistory {
     pub rtt: TimeDelta,
     /// Each later change of route, with the RTT from then on.
     pub reroutes: Vec<(Time, TimeDelta)>,
+    /// The extra delay in the direction of the media, which moves evenly from each of these to the next.
+    #[serde(default)]
+    pub wander: Vec<(Time, TimeDelta)>,
     /// The number of the link that it shares with others, if it does.
     pub shared_link: Option<usize>,
     /// Its true yaw and pitch in hundredths of a degree, each [`Self::GAZE_STEP`] from `join`.

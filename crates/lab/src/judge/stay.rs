@@ -7,7 +7,7 @@ use super::pictures::{self, Grade, Picture};
 use super::setting::{PreparedRun, Setting, lowest_uplink, uplink_grade};
 use super::sight::{self, Direction, Sight};
 use crate::history::{CameraLog, Kept, Made, Note, ViewerHistory};
-use crate::link::rtt_at;
+use crate::link::{rtt_at, wander_at};
 use crate::report::Violations;
 
 const STEP: TimeDelta = ViewerHistory::GAZE_STEP;
@@ -205,7 +205,9 @@ impl<'a> Stay<'a> {
     pub fn net_age(&self, picture: &Picture) -> Option<TimeDelta> {
         let (age, camera, viewer) = (self.age(picture)?, self.camera, self.history);
         let uplink = rtt_at(camera.rtt, &camera.reroutes, picture.at - age);
-        Some(age - (uplink + rtt_at(viewer.rtt, &viewer.reroutes, picture.at)) * 0.5)
+        let wander =
+            wander_at(&camera.wander, picture.at - age) + wander_at(&viewer.wander, picture.at);
+        Some(age - wander - (uplink + rtt_at(viewer.rtt, &viewer.reroutes, picture.at)) * 0.5)
     }
 
     /// The moments that start from one time and before another.

@@ -1,4 +1,4 @@
-//! One direction of a link: delay, jitter, loss, reordering and batching.
+//! One direction of a link: delay, jitter, loss, reordering, batching and gaps.
 
 use std::collections::VecDeque;
 
@@ -8,9 +8,12 @@ use panorelay_proto::units::{Time, TimeDelta};
 use super::Bottleneck;
 use super::bottleneck::Dropped;
 use super::profile::{HEADER_BYTES, Link, MTU_BYTES, rtt_at};
+use super::wander::Wander;
 
 /// A reordered packet is held so much longer.
 const REORDER_DELAY: TimeDelta = TimeDelta::ms(10);
+/// The time in which an upload fills the queue on the way back.
+const UPLOAD_CYCLE: TimeDelta = TimeDelta::ms(4000);
 
 /// One direction of a link.
 #[derive(Clone, Debug)]
@@ -21,6 +24,11 @@ pub struct LinkDirection {
     jitter: TimeDelta,
     reorder: f64,
     batch: TimeDelta,
+    wander: Wander,
+    gaps: Box<[[Time; 2]]>,
+    gap_loss: f64,
+    /// The longest queue that an upload builds.
+    upload_queue: TimeDelta,
     /// The chance of losing a packet after one that came through, and after one that was lost.
     loss_after: [f64; 2],
     losing: bool,
@@ -41,6 +49,10 @@ impl LinkDirection {
             jitter: link.jitter,
             reorder: link.reorder,
             batch: link.batch,
+            wander: Wander { mean: link.wander, seed },
+            gaps: link.gaps.as_slice().into(),
+            gap_loss: link.gap_loss,
+            upload_queue: TimeDelta::ZERO,
             loss_after: [begins, 1.0 - recovers],
             losing: false,
             last_arrival: Time(0),
@@ -70,15 +82,29 @@ impl LinkDirection {
             return Err(Dropped::Loss);
         }
         let delay = TimeDelta(rtt_at(self.rtt, &self.reroutes, leaves).0 / 2);
+        let delay = delay + self.wander.at(leaves) + self.wait_behind_upload(leaves);
         self.last_arrival = self.last_arrival.max(leaves + delay + self.jitter * self.rng.f64());
         let mut arrives = self.last_arrival;
         if self.reorder > 0.0 && self.rng.f64() < self.reorder {
             arrives += REORDER_DELAY;
         }
+        let next_gap = self.gaps.get(self.gaps.partition_point(|&[_, ends]| ends <= arrives));
+        if let Some(&[_, ends]) = next_gap.filter(|&&[begins, _]| begins <= arrives) {
+            if self.rng.f64() < self.gap_loss {
+                return Err(Dropped::Loss);
+            }
+            arrives = ends;
+        }
         if self.batch > TimeDelta::ZERO {
             arrives += TimeDelta((-arrives.0).rem_euclid(self.batch.0));
         }
         Ok(arrives)
+    }
+
+    fn wait_behind_upload(&self, now: Time) -> TimeDelta {
+        // The seed gives each link's upload a phase of its own.
+        let within = now.0.wrapping_add(self.wander.seed as i64).rem_euclid(UPLOAD_CYCLE.0);
+        TimeDelta(self.upload_queue.0 * within / UPLOAD_CYCLE.0)
     }
 
     /// How long a packet sent `now` would wait in the queue.
@@ -138,8 +164,11 @@ impl Link {
         LinkDirection::new(self, Some(Bottleneck::new(self)), self.seed)
     }
 
-    /// The way that reports flow: the same delay, jitter and loss, at any rate.
+    /// The way that reports flow: the same delay, jitter and loss, at any rate, and behind any upload.
     pub fn backward(&self) -> LinkDirection {
-        LinkDirection::new(self, None, !self.seed)
+        LinkDirection {
+            upload_queue: self.back_queue,
+            ..LinkDirection::new(self, None, !self.seed)
+        }
     }
 }

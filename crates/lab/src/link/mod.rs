@@ -10,8 +10,10 @@ mod direction;
 mod profile;
 #[cfg(test)]
 mod tests;
+mod wander;
 
 pub use self::bottleneck::{Bottleneck, Dropped};
 pub use self::curve::Curve;
 pub use self::direction::{LinkDirection, Shaper};
 pub use self::profile::{HEADER_BYTES, Link, MTU_BYTES, rtt_at};
+pub use self::wander::{Wander, wander_at};

@@ -6,6 +6,7 @@ use fastrand::Rng;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::curve::Curve;
+use super::wander::Wander;
 use crate::scenario::{self, Range};
 use crate::trace::Trace;
 
@@ -42,7 +43,15 @@ pub struct Link {
     pub reorder: f64,
     /// Each way, packets are handed over only at multiples of this time, unless it is zero.
     pub batch: TimeDelta,
-    /// Decides jitter, loss and reordering.
+    /// Each way, the mean of a delay that wanders.
+    pub wander: TimeDelta,
+    /// When each gap begins and ends, in order. Nothing arrives in one, either way.
+    pub gaps: Vec<[Time; 2]>,
+    /// The share of the packets that a gap loses. It holds the others until its end.
+    pub gap_loss: f64,
+    /// The longest queue that an upload builds on the way back.
+    pub back_queue: TimeDelta,
+    /// Decides jitter, wander, loss and reordering.
     pub seed: u64,
 }
 
@@ -62,6 +71,10 @@ impl Default for Link {
             last_hop: false,
             reorder: 0.0,
             batch: TimeDelta::ZERO,
+            wander: TimeDelta::ZERO,
+            gaps: Vec::new(),
+            gap_loss: 0.0,
+            back_queue: TimeDelta::ZERO,
             seed: 1,
         }
     }
@@ -107,6 +120,9 @@ impl Link {
                 at += TimeDelta::secs(swing_s.draw(rng));
             }
         }
+        let wander = TimeDelta::secs(spec.wander_ms.draw(rng) / 1e3);
+        let back_queue = TimeDelta::secs(spec.back_queue_ms.draw(rng) / 1e3);
+        let (gap_loss, gaps) = (spec.gap_loss.draw(rng), draw_gaps(spec, [join, leave], rng));
         let policed = spec.policed;
         Self {
             rate,
@@ -121,8 +137,17 @@ impl Link {
             last_hop: spec.last_hop,
             reorder,
             batch,
+            wander,
+            gaps,
+            gap_loss,
+            back_queue,
             seed,
         }
+    }
+
+    /// The draws of the delay that wanders in the direction of the media, during `stay`.
+    pub fn wander_draws(&self, stay: [Time; 2]) -> Vec<(Time, TimeDelta)> {
+        Wander { mean: self.wander, seed: self.seed }.draws(stay)
     }
 
     /// The shortest RTT that it ever has.
@@ -140,6 +165,19 @@ impl Link {
         let steps = before.chain([(outage.start, Rate::ZERO)]).chain(after);
         Self { rate: Curve::Steps(steps.collect()), ..self }
     }
+}
+
+/// Gaps are counted from the join, as changes of route are, so that a handover can have both at once.
+fn draw_gaps(spec: &scenario::Link, [join, leave]: [Time; 2], rng: &mut Rng) -> Vec<[Time; 2]> {
+    let Some(every_s) = spec.gap_every_s else { return Vec::new() };
+    let mut gaps = Vec::new();
+    let mut begins = join + TimeDelta::secs(every_s.draw(rng));
+    while begins < leave {
+        let ends = begins + TimeDelta::secs(spec.gap_ms.draw(rng) / 1e3);
+        gaps.push([begins, ends]);
+        begins = ends.max(begins + TimeDelta::secs(every_s.draw(rng)));
+    }
+    gaps
 }
 
 /// The RTT at a moment, given the first and each change of route.

@@ -119,3 +119,45 @@ fn a_last_hop_that_falls_slows_the_packets_that_are_on_their_way_to_it() {
     };
     assert_eq!([false, true].map(arrival), [Ok(Time(11_000)), Ok(Time(20_000))]);
 }
+
+#[test]
+fn a_wandering_delay_is_exponential_and_capped_and_keeps_order() {
+    let link = Link { wander: TimeDelta::ms(16), ..Link::default() };
+    let draws = link.wander_draws([Time(0), Time(1_000_000_000)]);
+    let share = |ms| draws.iter().filter(|it| it.1 > TimeDelta::ms(ms)).count() as f64 / 20_002.0;
+    assert!((share(16) - 0.368).abs() < 0.01 && (share(47) - 0.053).abs() < 0.005);
+    assert_eq!(draws.iter().map(|it| it.1).max(), Some(TimeDelta(47_500)));
+    let (mut forth, mut back) = (link.forward(), link.backward());
+    let mut differing = 0;
+    for leaves in (0..10_000).map(|nth| Time(nth * 700)) {
+        let extra = forth.carry(leaves).unwrap() - leaves - TimeDelta::ms(10);
+        // A packet that had to wait for the one before would be later than this.
+        assert!((extra - wander_at(&draws, leaves)).0.abs() <= 1, "{extra:?} at {leaves}");
+        differing += usize::from(back.carry(leaves) != Ok(leaves + TimeDelta::ms(10) + extra));
+    }
+    assert!(differing > 9900, "each way has its own draws");
+}
+
+#[test]
+fn a_gap_holds_packets_until_its_end_or_loses_them() {
+    let spec = scenario::Link { gap_every_s: Some(Range::exactly(2.0)), ..Default::default() };
+    let link = Link::draw(&spec, 10.0, &[], [Time(0), Time(5_000_000)], &mut Rng::with_seed(1));
+    let fates = |gap_loss| {
+        let mut way = Link { gap_loss, ..link.clone() }.backward();
+        [1989, 1990, 2095, 4050].map(|ms| way.send(Time(ms * 1000), 100).ok().map(|at| at.0 / 1000))
+    };
+    assert_eq!(fates(0.0), [1999, 2100, 2105, 4100].map(Some));
+    assert_eq!(fates(1.0), [Some(1999), None, Some(2105), None]);
+}
+
+#[test]
+fn an_upload_delays_only_the_way_back() {
+    let link = Link { back_queue: TimeDelta::ms(200), ..Link::default() };
+    let extremes = |mut way: LinkDirection| {
+        let sent = (0..8000).map(|ms| Time(ms * 1000));
+        let took: Vec<_> = sent.map(|at| (way.carry(at).unwrap() - at).as_ms().round()).collect();
+        [f64::min, f64::max].map(|pick| took.iter().copied().reduce(pick).unwrap())
+    };
+    let ([least, most], forth) = (extremes(link.backward()), extremes(link.forward()));
+    assert!(least <= 20.0 && most == 210.0 && forth == [10.0; 2], "{least} {most} {forth:?}");
+}

@@ -160,6 +160,16 @@ pub struct Link {
     pub reorder: Range,
     /// Each way, packets are handed over only at multiples of this time.
     pub batch_ms: Range,
+    /// Each way, the mean of an extra delay that moves evenly between exponential draws 50 ms apart.
+    pub wander_ms: Range,
+    /// A gap begins after each draw from this: a Wi-Fi scan, or a satellite's handover.
+    pub gap_every_s: Option<Range>,
+    /// How long each gap is. Packets that would arrive in it, either way, arrive at its end.
+    pub gap_ms: Range,
+    /// The share of those packets that are lost instead.
+    pub gap_loss: Range,
+    /// On the way back, an upload's queue grows evenly to this in each 4 s, and is then empty again.
+    pub back_queue_ms: Range,
 }
 
 impl Default for Link {
@@ -180,6 +190,11 @@ impl Default for Link {
             last_hop: false,
             reorder: Range::exactly(0.0),
             batch_ms: Range::exactly(0.0),
+            wander_ms: Range::exactly(0.0),
+            gap_every_s: None,
+            gap_ms: Range::exactly(100.0),
+            gap_loss: Range::exactly(0.0),
+            back_queue_ms: Range::exactly(0.0),
         }
     }
 }

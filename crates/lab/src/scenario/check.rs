@@ -25,6 +25,7 @@ impl Scenario {
         within("cluster.regions", self.cluster.regions as f64, 1.0..=self.cluster.relays as f64)?;
         let relays_per_region = self.cluster.relays / self.cluster.regions;
         within("cluster.zones", self.cluster.zones as f64, 1.0..=relays_per_region as f64)?;
+        within("cluster.wander_ms", self.cluster.wander_ms, 0.0..=1000.0)?;
         within("cluster.region_rtt_ms", self.cluster.region_rtt_ms, 0.0..=1000.0)?;
         within("cluster.core_speed", self.cluster.core_speed.unwrap_or(1.0), 0.01..=100.0)?;
         require(!self.calls.is_empty(), "there must be at least one [[calls]]")?;
@@ -140,6 +141,11 @@ fn check_link(link: &Link) -> Checked {
     within("shared", link.shared as f64, 1.0..=MAX_VIEWERS)?;
     ranged("reorder", link.reorder, 0.0..=1.0)?;
     ranged("batch_ms", link.batch_ms, 0.0..=1000.0)?;
+    ranged("wander_ms", link.wander_ms, 0.0..=1000.0)?;
+    ranged("gap_every_s", link.gap_every_s, 0.01..=DAY_S)?;
+    ranged("gap_ms", link.gap_ms, 0.0..=10_000.0)?;
+    ranged("gap_loss", link.gap_loss, 0.0..=1.0)?;
+    ranged("back_queue_ms", link.back_queue_ms, 0.0..=2000.0)?;
     ranged("buffer_ms", link.buffer_ms, 0.0..=60_000.0)
 }
 

@@ -130,6 +130,8 @@ pub struct Cluster {
     pub region_rtt_ms: f64,
     /// The relays of each region are dealt out in turn to so many zones.
     pub zones: usize,
+    /// In a simulation, the [`Link::wander_ms`] of the path from each zone to each other.
+    pub wander_ms: f64,
     /// In a simulation, how fast each thread's core is, where 1 is an AMD EPYC's. Without it, work
     /// takes no time.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -182,6 +184,7 @@ impl Default for Cluster {
             regions: 1,
             region_rtt_ms: 80.0,
             zones: 1,
+            wander_ms: 0.0,
             core_speed: None,
         }
     }

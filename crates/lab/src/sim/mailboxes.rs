@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::options::STEP;
 use super::packet::{Address, Packet};
@@ -38,17 +38,20 @@ pub struct Mailboxes {
     /// By host, after the relays. These packets have yet to enter their receiver's link.
     clients: Vec<Mutex<Vec<Packet>>>,
     regions: Regions,
+    /// Decides how the delay between zones wanders.
+    seed: u64,
 }
 
 impl Mailboxes {
     /// Empty boxes.
-    pub fn new(cluster: &Cluster, clients: usize) -> Self {
+    pub fn new(cluster: &Cluster, clients: usize, seed: u64) -> Self {
         // Each relay has a recorder besides its shards.
         let calendars = |_| (0..=cluster.threads).map(|_| Mutex::default()).collect();
         Self {
             relays: (0..cluster.relays).map(calendars).collect(),
             clients: (0..clients).map(|_| Mutex::default()).collect(),
             regions: Regions::of(cluster),
+            seed,
         }
     }
 
@@ -69,9 +72,13 @@ impl Mailboxes {
 
     /// Puts packets in their receivers' boxes. Those for nobody are lost.
     pub fn send(&self, packets: impl Iterator<Item = Packet>) {
-        let cross = |packet: Packet| Packet {
-            at: packet.at + self.regions.delay(packet.from, packet.to),
-            ..packet
+        let cross = |packet: Packet| {
+            let Packet { from, to, at, .. } = packet;
+            let wander = match self.joins_zones(&packet) {
+                true => self.regions.wander(from, to, at, self.seed),
+                false => TimeDelta::ZERO,
+            };
+            Packet { at: at + self.regions.delay(from, to) + wander, ..packet }
         };
         let mut packets = packets.map(cross).peekable();
         while let Some(first) = packets.next() {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use panorelay_proto::member::Member;
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::packet::Address;
+use crate::link::Wander;
 use crate::scenario::Cluster;
 
 /// A cluster's regions, each as far from every other.
@@ -15,6 +16,7 @@ pub struct Regions {
     /// How many zones they have in all.
     zones: u32,
     one_way: TimeDelta,
+    wander: TimeDelta,
 }
 
 impl Regions {
@@ -24,6 +26,7 @@ impl Regions {
             count: cluster.regions as u32,
             zones: (cluster.regions * cluster.zones) as u32,
             one_way: TimeDelta::secs(cluster.region_rtt_ms / 2000.0),
+            wander: TimeDelta::secs(cluster.wander_ms / 1000.0),
         }
     }
 
@@ -35,6 +38,12 @@ impl Regions {
     /// What a packet's journey takes, beyond the links at its ends.
     pub fn delay(self, from: Address, to: Address) -> TimeDelta {
         if self.are_apart(from, to) { self.one_way } else { TimeDelta::ZERO }
+    }
+
+    /// What the path from one relay's zone to another's adds at a moment, in the run with this `seed`.
+    pub fn wander(self, from: Address, to: Address, at: Time, seed: u64) -> TimeDelta {
+        let path = from.host % self.zones * self.zones + to.host % self.zones;
+        Wander { mean: self.wander, seed: seed.wrapping_add(path.into()) }.at(at)
     }
 
     /// Whether two hosts are in different regions.

@@ -68,7 +68,8 @@ impl<'a> World<'a> {
         let faults = options.injected_faults.iter();
         let early_reads = faults.filter(|it| matches!(it.1, InjectedFault::Read { .. })).count();
         let clients = 2 * cameras.len() + viewers.len() + early_reads;
-        let post = Mailboxes::new(cluster, clients);
+        let post =
+            Mailboxes::new(cluster, clients, stream(population.scenario.seed, "zones", 0).u64(..));
         let (now, readers, faults) = (Time(0), Vec::new(), Vec::new());
         let shared_link = |(index, viewers): (usize, &Vec<usize>)| SharedLink {
             bottleneck: Bottleneck::new(&population.shared_link(index)),

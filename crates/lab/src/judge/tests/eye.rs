@@ -96,6 +96,14 @@ fn age_is_less_the_propagation_of_the_moment() {
 }
 
 #[test]
+fn a_wandering_delay_counts_as_propagation() {
+    let mut world = World::new();
+    let steady = world.report().eye.mean_age_ms;
+    world.viewer.wander = vec![(ms(0), TimeDelta::ms(12)), (ms(60_000), TimeDelta::ms(12))];
+    assert_near(world.report().eye.mean_age_ms, steady - 12.0);
+}
+
+#[test]
 fn links_report_their_drops_and_the_least_share() {
     let mut world = World::new();
     (world.viewer.packets, world.viewer.overflowed) = (1000, 30);
