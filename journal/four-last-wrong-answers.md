@@ -48,6 +48,11 @@ So a second home now names the ingest, and the call waits for that relay if it i
 
 A keeper's report says that it goes by this rule. Earlier reports are folded as before, or an upgrade could bill a call again whose end had been told.
 
+## A frame that was called lost
+
+`status` once counted a lost frame for a second, after all relays and etcd had restarted. One way to that could be reproduced: a witness enters a frame that it has heard is held twice, before either holder has reported it.
+Such frames now count only as out of reach while any disk has yet to testify. The run had also had a short outage of the bucket, so it is not proved that this was its cause.
+
 ## Relays that joined unseen
 
 Take two histories. In one, all relays lose power and return. In the other they stop, the catalog's files are copied, two new relays save a call and stop, and the files and the member list are put back.

@@ -109,10 +109,15 @@ impl Shortfall {
             by_zone.entry(roster.of_holder(holder).map(|it| &it.zone)).or_default().add(frames);
         }
         let unreachable = record.owed().without(&archived).without(&present);
+        let mut lost = unreachable
+            .without(&still_archived(record))
+            .without(&copies.on(|holder| roster.may_exist(holder)));
+        // A witness enters the frames that it knows to be held twice, perhaps before their holders do.
+        if !lost.is_empty() && roster.may_lack_copies() {
+            lost = FrameSet::default();
+        }
         Self {
-            lost: unreachable
-                .without(&still_archived(record))
-                .without(&copies.on(|holder| roster.may_exist(holder))),
+            lost,
             unreachable,
             few_copies,
             one_zone: present.without(&in_at_least(wanted_zones, by_zone.values())),

@@ -54,6 +54,11 @@ impl Roster {
         self.iter().any(|(_, it)| self.owes_testimony(it) && !it.is_down)
     }
 
+    /// Whether any disk may yet enter copies that it got before this term.
+    pub fn may_lack_copies(&self) -> bool {
+        self.iter().any(|(_, it)| self.owes_testimony(it))
+    }
+
     /// The unheard relays, if they could have confirmed a frame by themselves.
     pub fn missing_witnesses(&self) -> Option<BTreeSet<RelayId>> {
         let unheard = self.those(|it| self.is_unheard(it));

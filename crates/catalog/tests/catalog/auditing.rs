@@ -172,3 +172,24 @@ fn a_hundred_thousand_archived_takes_get_records_once_and_cost_the_audit_nothing
     expected.sort();
     assert!(listed == expected, "{} of {} takes", listed.len(), expected.len());
 }
+
+/// A third holder has heard that a frame is held twice, and enters that for the store's new term before its homes do.
+#[test]
+fn a_frame_whose_holders_have_yet_to_report_is_not_called_lost() {
+    for (lag_ms, first) in (0..100).flat_map(|it| [(10 * it, 0), (10 * it, 1)]) {
+        let (mut cluster, homes) = (Cluster::new("aaa"), [first, first + 1]);
+        let mut take = cluster.record("hall", homes);
+        cluster.run(3.0);
+        cluster.store.restart();
+        for home in homes {
+            cluster.relays[home].runs_from = cluster.now + TimeDelta::secs(3.5);
+        }
+        cluster.hold(&mut take, &(30..31).into(), homes);
+        cluster.run(f64::from(lag_ms) / 1000.0);
+        cluster.relays[(first + 2) % 3].write(cluster.now, &take, &Default::default());
+        for _ in 0..60 {
+            cluster.run(0.1);
+            assert_eq!(cluster.status().counts.lost_frames, 0, "a frame is called lost");
+        }
+    }
+}
