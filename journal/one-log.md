@@ -64,3 +64,8 @@ The front now writes each recorded stream to its disk, which is 7.5 MB/s for an 
 - A decoder's window still chooses which recent pieces it could be started again with. It holds references to the log's, and no copies.
 - A lone ingest, or a front that tiles the stream itself, has only one disk. If that is lost while relays are away, so is what it had not saved.
 - A tiler that has only paused saves its own copy beside the backlog. The export and `seconds` count those pictures once, and the disks hold them twice.
+
+## A backlog's memory
+
+The log first held up to 128 MiB, in segments of 16 MiB, where 32 MiB was promised. It now holds 24 MiB in segments of 4 MiB, which leaves room for the one that a reader has loaded again.
+The price is that a stream which is not recorded uses scratch files once a group of pictures exceeds 24 MiB. The writer's queue of 64 MiB stays, since a shorter one would leave holes in the spool at each pause of its disk.

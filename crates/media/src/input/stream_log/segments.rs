@@ -7,12 +7,12 @@ use std::time::Instant;
 
 use super::scratch::Extent;
 use crate::input::demux::{Container, Kind, Piece, SECOND};
-use crate::input::push::{MAX_BYTES, MAX_SKEW, Timed};
+use crate::input::push::{MAX_SKEW, Timed};
 
 /// For how long a keyframe is kept for the pictures that depend on it. Some streams have only one.
 const MAX_GROUP: i64 = 300 * SECOND;
 /// A segment of this size ends at the next picture, and one of twice the size at once.
-const SEGMENT_BYTES: usize = MAX_BYTES / 4;
+pub const SEGMENT_BYTES: usize = 4 << 20;
 
 /// A keyframe.
 #[derive(Clone, Copy)]

@@ -20,13 +20,14 @@ use self::shares::{Borrowed, Lent};
 use super::coverage::{Coverage, Gap};
 use super::files::{Label, LogSetup, MARGIN_S, Stretch};
 use super::position::{Next, OVERLAP, Position};
-use super::segments::{Place, Segment, Segments};
+use super::segments::{Place, SEGMENT_BYTES, Segment, Segments};
 use super::writer::Entry;
 use crate::input::demux::{Container, Kind};
 use crate::input::push::{MAX_BYTES, MAX_LAG, Timed, decoded_s, ticks, undecoded};
 
-/// The most memory that a log takes. The oldest segments beyond it are on a disk alone.
-const MAX_MEMORY: usize = 2 * MAX_BYTES;
+/// The most memory that a log's segments take. The oldest beyond it are on a disk alone. With the one that a
+/// reader has loaded again, a backlog takes 32 MiB.
+const MAX_MEMORY: usize = (32 << 20) - 2 * SEGMENT_BYTES;
 
 /// What has to happen before a log takes another piece.
 pub enum Room {

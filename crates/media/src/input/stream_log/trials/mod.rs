@@ -314,6 +314,24 @@ fn every_picture_is_saved_waiting_or_deleted_whatever_fails() {
 }
 
 #[test]
+fn a_backlog_takes_at_most_32_mib_of_memory() {
+    let camera =
+        Camera { group: 50, is_reordered: false, sound_lag: Some(0), picture_bytes: 1 << 20 };
+    let (mut log, began) = (Machine::new(LogSetup::default()), Instant::now());
+    log.state.begin(Container::MpegTs);
+    log.state.read_all();
+    for nth in 0..300 {
+        for timed in camera.pieces(nth) {
+            assert!(log.push(began + STEP * nth as u32, timed));
+            log.write();
+        }
+        // Its reader may have loaded any one segment again.
+        let largest = log.state.segments.iter().map(|it| it.weight).max().unwrap();
+        assert!(log.state.segments.memory + largest <= 32 << 20, "at picture {nth}");
+    }
+}
+
+#[test]
 fn without_faults_no_backlog_is_lent_and_the_disk_keeps_only_what_is_on_its_way() {
     for seed in (0..40).map(Seed) {
         let mut trial = Trial::new(seed.0);
