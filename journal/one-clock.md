@@ -96,3 +96,22 @@ Large jitter misses by 0.1 ms, long bursts in 2 seeds of 60 (48 and 67 ms), and 
 
 Three other cases have no fix, since another camera sends the very same packets and needs the other reading. A jump in one track of a sorted stream is, byte for byte, a loss in that track.
 Sound that is 5 s late from its start is a microphone whose clock is 5 s behind. Pictures at 15 frames/s whose clock runs at half speed are those of a camera at 30 whose uplink carries half of them in time.
+
+## What has no cure is named
+
+The six expected failures demanded sound in step where the packets do not say what that is. `clock/tests/ambiguous.rs` now gives the clock each such stream twice: as the faulty camera's, and as
+that of a twin which made the same packets at other times. The answer suits the twin and misses the other by over 120 ms, so no answer is within 40 ms of both. Each must be named.
+
+| Stream | Its twin | Named |
+|---|---|---|
+| The pictures' clock is slow, and gives an everyday rate | A faster camera on a thin uplink | Within 2.5 s at half speed, and 6 s at 96% |
+| A jump in one track of a sorted stream | A loss in that track | At that packet |
+| Sound that is 5 s late from its start | A microphone that starts later, with its own clock | At its first packet |
+| Timestamps that scatter | The same scatter, right at another place within it | Within 6 s |
+
+Large jitter, long bursts and a loss within the scatter are of the last kind: their errors (40 to 81 ms) are less than the scatter is wide. For those three this is an argument, and no proof that a better
+estimate could not miss less often. Their tests still allow only 6 misses in 60 seeds, and now demand that each is named within 6 s, where any time would do before.
+
+The check found one case that was named late. A slow clock of the pictures was named only at an error of 1 s, which takes 25 s if 24 frames/s seem to be 25, and the random trials excused that.
+A lower threshold was not tried, since ordinary senders interleave unevenly by more. The lag is now named once its least value has risen in two windows of 1.75 s in a row. Pictures that become later once raise it
+only once. The trials have lost their exception.

@@ -9,6 +9,7 @@
 //!
 //! A second clock can be wrong too, so each such decision is passed on as a [`Jump`].
 
+mod creep;
 mod packet;
 mod rate;
 mod scatter;
@@ -19,6 +20,7 @@ mod verdict;
 
 use std::collections::VecDeque;
 
+use self::creep::Creep;
 use self::packet::{Counted, Counter};
 pub use self::packet::{Kind, Packet};
 use self::rate::{LONG_STUDY_S, Lag, Slowing, USUAL_FPS, Witness};
@@ -80,6 +82,7 @@ pub struct Clock {
     /// How far the pictures were behind their sound at first, and how much further they have been said to be.
     first_lag_s: Option<f64>,
     named_lag_s: f64,
+    creep: Creep,
     /// How widely each track's timestamps have been said to scatter.
     named_scatter_s: [f64; 2],
 }
@@ -354,8 +357,8 @@ impl Clock {
         Some(Jump { is_sound, size_s: undone_s, reading: Reading::Undone })
     }
 
-    /// Names each further stretch by which pictures fall behind their sound. They may only be late, as on a
-    /// thin uplink, but a slow clock of theirs that gives an everyday rate looks the same.
+    /// Names pictures that begin to fall behind their sound, and each further stretch. They may only be late, as on
+    /// a thin uplink, but a slow clock of theirs that gives an everyday rate looks the same.
     fn name_lag(&mut self, kind: Kind) -> Option<Jump> {
         let (pictures, sound) = (self.track(Kind::Picture)?, self.track(Kind::Sound)?);
         // Whatever has parted their clocks has been named already.
@@ -363,8 +366,9 @@ impl Clock {
         (kind == Kind::Picture && share_a_clock && self.setting.longest_gap_s.is_none())
             .then_some(())?;
         let lag_s = sound.time_s - pictures.time_s;
+        let begins = self.creep.see(sound.time_s, lag_s) && self.named_lag_s == 0.0;
         let lag_s = lag_s - *self.first_lag_s.get_or_insert(lag_s.max(0.0));
-        let stretch_s = self.named_lag_s.clamp(MAX_GAP_S, MAX_SKEW_S);
+        let stretch_s = if begins { 0.0 } else { self.named_lag_s.clamp(MAX_GAP_S, MAX_SKEW_S) };
         let size_s = Some(self.named_lag_s - lag_s).filter(|&it| it < -stretch_s)?;
         self.named_lag_s = lag_s;
         Some(Jump { is_sound: false, size_s, reading: Reading::Gap })

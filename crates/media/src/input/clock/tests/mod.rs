@@ -1,5 +1,6 @@
 //! The rule on made-up streams, over many sizes and moments of each fault. `tests/inputs` has real ones.
 
+mod ambiguous;
 mod trials;
 
 use super::*;
@@ -11,6 +12,8 @@ const AAC_S: f64 = 1024.0 / 48_000.0;
 const LENGTH_S: f64 = 20.0;
 /// The promised 40 ms, and the rounding of a timestamp.
 const IN_STEP_S: f64 = 0.041;
+/// The longest that sound may be out of step before that is named: scatter takes this long to show.
+const NOTICE_S: f64 = 6.0;
 
 /// A packet, after the moment at which it was made.
 type Made = (f64, Packet);
@@ -64,12 +67,23 @@ impl Outcome {
 
     /// By how much sound is out of step at worst, from a moment on.
     fn skew_s(&self, from_s: f64) -> f64 {
+        self.skew_within_s(from_s..f64::MAX)
+    }
+
+    /// The same over [`NOTICE_S`] before anything is named.
+    fn silent_skew_s(&self) -> f64 {
+        let named_s = self.placed.iter().find(|it| it.2.jump.is_some()).map_or(f64::MAX, |it| it.1);
+        self.skew_within_s(f64::MIN..named_s - NOTICE_S)
+    }
+
+    fn skew_within_s(&self, times_s: std::ops::Range<f64>) -> f64 {
         let mut delays = [None; 2];
-        let skews =
-            self.placed.iter().filter(|it| it.1 >= from_s).filter_map(|(kind, made_s, it)| {
+        let skews = self.placed.iter().filter(|it| times_s.contains(&it.1)).filter_map(
+            |(kind, made_s, it)| {
                 delays[*kind as usize] = Some(it.time_s - made_s);
                 Some((delays[0]? - delays[1]?).abs())
-            });
+            },
+        );
         skews.fold(0.0, f64::max)
     }
 
@@ -79,8 +93,8 @@ impl Outcome {
 
     #[track_caller]
     fn is_in_step_or_named(&self) {
-        let (skew_s, is_named) = (self.skew_s(0.0), !self.jumps().is_empty());
-        assert!(skew_s <= IN_STEP_S || is_named, "sound is out of step in silence, by {skew_s} s");
+        let skew_s = self.silent_skew_s();
+        assert!(skew_s <= IN_STEP_S, "sound is out of step in silence, by {skew_s} s");
     }
 }
 
@@ -253,29 +267,20 @@ fn timestamps_may_begin_to_be_late_at_random() {
 
 #[test]
 fn long_bursts_at_fifteen_frames_a_second_leave_sound_in_step() {
-    skews_of_long_bursts();
-}
-
-fn skews_of_long_bursts() -> Vec<f64> {
-    is_mostly_mended(0.0, |sent, tracks, at_s| bursts(sent, tracks, 4.0 + at_s, 0.5))
+    is_mostly_mended(0.0, |sent, tracks, at_s| bursts(sent, tracks, 4.0 + at_s, 0.5));
 }
 
 #[test]
 fn a_loss_that_is_shorter_than_the_scatter_is_found() {
-    skews_of_hidden_losses();
-}
-
-fn skews_of_hidden_losses() -> Vec<f64> {
     let coarse = |sent: &mut [Made], tracks: &[Kind], at_s, _| {
         restamp(sent, tracks, at_s, |it| (it / 0.4).floor() * 0.4);
     };
-    let skews = [jitter, coarse].map(|scatter| {
+    for scatter in [jitter, coarse] {
         is_mostly_mended(15.0, |sent, tracks, at_s| {
             scatter(sent, tracks, 4.0 + at_s, 0.08);
             sent.retain(|it| it.1.kind != tracks[0] || !(10.0..10.1).contains(&(it.0 - at_s)));
-        })
-    });
-    skews.concat()
+        });
+    }
 }
 
 #[test]
@@ -292,13 +297,6 @@ fn scatter_is_named_if_it_is_wide_enough_to_hide_an_error() {
         matches!(scatters[..], [Jump { is_sound: false, size_s: 0.16..0.22, .. }]),
         "{scatters:?}"
     );
-}
-
-#[test]
-fn pictures_whose_slow_clock_gives_an_everyday_rate_are_named() {
-    let mut sent = camera(15.0, AAC_S);
-    restamp(&mut sent, PICTURES, 0.0, |it| it / 2.0);
-    Outcome::of(&sent).is_in_step_or_named();
 }
 
 #[test]
@@ -351,54 +349,4 @@ fn sound_that_seemed_to_have_its_own_clock_is_in_step_once_it_has_caught_up() {
     sent.sort_by(|a, b| sent_s(a).total_cmp(&sent_s(b)));
     let outcome = Outcome::of(&sent);
     assert!(outcome.skew_s(11.0) < 0.002 && outcome.jumps().len() == 2);
-}
-
-#[test]
-#[should_panic(expected = "sound is out of step")]
-fn known_issue_a_slow_clock_of_the_pictures_that_gives_an_everyday_rate_puts_sound_out_of_step() {
-    let mut sent = camera(15.0, AAC_S);
-    restamp(&mut sent, PICTURES, 0.0, |it| it / 2.0);
-    assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
-}
-
-#[test]
-#[should_panic(expected = "sound is out of step")]
-fn known_issue_a_jump_in_one_track_of_a_sorted_stream_puts_sound_out_of_step() {
-    let mut sent = camera(30.0, AAC_S);
-    restamp(&mut sent, SOUND, 4.0, |it| it + 0.15);
-    sent.sort_by(|a, b| a.1.stamp_s.total_cmp(&b.1.stamp_s));
-    assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
-}
-
-#[test]
-#[should_panic(expected = "sound is out of step")]
-fn known_issue_sound_that_is_five_seconds_late_from_its_start_is_out_of_step() {
-    let mut sent = camera(30.0, AAC_S);
-    let sent_s = |it: &Made| it.0 + if it.1.kind == Kind::Sound { 5.0 } else { 0.0 };
-    sent.sort_by(|a, b| sent_s(a).total_cmp(&sent_s(b)));
-    assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
-}
-
-#[test]
-#[should_panic(expected = "sound is out of step")]
-fn known_issue_a_very_large_jitter_now_and_then_puts_sound_out_of_step() {
-    for (seed, start_s) in (0..60).flat_map(|seed| [(seed, -1.0), (seed, 4.0)]) {
-        let mut sent = camera(15.0, AAC_S);
-        jitter(&mut sent, [PICTURES, SOUND, BOTH][seed % 3], start_s + seed as f64 / 61.0, 0.1);
-        assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S, "sound is out of step");
-    }
-}
-
-#[test]
-#[should_panic(expected = "sound is out of step:")]
-fn known_issue_long_bursts_now_and_then_put_sound_out_of_step() {
-    let large = skews_of_long_bursts();
-    assert!(large.is_empty(), "sound is out of step: {large:?}");
-}
-
-#[test]
-#[should_panic(expected = "sound is out of step:")]
-fn known_issue_a_loss_within_the_scatter_now_and_then_puts_sound_out_of_step() {
-    let large = skews_of_hidden_losses();
-    assert!(large.is_empty(), "sound is out of step: {large:?}");
 }

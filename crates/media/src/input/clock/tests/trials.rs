@@ -5,15 +5,9 @@ use fastrand::Rng;
 use super::*;
 
 const SEEDS: u64 = 3000;
-/// The longest that sound may be out of step before that is named: scatter takes this long to show.
-const NOTICE_S: f64 = 6.0;
 
-/// A slow clock of the pictures alone looks like a thin uplink, and is named once they are a second behind.
-const SLOW_CLOCK_S: f64 = MAX_GAP_S + 0.2;
-
-/// Gives a stream one fault of a random kind and size. Returns what that is, and how far it may put sound out of
-/// step before it is named.
-fn add_fault(sent: &mut Vec<Made>, random: &mut Rng) -> (String, f64) {
+/// Gives a stream one fault of a random kind and size. Returns what that is.
+fn add_fault(sent: &mut Vec<Made>, random: &mut Rng) -> String {
     let tracks = [PICTURES, SOUND, BOTH][random.usize(..3)];
     let at_s = if random.u8(..5) == 0 { -1.0 } else { 3.0 + 6.0 * random.f64() };
     // From 30 ms to 6 s, and as often short as long.
@@ -55,22 +49,9 @@ fn add_fault(sent: &mut Vec<Made>, random: &mut Rng) -> (String, f64) {
     if is_sorted {
         sent.sort_by(|a, b| a.1.stamp_s.total_cmp(&b.1.stamp_s));
     }
-    let fault = format!(
+    format!(
         "{kind} of {size_s:.3} s and {share:.2} in {tracks:?} at {at_s:.2} s, sorted: {is_sorted}"
-    );
-    (fault, if kind == "slow" && tracks == PICTURES { SLOW_CLOCK_S } else { IN_STEP_S })
-}
-
-/// By how much sound is out of step at worst, over [`NOTICE_S`] before anything is named.
-fn silent_skew_s(outcome: &Outcome) -> f64 {
-    let named_s = outcome.placed.iter().find(|it| it.2.jump.is_some()).map_or(f64::MAX, |it| it.1);
-    let mut delays = [None; 2];
-    let silent = outcome.placed.iter().filter(|it| it.1 < named_s - NOTICE_S);
-    let skews = silent.filter_map(|(kind, made_s, it)| {
-        delays[*kind as usize] = Some(it.time_s - made_s);
-        Some((delays[0]? - delays[1]?).abs())
-    });
-    skews.fold(0.0, f64::max)
+    )
 }
 
 #[test]
@@ -81,11 +62,11 @@ fn sound_that_is_out_of_step_is_always_named() {
         let fps = [10.0, 15.0, 24.0, 25.0, 29.97, 30.0, 50.0, 60.0][random.usize(..8)];
         let packet_s = [AAC_S, 1024.0 / 44_100.0, 0.02, 0.064, 0.17][random.usize(..5)];
         let mut sent = camera(fps, packet_s);
-        let (fault, limit_s) = add_fault(&mut sent, &mut random);
+        let fault = add_fault(&mut sent, &mut random);
         let outcome = Outcome::of(&sent);
         out_of_step += usize::from(outcome.skew_s(0.0) > IN_STEP_S);
-        let skew_s = silent_skew_s(&outcome);
-        if skew_s > limit_s {
+        let skew_s = outcome.silent_skew_s();
+        if skew_s > IN_STEP_S {
             silent.push(format!(
                 "{fault}, at {fps} and {packet_s:.3} s: {skew_s:.3} s (seed {seed})"
             ));
