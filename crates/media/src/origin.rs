@@ -5,7 +5,8 @@
 //! viewers pass over:
 //!
 //! - A *mark* is two entries, each shorter than any voice: the name of the input's stream (ten bytes), and
-//!   twice the frame's time in it, in milliseconds, plus one if it is a repeat (five).
+//!   twice the frame's time in it, in milliseconds, plus one if it is a repeat (five). A frame that has
+//!   no picture of its own has a third, of one zero byte.
 //! - *Late sound* has [`LATE_FLAG`] set too. It holds its time in that stream, in milliseconds (five
 //!   bytes), and 20 ms of stereo Opus.
 //! - A *proof* is like late sound whose time is all ones, and then names [the stream's takes](crate::lineage).
@@ -24,6 +25,7 @@ use crate::sound::{self, LATE_FLAG, PACKET_SAMPLES, SAMPLE_RATE, Sample, VOICE_F
 use crate::{Error, Jump};
 
 const TIME_BYTES: usize = 5;
+const STILL: &[u8] = &[0];
 const PROOF: [u8; TIME_BYTES] = [0xff; TIME_BYTES];
 /// Late sound that starts this near to the end of the last goes on from there.
 const JOIN_S: f64 = 0.002;
@@ -64,6 +66,7 @@ pub(crate) struct Mark {
     /// The time of its picture, on which all takes of the stream agree.
     pub picture_s: f64,
     pub is_repeat: bool,
+    pub is_still: bool,
 }
 
 impl Mark {
@@ -75,7 +78,8 @@ impl Mark {
         let time_s = (word / 2) as f64 / 1e3;
         let offset_s = |note| if let Note::PictureLater(it) = note { Some(it) } else { None };
         let picture_s = time_s + Note::all(unit).find_map(offset_s).unwrap_or(0.0);
-        Some(Self { stream, time_s, picture_s, is_repeat: word % 2 == 1 })
+        let is_still = flagged(unit, VOICE_FLAG).any(|it| it == STILL);
+        Some(Self { stream, time_s, picture_s, is_repeat: word % 2 == 1, is_still })
     }
 }
 
@@ -119,7 +123,8 @@ impl Writer {
     /// Like `write`, for a still of the last frame that carries only that end.
     pub fn flush(&mut self, origin: &Origin, unit: &mut Vec<u8>) -> Result<(), Error> {
         self.idle_s = f64::INFINITY;
-        let still = Origin { late_sound: Vec::new(), jumps: Vec::new(), ..origin.clone() };
+        let still =
+            Origin { is_still: true, late_sound: Vec::new(), jumps: Vec::new(), ..origin.clone() };
         self.write(&still, &[], unit)
     }
 
@@ -143,6 +148,10 @@ impl Writer {
         origin.jumps.iter().for_each(|&jump| Note::Jump(jump).write(unit));
         if origin.stream.is_resumed {
             Note::Recovered.write(unit);
+        }
+        if origin.is_still {
+            unit.put_u16(VOICE_FLAG | STILL.len() as u16);
+            unit.put_slice(STILL);
         }
         if origin.picture_offset_s.abs() > self.interval_s / 8.0 {
             Note::PictureLater(origin.picture_offset_s).write(unit);

@@ -9,6 +9,7 @@ mod places;
 mod remarks;
 mod spherical;
 mod stitcher;
+mod tail;
 mod width;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use self::places::Places;
 use self::remarks::Remarks;
 pub use self::remarks::{Event, Remark};
 use self::stitcher::{Stitcher, source_width};
+use self::tail::Tail;
 pub use self::width::WidthCheck;
 use crate::ffmpeg::Ffmpeg;
 use crate::note::Note;
@@ -78,6 +80,7 @@ pub struct Export {
     overlaps: Overlaps,
     places: Places,
     remarks: Remarks,
+    tail: Tail,
     /// For how long the picture has stood still through gaps.
     still_s: f64,
     written: Exported,
@@ -143,6 +146,7 @@ impl Export {
             overlaps: Overlaps::default(),
             places: Places::default(),
             remarks: Remarks::default(),
+            tail: Tail::default(),
             still_s: 0.0,
             written: Exported::new(size, fps),
         })
@@ -242,6 +246,7 @@ impl Export {
     ) -> Result<(Option<Range<u64>>, bool), Error> {
         let unit = units.iter().rfind(|it| it.header.track == Track::SOUND).map(|it| &it.bytes[..]);
         let notes = Vec::from_iter(Note::all(unit.unwrap_or_default()));
+        self.tail.is_still = unit.and_then(Mark::of).is_some_and(|it| it.is_still);
         let mut part = self.part.take().expect("a take has begun");
         let (frame, fps) = (header.frame, part.fps);
         let (anchor, pause_s) = self.anchor(&part, frame, &notes);
@@ -362,6 +367,7 @@ impl Export {
         let (frames, fps) = (self.written.frames, self.written.fps);
         let still_s = self.allow_still((end_s - frames as f64 / fps).max(0.0));
         self.remarks.add_still(frames as f64 / fps, still_s);
+        self.tail.is_still = false;
         self.show_until(frames + (still_s * fps).ceil() as u64).map(drop)
     }
 
@@ -369,10 +375,15 @@ impl Export {
     /// painted, and cannot be decoded.
     fn show_until(&mut self, frames: u64) -> Result<bool, Error> {
         let shown = self.written.frames.max(self.range.start)..frames.min(self.range.end);
-        self.written.frames = self.written.frames.max(frames);
+        let added = frames.saturating_sub(self.written.frames);
+        self.written.frames += added;
         let is_whole = shown.is_empty() || self.paint_present()?;
-        for _ in shown {
-            self.movie.push(self.pictures[0].clone())?;
+        let pictures = shown.map(|_| self.pictures[0].clone());
+        let may_end = self.movie.length_s() > 0.0 && self.written.frames <= self.range.end;
+        if self.tail.extend(added, self.written.fps) && may_end {
+            self.tail.held.extend(pictures);
+        } else {
+            self.tail.held.drain(..).chain(pictures).try_for_each(|it| self.movie.push(it))?;
         }
         Ok(is_whole)
     }
@@ -393,7 +404,9 @@ impl Export {
         written.unplaced_s = self.places.unplaced_s;
         written.sound = self.sound.metadata()?.len() > 0;
         written.narrow(&range);
-        self.sound.set_len(sound::raw_offset(from_s + self.movie.length_s() + DELAY_S))?;
+        let heard_s = written.frames as f64 / written.fps;
+        written.frames -= self.tail.held.len() as u64;
+        self.sound.set_len(sound::raw_offset(from_s + heard_s + DELAY_S))?;
         self.movie.finish(written.sound.then_some(from_s))?;
         Ok(written)
     }

@@ -79,7 +79,9 @@ pub struct Overlaps {
 impl Overlaps {
     /// Notes the recording's next unit of sound, before any frame is placed.
     pub fn survey(&mut self, header: Header, unit: &[u8], interval_s: f64) {
-        let Some(Mark { stream, time_s, picture_s, is_repeat }) = Mark::of(unit) else { return };
+        let Some(Mark { stream, time_s, picture_s, is_repeat, .. }) = Mark::of(unit) else {
+            return;
+        };
         let Header { take, frame, .. } = header;
         if !self.proven.contains_key(&(take, stream))
             && let Some(earlier) =
