@@ -732,3 +732,5 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [`status` said safe after the archive had lost frames](safe-after-the-archive-lost-frames.md)
 - [`status` said safe with a dead member of etcd](safe-with-a-dead-member-of-etcd.md)
 - [A hang-up dropped pictures that were not yet sent](a-hang-up-dropped-unsent-pictures.md)
+- [An export ended with its last picture twice](an-export-ended-with-its-last-picture-twice.md)
+- [A front's full disk went unnamed](a-fronts-full-disk-went-unnamed.md)

@@ -43,6 +43,8 @@ struct Traffic {
     /// The room that all of it would take.
     bytes: usize,
     written_at: Option<Instant>,
+    /// Whether it has ended without its camera's goodbye.
+    is_broken_off: bool,
 }
 
 #[derive(Default)]
@@ -90,6 +92,15 @@ impl Closer {
         let mut traffic = self.traffic.lock();
         traffic.bytes += bytes;
         traffic.written_at = Some(Instant::now());
+    }
+
+    /// Notes that it has ended without its camera's goodbye.
+    pub fn break_off(&self) {
+        self.traffic.lock().is_broken_off = true;
+    }
+
+    pub fn is_broken_off(&self) -> bool {
+        self.traffic.lock().is_broken_off
     }
 
     /// The room that all which it has brought would take.

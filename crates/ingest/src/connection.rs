@@ -29,6 +29,8 @@ pub const CANNOT_CHECK: &str =
 pub const REPLACED: &str = "a newer connection has taken over the call";
 /// Why a share is closed whose stream is not to be recorded any further.
 pub const DELETED: &str = "the recording has been deleted";
+/// What is said of one that has ended without its camera's goodbye.
+pub const BROKEN_OFF: &str = "the camera's connection broke off before the end of its stream, so its last pictures may be missing";
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// What each piece counts for at least, so that tiny pieces cannot use up memory either.

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use panorelay_node::http::{self, Room, Routers};
 use panorelay_proto::access::Right;
@@ -16,7 +16,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tokio::net::TcpListener;
 
-use crate::pool::tiler;
+use crate::pool::{notices, tiler};
 use crate::registry::Registry;
 use crate::status::{CallState, Status};
 
@@ -31,6 +31,7 @@ pub async fn serve(listener: TcpListener, registry: Arc<Registry>) {
         .clone()
         .route(tiler::PATH, get(tiler::accept))
         .route(tiler::HOLD_PATH, get(tiler::accept_hold))
+        .route(notices::PATH, post(notices::accept))
         .route("/status", get(async |it: Shared, headers| status(&it, &headers).map(Json)))
         .route("/metrics", get(async |it: Shared, headers| status(&it, &headers).map(metrics)));
     let identity = registry.config.identity.clone();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Fisheye, Size};
+use panorelay_media::{Fisheye, Size, StreamLog};
 use panorelay_proto::call::CallName;
 use serde::{Serialize, Serializer};
 
@@ -106,6 +106,8 @@ pub(crate) struct Troubles {
     pub loss: Option<(Instant, String)>,
     /// The width that its owner and this ingest allow. Being narrowed to that is as it should be.
     pub max_width: usize,
+    /// What was last said to be wrong with its camera's connection or its front's spool, and when.
+    pub notice: Option<(Instant, String)>,
     /// The width that it has the cores for.
     pub granted_width: usize,
     pub fisheye: Option<Fisheye>,
@@ -123,8 +125,8 @@ impl Troubles {
             };
             format!("the picture is lowered from {wanted} to {} wide, because {why}", call.width)
         });
-        let loss =
-            self.loss.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE).map(|(_, why)| why);
+        let [loss, notice] = [&self.loss, &self.notice]
+            .map(|it| it.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE).map(|(_, why)| why));
         // A stream of which much is lost seems slow too, and the loss names its own cause.
         let slowness = call.slowed_to.filter(|_| call.state == CallState::Live && loss.is_none()).map(|speed| {
             format!(
@@ -137,12 +139,19 @@ impl Troubles {
             call.problem.clone(),
             self.warning.clone(),
             loss,
+            notice,
             slowness,
             self.fisheye.map(|guess| guess.to_string()),
             narrowing,
         ];
         problems.into_iter().flatten().reduce(|worse, next| format!("{worse}; {next}"))
     }
+}
+
+/// What is wrong with the log that a front keeps of a stream which a peer tiles.
+pub(crate) fn spool_problem(log: &StreamLog) -> Option<String> {
+    let risk = "the loss of the call's tiler could lose input, since the ingest that has the camera cannot spool it";
+    log.problem().map(|why| format!("{risk}: {why}"))
 }
 
 impl Status {

@@ -157,7 +157,7 @@ impl Listener {
     }
 }
 
-fn client_of(peer: &Peer, keys: &Keys) -> Client {
+pub(super) fn client_of(peer: &Peer, keys: &Keys) -> Client {
     let trust = Trust::loopback();
     trust.pin(peer.pin.parse());
     Client::of_node(keys, Right::Publish, trust, TIMEOUT)

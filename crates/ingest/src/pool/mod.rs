@@ -7,6 +7,7 @@
 
 mod backlog;
 mod link;
+pub mod notices;
 pub mod route;
 pub mod tiler;
 mod wire;

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::backlog::{Backlogs, LOOK_EVERY, PEERS_TRIED};
 use super::link::{self, Declined, Link};
+use super::notices::Notices;
 use super::wire::Purpose;
 use crate::closer::Verdict;
 use crate::connection::{self, Closer, Connection, Content, DRAINING, Fit, NO_ROOM, Offer, Writer};
@@ -338,7 +339,7 @@ impl Route {
 
     /// Waits until a tiler lets go of the live stream.
     async fn follow(&mut self, tiler: &mut Tiler) -> Parting {
-        let closer = tiler.closer().clone();
+        let (closer, mut notices) = (tiler.closer().clone(), Notices::default());
         loop {
             let (reason, verdict) = (closer.reason(), closer.verdict());
             if self.registry.take_erasure(&self.closer) {
@@ -350,6 +351,8 @@ impl Route {
                 _ if reason.as_deref() == Some(NO_ROOM) => Some(Parting::Passed(Declined::Refused)),
                 Tiler::Own(_, loan) => self.look_at_own(loan, reason.clone(), verdict),
                 Tiler::Peer(peer, link) => {
+                    let (keys, call) = (&self.registry.config.keys, &self.admission.key.call);
+                    notices.review(&self.closer, &self.log, peer, keys, call);
                     self.look_at_peer(peer, link, reason.clone(), verdict).await
                 }
             };

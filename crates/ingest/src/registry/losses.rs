@@ -6,8 +6,8 @@ use panorelay_media::Account;
 use panorelay_proto::call::CallName;
 use panorelay_publisher::Unfinished;
 
-use super::{Registry, State, now};
-use crate::connection::Connection;
+use super::{LOSS_NOTICE, Registry, State, now};
+use crate::connection::{BROKEN_OFF, Closer, Connection};
 
 const UNPLAYED: &str = "some pictures that had arrived were neither played nor kept in the spool";
 const TOO_MANY: &str =
@@ -74,6 +74,24 @@ impl Registry {
     pub fn note_dropped(&self, call: &CallName, pictures: u64, why: &str) {
         tracing::warn!(%call, "{why}");
         self.calls().note_dropped(now(), call, pictures, why);
+    }
+
+    /// Tells of a camera's connection that has ended without its goodbye. Nothing that arrived is lost, so it
+    /// fails no drain.
+    pub fn note_broken_off(&self, call: &CallName, camera: &Closer) {
+        camera.break_off();
+        self.give_notice(call, BROKEN_OFF);
+    }
+
+    /// Logs what is wrong on the way to a call's tiler, and adds it to the call's problem if that is running here.
+    pub fn give_notice(&self, call: &CallName, notice: &str) {
+        let mut calls = self.calls();
+        let own = calls.running.get_mut(call).map(|it| &mut it.troubles.notice);
+        let last = own.and_then(|it| it.replace((now().at, notice.into())));
+        drop(calls);
+        if last.is_none_or(|(at, last)| last != notice || at.elapsed() > LOSS_NOTICE) {
+            tracing::warn!(%call, "{notice}");
+        }
     }
 
     /// Notes that the drain has cut a camera off without reading all that had come from it.

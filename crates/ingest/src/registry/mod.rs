@@ -32,7 +32,7 @@ use crate::key::{Admission, NEW_KEY_LAG};
 use crate::peers::Peer;
 use crate::status::Incoming;
 pub use crate::status::LOSS_NOTICE;
-use crate::status::{CallState, CallStatus, Status};
+use crate::status::{CallState, CallStatus, Status, spool_problem};
 
 /// How a camera connects.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -336,6 +336,14 @@ impl Registry {
     }
 
     pub fn status(&self) -> Status {
-        self.calls().describe()
+        let state = self.state.lock();
+        let mut status = state.calls.describe();
+        // A call that is tiled here hears of its log from its own publisher.
+        for route in state.routes.iter().filter(|it| !state.calls.is_running(&it.call)) {
+            if let Some(problem) = route.log.upgrade().and_then(|log| spool_problem(&log)) {
+                status.calls.entry(route.call.clone()).or_default().problem = Some(problem);
+            }
+        }
+        status
     }
 }

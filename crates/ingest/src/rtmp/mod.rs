@@ -116,7 +116,12 @@ impl Client {
                         drop(writer);
                         return wire.refuse(&why).await;
                     }
-                    Err(error) => return Err(error),
+                    Err(error) => {
+                        if let Ok(admission) = self.registry.check_key(&key) {
+                            self.registry.note_broken_off(&admission.key.call, &writer.closer);
+                        }
+                        return Err(error);
+                    }
                     Ok(Event::Publish(_) | Event::End) => {
                         drop(writer);
                         // GStreamer takes it for an error if the server hangs up first.
@@ -151,6 +156,7 @@ struct Wire<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
+    /// Fails if the connection ends before the client has said that it has finished.
     async fn next(&mut self) -> io::Result<Event> {
         loop {
             if let Some(event) = self
@@ -165,7 +171,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
                 self.session.output().clear();
             }
             match self.stream.read(&mut self.buffer).await? {
-                0 => return Ok(Event::End),
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 len => self.session.receive(&self.buffer[..len]),
             }
         }

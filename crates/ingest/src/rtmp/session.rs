@@ -23,8 +23,9 @@ const MAX_UNAUTHENTICATED_BYTES: usize = 64 << 10;
 const MAX_CHUNK_STREAMS: usize = 16;
 /// It sets memory aside for each as soon as that is announced. This is two of the longest.
 const MAX_ANNOUNCED_BYTES: u64 = 32 << 20;
-/// How many bytes are acknowledged at a time, unless the client asks for another number.
-const WINDOW_BYTES: u32 = 2_500_000;
+/// How much a client may send without an acknowledgement: the most that ffmpeg takes for a valid number.
+/// GStreamer asks to be acknowledged that often.
+const WINDOW_BYTES: u32 = i32::MAX as u32;
 /// The one message stream that a client is given.
 const STREAM_ID: u32 = 1;
 /// An FLV file's header, for sound and video.
@@ -37,7 +38,7 @@ pub enum Event {
     Publish(String),
     /// It has sent whole tags of FLV.
     Flv(Bytes),
-    /// It has finished.
+    /// It has said that it has finished.
     End,
 }
 
@@ -57,7 +58,10 @@ pub struct Session {
     is_accepted: bool,
     received: u64,
     acknowledged: u64,
-    window_bytes: u32,
+    /// How many bytes the client has asked to have acknowledged at a time (RTMP 5.4.4). One that has not asked is
+    /// sent nothing while it publishes: if it hangs up with any byte unread, or is sent one afterwards, its system
+    /// resets the connection and drops the pictures that it has yet to send (RFC 1122, section 4.2.2.13).
+    window_bytes: Option<u32>,
 }
 
 impl Default for Session {
@@ -76,7 +80,7 @@ impl Default for Session {
             is_accepted: false,
             received: 0,
             acknowledged: 0,
-            window_bytes: WINDOW_BYTES,
+            window_bytes: None,
         }
     }
 }
@@ -86,7 +90,7 @@ impl Session {
     pub fn receive(&mut self, bytes: &[u8]) {
         self.input.extend_from_slice(bytes);
         self.received += bytes.len() as u64;
-        if self.received - self.acknowledged >= self.window_bytes.into() {
+        if self.window_bytes.is_some_and(|it| self.received - self.acknowledged >= it.into()) {
             self.acknowledged = self.received;
             self.send(0, RtmpMessage::Acknowledgement { sequence: self.received as u32 });
         }
@@ -186,9 +190,7 @@ impl Session {
                 _ => return Err("the chunk size is malformed"),
             },
             MSG_ABORT => self.decoder.abort(payload.try_get_u32().unwrap_or(0)),
-            MSG_WINDOW_ACK_SIZE => {
-                self.window_bytes = payload.try_get_u32().unwrap_or(WINDOW_BYTES)
-            }
+            MSG_WINDOW_ACK_SIZE => self.window_bytes = payload.try_get_u32().ok(),
             MSG_COMMAND_AMF0 => return Ok(self.command(payload)),
             // After a zero, these too are AMF0, until a value asks for more.
             MSG_COMMAND_AMF3 => return Ok(payload.get(1..).and_then(|it| self.command(it))),
@@ -239,7 +241,9 @@ impl Session {
                 self.refuse("this address is for cameras: viewers open the call's link");
                 return Some(Event::End);
             }
-            b"deleteStream" | b"closeStream" if self.is_accepted => return Some(Event::End),
+            b"FCUnpublish" | b"deleteStream" | b"closeStream" if self.is_accepted => {
+                return Some(Event::End);
+            }
             _ => {}
         }
         None
@@ -333,6 +337,21 @@ mod tests {
             }
         }
         flv
+    }
+
+    #[test]
+    fn a_camera_is_acknowledged_only_if_it_asks() {
+        let picture = [&[6, 0, 0, 0, 0, 0, 100, MSG_VIDEO, 1, 0, 0, 0][..], &[9; 100]].concat();
+        let window = [2, 0, 0, 0, 0, 0, 4, MSG_WINDOW_ACK_SIZE, 0, 0, 0, 0, 0, 1, 0, 0];
+        for (request, is_answered) in [(&[][..], false), (&window, true)] {
+            let mut session = Session::default();
+            session.accept();
+            session.receive(&[&[3; 1 + 2 * 1536], request].concat());
+            assert_eq!(session.poll(), Ok(None));
+            session.output().clear();
+            session.receive(&picture.repeat(50_000));
+            assert_eq!(!session.output().is_empty(), is_answered);
+        }
     }
 
     #[test]

@@ -80,6 +80,23 @@ async fn a_camera_that_has_finished_ends_its_stream_and_is_left_to_hang_up() {
     let count = move || connection.unwrap().read_to_end().len();
     assert_eq!(tokio::task::spawn_blocking(count).await.unwrap() / 115, 3);
     assert!(!camera.task.is_finished() || began.elapsed() >= LINGER);
+    assert_eq!(problem(&camera.registry), None);
+}
+
+fn problem(registry: &Registry) -> Option<String> {
+    registry.status().calls.into_values().find_map(|it| it.problem)
+}
+
+#[tokio::test]
+async fn a_connection_that_ends_without_a_goodbye_is_named_and_all_that_came_is_read() {
+    for is_reset in [false, true] {
+        let mut camera = Camera::connect().await;
+        let registry = camera.registry.clone();
+        camera.socket.write_all(&pictures(10)).unwrap();
+        SockRef::from(&camera.socket).set_linger(is_reset.then_some(Duration::ZERO)).unwrap();
+        assert_eq!(camera.passed_on(true).await, 10);
+        assert_eq!(problem(&registry).as_deref(), Some(crate::connection::BROKEN_OFF));
+    }
 }
 
 #[tokio::test]

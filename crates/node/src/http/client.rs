@@ -47,7 +47,7 @@ impl Client {
     /// The connection of a request that the server has upgraded.
     pub async fn upgrade(&self, node: SocketAddr, path: &str) -> io::Result<TokioIo<Upgraded>> {
         let request = Request::get(path).header(CONNECTION, "upgrade").header(UPGRADE, "panorelay");
-        let answer = tokio::time::timeout(self.timeout, self.send(node, request)).await??;
+        let answer = tokio::time::timeout(self.timeout, self.send(node, request, "")).await??;
         hyper::upgrade::on(answer).await.map(TokioIo::new).map_err(io::Error::other)
     }
 
@@ -61,7 +61,7 @@ impl Client {
         let ranges = request.headers.iter().filter(|(name, _)| [RANGE, IF_RANGE].contains(name));
         let start = Request::builder().method(&request.method).uri(path);
         let request = ranges.fold(start, |request, (name, value)| request.header(name, value));
-        tokio::time::timeout(self.timeout, self.send(relay, request)).await?
+        tokio::time::timeout(self.timeout, self.send(relay, request, "")).await?
     }
 
     /// The body of a relay's answer. If that is not a success, it is the text of the error.
@@ -92,7 +92,19 @@ impl Client {
         method: Method,
         path: &str,
     ) -> io::Result<String> {
-        let answer = tokio::time::timeout(self.timeout, self.converse(relay, method, path)).await;
+        self.request_with(relay, method, path, "").await
+    }
+
+    /// The same with a body.
+    pub async fn request_with(
+        &self,
+        node: SocketAddr,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> io::Result<String> {
+        let answer =
+            tokio::time::timeout(self.timeout, self.converse(node, method, path, body)).await;
         answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no answer"))?
     }
 
@@ -102,7 +114,12 @@ impl Client {
         runtime.block_on(self.get(relay, path))
     }
 
-    async fn send(&self, relay: SocketAddr, request: Builder) -> io::Result<Response<Incoming>> {
+    async fn send(
+        &self,
+        relay: SocketAddr,
+        request: Builder,
+        body: &str,
+    ) -> io::Result<Response<Incoming>> {
         let tls = TlsConnector::from(Arc::new(self.trust.clone().client_config()));
         let stream = tls.connect(relay.ip().into(), TcpStream::connect(relay).await?).await?;
         let (mut sender, connection) =
@@ -112,13 +129,19 @@ impl Client {
         let request = request
             .header(HOST, relay.to_string())
             .header(AUTHORIZATION, format!("Bearer {}", self.token))
-            .body(String::new())
+            .body(body.to_owned())
             .map_err(io::Error::other)?;
         sender.send_request(request).await.map_err(io::Error::other)
     }
 
-    async fn converse(&self, relay: SocketAddr, method: Method, path: &str) -> io::Result<String> {
-        let answer = self.send(relay, Request::builder().method(method).uri(path)).await?;
+    async fn converse(
+        &self,
+        relay: SocketAddr,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> io::Result<String> {
+        let answer = self.send(relay, Request::builder().method(method).uri(path), body).await?;
         let succeeded = answer.status().is_success();
         let body = Limited::new(answer.into_body(), MAX_ANSWER_BYTES).collect().await;
         let text =

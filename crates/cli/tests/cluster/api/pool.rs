@@ -241,8 +241,7 @@ fn drain_keeps_all(encoding: &str, codec: &str) {
                 .succeeds()
         );
         let numbers = Vec::from_iter(shades_of(&movie).iter().map(|it| usize::from(it - 16) / 8));
-        // The last picture may stand still for what pads the last packet of sound.
-        assert_eq!(numbers[..240], Vec::from_iter((0..240).map(|it| it % 25)), "{call}");
+        assert_eq!(numbers, Vec::from_iter((0..240).map(|it| it % 25)), "{call}");
         let samples = ffmpeg(&format!("-i {movie} -ss 1 -t 22 -ac 1 -ar 8000 -f s8 -"));
         let is_silent = |it: &[u8]| it.iter().all(|&it| (it as i8).abs() < 3);
         assert_eq!(samples.chunks(40).position(is_silent), None, "{call}");
@@ -384,12 +383,43 @@ fn a_camera_moves_at_the_end_of_a_long_group_of_pictures_without_a_loss() {
     drop(first);
     send(rest);
     eventually("it is saved", || second.status()["calls"]["site"]["saved"].as_u64() > Some(20));
-    // ffmpeg closes its socket with acknowledgements unread, so its system drops whatever it has yet to send.
-    eventually("all has been sent", || second.status()["calls"]["site"]["state"] != "live");
     drop(pushing.0.stdin.take());
     await_saving(&service, &["ingest0"]);
     let numbers = service.exported_shades().into_iter().map(|it| usize::from(it - 16) / 8);
     assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..90).map(|it| it % 25)));
+}
+
+#[test]
+fn an_export_shows_its_last_picture_once_although_the_last_packet_of_sound_is_padded() {
+    let service = Service::new();
+    let [front, _tiler] = service.pool_with([0, 2], 2);
+    let url = front.url("rtmp", &service.recorded_key("site"));
+    ffmpeg(&format!(
+        "-f lavfi -i {} -f lavfi -i sine -t 2 -c:v libx264 -c:a aac -f flv {url}",
+        shaded("20+N*8")
+    ));
+    assert!(service.recorded_s("site") > 2.05, "no sound has outlasted the pictures");
+    let numbers = service.exported_shades().into_iter().map(|it| usize::from(it - 16) / 8);
+    assert_eq!(Vec::from_iter(numbers), Vec::from_iter(0..20));
+}
+
+#[test]
+fn what_only_a_front_knows_is_in_the_calls_problem() {
+    let service = Service::new();
+    let front = service.ingest_with("front", "--cores 0 --spool-gb 0.001");
+    let tiler = service.ingest_with("tiler", "--cores 2");
+    eventually("it knows its peer", || front.status()["peers_free_cores"] == 2.0);
+    let noisy = format!("{PATTERN},noise=alls=100:allf=t");
+    let mut pushing = camera(&noisy, &front.url("rtmp", &service.recorded_key("site")));
+    tiler.saves_more("site");
+    let is_named = |words: &str| {
+        let problem = || service.ask(0, "GET calls/site", NONE)["camera"]["problem"].to_string();
+        eventually(words, || problem().contains(words));
+    };
+    is_named("the ingest that has the camera cannot spool it");
+    front.finds_problem("site", "(--spool-gb)");
+    pushing.0.kill().unwrap();
+    is_named("its last pictures may be missing");
 }
 
 #[test]
