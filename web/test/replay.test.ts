@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { speechOf } from "../src/replay/speech";
+import { Repeats, speechOf } from "../src/replay/speech";
 import { Timeline } from "../src/replay/timeline";
 
 const timeline = new Timeline({
@@ -57,4 +57,15 @@ test("speech that has waited for a frame holds that frame until it has been hear
   const { voices, holdS } = speechOf(unitOf(50, -8000), 0.1);
   expect(holdS).toBeCloseTo(0.9);
   expect(voices.map((it) => Math.round(50 * it.afterS))).toEqual([...voices.keys()]);
+});
+
+test("what two takes have both recorded of a voice is played once", () => {
+  const repeats = new Repeats();
+  const played = (speaker: number, indices: number[]) =>
+    indices.filter((index) => repeats.isNew({ speaker, index }));
+  expect(played(1, [20, 21, 22])).toEqual([20, 21, 22]);
+  repeats.nextTake();
+  expect(played(2, [21, 22])).toEqual([21, 22]);
+  // The speaker later opens the page anew, and counts from the start.
+  expect(played(1, [21, 22, 23, 24, 20])).toEqual([23, 24, 20]);
 });

@@ -24,7 +24,7 @@ test("an animated move says where it will stop, goes the short way, and yields t
   expect([eye.gaze.yawDeg, eye.stop]).toEqual([expect.closeTo(-169), undefined]);
 });
 
-test("a voice keeps its pace through jitter, starts anew after a silence, and sheds a backlog", () => {
+test("a voice keeps its pace through jitter, starts anew after a silence, and plays a backlog whole", () => {
   const clock = new VoiceClock();
   const play = (index: number, nowMs: number) => {
     const atS = clock.schedule(index, nowMs / 1000);
@@ -32,6 +32,8 @@ test("a voice keeps its pace through jitter, starts anew after a silence, and sh
   };
   expect([play(10, 0), play(11, 70), play(12, 71), play(11, 72)]).toEqual([60, 80, 100, undefined]);
   expect(play(100, 1700)).toBe(1760);
-  const burst = Array.from({ length: 20 }, (_, step) => play(101 + step, 1701));
-  expect(Math.max(...burst.map((atMs) => atMs ?? 0))).toBe(1860);
+  const burst = Array.from({ length: 150 }, (_, step) => play(101 + step, 1701));
+  expect(burst).toEqual(burst.map((_, step) => 1780 + 20 * step));
+  // What is said after a silence of a second follows that, and the silence is shortened.
+  expect([play(301, 2700), play(600, 9000)]).toEqual([4940, 9060]);
 });

@@ -4,7 +4,7 @@ import type { Unit } from "../media";
 import { type Channels, type OpusDecoder, openOpusDecoder, type Packet } from "../opus";
 import { packetsOf } from "../sound";
 import { stretch } from "../stretch";
-import { PACKET_S, type Spoken, speechOf } from "./speech";
+import { PACKET_S, Repeats, type Spoken, speechOf } from "./speech";
 
 const RATE_HZ = 48_000;
 /** Sound is decoded this far ahead of the picture. */
@@ -93,6 +93,8 @@ class Stream {
 
 /** It keeps the units that are yet to be heard even while it is off, since no relay sends one twice. */
 export class Soundtrack {
+  /** A seek replaces it. */
+  repeats = new Repeats();
   private readonly units = new Map<number, Uint8Array>();
   private context: AudioContext | undefined;
   private run: Run | undefined;
@@ -190,7 +192,7 @@ export class Soundtrack {
     for (const { number, bytes } of packetsOf(unit))
       streamOf(-1).push({ number: number + Math.round(heldS / PACKET_S), bytes });
     const earliestS = frame === run.first ? 0 : -AHEAD_S / 2;
-    for (const voice of voices)
+    for (const voice of voices.filter((it) => this.repeats.isNew(it)))
       streamOf(voice.speaker).pushVoice(voice, frame * intervalS + heldS, earliestS);
     if (holdS === 0) this.ends.set(frame, frame + lastsS / intervalS);
     run.heldBefore.set(frame, heldS);

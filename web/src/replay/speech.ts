@@ -9,6 +9,8 @@ const LATER = { kind: 5, bytes: 7 };
 const BACKLOG_S = 0.125;
 /** A longer silence, while the camera was away, is cut to this. */
 const MAX_SILENCE_S = 1;
+/** A take repeats at most so many packets of a voice from the end of the one before. */
+const MAX_REPEATED = 250;
 
 /** 20 ms of somebody's voice, and when it is heard, in seconds after its frame. */
 export interface Spoken {
@@ -53,4 +55,25 @@ export function speechOf(unit: Uint8Array, intervalS: number) {
     lastsS = Math.max(lastsS, voice.afterS + PACKET_S);
   }
   return { voices, lastsS, holdS: isBacklog ? Math.max(lastsS - intervalS, 0) : 0 };
+}
+
+/** Finds the voices that two takes both have. Relays give a stream's next tiler the last of them again. */
+export class Repeats {
+  /** By speaker, the index of the last packet: in the present take, and in the one that led to it. */
+  private latest = new Map<number, number>();
+  private earlier = new Map<number, number>();
+
+  /** Notes that the replay has played on into the next take. */
+  nextTake(): void {
+    [this.earlier, this.latest] = [this.latest, new Map()];
+  }
+
+  /** Notes a packet that is to be played. Says whether the take before did not have it. */
+  isNew({ speaker, index }: Pick<Spoken, "speaker" | "index">): boolean {
+    const back = (this.earlier.get(speaker) ?? Number.NaN) - index;
+    if (back >= 0 && back < MAX_REPEATED) return false;
+    this.earlier.delete(speaker);
+    this.latest.set(speaker, index);
+    return true;
+  }
 }

@@ -7,7 +7,7 @@ import { packetsOf } from "../sound";
 import type { Status } from "../status";
 import { Viewer } from "../viewer";
 import { Soundtrack } from "./sound";
-import { voicesOf } from "./speech";
+import { Repeats, voicesOf } from "./speech";
 import { type Gap, type TakeSpan, Timeline } from "./timeline";
 import type { Outline, Place, Position, ReplayCommand } from "./types";
 import decodeScript from "./worker?script";
@@ -216,6 +216,7 @@ export class Replay extends Viewer {
   }
 
   private onPosition(position: Position): void {
+    if (position.take !== this.place?.take) this.soundtrack.repeats.nextTake();
     [this.position, this.place] = [position, position];
     const [{ missing, take }, atS] = [this, this.currentTime];
     if (!position.isLoading)
@@ -230,6 +231,7 @@ export class Replay extends Viewer {
     if (!place) return;
     this.place = place;
     this.soundtrack.stop();
+    this.soundtrack.repeats = new Repeats();
     this.command({ seek: [place.take, place.frame] });
   }
 
