@@ -261,7 +261,8 @@ impl Record {
             self.ends = Ends::of(&merged);
             // A home that is new to the take does not know that its end had been presumed.
             let is_cameras = manifest.is_closed() && !manifest.is_end_presumed();
-            self.belonging.is_end_confirmed |= is_cameras && merged.is_end_presumed();
+            self.belonging.is_end_confirmed |=
+                is_cameras && (manifest.is_end_confirmed || merged.is_end_presumed());
         }
         if manifest.deleted {
             self.delete(manifest.extent);

@@ -45,6 +45,7 @@ impl Outlets {
                     self.claims.lock().add_voice(at, &voice);
                     self.voices.push(at, voice);
                 }
+                Output::TookOver(at) => self.voices.take_over(at),
                 output => _ = self.news.send(News::Camera(output)),
             }
         }

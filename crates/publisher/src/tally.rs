@@ -148,7 +148,7 @@ impl Tally {
                     None => self.deleted_takes.push(take),
                 }
             }
-            Output::Voice(..) => {}
+            Output::Voice(..) | Output::TookOver(_) => {}
         }
     }
 

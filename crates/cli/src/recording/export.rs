@@ -172,6 +172,9 @@ fn export(
         match record? {
             Record::Manifest(manifest) => {
                 export.begin(&manifest.take)?;
+                if manifest.is_end_presumed() || manifest.is_end_confirmed {
+                    export.note_broken_off();
+                }
                 spoiled.push(FrameSet::default());
             }
             Record::Frame(frame) => {

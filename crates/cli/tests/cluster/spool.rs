@@ -130,6 +130,39 @@ fn a_publish_that_is_cut_off_and_killed_meanwhile_has_all_that_it_captured_saved
 }
 
 #[test]
+fn an_export_names_the_talk_that_is_lost_after_a_crash_and_none_after_a_clean_end() {
+    let plan = |it| Plan { arguments: vec!["--set=catalog.seal_after=1000ms".into()], ..it };
+    let folder = TempDir::new().unwrap();
+    let sealing = LocalCluster::start(plan(Plan::new(PROGRAM.into(), folder.path().into(), 2)));
+    let (sealing, [saving, clean]) = (sealing.unwrap(), [(); 2].map(|()| Cluster::start(2)));
+    let [sealing, saving, clean] = [&sealing, &saving.relays, &clean.relays].map(Machine::new);
+    let clip = folder.path().join("clip.mp4");
+    ffmpeg(&format!("-f lavfi -i {} -t 300 -preset ultrafast {}", shaded(RAMP), clip.display()));
+    let record = |machine: &Machine| {
+        let mut camera = machine.publish(&format!("--record --keep-size {}", clip.display()));
+        says(&mut camera, "Recording");
+        camera
+    };
+    let names_loss = |machine: &Machine| {
+        let out = machine.state.path().join("hall.mp4");
+        let said = exits(machine.run(&format!("recording export hall --out {}", out.display())), 0);
+        fs::remove_file(out).unwrap();
+        said.contains("before the mark \"Recording\" fell, is lost")
+    };
+    drop(record(&sealing));
+    eventually("relays end the take", || names_loss(&sealing));
+
+    drop(record(&saving));
+    exits(saving.publish("--spool-only"), 0);
+    assert!(names_loss(&saving));
+
+    let stopped = record(&clean);
+    stopped.signal(Signal::INT);
+    exits(stopped, 0);
+    assert!(!names_loss(&clean));
+}
+
+#[test]
 fn a_publish_that_ends_in_an_outage_waits_and_then_leaves_its_frames_to_one_whose_token_has_expired()
  {
     let mut cluster = Cluster::start(2);

@@ -296,6 +296,7 @@ impl Camera {
                 let voices = self.voices.new_voices(signal);
                 self.outputs.extend(voices.map(|voice| Output::Voice(now, voice)));
             }
+            Event::Datagram(Datagram::Missed(missed)) => self.on_missed_voice(now, missed),
             Event::Message(Message::Watched {
                 tracks,
                 viewers,

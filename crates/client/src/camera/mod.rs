@@ -41,7 +41,9 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{RecordMode, StreamId};
 use panorelay_proto::unit::{TakeId, Tracks, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
+use panorelay_proto::wire::{
+    Datagram, DuplicateFilter, Message, MissedVoice, Reason, Refusal, SwitchCause,
+};
 
 use self::audience::Audience;
 use self::burst::Burst;
@@ -111,6 +113,8 @@ pub struct Camera {
     watched: Tracks,
     /// Each packet of voice comes from both homes, which send seconds of them again after an outage.
     voices: DuplicateFilter<4096>,
+    /// When the take of another publisher broke off, which this one goes on from.
+    took_over_at: Option<Time>,
     review_at: Time,
     /// When it was last given a frame.
     pushed_at: Time,
@@ -149,6 +153,7 @@ impl Camera {
             audience: Audience::default(),
             watched: Tracks::default(),
             voices: DuplicateFilter::default(),
+            took_over_at: None,
             review_at: now,
             pushed_at: Time::NEVER,
             burst: Burst::default(),
@@ -182,6 +187,20 @@ impl Camera {
         (self.earlier, self.outputs, self.began) = (earlier, outputs, None);
         // Homes send a new take the latest voices again.
         self.voices = voices;
+    }
+
+    /// Passes on a voice from before this take, with the time at which it was said.
+    fn on_missed_voice(&mut self, now: Time, missed: MissedVoice) {
+        let broke_off_at = now - TimeDelta::ms(missed.gap_ms.into());
+        // After a take of its own, its frames are as timely as they were, and few voices have been missed.
+        if self.began.is_some() && self.took_over_at.is_none() {
+            self.took_over_at = Some(broke_off_at);
+            self.outputs.push(Output::TookOver(broke_off_at));
+        }
+        let said_at =
+            self.took_over_at.map_or(now, |at| at + TimeDelta::ms(missed.after_ms.into()));
+        let voices = self.voices.new_voices(missed.signal);
+        self.outputs.extend(voices.map(|voice| Output::Voice(said_at.min(now), voice)));
     }
 
     /// Takes all the units of one frame. They leave at the next wake. A tile track that has no unit

@@ -203,6 +203,7 @@ impl CameraActor {
                 | Output::Deleted { .. }
                 | Output::NotSaving { .. }
                 | Output::Voice(..)
+                | Output::TookOver(_)
                 | Output::Refused(_) => {}
             }
         }

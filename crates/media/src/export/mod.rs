@@ -44,6 +44,9 @@ use crate::{Codec, Decoder, Error, Picture, Size, sound};
 const MAX_STILL_S: f64 = 3600.0;
 /// A gap that does not fit into that is cut to this.
 const CUT_GAP_S: f64 = 10.0;
+/// A take's voices go on beside the next take's pictures if they outlast its own by no more than this, and the
+/// stream has no gap there.
+const MAX_CARRIED_VOICES_S: f64 = 2.5;
 /// Opus delays sound, so a take's outlasts its pictures by this. The next take's begins as much later.
 const DELAY_S: f64 = sound::DELAY_SAMPLES as f64 / sound::SAMPLE_RATE as f64;
 
@@ -54,6 +57,8 @@ struct Part {
     sound: SoundDecoder,
     /// The last frame shown, and what its place was counted from.
     shown: Option<(Frame, Anchor)>,
+    /// Whether another take goes on from that frame's run without a gap.
+    is_followed: bool,
 }
 
 /// A frame of a take that starts exactly with a frame of the file. Counting from one keeps a take
@@ -175,22 +180,34 @@ impl Export {
         let stitcher = Stitcher::new(take, self.written.size)?;
         // No take's sound is heard over another's, unless that has the same moments.
         let overlaps = self.overlaps.has_yielded();
-        let end_s = self.finish_sound()?;
-        self.stand_still_until(if overlaps { 0.0 } else { end_s })?;
+        let shown_s = self.written.frames as f64 / self.written.fps;
+        let goes_on = self.part.as_ref().is_some_and(|it| {
+            it.is_followed && it.sound.voices_reach_s() < shown_s + MAX_CARRIED_VOICES_S
+        });
+        if !goes_on {
+            let end_s = self.finish_sound()?;
+            self.stand_still_until(if overlaps { 0.0 } else { end_s })?;
+        }
         self.paint_present()?;
         let (fps, bytes) = (self.written.fps, self.sound.metadata()?.len());
         let start_s = self.written.frames as f64 / fps;
-        if !overlaps {
+        if !overlaps && !goes_on {
             self.sound.set_len(bytes.min(sound::raw_offset(start_s + DELAY_S)))?;
         }
         self.remarks.is_new_take = true;
+        self.remarks.is_broken_off = false;
         self.places.begin(take.id, start_s);
         let sound = self
             .part
             .take()
             .map_or_else(|| SoundDecoder::new(start_s), |it| it.sound.next(start_s));
-        self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None });
+        self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None, is_followed: false });
         Ok(())
+    }
+
+    /// Notes that the publisher or ingest of that take had crashed or was cut off when it ended.
+    pub fn note_broken_off(&mut self) {
+        self.remarks.is_broken_off = true;
     }
 
     /// Adds whatever units the recording has of one frame of that take, after any ancestors that
@@ -255,11 +272,15 @@ impl Export {
         let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
         let (mark, share) =
             (unit.and_then(|it| self.places.follow(it)), self.overlaps.share(header));
+        part.is_followed = share.is_followed;
         let own_s = anchor.place as f64 / file_fps + since / fps;
         let yielded = mark.filter(|it| it.picture_s >= share.shown_until_s);
         // What was said while a picture was shown again goes with the copy that the file has.
         let copy_s = match yielded {
             Some(mark) => self.overlaps.place_of(mark, 1.0 / fps).or(Some(own_s)),
+            None if frame > share.last_frame => {
+                mark.and_then(|it| self.overlaps.place_of(it, 1.0 / fps))
+            }
             None if notes.contains(&Note::Recovered) => {
                 mark.and_then(|it| self.places.copy_before_crash(it, 1.0 / fps))
             }
@@ -400,7 +421,7 @@ impl Export {
         if written.frames <= range.start {
             return Err(Error::AfterEnd(whole_s));
         }
-        written.remarks = self.remarks.finish();
+        written.remarks = self.remarks.finish((written.frames - 1) as f64 / written.fps);
         written.unplaced_s = self.places.unplaced_s;
         written.sound = self.sound.metadata()?.len() > 0;
         written.narrow(&range);

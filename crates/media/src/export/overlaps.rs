@@ -26,6 +26,8 @@ struct Run {
     first_picture_s: f64,
     /// The number and the time of its last frame.
     last: (Frame, f64),
+    /// The first frame with that time. Any later ones are stills, which carry the last voices.
+    last_new: Frame,
     share: Share,
 }
 
@@ -38,6 +40,10 @@ pub struct Share {
     pub is_overlapped: [bool; 2],
     /// Where its last frame is cut short by a faster take.
     pub cut_at_s: Option<f64>,
+    /// Whether another run goes on from it without a gap.
+    pub is_followed: bool,
+    /// The frames after this one would only hold that run up.
+    pub last_frame: Frame,
 }
 
 impl Default for Share {
@@ -47,6 +53,8 @@ impl Default for Share {
             heard_s: f64::NEG_INFINITY..f64::INFINITY,
             is_overlapped: [false; 2],
             cut_at_s: None,
+            is_followed: false,
+            last_frame: Frame::MAX,
         }
     }
 }
@@ -105,8 +113,12 @@ impl Overlaps {
             times_s,
             first_picture_s: f64::INFINITY,
             last,
+            last_new: frame,
             share,
         });
+        if time_s != run.last.1 {
+            run.last_new = frame;
+        }
         (run.last, run.times_s.end) = (last, run.times_s.end.max(time_s + interval_s));
         // What a crashed take may or may not have kept is encoded again, with its pictures.
         if !is_repeat || Note::all(unit).any(|it| it == Note::Recovered) {
@@ -211,7 +223,11 @@ impl Run {
     /// may lack some at either end.
     fn yield_to(&mut self, longer: &mut Self) {
         let (from_s, half_frame_s) = (longer.times_s.start, self.interval_s / 2.0);
+        self.share.is_followed = from_s < self.times_s.end + half_frame_s;
         if from_s > self.times_s.end - half_frame_s {
+            if self.share.is_followed {
+                (self.share.last_frame, self.share.heard_s.end) = (self.last_new, from_s);
+            }
             return;
         }
         (self.share.shown_until_s, self.share.heard_s.end) =

@@ -31,6 +31,8 @@ pub enum Event {
     Pause(f64),
     /// For so many seconds the publisher or ingest did not take in voices. Any that it missed are not here.
     Unheard(f64),
+    /// The recording ends where its publisher or ingest crashed or was cut off. The mark *Recording* outlasted that.
+    BrokeOff,
     /// The camera's timestamps jumped.
     Jump(Jump),
 }
@@ -67,6 +69,10 @@ impl fmt::Display for Remark {
                 "the publisher or ingest was stopped or cut off: what was said in the next {length_s:.1} s \
                  is missing, unless a later take has it"
             ),
+            Event::BrokeOff => out.write_str(
+                "the recording breaks off, since its publisher or ingest crashed or was cut off: anything \
+                 that was said in the next 2.5 s, before the mark \"Recording\" fell, is lost",
+            ),
             Event::Jump(jump) => jump.fmt(out),
         }
     }
@@ -97,6 +103,8 @@ pub struct Remarks {
     last: Option<(Shown, f64)>,
     /// Whether a take has begun since that last frame.
     pub is_new_take: bool,
+    /// Whether the latest take was left by a publisher or ingest that did not end it.
+    pub is_broken_off: bool,
     /// For how long that last frame has stood still.
     still_s: f64,
 }
@@ -119,6 +127,7 @@ impl Remarks {
         if pause_s > 0.0 {
             self.add((at_s - pause_s).max(0.0), Event::Pause(pause_s));
         }
+        self.is_broken_off |= notes.contains(&Note::Recovered);
         for note in notes {
             if let Note::Jump(jump) = *note {
                 self.jumps.add(at_s, jump);
@@ -160,8 +169,12 @@ impl Remarks {
         }
     }
 
-    /// All of them, in the order of the file.
-    pub fn finish(mut self) -> Vec<Remark> {
+    /// All of them, in the order of a file whose last frame is at `last_s`.
+    pub fn finish(mut self, last_s: f64) -> Vec<Remark> {
+        // Where another take follows, the remark on that tells of the speech in the gap.
+        if self.is_broken_off {
+            self.add(last_s, Event::BrokeOff);
+        }
         let jumps = self.jumps.jumps().iter();
         self.remarks.extend(jumps.map(|&(at_s, jump)| Remark { at_s, event: Event::Jump(jump) }));
         self.remarks.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));

@@ -33,7 +33,7 @@ pub struct Output<'a> {
     pub is_foreign: &'a dyn Fn(f64) -> bool,
 }
 
-/// Decodes one take's voices.
+/// Decodes the voices of one take, or of several that have no gap between them.
 pub struct Mixer {
     speakers: BTreeMap<u32, Speaker>,
     /// Where the take begins. Only a repeat's voices are earlier.
@@ -74,6 +74,17 @@ impl Mixer {
         parts.sort_by(|a, b| a.start.total_cmp(&b.start));
         parts.dedup_by(|next, last| next.start < last.end);
         Ok(parts)
+    }
+
+    /// About where the voices so far end, with those that wait for a place.
+    pub fn reach_s(&self) -> f64 {
+        self.speakers.values().map(|it| it.end_s.max(it.arrived_s)).fold(self.end_s, f64::max)
+    }
+
+    /// Goes on with a take that begins at `start_s`. Each speaker keeps its clock and its decoder, unless the voices
+    /// have been [finished](Self::finish).
+    pub fn next(self, start_s: f64) -> Self {
+        Self { start_s, end_s: 0.0, ..self }
     }
 
     /// Where the voices end, once they are [finished](Self::finish).

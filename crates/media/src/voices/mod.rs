@@ -71,7 +71,13 @@ impl SoundDecoder {
 
     /// The same for the take after this one's.
     pub fn next(self, start_s: f64) -> Self {
-        Self { repeats: self.repeats.for_next_take(), ..Self::new(start_s) }
+        let (repeats, voices) = (self.repeats.for_next_take(), self.voices.next(start_s));
+        Self { repeats, voices, ..Self::new(start_s) }
+    }
+
+    /// About where its voices end, before they are finished.
+    pub fn voices_reach_s(&self) -> f64 {
+        self.voices.reach_s()
     }
 
     /// Has the camera's own sound kept only between two places. It fades at each that `is_overlapped` by another take.

@@ -27,10 +27,18 @@ const MAX_AHEAD: TimeDelta = TimeDelta::ms(250);
 /// Frames that have not made up for a hiccup in this long never will.
 const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
 
+/// What an inbox holds.
+#[derive(Debug, Default)]
+struct Heard {
+    packets: VecDeque<(Time, Voice)>,
+    /// When another publisher's take broke off, which the next frames go on from.
+    took_over_at: Option<Time>,
+}
+
 /// The voices that a camera has heard, and that no take has taken. Clones are the same inbox.
 #[derive(Clone, Debug, Default)]
 pub struct VoiceInbox {
-    packets: Arc<Mutex<VecDeque<(Time, Voice)>>>,
+    heard: Arc<Mutex<Heard>>,
     /// Whether the time before its take's first frame is in an earlier take of the same stream.
     has_past: bool,
 }
@@ -45,19 +53,25 @@ impl VoiceInbox {
 
     /// Drops all that no take has taken, since the recording that it was said in has been deleted.
     pub fn erase(&self) {
-        self.packets().clear();
+        *self.heard() = Heard::default();
     }
 
     /// Keeps a packet that arrived at `at`, on the clock of the frames' capture times.
     pub fn push(&self, at: Time, voice: Voice) {
-        let mut packets = self.packets();
+        let packets = &mut self.heard().packets;
         if packets.len() < MAX_PACKETS {
             packets.push_back((at, voice));
         }
     }
 
-    fn packets(&self) -> MutexGuard<'_, VecDeque<(Time, Voice)>> {
-        self.packets.lock().expect("nothing panics with it")
+    /// Notes that the take goes on from another publisher's, which broke off at that time. Its frames are then
+    /// late by the gap, so what was said in that belongs beside the first of them.
+    pub fn take_over(&self, at: Time) {
+        self.heard().took_over_at = Some(at);
+    }
+
+    fn heard(&self) -> MutexGuard<'_, Heard> {
+        self.heard.lock().expect("nothing panics with it")
     }
 }
 
@@ -104,17 +118,17 @@ impl VoiceQueue {
 
     /// Leaves to the next take whatever reaches the inbox from now on.
     pub(crate) fn close(&mut self, now: Time) {
-        (self.inbox.packets, self.closed_at) = (Arc::new(Mutex::new(self.take_heard())), Some(now));
+        (self.inbox.heard, self.closed_at) = (Arc::new(Mutex::new(self.take_heard())), Some(now));
     }
 
     /// Empties the inbox.
-    fn take_heard(&self) -> VecDeque<(Time, Voice)> {
-        std::mem::take(&mut *self.inbox.packets())
+    fn take_heard(&self) -> Heard {
+        std::mem::take(&mut *self.inbox.heard())
     }
 
     /// Whether any voice still needs a frame.
     pub(crate) fn holds_voices(&self) -> bool {
-        !self.placed.is_empty() || !self.inbox.packets().is_empty()
+        !self.placed.is_empty() || !self.inbox.heard().packets.is_empty()
     }
 
     /// Moves voices into one frame's unit of sound. A frame without that unit is given one.
@@ -124,7 +138,7 @@ impl VoiceQueue {
         let Some(base) = find(Track::BASE) else { return 0 };
         let (header, sound) = (units[base].header, find(Track::SOUND));
         let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
-        let heard = self.take_heard();
+        let Heard { packets: heard, took_over_at } = self.take_heard();
         let captured = match self.last_frame.zip(self.closed_at) {
             // The stills that end a take all have the time of its last picture, but follow all that was said.
             Some(((last, _), closed_at)) if header.captured <= last => {
@@ -132,7 +146,12 @@ impl VoiceQueue {
             }
             _ => header.captured,
         };
-        let pause = self.note_frame(captured, &bytes, heard.front().map(|&(at, _)| at));
+        let first_heard = heard.front().map(|&(at, _)| at).filter(|_| took_over_at.is_none());
+        let pause = self.note_frame(captured, &bytes, first_heard);
+        if let Some(at) = took_over_at {
+            self.lag = (captured - at - self.place).max(TimeDelta::ZERO);
+            (self.in_step_at, self.last_heard) = (captured, captured);
+        }
         if pause > TimeDelta::ZERO {
             Note::Pause(pause.as_secs()).write(&mut bytes);
         }

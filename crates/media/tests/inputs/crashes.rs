@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{
-    Backlog, Claim, Container, Input, InputTakes, LogFolder, LogSetup, Push, Sequel, Step,
+    Backlog, Claim, Container, Event, Input, InputTakes, LogFolder, LogSetup, Push, Sequel, Step,
     StreamLog, VoiceInbox,
 };
 use panorelay_proto::recording::StreamId;
@@ -252,6 +252,21 @@ fn voices_that_no_kept_frame_carried_are_recorded_in_their_place() {
     let (played, _) = Played::exported(&takes, 30);
     let loud = Vec::from_iter((0..played.powers.len()).filter(|&at| played.powers[at] > 0.02));
     assert!(loud.len() >= 5 && loud.iter().all(|at| (268..278).contains(at)), "{loud:?}");
+}
+
+#[test]
+fn an_export_that_ends_with_a_crash_names_the_talk_that_is_lost_after_it() {
+    let process = Process::new();
+    let (mut takes, claims) = first_take(process.receive(tags(30, "-an")), 150);
+    let broken_off = |takes: &Recording| {
+        let remarks = Played::exported(takes, 30).1.remarks.into_iter();
+        Vec::from_iter(remarks.filter(|it| it.event == Event::BrokeOff).map(|it| it.to_string()))
+    };
+    assert!(broken_off(&takes).is_empty());
+    claims.into_iter().take(150).for_each(Claim::release);
+    takes.extend(process.crash());
+    let [said] = broken_off(&takes).try_into().unwrap();
+    assert!(said.starts_with("at 6.0 s the recording breaks off") && said.ends_with("is lost"));
 }
 
 #[test]

@@ -9,6 +9,8 @@ use panorelay_media::{
     Container, Event, Exported, Input, InputTakes, Loan, LogSetup, Provenance, Push, Sequel, Share,
     StreamLog, VoiceInbox, VoiceQueue,
 };
+use panorelay_proto::room::{ParticipantId, Voice};
+use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::camera::{AAC, Played, Recording, SOUND, Tag, flv, tags};
@@ -164,6 +166,116 @@ fn what_was_said_before_and_after_a_move_is_heard_in_that_order() {
     let loud = Vec::from_iter((0..180).filter(|&at| played.powers[at] > 0.02));
     let starts = Vec::from_iter(loud.chunk_by(|a, b| b - a < 5).map(|it| (it[0] + 2) / 5 * 5));
     assert_eq!(starts, [60, 90], "{loud:?}");
+}
+
+/// The packets of a steady tone, the first of which has this index.
+fn talk(indices: Range<u32>) -> impl Iterator<Item = Voice> {
+    let mut opus = opus_rs::OpusEncoder::new(48_000, 1, opus_rs::Application::Voip).unwrap();
+    let packets = (0..indices.end).map(move |index| {
+        let sample = |at| 0.5 * (f64::from(index * 960 + at) * 0.03).sin() as f32;
+        let mut packet = [0; 80];
+        let len = opus.encode(&Vec::from_iter((0..960).map(sample)), 960, &mut packet).unwrap();
+        Voice { from: ParticipantId(1), index, packet: packet[..len].to_vec().into() }
+    });
+    packets.skip(indices.start as usize)
+}
+
+/// Gives a take's frames the voices that have arrived by then, and some that came while they were encoded. Its
+/// first frame is captured at `first_ms`. It hears of a take that broke off at `took_over_ms` from its third on.
+fn add_talk(
+    frames: &mut [Vec<Unit>],
+    first_ms: i64,
+    took_over_ms: Option<i64>,
+    indices: Range<u32>,
+) {
+    let (inbox, time) = (VoiceInbox::default(), |ms| Time(0) + TimeDelta::ms(ms));
+    let mut queue = VoiceQueue::new(inbox.clone(), TimeDelta::secs(1.0 / 30.0));
+    let said_ms = |voice: &Voice| 20 * i64::from(voice.index) + 20;
+    let mut voices = talk(indices).peekable();
+    for (nth, units) in (0..).zip(frames) {
+        let captured_ms = first_ms + nth * 100 / 3;
+        took_over_ms.iter().filter(|_| nth == 2).for_each(|&ms| inbox.take_over(time(ms)));
+        while let Some(voice) = voices.next_if(|it| nth >= 2 && said_ms(it) < captured_ms + 120) {
+            inbox.push(time(said_ms(&voice).max(took_over_ms.unwrap_or(0))), voice);
+        }
+        units.iter_mut().for_each(|unit| unit.header.captured = time(captured_ms));
+        queue.add_to(units);
+    }
+}
+
+#[test]
+fn what_is_said_while_a_stream_moves_is_heard_in_its_place_and_unbroken() {
+    let tags = tags(30, "-an");
+    let moves =
+        [handed_over(Container::Flv, flv(tags.clone()), 45), shares(&tags, &[0..80, 60..180])];
+    for (moved, said) in moves.into_iter().map(tiled).flat_map(|it| [(it.clone(), 25), (it, 170)]) {
+        let mut takes = moved;
+        let broke_off_ms = takes[0].1.len() as i64 * 100 / 3;
+        add_talk(&mut takes[0].1, 0, None, said..250);
+        let resent = said.max((broke_off_ms as u32 - 250) / 20)..250;
+        add_talk(&mut takes[1].1, broke_off_ms + 1500, Some(broke_off_ms), resent);
+        let (played, _) = Played::exported(&takes, 30);
+        assert_eq!(played.pictures, Vec::from_iter(0..180));
+        let loud = Vec::from_iter((0..180).filter(|&at| played.powers[at] > 0.02));
+        let (first, last) = (loud[0], loud[loud.len() - 1]);
+        assert!(first.abs_diff(said as usize * 3 / 5) <= 2 && last.abs_diff(150) <= 2, "{loud:?}");
+        let powers = &played.powers[first + 2..last - 1];
+        assert!(powers.iter().all(|it| (0.09..0.16).contains(it)), "{powers:?}");
+    }
+}
+
+/// Asserts that a tone has neither a silence nor a click.
+#[track_caller]
+fn assert_even_tone(played: &Played, case: usize) {
+    let uneven = |&at: &usize| {
+        !(0.014..0.018).contains(&played.powers[at]) || played.largest_steps[at] > 0.07
+    };
+    let measures = |at: usize| (at, played.powers[at], played.largest_steps[at]);
+    assert_eq!(Vec::from_iter((5..170).filter(uneven).map(measures)), [], "{case}");
+}
+
+#[test]
+fn a_tone_goes_on_through_the_loss_of_a_tiler() {
+    let tone = flv(tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same")));
+    crate::pushed::each([59, 60, 61, 75], |frames| {
+        let (log, (open, pause), (middle, rest)) = (front(), Pause::new(), Pause::new());
+        log.accept(Container::Flv, pause.chain(Cursor::new(tone.clone())).chain(rest), || None);
+        let lost = log.lend_live().unwrap();
+        let records = lost.records();
+        drop(open);
+        middle.0.recv().unwrap();
+        let played_s = (frames as f64 - 0.5) / 30.0;
+        let receipt =
+            serde_json::json!({ "takes": [], "played_s": played_s, "is_cut_short": false });
+        lost.note(serde_json::from_value(receipt).unwrap());
+        let next = log.lend_live().unwrap();
+        drop(middle);
+        let mut takes = tiled(vec![(records.collect(), lost.share().clone()), link(&next)]);
+        takes[0].1.truncate(frames);
+        let (played, _) = Played::exported(&takes, 30);
+        assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+        assert_even_tone(&played, frames);
+    });
+}
+
+#[test]
+fn a_tone_goes_on_through_a_drain_even_if_a_still_carries_the_last_voices() {
+    let tone = flv(tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same")));
+    crate::pushed::each([30, 32, 33, 34, 35, 45, 49, 50, 51, 52, 67], |percent| {
+        let mut links = handed_over(Container::Flv, tone.clone(), percent);
+        let first = links.remove(0);
+        let inbox = VoiceInbox::default();
+        let (source, _) = InputTakes::new(decoded(first, 30.0), Some(30.0), None, crate::TIMEOUT);
+        let mut live = encoder(source, 50, || Time(0));
+        live.record_voices(inbox.clone());
+        let mut takes = vec![recorded(live, |_, _, _| {
+            inbox.push(Time(0), Voice { from: ParticipantId(1), index: 0, packet: "".into() })
+        })];
+        takes.extend(tiled(links));
+        let (played, _) = Played::exported(&takes, 30);
+        assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+        assert_even_tone(&played, percent);
+    });
 }
 
 #[test]

@@ -104,7 +104,8 @@ pub struct Manifest {
     /// camera may not be there any more when that comes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unconfirmed_end: Option<Frame>,
-    /// Whether its camera has ended it after relays had done so.
+    /// Whether its camera has ended it only after it had broken off: when relays had ended it already, or from the
+    /// spool of a process that had crashed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_end_confirmed: bool,
     /// The end that its camera gave it, if the camera gave up the last frames before that.

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::bytes::{Malformed, Reader, parent_of, put_fields, width};
-use super::{RelayHeartbeat, Report, Signal, TransportFeedback, signal};
+use super::{MissedVoice, RelayHeartbeat, Report, Signal, TransportFeedback, signal};
 use crate::prefetch::prefetch;
 use crate::room::Voice;
 use crate::unit::{Frame, Header, MAX_UNIT_BYTES, TakeId, Track, Unit};
@@ -15,6 +15,7 @@ const ARRIVALS: u8 = 3;
 const HEARTBEAT: u8 = 4;
 const SIGNAL: u8 = 8;
 const VOICES: u8 = 9;
+const MISSED: u8 = 10;
 const FEC_SOURCE: u8 = 16;
 const FEC_PARITY: u8 = 17;
 
@@ -38,6 +39,8 @@ pub enum Datagram<'a> {
     Signal(Signal),
     /// A bundle of voices, from a relay to a viewer whose presence says that it reads them.
     Voices(Vec<Voice>),
+    /// A voice from between two takes of a stream, from a home to the camera of the second.
+    Missed(MissedVoice),
 }
 
 /// One numbered packet of fragments, all of one take.
@@ -357,6 +360,10 @@ impl<'a> Datagram<'a> {
                 out.push(SIGNAL);
                 signal.encode(out);
             }
+            Self::Missed(missed) => {
+                out.push(MISSED);
+                missed.encode(out);
+            }
             Self::Voices(voices) => {
                 out.push(VOICES);
                 signal::put_voices(out, voices);
@@ -379,6 +386,7 @@ impl<'a> Datagram<'a> {
             ARRIVALS => TransportFeedback::decode(reader).map(Self::Feedback),
             HEARTBEAT => RelayHeartbeat::decode(reader).map(Self::Heartbeat),
             SIGNAL => Signal::decode(reader).map(Self::Signal),
+            MISSED => MissedVoice::decode(reader).map(Self::Missed),
             VOICES => signal::voices(reader).map(Self::Voices),
             _ => Err(Malformed("kind of datagram")),
         }

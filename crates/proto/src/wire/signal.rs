@@ -90,6 +90,30 @@ impl Signal {
     }
 }
 
+/// A voice that a home has kept since the last take of a stream broke off.
+#[derive(Clone, Debug, PartialEq)]
+pub struct MissedVoice {
+    /// How long ago that take broke off, in milliseconds.
+    pub gap_ms: u16,
+    /// How long after that the voice reached the home, in milliseconds.
+    pub after_ms: u16,
+    /// The voice.
+    pub signal: Signal,
+}
+
+impl MissedVoice {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        put(out, self.gap_ms.into());
+        put(out, self.after_ms.into());
+        self.signal.encode(out);
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (gap_ms, after_ms) = (reader.unsigned()?, reader.unsigned()?);
+        Ok(Self { gap_ms, after_ms, signal: Signal::decode(reader)? })
+    }
+}
+
 /// The most packets in a bundle. Each costs its reader an allocation, and may take only two bytes.
 const MAX_BUNDLED: usize = 64;
 
@@ -199,6 +223,16 @@ mod tests {
         let sent = Datagram::Signal(Signal { from: ParticipantId(1 << 47), number: 7, body });
         sent.encode(&mut bytes);
         Datagram::decode(&bytes).is_ok_and(|received| received == sent)
+    }
+
+    #[test]
+    fn a_missed_voice_survives_the_wire() {
+        let body = SignalBody::Voice { index: 9, packet: "a".into(), previous: Bytes::new() };
+        let signal = Signal { from: ParticipantId(1), number: 7, body };
+        let mut bytes = Vec::new();
+        let sent = Datagram::Missed(MissedVoice { gap_ms: 1500, after_ms: 300, signal });
+        sent.encode(&mut bytes);
+        assert!(Datagram::decode(&bytes).is_ok_and(|received| received == sent));
     }
 
     #[test]

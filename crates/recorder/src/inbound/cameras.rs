@@ -81,8 +81,8 @@ impl Camera<'_> {
             end == said.saved.end() && known.is_some_and(|it| it.saved.covers(&said.saved))
         };
         manifest.ended = manifest.ended.or(said.unconfirmed_end.filter(is_proven));
-        manifest.is_end_confirmed =
-            manifest.ended.is_some() && known.is_some_and(Manifest::is_end_presumed);
+        manifest.is_end_confirmed = manifest.ended.is_some()
+            && (said.is_end_confirmed || known.is_some_and(Manifest::is_end_presumed));
         if known.is_none_or(|known| known.began_ms.is_none()) {
             manifest.began_ms = age_ms.map(|age_ms| self.wall_clock_ms - age_ms);
         }

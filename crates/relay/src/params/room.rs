@@ -7,13 +7,16 @@ panorelay_proto::params! {
     "room" {
         /// How many participants are heard at once, and how many may point at once.
         speakers: usize = 4,
-        /// A speaker or a pointer that has been silent for this long gives up its place. It is also
-        /// how long their token buckets save up.
+        /// A speaker or a pointer that has been silent for this long gives up its place.
         speaker_timeout: TimeDelta = TimeDelta::ms(500),
+        /// How long their token buckets save up. The player has room for the 20 packets of voice that this allows.
+        signal_burst: TimeDelta = TimeDelta::ms(320),
         /// The most that is passed on of one voice, its redundancy and headers included.
         voice_bitrate: Rate = Rate::mbps(0.1),
-        /// How much speech a link may hold up and deliver at once, and still have it recorded.
+        /// How much speech a link may hold up and deliver at once, and still have it heard and recorded.
         held_up_speech: TimeDelta = TimeDelta::ms(10_000),
+        /// The least mean interval at which listeners are sent a voice's packets, each of which holds 20 ms.
+        catch_up_interval: TimeDelta = TimeDelta::ms(16),
         /// What admission reserves for each open microphone and listener: about what a browser's voice takes.
         voice_reservation: Rate = Rate::mbps(0.065),
         /// Signals are left out once viewers' bases have been queuing for the egress for this long.

@@ -1,11 +1,13 @@
 //! What is said under the mark *Recording* reaches the camera of its stream, and nothing else does.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use panorelay_client::camera;
 use panorelay_proto::recording::{RecordMode, StreamId};
+use panorelay_proto::room::Ruling;
 
-use crate::room::{act, join, talk, voices};
+use crate::room::{act, join, room, talk, voices};
 use crate::world::{Node, TOKEN, World, take};
 
 /// Adds a camera whose take is made of the stream with this name.
@@ -151,53 +153,113 @@ fn the_mark_falls_while_no_camera_is_there_to_record_voices() {
     }
 }
 
+/// Has a speaker's link deliver these packets all at once.
+fn burst(world: &mut World, speaker: usize, indices: Range<u32>) {
+    act(world, speaker, |viewer, _, net| {
+        for index in indices {
+            viewer.speak(index, vec![7; 80].into(), net);
+        }
+    });
+}
+
 #[test]
-fn speech_that_was_held_up_goes_whole_to_the_camera_alone() {
-    for packets in [75, 400] {
+fn speech_that_was_held_up_goes_whole_to_the_camera_at_once_and_to_listeners_at_a_pace() {
+    for (packets, record) in [(75, RecordMode::Top), (400, RecordMode::Top), (400, RecordMode::Off)]
+    {
         let mut world = World::new(5, 1000.0);
-        let camera = add_camera(&mut world, 1, RecordMode::Top, "first");
-        let listener = join(&mut world, "listener", "lea");
+        let camera = add_camera(&mut world, 1, record, "first");
+        let listeners = ["lea", "lou", "lyn"].map(|name| join(&mut world, "listener", name));
         let speakers = ["ann", "bob", "cat", "dan"].map(|name| join(&mut world, "speaker", name));
         world.run(2500);
         for (nth, speaker) in (0..).zip(speakers) {
-            act(&mut world, speaker, |viewer, _, net| {
-                for index in nth * packets..(nth + 1) * packets {
-                    viewer.speak(index, vec![7; 80].into(), net);
-                }
-            });
+            burst(&mut world, speaker, nth * packets..(nth + 1) * packets);
             world.run(1000);
         }
         let mut indices = recorded(&world, camera);
         indices.sort_unstable();
-        assert_eq!(indices, Vec::from_iter(0..4 * packets), "speech is lost");
-        assert!(voices(&world, listener).len() < 4 * 50, "a burst has reached a listener");
+        let due = if record.is_on() { 4 * packets } else { 0 };
+        assert_eq!(indices, Vec::from_iter(0..due), "speech is lost");
+        world.run(12_000);
+        for (listener, nth) in listeners.into_iter().flat_map(|it| (0..4).map(move |nth| (it, nth)))
+        {
+            let mut heard = voices(&world, listener);
+            heard.retain(|&(.., index)| index / packets == nth);
+            let indices = Vec::from_iter(heard.iter().map(|it| it.2));
+            assert_eq!(indices, Vec::from_iter(nth * packets..(nth + 1) * packets));
+            for (earlier, &(_, at, _)) in heard.iter().enumerate() {
+                let allowed = 21.0 + (at - heard[0].1).as_ms() / 16.0;
+                assert!(earlier as f64 <= allowed, "a burst has reached a listener");
+            }
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "speech is lost")]
-fn known_issue_what_is_said_before_the_mark_falls_is_lost_if_its_stream_never_returns() {
-    let (mut world, first, guide) = call_with_guide(RecordMode::Top);
-    world.nodes[first] = Node::Dead;
-    let said = speak(&mut world, guide, 4000);
-    let second = add_camera(&mut world, 2, RecordMode::Top, "second");
-    world.run(1000);
-    assert_follows_mark(&recorded(&world, second), &said);
+fn a_speaker_who_goes_on_after_being_held_up_is_heard_whole_and_soon_in_time_again() {
+    let (mut world, _, guide) = call_with_guide(RecordMode::Off);
+    let listener = join(&mut world, "listener", "lea");
+    world.run(2500);
+    let first = (world.now().0 / 20_000) as u32;
+    world.run(3000);
+    burst(&mut world, guide, first..first + 150);
+    talk(&mut world, &[guide], 15_000);
+    world.run(200);
+    let heard = voices(&world, listener);
+    assert_eq!(Vec::from_iter(heard.iter().map(|it| it.2)), Vec::from_iter(first..first + 900));
+    let &(_, at, index) = heard.last().unwrap();
+    assert!(at.0 / 1000 - 20 * i64::from(index) < 100);
 }
 
 #[test]
-#[should_panic(expected = "the talk is late")]
-fn known_issue_what_is_said_between_two_takes_is_recorded_when_the_second_begins() {
+fn held_up_speech_stops_when_its_speaker_is_muted() {
+    let (mut world, _, guide) = call_with_guide(RecordMode::Off);
+    let speaker = join(&mut world, "speaker", "ann");
+    world.run(2500);
+    burst(&mut world, speaker, 0..400);
+    world.run(1000);
+    let muted = room(&world, speaker).you;
+    act(&mut world, guide, |viewer, _, net| viewer.rule(muted, Ruling::Muted, net));
+    world.run(500);
+    let heard = voices(&world, guide).len();
+    world.run(10_000);
+    assert!((75..150).contains(&heard) && voices(&world, guide).len() == heard, "{heard}");
+}
+
+/// Only a camera can record it. The export says that 2.5 s are lost where the recording breaks off.
+#[test]
+fn no_more_is_said_under_the_mark_after_a_camera_has_gone_than_the_export_names_as_lost() {
     let (mut world, first, guide) = call_with_guide(RecordMode::Top);
     world.nodes[first] = Node::Dead;
-    talk(&mut world, &[guide], 1500);
-    let second = add_camera(&mut world, 2, RecordMode::Top, "first");
-    world.run(1000);
-    let Node::Camera(.., outputs) = &world.nodes[second] else { panic!("not a camera") };
-    for output in outputs {
-        if let camera::Output::Voice(at, voice) = output {
-            let late_ms = at.0 / 1000 - 20 * i64::from(voice.index);
-            assert!(late_ms < 500, "the talk is late by {late_ms} ms");
+    let [marked, unmarked] = speak(&mut world, guide, 4000);
+    assert!(marked.len() <= 2500 / 20, "{}", marked.len());
+    assert!(marked.last() < unmarked.first(), "the mark has risen again");
+}
+
+#[test]
+fn what_is_said_between_two_takes_reaches_the_second_with_its_times() {
+    for silent_ms in [0, 700] {
+        let (mut world, first, guide) = call_with_guide(RecordMode::Top);
+        let died_ms = world.now().0 / 1000;
+        world.nodes[first] = Node::Dead;
+        world.run(silent_ms);
+        talk(&mut world, &[guide], 1500 - silent_ms);
+        let second = add_camera(&mut world, 2, RecordMode::Top, "first");
+        world.run(400);
+        let Node::Camera(.., outputs) = &world.nodes[second] else { panic!("not a camera") };
+        assert!(recorded(&world, second).len() as i64 >= (1500 - silent_ms) / 20);
+        let mut took_over_ms = None;
+        for output in outputs {
+            match output {
+                camera::Output::TookOver(at) => took_over_ms = Some(at.0 / 1000),
+                camera::Output::Voice(at, voice) => {
+                    // What the first take may have had already is put at the start of the second.
+                    let said_ms = (20 * i64::from(voice.index)).max(died_ms);
+                    let late_ms = at.0 / 1000 - said_ms;
+                    assert!(late_ms.abs() < 100, "the talk is late by {late_ms} ms");
+                    assert!(took_over_ms.is_some_and(|it| it.abs_diff(died_ms) < 100));
+                }
+                _ => {}
+            }
         }
     }
 }

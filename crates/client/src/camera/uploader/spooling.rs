@@ -1,6 +1,6 @@
 //! An uploader's dealings with the spool.
 
-use panorelay_proto::recording::Key;
+use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
@@ -87,8 +87,10 @@ impl Uploader {
     }
 
     fn state(&self) -> TakeState {
+        // If another process finds this state of a take that is still going on, this one has crashed.
+        let is_end_confirmed = self.manifest.is_end_confirmed || self.stays_until.is_none();
         TakeState {
-            manifest: self.manifest.clone(),
+            manifest: Manifest { is_end_confirmed, ..self.manifest.clone() },
             secret: self.secret(),
             ticket: self.hello.ticket.clone(),
             cluster: self.cluster.ids.clone(),

@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::room::{MAX_LISTED, Participant, ParticipantId, Role, RoomState};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{DuplicateFilter, Signal, SignalBody};
 
+use super::held_speech::{HeldSpeech, cost};
 use crate::limits::RateLimit;
 use crate::params::room::params;
-use crate::signals::OVERHEAD_BYTES;
 
 /// Whom a signal is passed on to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Reach {
     Nobody,
-    /// Speech that was held up comes in a burst. It is too late and too much for listeners, but is recorded.
-    Camera,
+    /// Speech that was held up comes in a burst. It goes up to the homes and the camera at once, and to
+    /// listeners as it is [released](Floor::release).
+    Homes,
     Everyone,
 }
 
@@ -41,7 +42,7 @@ impl ActiveSpeakers {
                 self.0.truncate(params().speakers.saturating_sub(1));
             }
             if self.0.len() < params().speakers {
-                let limit = RateLimit::new(now, params().speaker_timeout);
+                let limit = RateLimit::new(now, params().signal_burst);
                 self.0.push(ActiveSpeaker { id, heard: now, limit });
             }
         }
@@ -58,8 +59,8 @@ pub(super) struct Floor {
     seen: DuplicateFilter,
     voices: ActiveSpeakers,
     pointers: ActiveSpeakers,
-    /// What each participant has lately sent in bursts, on top of its steady rate.
-    bursts: BTreeMap<ParticipantId, RateLimit>,
+    /// The speech that came faster than its speaker's limit allows.
+    held: BTreeMap<ParticipantId, HeldSpeech>,
 }
 
 impl Floor {
@@ -69,22 +70,17 @@ impl Floor {
     }
 
     /// Whom to pass a signal on to. That is nobody unless it is the first copy, and its sender has the floor.
-    pub fn admit(
-        &mut self,
-        now: Time,
-        everyone: &RoomState,
-        Signal { from, number, body }: &Signal,
-    ) -> Reach {
-        if self.seen.contains(*from, *number) {
+    pub fn admit(&mut self, now: Time, everyone: &RoomState, signal: &Signal) -> Reach {
+        let Signal { from, number, body } = signal;
+        if self.seen.contains(*from, *number)
+            || self.held.get(from).is_some_and(|held| held.has_seen(signal))
+        {
             return Reach::Nobody;
         }
         let mut guides = everyone.participants.iter().take_while(|it| it.role == Role::Guide);
         let is_guide = guides.any(|guide| guide.id == *from);
         let reach = match body {
-            SignalBody::Voice { packet, previous, .. } => {
-                let bytes = packet.len() + previous.len() + OVERHEAD_BYTES;
-                self.admit_voice(now, *from, is_guide, params().voice_bitrate.time_for(bytes))
-            }
+            SignalBody::Voice { .. } => self.admit_voice(now, signal, is_guide),
             SignalBody::Pointer(_) => {
                 let limit = self.pointers.admit(now, *from, is_guide);
                 let is_allowed = limit.is_some_and(|it| it.allows(now, params().pointer_interval));
@@ -92,28 +88,51 @@ impl Floor {
             }
             SignalBody::LookHere { .. } => Reach::Everyone,
         };
-        if reach != Reach::Nobody {
+        if reach == Reach::Everyone {
             self.seen.admit(*from, *number);
         }
         reach
     }
 
-    /// The same for a packet of voice that takes `cost` at a voice's steady rate.
-    fn admit_voice(
-        &mut self,
-        now: Time,
-        from: ParticipantId,
-        is_guide: bool,
-        cost: TimeDelta,
-    ) -> Reach {
+    /// The same for a packet of voice. None overtakes its speaker's earlier ones.
+    fn admit_voice(&mut self, now: Time, signal: &Signal, is_guide: bool) -> Reach {
+        let from = signal.from;
         let Some(limit) = self.voices.admit(now, from, is_guide) else { return Reach::Nobody };
         self.heard.insert(from, now);
-        if limit.allows(now, cost) {
+        if self.held.get(&from).is_none_or(HeldSpeech::is_empty) && limit.allows(now, cost(signal))
+        {
             return Reach::Everyone;
         }
-        self.bursts.retain(|_, it| !it.is_rested(now));
-        let burst = self.bursts.entry(from).or_insert(RateLimit::new(now, params().held_up_speech));
-        if burst.allows(now, cost) { Reach::Camera } else { Reach::Nobody }
+        let is_held = self.held.entry(from).or_default().push(signal.clone());
+        if is_held { Reach::Homes } else { Reach::Nobody }
+    }
+
+    /// Takes the speech that has waited, as far as listeners may be sent it now. Its speaker keeps the floor until
+    /// all of it has left, unless a guide takes that.
+    pub fn release(&mut self, now: Time) -> Vec<Signal> {
+        self.held.retain(|_, held| !held.is_done(now));
+        let mut due = Vec::new();
+        for (&from, held) in self.held.iter_mut().filter(|(_, held)| !held.is_empty()) {
+            let Some(limit) = self.voices.admit(now, from, false) else {
+                held.clear();
+                continue;
+            };
+            self.heard.insert(from, now);
+            due.extend(std::iter::from_fn(|| held.pop(now, limit)));
+        }
+        due
+    }
+
+    /// Drops the waiting speech of those who may no longer be heard.
+    pub fn silence_muted(&mut self, decisions: &Decisions) {
+        for (&id, held) in &mut self.held {
+            if decisions.may_speak(id) == Some(false)
+                || decisions.is_muted_by_owner(id)
+                || decisions.is_removed(id)
+            {
+                held.clear();
+            }
+        }
     }
 
     /// Lists whoever has lately been heard, whatever its own shard says and however full the list is.

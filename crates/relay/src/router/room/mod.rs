@@ -2,6 +2,7 @@
 //! on the way, and the sum comes down again as the base does. Signals spread along every link of both.
 
 mod floor;
+mod held_speech;
 mod recorded_voices;
 
 use std::collections::BTreeMap;
@@ -94,24 +95,24 @@ impl RoomRouter {
         cx: &mut Context<'_>,
     ) {
         let reach = self.floor.admit(cx.now, &self.everyone, &signal);
-        if reach == Reach::Nobody || reach == Reach::Camera && !recorded_voices::is_recorded(call) {
+        if reach == Reach::Nobody {
             return;
         }
-        let sender = from.and_then(|conn| call.links.open.get(&conn));
-        let is_from_home = sender.is_some_and(|it| it.dialled && it.relay == it.pull.home);
-        call.links.each_flowing(|conn, link| {
-            // What comes from a home has been to both already.
-            let is_onward = if link.dialled { !is_from_home } else { reach == Reach::Everyone };
-            // A relay that is not heard may still hear, and its viewers have no reason to leave it.
-            if link.pull.want > Want::Nothing && is_onward && Some(conn) != from {
-                cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
-            }
-        });
+        send_up(from, &signal, call, cx);
         if let SignalBody::Voice { .. } = signal.body {
             self.recorded_voices.pass_on(Some(&signal), call, cx);
         }
         if reach == Reach::Everyone {
-            call.post(|name| ShardMessage::SignalDown(name, signal.clone()), cx);
+            send_down(from, &signal, call, cx);
+        } else {
+            self.release_speech(call, cx);
+        }
+    }
+
+    /// Sends listeners the speech that has waited long enough.
+    fn release_speech(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        for signal in self.floor.release(cx.now) {
+            send_down(None, &signal, call, cx);
         }
     }
 
@@ -145,6 +146,8 @@ impl RoomRouter {
         cx: &mut Context<'_>,
     ) {
         self.recorded_voices.pass_on(None, call, cx);
+        self.floor.silence_muted(decisions);
+        self.release_speech(call, cx);
         self.accounts.retain(|_, account| cx.now - account.at < params().refresh_interval * 3.0);
         if self.accounts.is_empty() && !self.everyone.is_in_use() && self.floor.is_silent() {
             return;
@@ -187,6 +190,35 @@ impl RoomRouter {
             call.post(|name| ShardMessage::RoomDown(name, state.clone()), cx);
         }
     }
+}
+
+/// Sends a signal that has come on the link `from` to the relay's parents.
+fn send_up(from: Option<ConnId>, signal: &Signal, call: &mut Call, cx: &mut Context<'_>) {
+    let sender = from.and_then(|conn| call.links.open.get(&conn));
+    // What comes from a home has been to both already.
+    if !sender.is_some_and(|it| it.dialled && it.relay == it.pull.home) {
+        send_on_links(|conn, link| link.dialled && Some(conn) != from, signal, call, cx);
+    }
+}
+
+/// The same to its children and its own viewers.
+fn send_down(from: Option<ConnId>, signal: &Signal, call: &mut Call, cx: &mut Context<'_>) {
+    send_on_links(|conn, link| !link.dialled && Some(conn) != from, signal, call, cx);
+    call.post(|name| ShardMessage::SignalDown(name, signal.clone()), cx);
+}
+
+fn send_on_links(
+    is_onward: impl Fn(ConnId, &Link) -> bool,
+    signal: &Signal,
+    call: &mut Call,
+    cx: &mut Context<'_>,
+) {
+    call.links.each_flowing(|conn, link| {
+        // A relay that is not heard may still hear, and its viewers have no reason to leave it.
+        if link.pull.want > Want::Nothing && is_onward(conn, link) {
+            cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
+        }
+    });
 }
 
 /// Whether the base flows on a link, in either direction.

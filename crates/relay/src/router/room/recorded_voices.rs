@@ -10,7 +10,7 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Signal};
+use panorelay_proto::wire::{Datagram, MissedVoice, Signal};
 
 use crate::context::Context;
 use crate::router::call::Call;
@@ -22,6 +22,8 @@ const GONE_AFTER: TimeDelta = TimeDelta::ms(2000);
 const LAPSE: TimeDelta = TimeDelta::ms(400);
 /// Whatever comes from a camera shows that it has the voices that were sent to it at least this long before.
 const ARRIVED_AFTER: TimeDelta = TimeDelta::ms(250);
+/// The next take's talk goes on at most this long after the last voice that was kept for it.
+const MAX_SILENCE: TimeDelta = TimeDelta::ms(500);
 
 /// The camera that voices were last sent to.
 #[derive(Clone, Copy)]
@@ -68,21 +70,38 @@ impl RecordedVoices {
 
     /// Sends a camera the voices that it may lack, and forgets those that no camera can lack.
     fn catch_up(&mut self, new: Listener, cx: &mut Context<'_>) {
-        let missed_since = match self.listener.replace(new) {
+        match self.listener.replace(new) {
             Some(old) if old.stream != new.stream => return self.recent.clear(),
-            Some(old) if old.take != new.take => old.last_frame_at,
+            Some(old) if old.take != new.take => self.hand_over(old, new.conn, cx),
             Some(old) if old.conn != new.conn || new.heard_at - old.heard_at > LAPSE => {
-                old.heard_at
+                for (_, signal) in self.since(old.heard_at) {
+                    cx.net.send_datagram(new.conn, Datagram::Signal(signal.clone()));
+                }
             }
-            _ => Time::NEVER,
-        };
-        for (_, signal) in self.recent.iter().filter(|(at, _)| *at + ARRIVED_AFTER >= missed_since)
-        {
-            cx.net.send_datagram(new.conn, Datagram::Signal(signal.clone()));
+            _ => {}
         }
         // A camera that waits for pictures keeps older voices itself.
         let keep_since = new.last_frame_at.max(new.heard_at - GONE_AFTER) - ARRIVED_AFTER;
         while self.recent.pop_front_if(|(at, _)| *at < keep_since).is_some() {}
+    }
+
+    /// The voices that a camera may lack, if it was last known to take them in at this time.
+    fn since(&self, time: Time) -> impl Iterator<Item = &(Time, Signal)> {
+        self.recent.iter().filter(move |(at, _)| *at + ARRIVED_AFTER >= time)
+    }
+
+    /// Sends the next take of a stream what was said since the `old` one broke off, and when.
+    fn hand_over(&self, old: Listener, conn: ConnId, cx: &mut Context<'_>) {
+        let Some(&(last_at, _)) = self.recent.back() else { return };
+        // A take that waited for pictures has the voices of that time beside its last one.
+        let had_stalled = old.heard_at - old.last_frame_at > GONE_AFTER;
+        let broke_off_at = if had_stalled { old.heard_at } else { old.last_frame_at };
+        let ms_until = |at: Time| (at - broke_off_at).as_ms() as u16;
+        let gap_ms = ms_until(cx.now.min(last_at + MAX_SILENCE));
+        for (at, signal) in self.since(old.last_frame_at) {
+            let missed = MissedVoice { gap_ms, after_ms: ms_until(*at), signal: signal.clone() };
+            cx.net.send_datagram(conn, Datagram::Missed(missed));
+        }
     }
 
     /// The recorded take for which this home keeps no voices, if there is one.
@@ -91,11 +110,6 @@ impl RecordedVoices {
         let is_gone = call.is_home(cx) && cx.now - heard_at > GONE_AFTER;
         recorded(call).filter(|_| is_gone).map(|it| it.take.id)
     }
-}
-
-/// Whether a call is being recorded.
-pub(super) fn is_recorded(call: &Call) -> bool {
-    recorded(call).is_some()
 }
 
 /// The call's homes, if it is being recorded.
