@@ -27,6 +27,4 @@ No flag is needed on the wire, since each relay on the way sees the same burst a
 
 ## What remains
 
-- What is said in the 2 s before the mark falls is lost if the stream never returns. The export names the gap.
-- After a move that takes longer than that, those 2 s are heard at the start of the next take, and unbroken talk stays that late until a pause.
-- A replay can repeat a quarter of a second at a move. An export leaves that out.
+Listeners missed such speech, talk was late after a move, and a crash lost some in silence. [Those were mended later](late-and-lost-talk.md).
