@@ -190,6 +190,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of the records](check-of-the-records.md) | Restores, imports, bills, locks and clocks, and whole clusters under faults |
 | [Recorded pipes](recorded-pipes.md) | Why a pipe is opened by the usual decoder before it is logged, and its sound is PCM |
 | [A check of the input](check-of-the-input.md) | Numbered pictures through pipes, kills, drains and outages |
+| [A check of whole clusters](check-of-whole-clusters.md) | What clients sent and got under load and faults, on quiet cores |
 
 ## Bugs
 
