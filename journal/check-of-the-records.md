@@ -9,7 +9,7 @@ The program was a dev build of efebcb4e. Each node had a network namespace of it
 |---|---|---|
 | A fetched file was imported into the call that it came from. The import succeeded, and `fetch` then failed with "several cameras have used this number", three times of three, and not if the original had been deleted first. In one try each, `export` failed too, and the API and a second `recording.finished` gave 6.07 s for a recording of 3.03 s. Importing a fetch from mid-call and then the whole take failed the fetch too, in its one try | An import keeps a take's number, and names its camera after the source's key and saved frames. It does not look at what the call has, and its token need not have the right to read | [Mended](#afterwards). Both copies could be read with `--camera`, and deleting one left the other whole |
 | Three relays with the only copies of a take were given up in a restore, and reads rightly failed. The catalog was lost again, and `restore` named only the relay that was left. `list` then said "No recordings" and succeeded. This came twice of twice, and not if all four were named | Only the catalog's epoch says that disks are missing, and relays forget those that have been given up | [Mended](four-last-wrong-answers.md#a-loss-that-nobody-has-accepted). The take came back when the three were started |
-| Just after etcd had started on an old copy of its files, with no `catalog rebuild`, `GET /api/calls/NAME` gave the `locked` from before a confirmed order. The next answer was right, and so was admission throughout. It came once in a whole cluster's run, in one of two tries by itself, and not in a plain restart | Not proved. The API probably reads the room before relays have noticed the old copy and written theirs back | [Open](../docs/known-issues.md#access) |
+| Just after etcd had started on an old copy of its files, with no `catalog rebuild`, `GET /api/calls/NAME` gave the `locked` from before a confirmed order. The next answer was right, and so was admission throughout. It came once in a whole cluster's run, in one of two tries by itself, and not in a plain restart | Not proved. The API probably reads the room before relays have noticed the old copy and written theirs back | [Mended](hosts-and-witnesses.md#an-old-copy-of-the-catalog) |
 | After `catalog init` by mistake, or a wrong `--id`, relays and reads advised "an empty folder", and did not name `restore`. A relay that joins on an empty folder also ends the chance of a simple restore | The message was written for another cluster's folder | It names `catalog restore` with the right id first |
 | An import that is killed with SIGKILL leaves its copy of a take in `$TMPDIR` | Nothing removes it later | Left as it is |
 

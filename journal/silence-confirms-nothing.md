@@ -11,6 +11,8 @@
 
 ## Orders
 
+This rule has been [replaced](hosts-and-witnesses.md), for what was left and for its cost.
+
 An order is confirmed when the catalog has it, and also one of these holds.
 
 1. A home that hears the camera has it, or has put that camera out.

@@ -75,6 +75,11 @@ impl Overview {
         Status::new(self.epoch.as_ref(), &self.roster, &self.audit)
     }
 
+    /// Whether the store may be an old copy, and relays that are about to check it could tell.
+    pub fn is_being_checked(&self) -> bool {
+        self.roster.awaits_testimony() && self.roster.missing_witnesses().is_some()
+    }
+
     /// The relays that have been given up, and have not registered again.
     pub fn removed(&self) -> BTreeSet<RelayId> {
         self.roster.those(|it| it.state == DiskState::Removed)

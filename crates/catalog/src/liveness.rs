@@ -1,6 +1,6 @@
 //! Which relays the catalog hears from, for those who wait for every relay's word on another matter.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
 use panorelay_store::{Applied, Op};
@@ -39,6 +39,12 @@ impl LivenessReader {
     /// The transaction to run.
     pub fn ops(&self) -> Vec<Op> {
         vec![Op::Get(keys::EPOCH.into()), self.roster.refresh()]
+    }
+
+    /// The region and the zone of each of these relays, as of the last reading.
+    pub fn places(&self, relays: &BTreeSet<RelayId>) -> BTreeMap<RelayId, (String, String)> {
+        let records = self.roster.iter().filter(|(relay, _)| relays.contains(relay));
+        records.map(|(relay, it)| (relay, (it.region.clone(), it.zone.clone()))).collect()
     }
 
     /// Decodes its result. None if the store is another than before, and has to be read again.

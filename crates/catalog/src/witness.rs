@@ -50,7 +50,7 @@ impl Roster {
     }
 
     /// Whether any relay that seems to be up has yet to do so.
-    fn awaits_testimony(&self) -> bool {
+    pub fn awaits_testimony(&self) -> bool {
         self.iter().any(|(_, it)| self.owes_testimony(it) && !it.is_down)
     }
 

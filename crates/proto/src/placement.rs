@@ -2,7 +2,7 @@
 //! coordination.
 
 use crate::call::CallName;
-use crate::member::{Endpoint, Member};
+use crate::member::{Endpoint, Member, RelayId};
 
 /// The best `count` members for a call, by weighted rendezvous hashing.
 ///
@@ -55,10 +55,19 @@ pub fn router(call: &CallName, member: &Member) -> Endpoint {
     member.endpoint(router_shard(call, member))
 }
 
+/// A relay's random number for a call. Unlike its rank, that is known of a relay which is down.
+pub fn lot(call: &CallName, relay: RelayId) -> u64 {
+    draw(key(call), relay)
+}
+
+fn draw(key: u64, relay: RelayId) -> u64 {
+    mix(key ^ mix(relay.0.into()))
+}
+
 /// An exponential draw whose mean is one over the capacity, so that the least of them falls to
 /// each member in proportion to its capacity.
 fn distance(key: u64, member: &Member) -> f64 {
-    let bits = mix(key ^ mix(member.id.0.into())) >> 11;
+    let bits = draw(key, member.id) >> 11;
     let uniform = (bits as f64 + 0.5) / (1u64 << 53) as f64;
     -uniform.ln() / member.capacity.0.max(1) as f64
 }

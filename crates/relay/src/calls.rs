@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::unit::Track;
@@ -24,19 +25,25 @@ pub(super) struct Calls {
     pub timers: Timers<CallName>,
     /// A camera that restarts in an empty call must find it as it was.
     remembered: FxHashMap<CallName, Remembered>,
+    authority: Arc<dyn Authority>,
 }
 
 struct Remembered {
     memory: Memory,
     since: Time,
+    /// The same by the cluster's wall clock.
+    since_ms: u64,
     /// Whether only what outlasts a run is left of it.
     is_lasting: bool,
 }
 
 impl Remembered {
-    /// Forgets what is too old, and returns whether anything is left.
-    fn age(&mut self, now: Time) -> bool {
-        if !self.is_lasting && now - self.since >= params().memory {
+    /// Forgets what is too old, and returns whether anything is left. The date, if it is given, shows the time
+    /// for which this machine's clocks have stood still.
+    fn age(&mut self, now: Time, now_ms: Option<u64>) -> bool {
+        let dated_age = now_ms.map_or(0, |it| it.saturating_sub(self.since_ms));
+        let age = (now - self.since).max(TimeDelta::ms(dated_age as i64) - params().save_interval);
+        if !self.is_lasting && age >= params().memory {
             let decisions = Arc::new(self.memory.decisions.lasting());
             self.memory = Memory { decisions, ..Memory::default() };
             self.is_lasting = true;
@@ -60,9 +67,9 @@ fn camera_reading(
 }
 
 impl Calls {
-    pub fn new() -> Self {
+    pub fn new(authority: Arc<dyn Authority>) -> Self {
         let (routers, calls, remembered, pauses) = Default::default();
-        Self { routers, calls, dropped: None, timers: Timers::new(), remembered, pauses }
+        Self { routers, calls, dropped: None, timers: Timers::new(), remembered, pauses, authority }
     }
 
     /// Acts on a call's router, making one if need be.
@@ -73,8 +80,9 @@ impl Calls {
         act: impl FnOnce(&mut CallRouter) -> T,
     ) -> T {
         let router = self.routers.entry(call.clone()).or_insert_with(|| {
+            let (remembered, now_ms) = (self.remembered.remove(call), self.authority.calendar_ms());
             let memory =
-                self.remembered.remove(call).and_then(|mut it| it.age(now).then_some(it.memory));
+                remembered.and_then(|mut it| it.age(now, Some(now_ms)).then_some(it.memory));
             CallRouter::new(now, call.clone(), memory.unwrap_or_default())
         });
         let outcome = act(router);
@@ -129,23 +137,27 @@ impl Calls {
         readings
     }
 
-    pub fn remember(&mut self, call: CallName, memory: Memory, since: Time) {
+    pub fn remember(&mut self, call: CallName, memory: Memory, (since, since_ms): (Time, u64)) {
         if !memory.decisions.is_empty() || memory.finished.is_some() {
-            self.remembered.insert(call, Remembered { memory, since, is_lasting: false });
+            self.remembered.insert(call, Remembered { memory, since, since_ms, is_lasting: false });
         }
     }
 
     /// Drops the routers that nothing refers to. One whose take has just finished is replaced by an empty
     /// one, which is there to save the end of the run when that comes.
     pub fn drop_idle(&mut self, now: Time) {
-        self.remembered.retain(|_, remembered| remembered.age(now));
+        self.remembered.retain(|_, remembered| remembered.age(now, None));
         let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
         for (call, router) in idle {
             if let Some(dropped) = &mut self.dropped {
                 dropped.extend(camera_reading(&call, &router, |_| false));
             }
             let awaits_next_take = router.keeper.awaits_next_take(now);
-            self.remember(call.clone(), router.keeper.into_memory(), now);
+            self.remember(
+                call.clone(),
+                router.keeper.into_memory(),
+                (now, self.authority.calendar_ms()),
+            );
             if awaits_next_take {
                 self.with(now, &call, |_| {});
             }
@@ -156,7 +168,7 @@ impl Calls {
     pub fn drop_all(&mut self, since: Time) {
         (self.calls, self.timers) = (FxHashMap::default(), Timers::new());
         for (call, router) in std::mem::take(&mut self.routers) {
-            self.remember(call, router.keeper.into_memory(), since);
+            self.remember(call, router.keeper.into_memory(), (since, self.authority.calendar_ms()));
         }
     }
 

@@ -42,6 +42,11 @@ impl CallClock {
         ClockReading { now_ms: self.ms(now), age_ms: self.age(now).as_ms() as u64 }
     }
 
+    /// This clock, with the reading of another.
+    pub fn set_by(self, other: Self) -> Self {
+        Self { zero: other.zero, ..self }
+    }
+
     /// The clock that stands when two meet: the older, or of two of an age the one that is ahead.
     /// The margins overlap, so that whatever the delay, one of two relays gives way.
     pub fn merge(self, other: Self) -> Self {

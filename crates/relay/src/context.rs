@@ -45,7 +45,7 @@ pub(super) struct ShardState {
     pub ticket_expiry_s: u64,
     pub catalog: Requests,
     /// The registered relays whose heartbeats the catalog misses, and those that have drained or been given up.
-    pub relays_down: BTreeSet<RelayId>,
+    pub relays_down: BTreeMap<RelayId, (String, String)>,
     pub relays_gone: BTreeSet<RelayId>,
     pub pacer: Pacer,
     /// Its viewers' feeds at the last tick, and those that have started since.
@@ -113,7 +113,7 @@ impl ShardState {
             secrets: config.authority.secrets(),
             ticket_expiry_s: config.authority.latest_s() + Ticket::LIFE_S,
             catalog: Requests::default(),
-            relays_down: BTreeSet::new(),
+            relays_down: BTreeMap::new(),
             relays_gone: BTreeSet::new(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),

@@ -95,6 +95,7 @@ pub use replay::{
     RecordingName, ReplayAnswer, ReplayReading, ReplayRequest, StoredTake, TrackUnits,
 };
 pub use room_store::{ACTIVE as ACTIVE_ROOMS, state_key as room_key};
+pub use rooms::SavedDecisions;
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};
 
@@ -131,7 +132,7 @@ impl Shard {
         Self {
             viewers: Viewers::new(config.member.capacity),
             replays: Replays::default(),
-            calls: Calls::new(),
+            calls: Calls::new(config.authority.clone()),
             unauthenticated: FxHashMap::default(),
             cpu: CpuMeter::new(now),
             accounts: (config.shard == 0)

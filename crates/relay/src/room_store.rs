@@ -4,15 +4,17 @@
 //! |---|---|
 //! | `rooms/state/CALL` | The call's run, its lock and its rulings |
 //! | `seats/CALL` | The seats that the lock names |
+//! | `rooms/hosts/CALL` | The relays that may be serving a take, until that is over |
 //! | `rooms/active/CALL` | Nothing. It is written again and again while the run goes on |
 //! | `rooms/idle/CALL` | Nothing. It marks a call whose run has ended, for deletion |
 //!
-//! A call in which nothing is decided has no keys until a take is finished, and none a day later.
+//! A call in which nothing is decided has no keys a day after its last take was finished.
 
 use std::collections::BTreeMap;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
+use panorelay_proto::hosts::Hosts;
 use panorelay_store::{Op, Outcome, Request, RequestId, Revision};
 
 /// What the key begins with that is written with each change of a room.
@@ -26,6 +28,26 @@ pub fn state_key(call: &str) -> String {
 
 pub(super) fn seats_key(call: &str) -> String {
     format!("seats/{call}")
+}
+
+pub(super) fn hosts_key(call: &str) -> String {
+    format!("rooms/hosts/{call}")
+}
+
+/// The hosts that a read of their key has found, and its revision. What cannot be read counts as not stored.
+pub(super) fn read_hosts(outcome: &Outcome) -> (Option<Hosts>, Revision) {
+    match outcome {
+        Outcome::Got(Some(entry)) => (serde_json::from_slice(&entry.value).ok(), entry.revision),
+        _ => (None, Revision::ABSENT),
+    }
+}
+
+/// What replaces the stored hosts, or deletes them.
+pub(super) fn put_hosts(call: &str, hosts: Option<&Hosts>) -> Op {
+    match hosts.map(|it| serde_json::to_vec(it).expect("it is plain data")) {
+        Some(value) => Op::Put(hosts_key(call), value),
+        None => Op::Delete(hosts_key(call)),
+    }
 }
 
 /// What reads a room, for [`read`].

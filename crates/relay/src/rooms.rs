@@ -1,7 +1,7 @@
 //! What a shard's driver does for the calls' rooms: it carries requests to the catalog, saves the
 //! decisions in a file, and brings the owner's orders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
@@ -19,10 +19,23 @@ use crate::room_store::Asker;
 use crate::router::Memory;
 use crate::session::ViewerSession;
 
+/// A call's decisions, as a relay keeps them over a restart.
+#[derive(Clone)]
+pub struct SavedDecisions {
+    /// The decisions.
+    pub decisions: Arc<Decisions>,
+    /// When their run was last known to go on, by the cluster's wall clock.
+    pub date_ms: u64,
+}
+
 impl Shard {
-    /// Tells it which registered relays are `down`, and which are `gone` by a drain or an operator's word. An
-    /// order waits for the former even if they are not listed, and never for the latter.
-    pub fn set_roster(&mut self, down: BTreeSet<RelayId>, gone: BTreeSet<RelayId>) {
+    /// Tells it which registered relays are `down`, each with its region and zone, and which are `gone` by a drain
+    /// or an operator's word. The former are witnesses even if they are not listed. No order waits for the latter.
+    pub fn set_roster(
+        &mut self,
+        down: BTreeMap<RelayId, (String, String)>,
+        gone: BTreeSet<RelayId>,
+    ) {
         (self.state.relays_down, self.state.relays_gone) = (down, gone);
     }
 
@@ -109,26 +122,25 @@ impl Shard {
 
     /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that
     /// have changed, or were last taken long ago.
-    pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, Arc<Decisions>)> {
+    pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, SavedDecisions)> {
+        let dated = |decisions| SavedDecisions {
+            decisions,
+            date_ms: self.state.config.authority.calendar_ms(),
+        };
         let routers = self.calls.routers.iter_mut();
         routers
-            .filter_map(|(call, it)| Some((call.clone(), it.keeper.take_decisions(now)?)))
+            .filter_map(|(call, it)| Some((call.clone(), dated(it.keeper.take_decisions(now)?))))
             .collect()
     }
 
-    /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.
-    pub fn recall(
-        &mut self,
-        now: Time,
-        call: &CallName,
-        decisions: Arc<Decisions>,
-        age: TimeDelta,
-    ) {
+    /// Gives a new shard a call's decisions that were saved `age` ago by this machine's clock. Every shard should
+    /// be given them.
+    pub fn recall(&mut self, now: Time, call: &CallName, saved: SavedDecisions, age: TimeDelta) {
         // The call may have run on until they were due to be saved again.
         let age = (age - params().save_interval).max(TimeDelta::ZERO);
         if self.state.routers(call) {
-            let memory = Memory { decisions, ..Memory::default() };
-            self.calls.remember(call.clone(), memory, now - age);
+            let memory = Memory { decisions: saved.decisions, ..Memory::default() };
+            self.calls.remember(call.clone(), memory, (now - age, saved.date_ms));
         }
     }
 

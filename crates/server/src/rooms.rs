@@ -44,6 +44,7 @@ pub(crate) async fn read_changed(
     let names = marks.iter().filter_map(|it| it.key.strip_prefix(ACTIVE_ROOMS)?.parse().ok());
     let names: Vec<_> = names.collect();
     read(directory, &names).await?;
+    directory.note_reading_of_rooms();
     *seen = (epoch, marks.iter().map(|it| it.revision).max().unwrap_or(after));
     Ok(())
 }
@@ -53,7 +54,8 @@ pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<D
     let keys = names.iter().map(|name| room_key(name.as_str())).collect();
     let mut rooms = Vec::new();
     for (name, entry) in names.iter().zip(stored::get_all(&directory.store, keys).await?) {
-        let room: Decisions = stored::value(entry.as_ref())?.unwrap_or_default();
+        let room =
+            directory.complete_room(name, stored::value(entry.as_ref())?.unwrap_or_default());
         if directory.cached(name).is_some_and(|call| closure(&call, &room) != call.closure) {
             let follow = |call: &mut Call| {
                 match closure(call, &room) {

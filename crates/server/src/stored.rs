@@ -108,7 +108,7 @@ pub fn put(key: impl Into<String>, value: &impl Serialize) -> Op {
     Op::Put(key.into(), serde_json::to_vec(value).expect("it is plain data"))
 }
 
-fn entry(outcome: Outcome) -> Option<Entry> {
+pub fn entry(outcome: Outcome) -> Option<Entry> {
     if let Outcome::Got(entry) = outcome { entry } else { None }
 }
 

@@ -14,8 +14,8 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::{Author, Decision, Decisions};
 use panorelay_proto::room::{ParticipantId, Ruling};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_relay::Shard;
 use panorelay_relay::params::room::params;
+use panorelay_relay::{SavedDecisions, Shard};
 use serde::{Deserialize, Serialize};
 
 /// Its name among the recordings.
@@ -24,11 +24,13 @@ pub(super) const FILE: &str = "decisions.json";
 const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Each call's decisions, and when it last had a camera or a viewer, to within a minute.
-type Calls = BTreeMap<CallName, (Arc<Decisions>, SystemTime)>;
+type Calls = BTreeMap<CallName, (SavedDecisions, SystemTime)>;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
+    /// By this machine's clock, and by the cluster's. Earlier releases wrote only the former.
     at: SystemTime,
+    date_ms: Option<u64>,
     #[serde(default)]
     decisions: Decisions,
     /// The decisions as release 06bdbae wrote them.
@@ -130,7 +132,7 @@ fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
     let mut has_failed = false;
     for () in changes {
         let mut calls = calls.lock().expect("no holder panics");
-        calls.retain(|_, (decisions, at)| {
+        calls.retain(|_, (SavedDecisions { decisions, .. }, at)| {
             age(*at) < params().memory * 2.0
                 || (age(*at) < params().lasting_memory && !decisions.lasting().is_empty())
         });
@@ -147,9 +149,12 @@ fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
 
 fn read(path: &Path) -> io::Result<Calls> {
     let saved: BTreeMap<CallName, Saved> = serde_json::from_slice(&fs::read(path)?)?;
-    let merge = |(call, Saved { at, mut decisions, parts })| {
+    let merge = |(call, Saved { at, date_ms, mut decisions, parts })| {
         parts.iter().for_each(|part| _ = decisions.adopt(&part.decisions()));
-        (call, (Arc::new(decisions), at))
+        let own_ms =
+            at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let date_ms = date_ms.unwrap_or(own_ms);
+        (call, (SavedDecisions { decisions: Arc::new(decisions), date_ms }, at))
     };
     Ok(saved.into_iter().map(merge).collect())
 }
@@ -157,7 +162,8 @@ fn read(path: &Path) -> io::Result<Calls> {
 /// After a crash the file holds either the old text or the new.
 fn write(path: &Path, calls: &Calls) -> io::Result<()> {
     let saved = calls.iter().map(|(call, (it, at))| {
-        (call, Saved { at: *at, decisions: (**it).clone(), parts: Vec::new() })
+        let (decisions, date_ms) = (Decisions::clone(&it.decisions), Some(it.date_ms));
+        (call, Saved { at: *at, date_ms, decisions, parts: Vec::new() })
     });
     let folder = path.parent().unwrap_or(Path::new("."));
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
@@ -181,12 +187,13 @@ mod tests {
         let path = folder.path().join(FILE);
         fs::write(&path, include_str!("decisions/06bdbae.json")).unwrap();
         let calls = read(&path).unwrap();
-        let (hall, _) = &calls[&"hall".parse().unwrap()];
+        let hall = &calls[&"hall".parse().unwrap()].0.decisions;
         let [ann, mallory] = ["ann", "mallory"].map(|name| ViewerId::named(name).into());
         assert!(hall.is_locked() && hall.is_removed(mallory) && hall.may_speak(ann) == Some(false));
         write(&path, &calls).unwrap();
-        let summary =
-            |calls: Calls| Vec::from_iter(calls.into_values().map(|(it, at)| (it.digest(), at)));
+        let summary = |calls: Calls| {
+            Vec::from_iter(calls.into_values().map(|(it, at)| (it.decisions.digest(), at)))
+        };
         assert_eq!(summary(read(&path).unwrap()), summary(calls));
     }
 }

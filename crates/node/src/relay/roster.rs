@@ -15,6 +15,7 @@ pub(super) async fn follow(control: Weak<Control>) -> Option<()> {
     loop {
         match store.transact(reader.ops()).await.map(|applied| reader.absorb(applied)) {
             Ok(Ok(Some(Liveness { down, gone, .. }))) => {
+                let down = reader.places(&down);
                 for shard in &control.upgrade()?.shards {
                     let (down, gone) = (down.clone(), gone.clone());
                     shard.act(|_, shard, _| shard.set_roster(down, gone)).ok();

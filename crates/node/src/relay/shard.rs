@@ -302,7 +302,8 @@ mod tests {
         let now = after_poll.window_start;
         let mut shard = new_shard(now);
         let lock = Decisions::default().deciding(Decision::Lock, (ParticipantId(1), None), 1000);
-        shard.recall(now, &hall(), Arc::new(lock), TimeDelta::ZERO);
+        let saved = relay::SavedDecisions { decisions: Arc::new(lock), date_ms: u64::MAX };
+        shard.recall(now, &hall(), saved, TimeDelta::ZERO);
         (now, shard, after_poll)
     }
 
@@ -315,7 +316,7 @@ mod tests {
 
     fn is_locked(now: Time, shard: &mut Shard) -> bool {
         link(now, 2, shard);
-        shard.take_decisions(now).iter().any(|(_, it)| it.is_locked())
+        shard.take_decisions(now).iter().any(|(_, it)| it.decisions.is_locked())
     }
 
     #[test]

@@ -59,6 +59,12 @@ impl Decisions {
         if lasting.has_any() || self.run.opened_ms > 0 { lasting } else { Self::default() }
     }
 
+    /// Whether it holds a decision that ends with its run, and that `other` lacks.
+    pub fn has_transient_news_for(&self, other: &Self) -> bool {
+        let lasting = Vec::from_iter(self.lasting_acts());
+        self.all().any(|act| !lasting.contains(&act) && other.lacks(act))
+    }
+
     fn lasting_acts(&self) -> impl Iterator<Item = Act> {
         // A guide's unlocking must last as long as the owner's lock that it has undone.
         let mut locks = self.acts.get(&Subject::Lock).into_iter().flatten();

@@ -97,6 +97,11 @@ impl Run {
         is_recent.then_some(self.finish)
     }
 
+    /// Whether the last finish was that of this take.
+    pub fn is_finished(self, take: TakeId) -> bool {
+        self.finish.take == take
+    }
+
     /// Whether it has this finish, or a later one.
     pub fn knows(self, finish: Finish) -> bool {
         finish <= self.finish

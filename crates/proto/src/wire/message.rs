@@ -11,6 +11,7 @@ use crate::access::Ticket;
 use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::decisions::Decisions;
+use crate::hosts::Hosts;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::overload::Overloaded;
@@ -256,10 +257,16 @@ pub enum Message {
     Briefing {
         /// Some of them.
         decisions: Box<Decisions>,
-        /// Given once the sender knows the call's decisions, and has sent them all.
+        /// Given once the sender knows all the call's decisions.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         clock: Option<ClockReading>,
+        /// Whether more of them follow at once.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_more: bool,
     },
+    /// From relay to relay, after the first briefing and at each change: who may be serving the take.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Hosts(Box<Hosts>),
     /// To a home: first all the sender's seats, and then each change.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Seats {

@@ -139,7 +139,7 @@ impl CallRouter {
         } else if let Some(outcome) = self.answer_from_stock(&request, cx) {
             return self.answer(&request, outcome, cx);
         } else if self.decides(&request, cx)
-            && !request.newcomer.is_some_and(|it| self.keeper.doubts(it.passes_lock, cx))
+            && !request.newcomer.is_some_and(|it| self.keeper.doubts(&self.call, it.passes_lock))
         {
             if request.applicant.constraints.only_near.is_some() {
                 let endpoints = Vec::from_iter(self.choose_better(&request, cx));

@@ -61,7 +61,8 @@ impl CallRouter {
         let Some(link) = self.call.links.open.get(&conn) else { return };
         let (region, entry) = (link.region.clone().unwrap_or_default(), Some(link.relay));
         let applicant = Applicant { newcomer: true, region, entry, ..Applicant::default() };
-        let decides = self.call.is_ingest(cx) && self.is_sure(cx) && !self.keeper.doubts(false, cx);
+        let decides =
+            self.call.is_ingest(cx) && self.is_sure(cx) && !self.keeper.doubts(&self.call, false);
         let blocks = if decides { self.reserve(&applicant, count, cx) } else { Vec::new() };
         let is_full = decides && blocks.is_empty() && self.is_still_full(&applicant, cx);
         let reserved = blocks.iter().map(|block| block.count).sum();

@@ -26,6 +26,8 @@ pub(crate) struct Call {
     pub advanced: Time,
     /// Since when this relay has been a home, if it is one.
     pub home_since: Option<Time>,
+    /// Whether the take may be [served](super::decisions). Until then its units reach no shard.
+    pub is_cleared: bool,
     pub(super) sources: BTreeMap<ConnId, Source>,
     pub links: Links,
     /// The call's viewers on each shard of this relay that has any, or standbys.
@@ -35,7 +37,17 @@ pub(crate) struct Call {
 impl Call {
     pub fn new(now: Time, name: CallName) -> Self {
         let (homes, cache, home_since, sources, links, shards) = Default::default();
-        Self { name, homes, cache, advanced: now, home_since, sources, links, shards }
+        Self {
+            name,
+            homes,
+            cache,
+            advanced: now,
+            home_since,
+            is_cleared: false,
+            sources,
+            links,
+            shards,
+        }
     }
 
     /// Sends a message about the call to each shard that has viewers or standbys.
@@ -60,11 +72,6 @@ impl Call {
     pub fn hears_home(&self, cx: &Context<'_>) -> bool {
         let mut homes = self.homes.iter().flat_map(|homes| homes.relays());
         homes.any(|home| home == cx.shard.id() || self.links.is_alive(cx.now, home))
-    }
-
-    /// Whether the call may be live unknown to this relay, since two that could be its homes are silent.
-    pub fn may_miss_homes(&self, now: Time) -> bool {
-        self.homes.is_none() && self.links.unheard(now) >= 2
     }
 
     /// Whether the base is reaching it.

@@ -125,8 +125,11 @@ impl CallRouter {
             self.censuses.latest.values().filter_map(|(it, _)| it.held.as_ref()).peekable();
         let knows_call =
             others.peek().is_some() || self.call.homes.is_none() || self.call.is_home(cx);
-        (knows_call && !self.call.may_miss_homes(cx.now))
-            .then(|| others.fold(own, |all, other| all.union(other)))
+        let is_heard = |relay| self.call.links.is_alive(cx.now, relay);
+        let may_miss_homes = self.call.homes.is_none()
+            && self.call.links.unheard(cx.now) >= 2
+            && self.keeper.may_be_hidden(&self.call, is_heard, cx);
+        (knows_call && !may_miss_homes).then(|| others.fold(own, |all, other| all.union(other)))
     }
 
     /// Names a new lock's seats, once every home has answered or has had time to.
@@ -135,6 +138,7 @@ impl CallRouter {
         let keepers = self.ledger_keepers(cx);
         let has_answered = |relay: &RelayId| {
             *relay == cx.shard.id()
+                || (self.call.homes.is_none() && self.call.links.is_missing(cx.now, *relay))
                 || self
                     .censuses
                     .latest

@@ -77,9 +77,17 @@ impl CallRouter {
             Message::RoomState(state) if state.is_valid() => {
                 self.room.on_state(cx.now, Origin::Link(conn), Some(link), state.into());
             }
-            Message::Briefing { decisions, clock } => self.with_keeper(cx, |keeper, call, cx| {
-                keeper.on_briefing(call, conn, (&decisions, clock), cx)
-            }),
+            Message::Briefing { decisions, clock, has_more } => {
+                let mut outcome = Ok(());
+                self.with_keeper(cx, |keeper, call, cx| {
+                    outcome = keeper.on_briefing(call, conn, &decisions, (clock, has_more), cx);
+                });
+                outcome?;
+            }
+            Message::Hosts(hosts) => {
+                let relay = link.relay;
+                self.with_keeper(cx, |keeper, call, cx| keeper.on_hosts(call, relay, &hosts, cx));
+            }
             Message::Refused(_) => cx.close(conn),
             Message::AskCensus { with_seats, taken } => {
                 let asks = link.relay;

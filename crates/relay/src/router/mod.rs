@@ -49,7 +49,7 @@ use self::call::Call;
 use self::census_state::Censuses;
 use self::decisions::DecisionKeeper;
 pub(super) use self::decisions::Memory;
-use self::links::{Link, brief};
+use self::links::Link;
 use self::media::Forwarder;
 use self::reach::Reach;
 pub(super) use self::room::Origin;
@@ -112,7 +112,7 @@ impl CallRouter {
         let mut link = Link::new(cx.now, relay, false);
         (link.token, link.is_briefed) = (Some((token, cx.shard.key_generation)), true);
         self.keeper.void_tickets_of_finished_take(&mut self.call, cx);
-        brief(conn, &self.keeper.decisions, self.keeper.clock, cx);
+        self.keeper.brief_link(conn, cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.call.homes, &self.call.cache) {
             link.update(conn, (homes, cache), None, &mut self.forwarder.openings, cx);
@@ -256,14 +256,21 @@ impl CallRouter {
         self.tree.parents.forwards().is_some()
     }
 
-    /// Whether nothing at all refers to it.
+    /// Whether nothing at all refers to it, and it has nothing to tell the catalog.
     pub fn is_idle(&self, now: Time) -> bool {
-        let unused = self.call.shards.is_empty()
+        self.is_unused(now)
+            && !self.keeper.awaits_catalog()
+            && !self.keeper.knows_unstored_silent_host(&self.call)
+            && (self.call.homes.is_some() || !self.keeper.awaits_next_take(now))
+    }
+
+    /// Whether no camera, viewer, owner or other relay has to do with it.
+    fn is_unused(&self, now: Time) -> bool {
+        self.call.shards.is_empty()
             && !self.admissions.is_busy(now)
             && !self.keeper.has_owner(now)
-            && !self.keeper.awaits_catalog()
-            && (self.call.homes.is_some() || !self.keeper.awaits_next_take(now));
-        unused && self.call.sources.is_empty() && self.call.links.open.is_empty()
+            && self.call.sources.is_empty()
+            && self.call.links.open.is_empty()
     }
 
     fn on_feedback(&mut self, conn: ConnId, arrivals: &TransportFeedback, cx: &mut Context<'_>) {
@@ -309,6 +316,7 @@ impl CallRouter {
         self.call.post(|name| ShardMessage::Homes(name, homes.clone()), cx);
         self.keeper.share_finish(&mut self.call, cx);
         self.reconcile(cx);
+        self.tend_stored(cx);
         self.nudge_admissions(cx.now);
         Ok(())
     }

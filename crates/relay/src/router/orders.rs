@@ -64,7 +64,7 @@ impl CallRouter {
         self.with_keeper(cx, DecisionKeeper::tend_briefings);
     }
 
-    /// Has the keeper do something that may bring a new lock, or the clock that newcomers wait for.
+    /// Has the keeper do something that may bring a new lock, or the clock or the clearance that viewers wait for.
     pub(super) fn with_keeper(
         &mut self,
         cx: &mut Context<'_>,
@@ -73,7 +73,15 @@ impl CallRouter {
         let clock = self.keeper.clock;
         act(&mut self.keeper, &mut self.call, cx);
         self.begin_naming(false, cx);
-        if self.keeper.clock != clock {
+        let is_cleared = self.keeper.tend_hosts(&self.call, cx);
+        let was_cleared = std::mem::replace(&mut self.call.is_cleared, is_cleared);
+        let has_frames = self.call.cache.as_ref().is_some_and(|it| it.newest().is_some());
+        if is_cleared && !was_cleared && has_frames {
+            for &shard in self.call.shards.keys() {
+                self.forwarder.catch_up(&self.call, shard, cx);
+            }
+        }
+        if self.keeper.clock != clock || is_cleared != was_cleared {
             self.nudge_admissions(cx.now);
         }
     }

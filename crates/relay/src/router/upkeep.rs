@@ -49,6 +49,7 @@ impl CallRouter {
             self.begin_assignment(request, cx);
         }
         self.tend_admissions(cx);
+        self.keeper.note_use(&self.call, self.is_unused(cx.now), cx);
         self.tend_decisions(cx);
         self.keeper.repeat_clock(&self.call, &self.room.everyone, cx);
         self.call.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
@@ -61,9 +62,9 @@ impl CallRouter {
         self.call.links.reconcile_at = None;
         self.tree.review(&self.call, cx);
         let wanted = self.wanted(cx);
-        let (asks_far, asks_witnesses) =
-            (self.asks_other_regions(cx), self.keeper.needs_witnesses(&self.call, cx.now));
-        self.call.links.seek(&self.call.name, &wanted, Search { asks_far, asks_witnesses }, cx);
+        let asks_far = self.asks_other_regions(cx);
+        let witnesses = self.keeper.whom_to_ask(&self.call, cx);
+        self.call.links.seek(&self.call.name, &wanted, Search { asks_far, witnesses }, cx);
         self.tend_briefings(cx);
         self.send_loads(cx);
         self.tree.update_flows(&mut self.call, &mut self.forwarder, cx);

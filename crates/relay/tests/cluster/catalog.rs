@@ -76,11 +76,14 @@ fn a_lock_holds_at_once_without_the_catalog_and_is_pending_until_it_is_stored() 
     world.run(100);
     assert_eq!(knock(&mut world, 1, LINK).refusal(&world), Some(Reason::Locked));
     stay(&mut world, &[guide], 10_000);
-    assert!(is_pending(&world, guide) && keys(&world).is_empty());
+    assert!(is_pending(&world, guide) && keys(&world) == ["rooms/hosts/hall"]);
     cut_off_from_catalog(&mut world, []);
     stay(&mut world, &[guide], 4000);
     assert!(!is_pending(&world, guide));
-    assert_eq!(keys(&world), ["rooms/active/hall", "rooms/state/hall", "seats/hall"]);
+    assert_eq!(
+        keys(&world),
+        ["rooms/active/hall", "rooms/hosts/hall", "rooms/state/hall", "seats/hall"]
+    );
 }
 
 #[test]
@@ -94,12 +97,13 @@ fn a_catalog_that_was_lost_gets_a_running_calls_decisions_again() {
 }
 
 #[test]
-fn a_quiet_call_costs_the_catalog_a_few_reads_a_minute_and_no_key() {
+fn a_quiet_call_costs_the_catalog_a_few_reads_a_minute_and_one_key() {
     let mut world = running(4, 1000.0, 0);
     (0..20).for_each(|entry| _ = world.add_viewer(entry));
     world.run(58_000);
-    // Each relay lists the rooms four times, and the ingest reads this one as often.
-    assert!(keys(&world).is_empty() && world.catalog.requests <= 22);
+    // Each relay lists the rooms four times, and the ingest reads this one as often and writes its hosts.
+    assert_eq!(keys(&world), ["rooms/hosts/hall"]);
+    assert!(world.catalog.requests <= 23, "{} requests", world.catalog.requests);
 }
 
 #[test]
@@ -195,7 +199,7 @@ fn relays_that_have_forgotten_a_call_go_by_their_copy_of_it_while_the_catalog_is
         world.disks = Some(Default::default());
         order(&mut world, 0, Some(given));
         let disk = world.disks.take().unwrap().remove(&RelayId(0)).unwrap();
-        *world.keys.kept.lock().unwrap() = disk.values().next().unwrap().0.lasting();
+        *world.keys.kept.lock().unwrap() = disk.values().next().unwrap().0.decisions.lasting();
         cut_off_from_catalog(&mut world, 0..2);
         stop_camera(&mut world);
         restart(&mut world, &[0, 1]);

@@ -1,6 +1,6 @@
 //! When an order is confirmed, and what comes before and after it whatever the clocks say.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use panorelay_proto::member::RelayId;
@@ -9,8 +9,9 @@ use panorelay_proto::wire::Reason;
 
 use crate::calls::{ingest, ranked, running};
 use crate::decisions::{restart, stop_camera};
+use crate::knocks::is_watching;
 use crate::locks::stay;
-use crate::runs::order;
+use crate::runs::{begin_finishing, order};
 use crate::tickets::{LINK, knock, publish};
 use crate::world::{TOKEN, World, take};
 
@@ -104,11 +105,8 @@ fn a_relay_that_is_cut_off_alone_begins_no_call_that_the_others_have_locked() {
     }
 }
 
-/// To the others it looks like the death of one relay, after the call is over.
 #[test]
-#[should_panic(expected = "the lock is confirmed, and does not hold")]
-fn known_issue_an_order_is_confirmed_once_the_others_have_forgotten_a_call_that_one_relay_has_alone()
- {
+fn an_order_waits_for_a_relay_that_has_the_call_alone_although_the_others_know_nothing_of_it() {
     let (mut world, alone) = (World::new(3, 1000.0), RelayId(0));
     world.island = vec![RelayId(1), RelayId(2)];
     world.add_camera(0, take(1));
@@ -120,19 +118,84 @@ fn known_issue_an_order_is_confirmed_once_the_others_have_forgotten_a_call_that_
 }
 
 #[test]
-fn an_order_is_pending_while_any_two_relays_are_silent_unless_a_home_hears_the_camera() {
+fn an_order_waits_for_the_hosts_of_a_take_that_began_while_the_catalog_was_down() {
+    let mut world = World::new(7, 1000.0).without_catalog();
+    world.add_camera(0, take(1));
+    world.run(4000);
+    assert!(knock(&mut world, 0, LINK).is_assigned(&world), "the witnesses did not clear it");
+    let alone = ingest(&world);
+    world.island = (0..7).map(RelayId).filter(|&it| it != alone).collect();
+    world.run(60_000);
+    world.catalog.cut_off = vec![alone];
+    world.run(5000);
+    let others = Vec::from_iter(world.island.iter().map(|it| it.0));
+    restart(&mut world, &others);
+    assert!(order(&mut world, others[0], Some(Order::End)).pending);
+    world.island.clear();
+    world.run(3000);
+    assert!(!order(&mut world, others[0], None).pending);
+    assert_eq!(knock(&mut world, alone.0, LINK).refusal(&world), Some(Reason::Ended));
+}
+
+#[test]
+fn a_few_relays_that_are_cut_off_show_no_new_take_to_viewers_of_a_call_that_the_others_have_ended()
+{
+    for few in 1..=3 {
+        let mut world = World::new(if few < 3 { 5 } else { 7 }, 1000.0);
+        let viewer = world.add_viewer(0);
+        world.run(2000);
+        world.island = (few..world.members.len() as u32).map(RelayId).collect();
+        world.catalog.cut_off = (0..few).map(RelayId).collect();
+        world.run(5000);
+        let is_pending = order(&mut world, few, Some(Order::End)).pending;
+        assert!(few == 3 || !is_pending);
+        world.add_camera(0, take(1));
+        world.run(8000);
+        assert!(world.hall().iter().any(|(_, call)| call.camera), "no relay has the camera");
+        assert!(is_pending || !is_watching(&world, viewer), "the end does not hold at {few}");
+    }
+}
+
+#[test]
+fn an_order_is_confirmed_while_any_two_relays_are_down_that_have_no_part_in_the_call() {
     for (has_camera, is_noticed) in [(false, false), (false, true), (true, true)] {
-        let mut world = if has_camera { running(8, 1000.0, 0) } else { World::new(8, 1000.0) };
-        let silent = ranked(&world.members).split_off(6);
-        silent.iter().for_each(|&relay| world.kill(relay));
-        lose_in_etcd(&mut world, if is_noticed { &silent } else { &[] });
-        let asked = ranked(&world.members)[3].0;
-        for given in [Order::Lock, Order::End] {
-            assert_eq!(order(&mut world, asked, Some(given)).pending, !has_camera, "{given}");
+        for first in if has_camera { 3..7 } else { 0..7 } {
+            let mut world = if has_camera { running(8, 1000.0, 0) } else { World::new(8, 1000.0) };
+            let ranks = ranked(&world.members);
+            let silent = &ranks[first..first + 2];
+            silent.iter().for_each(|&relay| world.kill(relay));
+            lose_in_etcd(&mut world, if is_noticed { silent } else { &[] });
+            for given in [Order::Lock, Order::End] {
+                let state = order(&mut world, ranks[(first + 3) % 8].0, Some(given));
+                assert!(!state.pending, "{given} without {silent:?}");
+            }
         }
-        let list = world.members.clone().into();
-        world.start(silent[0], &list);
-        assert!(!order(&mut world, asked, None).pending);
+    }
+}
+
+#[test]
+fn an_order_is_confirmed_while_a_zone_is_down_and_pending_while_two_of_three_are() {
+    for zones in [1, 2] {
+        let mut world = World::with(12, 1000.0, |it| it.zone = (it.id.0 / 4).to_string());
+        let down = Vec::from_iter((0..4 * zones).map(RelayId));
+        down.iter().for_each(|&relay| world.kill(relay));
+        lose_in_etcd(&mut world, &down);
+        assert_eq!(order(&mut world, 11, Some(Order::Lock)).pending, zones == 2);
+    }
+}
+
+#[test]
+fn an_order_waits_for_no_host_of_a_take_that_is_finished_or_abandoned() {
+    for stop in [begin_finishing, stop_camera] {
+        let mut world = running(5, 1000.0, 0);
+        let ranks = ranked(&world.members);
+        stop(&mut world);
+        world.run(3000);
+        stop_camera(&mut world);
+        world.run(60_000);
+        assert!(world.catalog.store.entries().all(|it| !it.key.starts_with("rooms/hosts/")));
+        ranks[..2].iter().for_each(|&relay| world.kill(relay));
+        assert!(!order(&mut world, ranks[4].0, Some(Order::Lock)).pending);
     }
 }
 
@@ -144,7 +207,7 @@ fn an_opening_that_comes_late_does_not_undo_a_later_end() {
     let ends = [Order::Close { by_guide: true, opened_ms: 0 }, Order::End].map(|end| {
         order(&mut world, 0, Some(end));
         let (saved, _) = world.disks.as_ref().unwrap()[&RelayId(0)].values().next().unwrap();
-        saved.ended_ms().unwrap()
+        saved.decisions.ended_ms().unwrap()
     });
     let are_ended =
         ends.map(|ended_ms| order(&mut world, 1, Some(Order::Reopen { ended_ms })).ended);
@@ -221,19 +284,19 @@ fn an_end_is_pending_while_a_silent_home_may_have_the_camera_and_not_if_the_othe
 }
 
 #[test]
-fn an_order_waits_for_two_relays_that_the_list_has_forgotten_until_one_is_given_up() {
+fn an_order_waits_for_most_witnesses_although_the_list_has_forgotten_them_until_one_is_given_up() {
     let mut world = World::new(2, 1000.0);
-    for (down, gone, is_pending) in [(&[7, 8][..], &[][..], true), (&[7], &[8], false)] {
-        let [down, gone] =
-            [down, gone].map(|it| BTreeSet::from_iter(it.iter().copied().map(RelayId)));
+    for (down, gone, is_pending) in [(&[7, 8, 9][..], &[][..], true), (&[7, 8], &[9], false)] {
+        let down = BTreeMap::from_iter(down.iter().map(|&it| (RelayId(it), Default::default())));
+        let gone = BTreeSet::from_iter(gone.iter().copied().map(RelayId));
         world.each_shard(RelayId(0), |_, shard, _| shard.set_roster(down.clone(), gone.clone()));
         assert_eq!(order(&mut world, 0, Some(Order::Lock)).pending, is_pending);
     }
 }
 
 #[test]
-fn an_order_waits_for_no_relay_that_has_drained_and_not_for_one_other() {
-    for (drained, is_pending) in [(2, false), (1, false), (0, true)] {
+fn an_order_does_not_wait_for_a_region_that_has_drained() {
+    for (drained, is_pending) in [(2, false), (1, true), (0, true)] {
         let mut world = World::with(5, 1000.0, |it| it.region = (it.id.0 < 2).to_string());
         let mut list = world.members.clone();
         for member in &mut list[..2] {

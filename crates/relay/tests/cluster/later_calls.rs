@@ -12,7 +12,6 @@ use crate::calls::running;
 use crate::decisions::{assert_guarded, guard, guarded, leave, restart, stop_camera};
 use crate::locks::{GUS, remove, show, stay};
 use crate::returns::guide_at;
-use crate::room::{act, join, room};
 use crate::tickets::{LINK, Puppet, admitted, door, knock, publish, shards};
 use crate::world::{Node, TOKEN, World, take};
 
@@ -54,32 +53,11 @@ fn a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_nam
     }
 }
 
-/// Nothing is left that knows the earlier run to be over.
 #[test]
-fn with_the_catalog_down_the_guide_sees_and_undoes_an_old_lock_from_a_relays_folder() {
-    let (mut world, _) = start_a_relay_with_an_old_lock(running(3, 1000.0, 0).without_catalog(), 0);
-    assert!(undo_any_lock(&mut world), "the guide sees no lock");
-    assert!((0..3).all(|relay| knock(&mut world, relay, LINK).is_assigned(&world)));
-}
-
-#[test]
-#[should_panic(expected = "the old lock put the viewer out")]
-fn known_issue_with_the_catalog_down_a_relay_whose_clocks_stood_still_brings_an_old_lock() {
+fn with_the_catalog_down_a_relay_whose_clocks_stood_still_brings_no_old_lock() {
     let (world, viewer) =
         start_a_relay_with_an_old_lock(running(3, 1000.0, 0).without_catalog(), 0);
     assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
-}
-
-/// Has a guide come, and unlock the call if it is shown as locked. Returns whether it was.
-fn undo_any_lock(world: &mut World) -> bool {
-    let guide = join(world, "guide", "gus");
-    world.run(2000);
-    let is_locked = room(world, guide).locked;
-    if is_locked {
-        act(world, guide, |viewer, _, net| viewer.lock(false, net));
-        world.run(2000);
-    }
-    is_locked
 }
 
 /// Locks this call, and has a relay that saved the lock start during a later one, as if no time had passed.
@@ -116,10 +94,10 @@ fn a_running_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call() {
 }
 
 #[test]
-fn with_the_catalog_down_the_guide_sees_and_undoes_an_old_lock_from_a_running_relay() {
+fn with_the_catalog_down_a_running_relay_whose_clocks_stood_still_brings_no_old_lock() {
     assert_open_after_a_relay_wakes(
         || running(3, 1000.0, 0).without_catalog(),
-        |world, _| _ = undo_any_lock(world),
+        |world, viewer| assert_eq!(viewer.refusal(world), None, "the old lock put the viewer out"),
     );
 }
 

@@ -42,7 +42,7 @@ fn state(locked: bool, ended: bool) -> CallState {
     CallState { locked, ended, pending: false, saturated: false }
 }
 
-fn begin_finishing(world: &mut World) {
+pub fn begin_finishing(world: &mut World) {
     let now = world.now();
     for node in &mut world.nodes {
         if let Node::Camera(camera, ..) = node {

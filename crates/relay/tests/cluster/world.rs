@@ -10,7 +10,6 @@ use panorelay_client::viewer::{Output, RoomEvent, Viewer};
 use panorelay_client::{camera, viewer};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
-use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
 use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::recording::RecordMode;
@@ -22,7 +21,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Signal};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
-use panorelay_relay::{CallStatus, EgressBucket, Shard};
+use panorelay_relay::{CallStatus, EgressBucket, SavedDecisions, Shard};
 use panorelay_store::{MemoryStore, Reply, Request, StoreError};
 
 use crate::keys::{Keys, KeysOf};
@@ -204,7 +203,7 @@ impl Net for Wires {
     }
 }
 
-type Disk = BTreeMap<CallName, (Arc<Decisions>, Time)>;
+type Disk = BTreeMap<CallName, (SavedDecisions, Time)>;
 
 /// The cluster's catalog.
 #[derive(Default)]

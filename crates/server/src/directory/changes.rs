@@ -5,8 +5,11 @@ use std::time::Instant;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
 
+use super::seen_rooms::SeenRooms;
+
 /// What a node has taken in since it started.
 pub(super) struct Changes {
+    pub rooms: SeenRooms,
     /// Tells this start of the node from the others.
     pub start: u64,
     pub names: Vec<(Instant, CallName)>,
@@ -17,7 +20,8 @@ pub(super) struct Changes {
 
 impl Default for Changes {
     fn default() -> Self {
-        Self { start: fastrand::u64(1..), names: Vec::new(), level_at: None, relays: Vec::new() }
+        let (rooms, names, level_at, relays) = Default::default();
+        Self { rooms, start: fastrand::u64(1..), names, level_at, relays }
     }
 }
 

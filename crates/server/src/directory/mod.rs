@@ -21,6 +21,7 @@ mod lost_rooms;
 mod merge;
 pub(crate) mod peers;
 mod rebuild;
+mod seen_rooms;
 #[cfg(test)]
 mod tests;
 

@@ -1,7 +1,11 @@
 use panorelay_node::store::StoreServer;
+use panorelay_proto::decisions::{Decision, Decisions};
+use panorelay_proto::room::ParticipantId;
+use panorelay_relay::room_key;
 use tempfile::TempDir;
 
 use super::*;
+use crate::rooms;
 
 struct Catalog {
     folder: TempDir,
@@ -213,4 +217,22 @@ fn a_handshake_is_new_to_only_one_of_the_ingests_that_see_it() {
         [b"a", b"b", b"c"].map(|salt| nodes.each_ref().map(|it| it.claim_handshake(&call, salt)));
     let are_new = run(futures_util::future::try_join_all(claims.into_iter().flatten()));
     assert!(are_new.chunks(2).all(|pair| pair[0] != pair[1]), "{are_new:?}");
+}
+
+#[test]
+fn a_catalog_that_is_put_back_gives_no_earlier_lock_at_any_node() {
+    // The owner's lock, which records keep, and a guide's, which they do not.
+    for guide in [ParticipantId::OWNER, ParticipantId(7)] {
+        let (catalog, copy) = (Catalog::new(), Catalog::new());
+        let (mut node, stale) = (catalog.node(None), copy.node(None));
+        let name = run(create(&node, "a"));
+        let lock = Decisions::default().deciding(Decision::Lock, (guide, None), 1000);
+        run(stored::write(&node.store, stored::put(room_key(name.as_str()), &lock)));
+        assert!(run(rooms::read_one(&node, &name)).is_locked());
+
+        node.store = stale.store.clone();
+        assert!(run(rooms::read_one(&node, &name)).is_locked(), "{guide:?}");
+        run(node.sync());
+        assert!(run(rooms::read_one(&stale, &name)).is_locked(), "{guide:?}");
+    }
 }

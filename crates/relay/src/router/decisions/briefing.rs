@@ -10,6 +10,7 @@ use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ClockReading, Role, RoomState};
 use panorelay_proto::units::Time;
+use panorelay_proto::wire::{Refusal, misbehaved};
 
 use super::DecisionKeeper;
 use crate::clock::CallClock;
@@ -88,34 +89,48 @@ impl DecisionKeeper {
     /// The decisions, if it is time to save them.
     pub fn take_decisions(&mut self, now: Time) -> Option<Arc<Decisions>> {
         let is_due = self.saved_at.is_none_or(|at| now - at >= params().save_interval);
-        (is_due && !self.decisions.is_empty()).then(|| {
+        (is_due && !self.decisions.is_empty() && self.hosting.lingers_since.is_none()).then(|| {
             self.saved_at = Some(now);
             self.decisions.clone()
         })
     }
 
-    /// Takes in the decisions and the clock of the relay on a link.
+    /// Takes in the decisions and the clock of the relay on a link. Its clock counts once it has no more to tell.
     pub fn on_briefing(
         &mut self,
         call: &mut Call,
         conn: ConnId,
-        (decisions, clock): (&Decisions, Option<ClockReading>),
+        decisions: &Decisions,
+        (clock, has_more): (Option<ClockReading>, bool),
         cx: &mut Context<'_>,
-    ) {
+    ) -> Result<(), Refusal> {
+        let other = clock.map(|reading| CallClock::of(cx.now, reading));
+        if let Some((own, other)) = self.clock.zip(other) {
+            self.refuse_stopped_clock(decisions, (own, other), cx)?;
+            if !self.catch_up_with_clock(call, decisions, (own, other), cx) {
+                return Err(misbehaved("this relay's clock for the call may have stood still"));
+            }
+        }
         self.on_decisions(call, Some(conn), decisions, cx);
-        if let Some(other) = clock.map(|reading| CallClock::of(cx.now, reading)) {
+        if let Some(other) = other.filter(|_| !has_more) {
             self.set_clock(call, self.clock.map_or(other, |own| own.merge(other)), cx);
         }
+        Ok(())
+    }
+
+    /// Tells the relay on a new link all that is known here.
+    pub fn brief_link(&self, conn: ConnId, cx: &mut Context<'_>) {
+        brief(conn, &self.decisions, self.clock, cx);
+        self.send_hosts(conn, cx);
     }
 
     /// Briefs the new links, and stops waiting to be briefed if no relay knows more. A relay that hears
     /// nobody may just be cut off from the call, so it gives up on the silent only if it is a home.
     pub fn tend_briefings(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         self.recall_kept(call, cx);
-        self.has_had_company = self.has_had_company || call.links.hears(cx.now);
         for (&conn, link) in &mut call.links.open {
             if !std::mem::replace(&mut link.is_briefed, true) {
-                brief(conn, &self.decisions, self.clock, cx);
+                self.brief_link(conn, cx);
             }
         }
         if self.clock.is_some() {
@@ -160,7 +175,7 @@ impl DecisionKeeper {
         self.confirm_to(call, shard, cx);
     }
 
-    fn set_clock(&mut self, call: &mut Call, clock: CallClock, cx: &mut Context<'_>) {
+    pub(super) fn set_clock(&mut self, call: &mut Call, clock: CallClock, cx: &mut Context<'_>) {
         let before = self.clock.replace(clock);
         if before == Some(clock) {
             return;

@@ -12,6 +12,7 @@ use panorelay_proto::wire::Census;
 
 use super::DecisionKeeper;
 use super::state::Confirmation;
+use super::witnesses::WITNESS_DELAY;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::router::call::Call;
@@ -32,12 +33,12 @@ impl DecisionKeeper {
         }
     }
 
-    /// Whether someone here awaits a confirmation that no known camera's home may give.
-    pub fn needs_witnesses(&self, call: &Call, now: Time) -> bool {
-        self.is_pending()
-            && self.decisions.has_any()
-            && self.is_directed(call, now)
-            && call.homes.as_deref().is_none_or(|homes| self.is_finished(homes))
+    /// Whether someone here awaits a confirmation that no camera's home seems about to give.
+    pub(super) fn seeks_camera(&self, call: &Call, now: Time) -> bool {
+        let Some(since) = self.confirmation.since else { return false };
+        let is_filming = call.homes.as_ref().is_some_and(|homes| !homes.ended)
+            && (call.is_live(now) || now - since < WITNESS_DELAY);
+        self.decisions.has_any() && self.is_directed(call, now) && !is_filming
     }
 
     /// Whether a take is known to be over. An end voids its tickets too, but may not have reached its camera.
@@ -47,7 +48,7 @@ impl DecisionKeeper {
 
     /// Whether a home that has the camera knows the decisions. Every relay that has frames to give then
     /// does too, since they come along the same links. Without a camera there are no frames to withhold,
-    /// unless it has gone to a relay that is not heard here.
+    /// unless it is at a relay that is not heard here.
     fn are_in_effect(
         &self,
         call: &Call,
@@ -55,10 +56,10 @@ impl DecisionKeeper {
         since: Time,
         cx: &Context<'_>,
     ) -> bool {
-        let may_be_hidden = || self.decisions.has_any() && call.links.may_hide_call(since, cx);
-        let Some(homes) = &call.homes else {
-            return !call.may_miss_homes(cx.now) && !may_be_hidden();
-        };
+        let is_heard = |relay| call.links.has_heard_since(since, relay);
+        let is_nowhere_else =
+            || !self.decisions.has_any() || !self.may_be_hidden(call, is_heard, cx);
+        let Some(homes) = &call.homes else { return is_nowhere_else() };
         let is_echo = |(census, at): &&(Census, Time)| {
             *at >= since && census.digest == self.decisions.digest()
         };
@@ -71,7 +72,7 @@ impl DecisionKeeper {
             return call.shards.is_empty() || (has_frames && call.advanced > since);
         }
         if self.is_finished(homes) {
-            return !may_be_hidden();
+            return is_nowhere_else();
         }
         let is_informed = |home| {
             home == cx.shard.id()
@@ -79,8 +80,8 @@ impl DecisionKeeper {
                 || censuses.latest.get(&home).filter(is_echo).is_some()
         };
         homes.relays().all(is_informed)
-            && (self.decisions.is_ended()
-                || (call.links.hears_all_sought(cx.now) && !call.is_live(cx.now)))
+            && (self.decisions.is_ended() || !call.is_live(cx.now))
+            && is_nowhere_else()
     }
 
     pub fn confirm_to(&self, call: &Call, shard: usize, cx: &mut Context<'_>) {

@@ -1,13 +1,16 @@
 //! A router's part in what the guides and the owner decide: it learns the decisions and passes them on
-//! ([`briefing`]), keeps them in the catalog ([`stored`]), finds out when they hold ([`confirmation`]), and
-//! ends their run ([`runs`]).
+//! ([`briefing`]), keeps them in the catalog ([`stored`]), finds out when they hold ([`confirmation`]) at
+//! the relays that may be serving the call ([`hosting`]), and ends their run ([`runs`]).
 
 mod briefing;
 mod confirmation;
+mod hosting;
 mod runs;
+mod standstill;
 mod state;
 mod stored;
 mod threshold;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -16,7 +19,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 
 pub(super) use self::state::Newcomers;
-use self::state::{Confirmation, Runs, Stored};
+use self::state::{Confirmation, Hosting, Runs, Stored};
 use crate::clock::CallClock;
 
 /// What a relay remembers of a call once it has no router for it.
@@ -40,11 +43,10 @@ pub(crate) struct DecisionKeeper {
     pub has_put_out_camera: bool,
     /// When they were last handed over to be saved, unless they have changed since.
     saved_at: Option<Time>,
-    /// Whether it has heard the catalog or another relay since the call began.
-    has_had_company: bool,
     /// When the clock was last repeated on the links.
     clock_sent: Time,
     confirmation: Confirmation,
+    hosting: Hosting,
     stored: Stored,
     runs: Runs,
 }
@@ -56,9 +58,9 @@ impl DecisionKeeper {
             needs_census: false,
             has_put_out_camera: false,
             saved_at: None,
-            has_had_company: false,
             clock_sent: now,
             confirmation: Confirmation::new(now, &decisions),
+            hosting: Hosting::default(),
             stored: Stored::default(),
             runs: Runs { finished, seen_finishing, ..Runs::default() },
             decisions,

@@ -133,9 +133,6 @@ impl DecisionKeeper {
     /// Notes the newest homes, which may finish a take or follow a finished one.
     pub fn note_take(&mut self, call: &mut Call, homes: &Homes, cx: &mut Context<'_>) {
         self.void_tickets_before(call, Some(homes.take.id), cx);
-        if call.homes.as_ref().is_none_or(|known| known.ended) && !homes.ended {
-            self.has_had_company = call.links.hears(cx.now);
-        }
         let was_running = |known: &Homes| known.take.id == homes.take.id && !known.ended;
         if homes.ended && call.homes.as_deref().is_some_and(was_running) {
             self.runs.seen_finishing = Some(homes.take.id);

@@ -1,8 +1,11 @@
 //! What is kept beside a call's decisions, one type for each task.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use panorelay_proto::decisions::{Decisions, Finish};
+use panorelay_proto::hosts::Hosts;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{RequestId, Revision};
@@ -44,10 +47,26 @@ pub(super) struct Runs {
     pub seen_finishing: Option<TakeId>,
     /// An account that takes the call for idle although this take seems to be live, and when it came.
     pub disputed: Option<(Decisions, TakeId, Time)>,
+    /// A take that seemed to be live when the call's clock was found to have stood still, and when that was.
+    pub overtaken: Option<(TakeId, Time)>,
     /// When the owner last asked about the call here.
     pub ordered_at: Option<Time>,
     /// When an order to open or close, which has yet to be answered, was first and last given.
     pub unanswered: Option<(Time, Time)>,
+}
+
+/// Which relays may be serving the call's latest take.
+#[derive(Default)]
+pub(super) struct Hosting {
+    pub hosts: Hosts,
+    /// The relays that have sent all of those back.
+    pub echoed_by: BTreeSet<RelayId>,
+    /// Since when this relay has been a home that waits to be cleared.
+    pub waits_since: Option<Time>,
+    /// Whether the camera has gone without finishing, and can be at none of the hosts.
+    pub is_abandoned: bool,
+    /// Since when the router has stayed only to store the hosts.
+    pub lingers_since: Option<Time>,
 }
 
 /// How the router stands with the catalog.
@@ -56,6 +75,8 @@ pub(super) struct Stored {
     /// What the catalog was last seen to hold, and at which revision.
     pub decisions: Arc<Decisions>,
     pub revision: Revision,
+    /// The same for the hosts. None until the catalog has answered.
+    pub hosts: Option<(Option<Hosts>, Revision)>,
     /// Whether the router may know more than that.
     pub is_behind: bool,
     /// Whether the catalog answered the last request. None before the first has ended.
@@ -75,6 +96,8 @@ pub(super) struct Stored {
 pub(super) struct Exchange {
     pub writes: Option<Arc<Decisions>>,
     pub marks: bool,
+    /// The hosts that it leaves stored.
+    pub hosts: Option<Hosts>,
 }
 
 /// What those who are not in the call yet are doing at this relay.

@@ -5,14 +5,15 @@
 
 use std::sync::Arc;
 
+use panorelay_proto::hosts::Hosts;
 use panorelay_proto::units::Time;
-use panorelay_store::{Applied, Op, Outcome, RequestId};
+use panorelay_store::{Applied, Op, Outcome, RequestId, Revision};
 
 use super::DecisionKeeper;
 use super::state::{Exchange, Newcomers};
 use crate::context::Context;
 use crate::params::room::params;
-use crate::room_store::{self, Asker, state_key};
+use crate::room_store::{self, Asker, hosts_key, state_key};
 use crate::router::call::Call;
 
 impl DecisionKeeper {
@@ -25,7 +26,10 @@ impl DecisionKeeper {
             && self.is_active(call, newcomers, cx.now);
         let untied = call.sources.values().filter(|source| source.untied_take().is_some());
         let untied_since = untied.map(|source| source.since).max();
+        let hosts = self.hosts_to_store(call, cx);
+        let changes_hosts = hosts.as_ref() != self.stored_hosts();
         let is_concerned = ends_run
+            || changes_hosts
             || untied_since.is_some()
             || keeps_run
             || call.is_ingest(cx)
@@ -44,9 +48,13 @@ impl DecisionKeeper {
                 && is_due(self.stored.marked_at, params().save_interval));
         let is_awaited =
             self.stored.asked_at < self.runs.unanswered.map(|(since, _)| since).max(untied_since);
-        if is_awaited || is_due(self.stored.asked_at, interval) || (marks && self.hears_catalog()) {
+        let has_news = (marks || changes_hosts) && self.hears_catalog();
+        if is_awaited || is_due(self.stored.asked_at, interval) || has_news {
             let writes = self.stored.is_behind.then(|| self.decisions.clone());
-            self.ask_catalog(call, Exchange { writes, marks }, cx);
+            // A full catalog refuses every write, and must still be read.
+            let has_failed = self.stored.has_answered == Some(false);
+            let hosts = if has_failed { self.stored_hosts().cloned() } else { hosts };
+            self.ask_catalog(call, Exchange { writes, marks, hosts }, cx);
         }
     }
 
@@ -58,8 +66,14 @@ impl DecisionKeeper {
         if exchange.marks {
             then.extend(room_store::marks(name));
         }
-        let unchanged = vec![(state_key(name), self.stored.revision)];
-        let op = Op::If { unchanged, then, otherwise: room_store::gets(name) };
+        if exchange.hosts.as_ref() != self.stored_hosts() {
+            then.push(room_store::put_hosts(name, exchange.hosts.as_ref()));
+        }
+        // Both keys are compared, so either an order finds a take's hosts or those find the order.
+        let unchanged =
+            vec![(state_key(name), self.stored.revision), (hosts_key(name), self.hosts_revision())];
+        let otherwise = [vec![Op::Get(hosts_key(name))], room_store::gets(name)].concat();
+        let op = Op::If { unchanged, then, otherwise };
         let id = cx.shard.catalog.ask(Asker::Router(call.name.clone()), op);
         (self.stored.under_way, self.stored.asked_at) = (Some((id, exchange)), Some(cx.now));
     }
@@ -73,16 +87,25 @@ impl DecisionKeeper {
         cx: &mut Context<'_>,
     ) {
         let under_way = self.stored.under_way.take_if(|(asked, _)| *asked == id);
-        let Some((_, Exchange { writes, marks })) = under_way else { return };
+        let Some((_, Exchange { writes, marks, hosts })) = under_way else { return };
         (self.stored.has_answered, self.stored.answers) =
             (Some(applied.is_some()), self.stored.asked_at);
         let Some(Applied { revision, outcomes, .. }) = applied else { return };
-        (self.stored.is_informed, self.has_had_company) = (true, true);
-        if let [Outcome::Otherwise(room)] = &outcomes[..] {
+        self.stored.is_informed = true;
+        if let [Outcome::Otherwise(found)] = &outcomes[..]
+            && let [hosts, room @ ..] = &found[..]
+        {
+            self.stored.hosts = Some(room_store::read_hosts(hosts));
             let (decisions, revision) = room_store::read(room);
             self.on_decisions(call, None, &decisions, cx);
             (self.stored.decisions, self.stored.revision) = (Arc::new(decisions), revision);
         } else {
+            let revision_of_hosts = match &hosts {
+                _ if hosts.as_ref() == self.stored_hosts() => self.hosts_revision(),
+                None => Revision::ABSENT,
+                Some(_) => revision,
+            };
+            self.stored.hosts = Some((hosts, revision_of_hosts));
             self.stored.marked_at =
                 if marks { self.stored.asked_at } else { self.stored.marked_at };
             if let Some(written) = writes {
@@ -91,6 +114,15 @@ impl DecisionKeeper {
         }
         let stored = &self.stored.decisions;
         self.stored.is_behind = !self.decisions.essence().iter().all(|part| stored.includes(part));
+    }
+
+    /// The hosts that the catalog was last seen to hold.
+    pub(super) fn stored_hosts(&self) -> Option<&Hosts> {
+        self.stored.hosts.as_ref()?.0.as_ref()
+    }
+
+    fn hosts_revision(&self) -> Revision {
+        self.stored.hosts.as_ref().map_or(Revision::ABSENT, |&(_, revision)| revision)
     }
 
     /// Goes by this node's copy of the calls, unless the catalog answers soon. The copy may lag behind an opening.
@@ -109,11 +141,11 @@ impl DecisionKeeper {
     }
 
     /// Whether a newcomer must wait, because all running relays may have forgotten what keeps it out.
-    /// A relay that is alone begins no call, since the others confirm orders without it.
-    pub fn doubts(&self, passes_lock: bool, cx: &Context<'_>) -> bool {
-        let mut others = cx.shard.members.iter().filter(|it| it.id != cx.shard.id());
-        let is_alone = !self.has_had_company && others.any(|it| !it.has_drained);
-        is_alone || (!self.stored.is_informed && (!passes_lock || self.stored.kept_since.is_some()))
+    /// So it must while the take may not be served.
+    pub fn doubts(&self, call: &Call, passes_lock: bool) -> bool {
+        let may_have_forgotten =
+            !self.stored.is_informed && (!passes_lock || self.stored.kept_since.is_some());
+        may_have_forgotten || (call.homes.is_some() && !call.is_cleared)
     }
 
     /// Whether the catalog answered the last request.

@@ -124,8 +124,8 @@ pub(crate) fn brief(
 ) {
     let mut parts = decisions.parts().into_iter().peekable();
     while let Some(part) = parts.next() {
-        let clock = clock.filter(|_| parts.peek().is_none()).map(|it| it.reading(cx.now));
-        cx.net.send(conn, Message::Briefing { decisions: Box::new(part), clock });
+        let (clock, has_more) = (clock.map(|it| it.reading(cx.now)), parts.peek().is_some());
+        cx.net.send(conn, Message::Briefing { decisions: Box::new(part), clock, has_more });
     }
 }
 

@@ -2,7 +2,6 @@
 
 mod far;
 mod link;
-mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -16,7 +15,6 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Want;
 
 pub(super) use self::link::{Distance, Link, brief};
-use self::witnesses::Witnesses;
 use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
@@ -70,16 +68,14 @@ struct Ranking {
     regional: BTreeMap<String, Vec<RelayId>>,
     /// Whom to ask in other regions, once that has been needed.
     far: Option<Vec<RelayId>>,
-    /// Whom to ask before an order is confirmed, once that has been needed.
-    witnesses: Option<Witnesses>,
 }
 
-/// Which relays are dialled beside those that a router wants. Only a confirmation waits for them.
-#[derive(Clone, Copy)]
+/// Which relays are dialled beside those that a router wants. No briefing waits for them.
 pub(crate) struct Search {
     /// Those of other regions that would know the homes.
     pub asks_far: bool,
-    pub asks_witnesses: bool,
+    /// Those whose word an order or a new take needs.
+    pub witnesses: Vec<RelayId>,
 }
 
 impl Links {
@@ -142,13 +138,6 @@ impl Links {
         self.with(relay).any(|(_, link)| link.region.is_some() && link.heard >= Some(since))
     }
 
-    /// Whether relays that have been silent since then could have the call between them.
-    pub fn may_hide_call(&self, since: Time, cx: &Context<'_>) -> bool {
-        let witnesses = self.ranking.witnesses.as_ref();
-        witnesses
-            .is_none_or(|it| it.may_hide_call(|relay| self.has_heard_since(since, relay), cx.shard))
-    }
-
     /// A link on which a relay has lately spoken, whoever dialled it.
     pub fn living(&self, now: Time, relay: RelayId) -> Option<ConnId> {
         self.with(relay).find(|(_, link)| link.is_alive(now)).map(|(conn, _)| conn)
@@ -196,8 +185,9 @@ impl Links {
         !self.silent.is_empty()
     }
 
-    pub fn hears_all_sought(&self, now: Time) -> bool {
-        self.unheard(now) == 0
+    /// Whether that is so of this relay.
+    pub fn misses(&self, relay: RelayId) -> bool {
+        self.silent.contains(&relay)
     }
 
     /// How many of the relays that are sought it does not hear.
@@ -318,15 +308,12 @@ impl Links {
         &mut self,
         call: &CallName,
         wanted: &[RelayId],
-        Search { asks_far, asks_witnesses }: Search,
+        Search { asks_far, witnesses }: Search,
         cx: &mut Context<'_>,
     ) {
-        let Ranking { members, far, witnesses, .. } = &mut self.ranking;
+        let Ranking { members, far, .. } = &mut self.ranking;
         let informants = || far::informants(call, &cx.shard.config.member, members);
         let far = if asks_far { far.get_or_insert_with(informants).clone() } else { Vec::new() };
-        let choose = || Witnesses::new(call, cx.shard.id(), members);
-        let witnesses = asks_witnesses.then(|| witnesses.get_or_insert_with(choose).asked.clone());
-        let witnesses = witnesses.unwrap_or_default();
         self.sought.retain(|relay, _| wanted.contains(relay));
         for link in self.open.values_mut() {
             link.patience = cx.shard.peers.patience(cx.now, link.relay);
@@ -363,8 +350,8 @@ impl Links {
             }
         }
         self.asked_far_at = asks_far.then(|| self.ask(call, &far, self.asked_far_at, cx));
-        self.asked_witnesses_at =
-            asks_witnesses.then(|| self.ask(call, &witnesses, self.asked_witnesses_at, cx));
+        self.asked_witnesses_at = (!witnesses.is_empty())
+            .then(|| self.ask(call, &witnesses, self.asked_witnesses_at, cx));
     }
 
     /// Dials those of the `relays` that it has no link to, unless it has lately. Returns when it last did.

@@ -141,7 +141,9 @@ impl Forwarder {
         }
         let units: Arc<[_]> = self.fresh.drain(..).collect();
         self.fanout.add(units.len());
-        call.post(|name| ShardMessage::Units(name, units.clone()), cx);
+        if call.is_cleared {
+            call.post(|name| ShardMessage::Units(name, units.clone()), cx);
+        }
         let is_large = |cache: &Cache, Header { track, size, .. }| {
             track == Track::BASE && size as usize > cache.take().base_rate.bytes_in(LARGE_SPAN)
         };
@@ -168,7 +170,7 @@ impl Forwarder {
     pub fn catch_up(&mut self, call: &Call, shard: usize, cx: &mut Context<'_>) {
         let (Some(homes), Some(cache)) = (&call.homes, &call.cache) else { return };
         let has_tiles = self.openings.free_at() <= cx.now;
-        let units = cached(cache, |track| has_tiles || track.is_essential());
+        let units = cached(cache, |track| call.is_cleared && (has_tiles || track.is_essential()));
         self.openings.spend(cx.now, CACHED_UNIT_COST * units.len() as f64);
         self.lacking_tiles.extend((!has_tiles).then_some(shard));
         cx.shard.post(shard, ShardMessage::Homes(call.name.clone(), homes.clone()));
@@ -205,7 +207,7 @@ impl Forwarder {
         while let Some(cache) = call.cache.as_ref().filter(|_| self.openings.free_at() <= cx.now)
             && let Some(shard) = self.lacking_tiles.pop_first()
         {
-            let units = cached(cache, |track| !track.is_essential());
+            let units = cached(cache, |track| call.is_cleared && !track.is_essential());
             self.openings.spend(cx.now, CACHED_UNIT_COST * units.len() as f64);
             cx.shard.post(shard, ShardMessage::Units(call.name.clone(), units));
         }

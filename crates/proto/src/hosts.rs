@@ -1,0 +1,57 @@
+//! Which relays may be serving a take. An order is confirmed only once those have it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::Homes;
+use crate::member::RelayId;
+use crate::unit::TakeId;
+
+/// The relays that may have a take's camera. Within a take both sets only grow, so copies merge in any order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hosts {
+    /// The take.
+    pub take: TakeId,
+    /// Those for which an order must wait.
+    pub relays: BTreeSet<RelayId>,
+    /// Those of them that every later order is sure to learn of. Only they may serve the take.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub cleared: BTreeSet<RelayId>,
+}
+
+impl Hosts {
+    /// These relays for a take, none of them cleared.
+    pub fn proposed(take: TakeId, relays: impl IntoIterator<Item = RelayId>) -> Self {
+        Self { take, relays: relays.into_iter().collect(), cleared: BTreeSet::new() }
+    }
+
+    /// The same hosts, all of them cleared.
+    pub fn all_cleared(&self) -> Self {
+        Self { cleared: self.relays.clone(), ..self.clone() }
+    }
+
+    /// Takes in another copy, unless that is of an earlier take. Returns whether anything was new.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let is_known = self.covers(other) && self.cleared.is_superset(&other.cleared);
+        if is_known || other.take < self.take {
+            return false;
+        }
+        if other.take > self.take {
+            *self = Self::proposed(other.take, []);
+        }
+        self.relays.extend(&other.relays);
+        self.cleared.extend(&other.cleared);
+        true
+    }
+
+    /// Whether it names every relay that `other` does, for the same take.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.take == other.take && self.relays.is_superset(&other.relays)
+    }
+
+    /// Whether one of these homes is cleared, so that their take may be served.
+    pub fn clears(&self, homes: &Homes) -> bool {
+        self.take == homes.take.id && homes.relays().any(|home| self.cleared.contains(&home))
+    }
+}

@@ -1,0 +1,172 @@
+//! No take is served where an order could overlook it.
+//!
+//! A home names a take's [`Hosts`]: the homes, and the relays that the camera would turn to. Viewers get the take
+//! only once a home is *cleared*, in one of three ways.
+//!
+//! - The catalog has stored the hosts. The same transaction gave the home every stored order.
+//! - Most [witnesses](super::witnesses) of its region have sent them back, each after the orders that it knew.
+//! - A host that is cleared has heard of them. So a running call outlives both the catalog and most relays.
+//!
+//! An order that no camera's home confirms waits for exactly those hosts, and for enough witnesses to have found any
+//! that the catalog lacks. A relay that is down and never had the take holds up nothing.
+
+use panorelay_proto::hosts::Hosts;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Message;
+
+use super::DecisionKeeper;
+use super::witnesses::{WITNESS_DELAY, Witnesses};
+use crate::context::Context;
+use crate::params::room::params;
+use crate::router::admissions::DIRECTORY_WIDTH;
+use crate::router::call::Call;
+
+impl DecisionKeeper {
+    /// Names the hosts if this relay is a home, and clears them if it can. Returns whether the take may be served.
+    pub fn tend_hosts(&mut self, call: &Call, cx: &mut Context<'_>) -> bool {
+        let Some(homes) = &call.homes else { return false };
+        let (me, take) = (cx.shard.id(), homes.take.id);
+        let is_filming = call.is_home(cx) && !homes.ended && call.has_camera();
+        let mut hosts = Hosts::proposed(take, homes.relays());
+        if is_filming {
+            let spares = call.links.listed().filter(|&it| !call.links.is_missing(cx.now, it));
+            hosts.relays.extend(spares.take(DIRECTORY_WIDTH));
+        }
+        if let Some(stored) = self.stored_hosts().filter(|it| it.take == take) {
+            hosts.merge(&stored.all_cleared());
+        }
+        let mut is_news = self.merge_hosts(&hosts);
+        let known = &self.hosting.hosts;
+        let is_witnessed = || {
+            let has_echoed = |relay| relay == me || self.hosting.echoed_by.contains(&relay);
+            Witnesses::new(&call.name, cx.shard).have_majority(has_echoed)
+        };
+        if known.cleared != known.relays
+            && (known.cleared.contains(&me) || (is_filming && is_witnessed()))
+        {
+            is_news |= self.merge_hosts(&known.all_cleared());
+        }
+        if is_news {
+            self.spread_hosts(call, cx);
+        }
+        let is_cleared = self.hosting.hosts.clears(homes);
+        let waits_since = self.hosting.waits_since.unwrap_or(cx.now);
+        self.hosting.waits_since = (is_filming && !is_cleared).then_some(waits_since);
+        is_cleared
+    }
+
+    /// Takes in the hosts that another relay knows of. What is new goes back to it too, as its receipt.
+    pub fn on_hosts(&mut self, call: &Call, from: RelayId, hosts: &Hosts, cx: &mut Context<'_>) {
+        if self.merge_hosts(hosts) {
+            self.spread_hosts(call, cx);
+        }
+        if hosts.covers(&self.hosting.hosts) {
+            self.hosting.echoed_by.insert(from);
+        }
+    }
+
+    fn merge_hosts(&mut self, other: &Hosts) -> bool {
+        if other.take >= self.hosting.hosts.take && !self.hosting.hosts.covers(other) {
+            self.hosting.echoed_by.clear();
+        }
+        self.hosting.hosts.merge(other)
+    }
+
+    fn spread_hosts(&self, call: &Call, cx: &mut Context<'_>) {
+        for (&conn, _) in call.links.open.iter().filter(|(_, link)| link.is_briefed) {
+            self.send_hosts(conn, cx);
+        }
+    }
+
+    pub(super) fn send_hosts(&self, conn: ConnId, cx: &mut Context<'_>) {
+        if !self.hosting.hosts.relays.is_empty() {
+            cx.net.send(conn, Message::Hosts(Box::new(self.hosting.hosts.clone())));
+        }
+    }
+
+    /// The relays whose word is needed, by a home that waits to be cleared or by an order.
+    pub fn whom_to_ask(&self, call: &Call, cx: &Context<'_>) -> Vec<RelayId> {
+        let witnesses = || Witnesses::new(&call.name, cx.shard);
+        let mut relays = Vec::new();
+        if self.seeks_camera(call, cx.now) {
+            relays.extend(witnesses().all().chain(self.unfinished_hosts(call)));
+        } else if self.hosting.waits_since.is_some_and(|it| cx.now - it >= WITNESS_DELAY) {
+            relays.extend(witnesses().of(&cx.shard.config.member.region));
+        }
+        relays.retain(|&relay| relay != cx.shard.id());
+        relays
+    }
+
+    /// Whether a take may be being served at relays that are not heard.
+    pub fn may_be_hidden(
+        &self,
+        call: &Call,
+        is_heard: impl Fn(RelayId) -> bool,
+        cx: &Context<'_>,
+    ) -> bool {
+        let is_silent = |relay| {
+            let has_left = cx.shard.relays_gone.contains(&relay)
+                || cx.shard.member(relay).is_some_and(|it| it.has_drained);
+            relay != cx.shard.id() && !is_heard(relay) && !has_left
+        };
+        self.stored.hosts.is_none()
+            || self.unfinished_hosts(call).any(is_silent)
+            || Witnesses::new(&call.name, cx.shard).have_majority(is_silent)
+    }
+
+    /// The hosts that it has heard of or that the catalog has, unless their take is over.
+    fn unfinished_hosts(&self, call: &Call) -> impl Iterator<Item = RelayId> {
+        let both = self.stored_hosts().into_iter().chain([&self.hosting.hosts]);
+        both.filter(|it| !self.is_over(call, it.take)).flat_map(|it| it.relays.iter().copied())
+    }
+
+    /// Whether a take's camera is known to have stopped. An end counts as a finish before it has reached the camera.
+    fn is_over(&self, call: &Call, take: TakeId) -> bool {
+        let homes = call.homes.as_ref().filter(|homes| homes.take.id == take);
+        let has_stopped = self.has_put_out_camera || self.hosting.is_abandoned;
+        homes.is_some_and(|homes| homes.ended || has_stopped)
+            || (self.decisions.run().is_finished(take) && !self.decisions.is_ended())
+    }
+
+    /// Notes whether anyone but the catalog has to do with the router. If the ingest `is_unused` and no host has
+    /// fallen silent, no relay is left that could serve the take without being cleared anew.
+    pub fn note_use(&mut self, call: &Call, is_unused: bool, cx: &Context<'_>) {
+        self.hosting.is_abandoned = is_unused && call.is_ingest(cx) && !self.misses_host(call);
+        let since = self.hosting.lingers_since.unwrap_or(cx.now);
+        let lingers = is_unused && self.knows_unstored_silent_host(call);
+        self.hosting.lingers_since = lingers.then_some(since);
+        // Staying for the catalog must not make the run last longer.
+        if lingers && cx.now - since >= params().memory {
+            (self.decisions, self.clock) = (self.decisions.lasting().into(), None);
+        }
+    }
+
+    fn misses_host(&self, call: &Call) -> bool {
+        self.hosting.hosts.relays.iter().any(|&relay| call.links.misses(relay))
+    }
+
+    /// Whether a host has fallen silent that the catalog is not known to have. The router then stays to store it.
+    pub fn knows_unstored_silent_host(&self, call: &Call) -> bool {
+        let hosts = &self.hosting.hosts;
+        let is_stored = |stored: &Hosts| stored.take > hosts.take || stored.covers(hosts);
+        self.misses_host(call)
+            && !self.is_over(call, hosts.take)
+            && !self.stored_hosts().is_some_and(is_stored)
+    }
+
+    /// What the catalog should hold. The ingest sees to that, and another relay only if a host has fallen silent.
+    pub(super) fn hosts_to_store(&self, call: &Call, cx: &Context<'_>) -> Option<Hosts> {
+        let hosts = &self.hosting.hosts;
+        let stored = self.stored_hosts().filter(|it| !self.is_over(call, it.take));
+        let is_filming = call.is_ingest(cx) && call.has_camera() && !self.is_over(call, hosts.take);
+        let is_writer = is_filming || self.knows_unstored_silent_host(call);
+        if !is_writer || hosts.relays.is_empty() {
+            return stored.cloned();
+        }
+        let earlier =
+            stored.filter(|it| it.take == hosts.take).into_iter().flat_map(|it| &it.relays);
+        Some(Hosts::proposed(hosts.take, hosts.relays.iter().chain(earlier).copied()))
+    }
+}
