@@ -72,7 +72,7 @@ pub fn likeliest(
                 let worth = if it.history.has(id) { 2.0 * worth } else { worth };
                 found.push(Keyframe {
                     id,
-                    deadline_offset: deadline_offset(worth * params.optional_worth / 2.0),
+                    deadline_offset: deadline_offset(worth * it.weights().optional / 2.0),
                 });
             }
         }

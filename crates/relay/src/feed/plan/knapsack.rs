@@ -114,9 +114,10 @@ impl Item {
         // The step from the base also insures against turns. Any change of level costs a chain, and one
         // in a resting view catches the eye.
         let would_flicker = is_held && budget.is_resting && seen[0] >= params().least_chance;
-        for applies in [is_lowest, is_held, would_flicker] {
+        let gains = [(is_lowest, 2.0), (is_held, budget.weights.held), (would_flicker, 2.0)];
+        for (applies, gain) in gains {
             if applies {
-                weight *= 2.0;
+                weight *= gain;
             }
         }
         weight

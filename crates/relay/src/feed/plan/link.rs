@@ -31,6 +31,8 @@ pub struct Bandwidth {
 pub struct LinkHistory {
     least: WindowedMin<Rate>,
     most: WindowedMin<Reverse<Rate>>,
+    /// The window of those two.
+    trust_after: TimeDelta,
     began: Time,
     unsteady_until: Time,
     /// No plan can use more than this, so what the bandwidth does above it is no fall.
@@ -42,9 +44,17 @@ impl LinkHistory {
         Self {
             least: WindowedMin::new(params().trust_after),
             most: WindowedMin::new(params().trust_after),
+            trust_after: params().trust_after,
             began: now,
             unsteady_until: now,
             ample,
+        }
+    }
+
+    /// Says how long a bandwidth must last to be trusted. A change forgets what has been seen.
+    pub fn trust_after(&mut self, window: TimeDelta) {
+        if std::mem::replace(&mut self.trust_after, window) != window {
+            (self.least, self.most) = (WindowedMin::new(window), WindowedMin::new(window));
         }
     }
 

@@ -122,6 +122,7 @@ impl Plan {
         }) {
             return;
         }
+        self.link.trust_after(it.weights().trust_after);
         let mut link = self.link.observe(it.now, steady, it.is_measured);
         link.present = allowed.min(it.cap * f64::from(params().share_keep)).0 as f32;
         let mut items = self.items(it);

@@ -93,10 +93,10 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Requests) {
         return;
     }
     if !item.is_in_view() {
-        let worth = (share[2] + later) * params.optional_worth / 2.0;
+        let worth = (share[2] + later) * it.weights().optional / 2.0;
         return requests.push(request(level, Purpose::Prefetch, worth));
     }
-    let optional = share[0].max(share[1]) * params.optional_worth;
+    let optional = share[0].max(share[1]) * it.weights().optional;
     let least = if is_narrow(it.view.fov_deg) { params.narrow_cover_worth } else { 0.0 };
     let cover = it.weights().cover.max(least) * (item.seen() / WELL_SEEN).min(1.0) * dwell;
     let is_served = add_for_focus(item, level, context, requests) >= cover.max(f32::MIN_POSITIVE);
@@ -116,6 +116,10 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Requests) {
     }
     if let Some(fallback) = fallback(item, context).filter(|it| (floor..level).contains(it)) {
         requests.push(request(fallback, Purpose::Prefetch, optional));
+    }
+    // Frames that a higher level has no room for show the lowest, and not the base.
+    if first > lowest && it.has_errors() {
+        requests.push(request(lowest, Purpose::Enter, cover * params.rescue_worth));
     }
 }
 
@@ -153,6 +157,11 @@ fn add_for_focus(item: &Item, level: Level, context: &Context<'_>, requests: &mu
         ..TileRequest::new(tile, level, purpose, worth)
     };
     let urgent = item.offers.nearest(level.min(context.urgent)).unwrap_or(level);
+    if level > urgent && context.situation.has_errors() && !is_leaving {
+        // The planned level is asked for ahead of need too, and not only once the tile is in view.
+        let planned = TileRequest::new(tile, level, Purpose::Enter, worth * params().planned_worth);
+        requests.push(TileRequest { needed_after, ..planned });
+    }
     if level > urgent {
         // A higher level that is being sent takes its place.
         requests.push(request(level, Purpose::Continue));

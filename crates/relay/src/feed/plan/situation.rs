@@ -3,7 +3,7 @@
 use panorelay_proto::cache::Cache;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track};
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::View;
 
 use super::gaze::Forecast;
@@ -41,6 +41,12 @@ pub struct Weights {
     pub cover: f32,
     /// What the view a second or two from now counts for, beside the view over the forecast.
     pub later: f32,
+    /// How many times a level that a tile has counts, beside one that it has not.
+    pub held: f32,
+    /// What frames that only make a tile better are worth, beside those that it needs.
+    pub optional: f32,
+    /// How long a bandwidth must last before it is spent on anything but the focus's level.
+    pub trust_after: TimeDelta,
 }
 
 impl Situation<'_> {
@@ -83,6 +89,9 @@ impl Situation<'_> {
                 spare_fill: params.cover_fill,
                 cover: params.measured_cover_worth,
                 later: params.later_weight,
+                held: params.measured_held_gain,
+                optional: params.measured_optional_worth,
+                trust_after: params.measured_trust_after,
             }
         } else {
             let is_fine = self.cache.take().layout.tile_count() >= params.fine_tiles;
@@ -92,6 +101,9 @@ impl Situation<'_> {
                 spare_fill: params.spare_fill,
                 cover: if is_fine { params.fine_cover_worth } else { params.cover_worth },
                 later: 0.0,
+                held: 2.0,
+                optional: params.optional_worth,
+                trust_after: params.trust_after,
             }
         }
     }
