@@ -13,12 +13,19 @@ use crate::failure::Outcome;
 pub struct Args {
     #[command(flatten)]
     experiment: Experiment,
+    // Gains the traffic of a cluster that has one, which is about half between zones. Off because a
+    // scenario's figures are for relays alone. Turn it on to size such a cluster. See
+    // journal/bytes-between-zones.md.
+    /// Give the relays an archive
+    #[arg(long)]
+    archive: bool,
 }
 
-pub fn run(Args { experiment }: Args) -> Outcome {
+pub fn run(Args { experiment, archive }: Args) -> Outcome {
     let (population, started) = (experiment.population()?, Instant::now());
     let (strategy, structure) = (experiment.strategy(), experiment.structure());
-    let options = sim::Options { strategy, structure, ..sim::Options::default() };
+    let archive = archive.then(Default::default);
+    let options = sim::Options { strategy, structure, archive, ..sim::Options::default() };
     let bar = progress_bar(&population.scenario.name, population.scenario.end().0 as u64);
     let threads = sim::useful_threads(&population).min(rayon::current_num_threads());
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;

@@ -288,6 +288,8 @@ impl Recorder {
     fn review_archive(&mut self, now: Time) {
         let has_archive = self.archiver.mode == ArchiveMode::Durable
             || self.catalog.get().is_some_and(Catalog::relies_on_archive);
+        self.policy.is_archiving =
+            self.archiver.mode == ArchiveMode::Durable && self.archiver.trouble(now).is_none();
         let counts =
             has_archive && !(self.policy.is_draining && self.archiver.trouble(now).is_some());
         if std::mem::replace(&mut self.policy.counts_archive, counts) != counts {

@@ -32,6 +32,9 @@ pub struct Run {
     pub gaze_lag: Histogram,
     /// The bytes that relays sent each other, if the driver can see them.
     pub between_relays: Option<ByteSeries>,
+    /// Those of them that went to another zone.
+    #[serde(default)]
+    pub between_zones: Option<ByteSeries>,
     /// Who was watching in each [`Crowd::SPAN`], as [`Self::count_in`] found.
     pub crowd: Vec<Crowd>,
 }
@@ -96,6 +99,7 @@ impl Run {
             lateness: Histogram::default(),
             gaze_lag: Histogram::default(),
             between_relays: None,
+            between_zones: None,
             crowd: Vec::new(),
         }
     }

@@ -7,6 +7,7 @@ use super::merge::Merge;
 use super::tally::{ByteTally, CohortTally, EyeTally, Tally, TurnTally, VoiceTally};
 use super::{guards, recording};
 use crate::histogram::Histogram;
+use crate::history::ByteSeries;
 use crate::history::Run;
 use crate::report::{self, Figures, Gain, Guards, PictureQuality, Report, Sample, Turns, Viewers};
 
@@ -185,12 +186,16 @@ fn faults(run: &Run, tally: &Tally) -> Vec<report::Fault> {
 fn cost(run: &Run, tally: &Tally) -> report::Cost {
     let (egress_gbit, relay_cpu_s) = (tally.bytes as f64 * 8e-9, run.cost.relay_cpu_s);
     let per_core = |amount: f64| if relay_cpu_s > 0.0 { amount / relay_cpu_s } else { 0.0 };
+    let (warm, end) = (run.scenario.warm(), run.scenario.end());
+    let mbps = |bytes: &ByteSeries| bytes.rate(warm, end - warm).as_mbps();
     report::Cost {
         egress_gbit,
         relay_cpu_s,
         gbit_per_core: per_core(egress_gbit),
         viewers_per_core: per_core(tally.watched_us as f64 * 1e-6),
         relay_peak_mib: run.cost.relay_peak_mib,
+        between_relays_mbps: run.between_relays.as_ref().map(mbps),
+        between_zones_mbps: run.between_zones.as_ref().map(mbps),
     }
 }
 

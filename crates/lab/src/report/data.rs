@@ -241,6 +241,10 @@ pub struct Cost {
     pub viewers_per_core: f64,
     /// The most resident memory that any one relay had.
     pub relay_peak_mib: u64,
+    /// What relays sent each other, with headers. Only a simulation can tell.
+    pub between_relays_mbps: Option<f64>,
+    /// The part of that which went to another zone.
+    pub between_zones_mbps: Option<f64>,
 }
 
 /// A sample's received rate is taken over this long, so that one keyframe makes no spike.

@@ -214,6 +214,8 @@ fn cost(report: &Report) -> Table {
     let figures = [
         ("longest freeze, ms", report.longest_freeze_ms as f64, 0),
         ("egress, Gbit", cost.egress_gbit, 2),
+        ("between relays, Mbit/s", cost.between_relays_mbps.unwrap_or(0.0), 1),
+        ("between zones, Mbit/s", cost.between_zones_mbps.unwrap_or(0.0), 1),
         ("relay CPU, s", cost.relay_cpu_s, 2),
         ("Gbit/s for each core", cost.gbit_per_core, 2),
         ("viewers for each core", cost.viewers_per_core, 0),

@@ -11,6 +11,8 @@ use panorelay_proto::units::{Time, TimeDelta};
 use super::options::STEP;
 use super::packet::{Address, Packet};
 use super::regions::Regions;
+use crate::history::ByteSeries;
+use crate::link::HEADER_BYTES;
 use crate::scenario::Cluster;
 
 /// One socket of a relay: what arrives in each step to come.
@@ -40,6 +42,8 @@ pub struct Mailboxes {
     regions: Regions,
     /// Decides how the delay between zones wanders.
     seed: u64,
+    /// What relays have sent to other zones, with headers.
+    between_zones: Mutex<ByteSeries>,
 }
 
 impl Mailboxes {
@@ -52,6 +56,7 @@ impl Mailboxes {
             clients: (0..clients).map(|_| Mutex::default()).collect(),
             regions: Regions::of(cluster),
             seed,
+            between_zones: Mutex::default(),
         }
     }
 
@@ -72,10 +77,14 @@ impl Mailboxes {
 
     /// Puts packets in their receivers' boxes. Those for nobody are lost.
     pub fn send(&self, packets: impl Iterator<Item = Packet>) {
+        let mut between_zones = None;
         let cross = |packet: Packet| {
             let Packet { from, to, at, .. } = packet;
             let wander = match self.joins_zones(&packet) {
-                true => self.regions.wander(from, to, at, self.seed),
+                true => {
+                    between_zones.get_or_insert((at, 0)).1 += packet.bytes as usize + HEADER_BYTES;
+                    self.regions.wander(from, to, at, self.seed)
+                }
                 false => TimeDelta::ZERO,
             };
             Packet { at: at + self.regions.delay(from, to) + wander, ..packet }
@@ -91,6 +100,14 @@ impl Mailboxes {
                 inbox.extend(burst);
             }
         }
+        if let Some((at, bytes)) = between_zones {
+            self.between_zones().add(at, bytes);
+        }
+    }
+
+    /// What relays have sent to other zones.
+    pub fn between_zones(&self) -> MutexGuard<'_, ByteSeries> {
+        self.between_zones.lock().expect("no thread has panicked")
     }
 
     /// What arrives at a relay's socket in the next step. It is called once for each step.

@@ -154,6 +154,7 @@ impl<'a> World<'a> {
         let mut between_relays = ByteSeries::default();
         self.relays.iter().for_each(|relay| between_relays.merge(&relay.to_relays));
         run.between_relays = Some(between_relays);
+        run.between_zones = Some(self.post.between_zones().clone());
         let (warm, end) = (run.scenario.warm(), run.scenario.end());
         History {
             run,

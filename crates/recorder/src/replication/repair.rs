@@ -25,6 +25,8 @@ pub(crate) struct Policy {
     pub is_draining: bool,
     /// Whether a frame that was once uploaded can still be taken to be in an archive.
     pub counts_archive: bool,
+    /// Whether its own uploads work, so that a frame needs its replicas only for seconds.
+    pub is_archiving: bool,
 }
 
 impl Policy {
@@ -243,6 +245,7 @@ impl<'a> Planner<'a> {
     /// is dialled, so that no time is lost if the first fails.
     ///
     /// A zone without a replica comes first, though a small one only for frames that lack a second zone.
+    /// But while the archive soon has every frame, a third replica stays in this zone, where traffic is free.
     /// Within that the camera's homes do, and then the others as the camera would choose among them.
     pub fn target(&mut self, holders: &[RelayId], lack: Lack) -> Option<RelayId> {
         if self.comparison.candidates.is_empty() {
@@ -258,17 +261,23 @@ impl<'a> Planner<'a> {
         };
         let lacks_zone = self.lacks_zone(holders);
         let can_spread = lacks_zone || members.has_zone_beyond(holders);
+        let stays_in_zone = self.policy.is_archiving && holders.len() > 1 && !lacks_zone;
+        let is_misplaced = |relay| match stays_in_zone {
+            true => members.zone(relay) != members.zone(self.me),
+            false => can_spread && !is_new_zone(relay),
+        };
         let flaws = |&relay: &RelayId| {
             let may_be_dead = peers.is_suspect(relay) && self.replica(relay).is_none();
             let is_overtaxed =
                 !lacks_zone && members.is_in_small_zone(relay) && !self.pair().contains(&relay);
-            (may_be_dead, is_overtaxed, can_spread && !is_new_zone(relay))
+            let is_crowding = stays_in_zone && is_misplaced(relay) && !is_new_zone(relay);
+            (may_be_dead, is_overtaxed, is_misplaced(relay), is_crowding)
         };
         let candidates = &self.comparison.candidates;
         let homes = self.pair().iter().filter(|it| candidates.contains(it));
         let rest = candidates.iter().filter(|it| !self.pair().contains(it));
         let willing = homes.chain(rest).copied().filter(accepts);
-        let flawless = willing.clone().find(|relay| flaws(relay) == (false, false, false));
+        let flawless = willing.clone().find(|relay| flaws(relay) == Default::default());
         let best = flawless.or_else(|| willing.clone().min_by_key(flaws))?;
         let next = willing.clone().find(|&relay| relay != best);
         self.comparison.invited.insert(best);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use panorelay_proto::member::Member;
-use panorelay_recorder::Redundancy;
+use panorelay_recorder::{ArchiveMode, Redundancy};
 
 use crate::checks::assert_whole;
 use crate::site::Site;
@@ -48,6 +48,27 @@ fn the_three_copies_are_in_three_zones() {
         let zones = BTreeSet::from_iter(holders.iter().map(|relay| relay % 3));
         assert_eq!((holders.len(), zones.len()), (3, 3));
     }
+}
+
+#[test]
+fn a_third_copy_stays_in_a_homes_zone_only_while_the_archive_works() {
+    let mut site = Site::prepared(6, |site| {
+        let mut members = site.members.to_vec();
+        members.iter_mut().for_each(|member| member.zone = (member.id.0 % 3).to_string());
+        (site.members, site.archive_mode) = (members.into(), ArchiveMode::Durable);
+    });
+    site.set_homes(&[0, 1]);
+    let holders_of_next_second = |site: &mut Site| {
+        let before = site.saved();
+        site.record(1.0);
+        let frames = site.saved().without(&before);
+        Vec::from_iter((0..6).filter(|&relay| site.on_disk(relay).covers(&frames)))
+    };
+    assert_eq!(holders_of_next_second(&mut site), [0, 1, 4]);
+    site.archive_down = true;
+    site.record(15.0);
+    let zones = holders_of_next_second(&mut site).into_iter().map(|relay| relay % 3);
+    assert_eq!(BTreeSet::from_iter(zones).len(), 3);
 }
 
 #[test]
