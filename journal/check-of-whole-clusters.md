@@ -85,3 +85,10 @@ No recording was old enough at the end for its expiry to be checked (P265). The 
 - The checker tests itself on 71 spoilt copies of each record. It caught all of those for 52104 and 52106. Four were missed in the others, because the spoiling had made nothing wrong, so those two runs ended as failures of the checker.
   In 52107 it changed the stays of one call, none of which could be judged. It now changes every call's. In 52105 it moved a confirmation 1 s earlier, but that had waited 28 s for the catalog. It now moves it to the frame's capture at the latest.
   Both were then caught in the same records. Nobody else has reviewed these changes.
+
+## Afterwards
+
+A front now offers a stream that has lost its tiler to the pool again for 10 s, and a test replaces a pool's only tiler.
+
+The drain in the missing replay's case ended 1.2 s after it. A stopping relay waited 1 s for the catalog, left its last reports on its disk, and said nothing, and one request to a paused member can take 3 s.
+Such reports are billed only if the relay starts again on that disk. A drain now waits 5 s, and warns. The run's record had been deleted by mistake before this was found, so it is not known whether that relay came back, and the cause is likely but not proved.

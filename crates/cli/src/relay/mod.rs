@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use std::{env, io, thread};
 
 use anyhow::{bail, ensure};
@@ -41,6 +42,8 @@ const UNARCHIVED: &str = "stopping while the archive lacks some of what is on th
 
 /// How long it may take after both waits of a drain, within the 50 s of `deploy/panorelay.service`.
 const TIME_TO_LEAVE: TimeDelta = TimeDelta::ms(9000);
+/// How much of that it waits for the catalog to take its last usage: enough to give up on a silent member of etcd.
+const USAGE_PATIENCE: Duration = Duration::from_secs(4);
 
 const SOURCES: &str = "Every flag is also a variable and a key in the file: --http-port 443 is \
     PANORELAY_HTTP_PORT=443 and http-port = 443. Flags outrank variables, and those the file.";
@@ -363,7 +366,8 @@ pub fn run(args: Args) -> Outcome {
         args.webhook.load()?,
     )?;
     let relay = Relay::start(settings, api)?;
-    let report_last = || reporter.get().map(|it| relay.runtime().block_on(it.finish()));
+    let report_last =
+        |patience| reporter.get().map(|it| relay.runtime().block_on(it.finish(patience)));
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;
     let must_flush = Arc::new(AtomicBool::new(false));
@@ -378,7 +382,7 @@ pub fn run(args: Args) -> Outcome {
         ensure!(!relay.has_failed(), "a shard has failed");
         relay.control().follow_certificate();
         if must_flush.load(Ordering::Relaxed) {
-            report_last();
+            report_last(Duration::ZERO);
             ensure!(wait_until(|| relay.flush_archive(), args.drain_s), "{UNARCHIVED}");
             drop(leave);
             relay.stop_for_exit();
@@ -416,7 +420,7 @@ pub fn run(args: Args) -> Outcome {
     if !is_archived.get() {
         tracing::warn!("{UNARCHIVED}");
     }
-    report_last();
+    report_last(USAGE_PATIENCE);
     leave();
     relay.stop_for_exit();
     if let Some(what) = stranded {

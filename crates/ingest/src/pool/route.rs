@@ -23,6 +23,10 @@ use crate::registry::{Protocol, Refusal, Registry};
 
 /// How long a stream whose last keyframe is no longer kept may take to bring the next.
 const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
+/// How long a stream that has lost its tiler waits for another, as for one that is restarting. Its log keeps
+/// what comes meanwhile.
+const TILER_WAIT: Duration = Duration::from_secs(10);
+const RETRY_EVERY: Duration = Duration::from_millis(500);
 const NO_KEYFRAME: &str = "its tiler has gone, and the stream has had no keyframe for too long";
 const ENDED_BY_CAMERA: &str = "the stream has ended";
 const UNANSWERED: &str = "no ingest of the pool that has room answers";
@@ -272,7 +276,13 @@ impl Route {
             };
             let Some((peer, fit)) = search.choices.pop_front() else {
                 drop(loan);
-                return Err(self.give_up(search));
+                let may_return = search.lost_at.is_some() && self.may_move;
+                if !may_return || began.elapsed() > TILER_WAIT {
+                    return Err(self.give_up(search));
+                }
+                sleep(RETRY_EVERY).await;
+                search.choices = self.choices(Fit::Any, None);
+                continue;
             };
             let offer = Offer { fit, ..self.offer };
             let Some(peer) = peer else {

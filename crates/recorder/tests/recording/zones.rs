@@ -60,13 +60,14 @@ fn a_third_copy_stays_in_a_homes_zone_only_while_the_archive_works() {
     site.set_homes(&[0, 1]);
     let holders_of_next_second = |site: &mut Site| {
         let before = site.saved();
-        site.record(1.0);
+        site.run(1.0);
         let frames = site.saved().without(&before);
+        site.run(1.0);
         Vec::from_iter((0..6).filter(|&relay| site.on_disk(relay).covers(&frames)))
     };
     assert_eq!(holders_of_next_second(&mut site), [0, 1, 4]);
     site.archive_down = true;
-    site.record(15.0);
+    site.run(15.0);
     let zones = holders_of_next_second(&mut site).into_iter().map(|relay| relay % 3);
     assert_eq!(BTreeSet::from_iter(zones).len(), 3);
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use panorelay_node::clock;
 use panorelay_node::relay::Control;
@@ -92,19 +93,35 @@ impl Reporter {
         }
     }
 
-    /// Takes a last reading of everyone, and leaves it with the catalog or else on the disk.
-    pub async fn finish(&self) {
+    /// Takes a last reading of everyone, and leaves it with the catalog or else on the disk. A relay that
+    /// drains may never use its disk again, so it gives the catalog more `patience`.
+    pub async fn finish(&self, patience: Duration) {
         self.read(true).await;
+        let mut is_kept = self.send_or_keep(PERIOD).await;
+        if !self.outbox.is_empty() && !patience.is_zero() {
+            tracing::info!("waiting for the catalog to take the last usage");
+            is_kept = self.send_or_keep(patience).await;
+        }
+        match (self.outbox.is_empty(), is_kept) {
+            (true, _) => {}
+            (false, true) => {
+                tracing::warn!("usage is billed only once this relay starts again on this disk")
+            }
+            (false, false) => {
+                tracing::error!("usage is lost: neither the catalog nor this disk has taken it")
+            }
+        }
+    }
+
+    /// Waits this long for the catalog to take all reports, and says whether the disk has any that are left.
+    async fn send_or_keep(&self, wait: Duration) -> bool {
         let sent = async {
             while !self.outbox.is_empty() {
                 sleep(PERIOD / 100).await;
             }
         };
-        timeout(PERIOD, sent).await.ok();
-        let is_kept = matches!(timeout(2 * PERIOD, self.keep()).await, Ok(Ok(())));
-        if !is_kept && !self.outbox.is_empty() {
-            tracing::error!("usage is lost: neither the catalog nor this disk has taken it");
-        }
+        timeout(wait, sent).await.ok();
+        matches!(timeout(2 * PERIOD, self.keep()).await, Ok(Ok(())))
     }
 
     async fn keep(&self) -> std::io::Result<()> {

@@ -156,6 +156,22 @@ fn a_stay_tells_of_the_freeze_that_its_viewer_saw() {
 }
 
 #[test]
+fn a_drain_waits_for_a_catalog_that_is_slow_to_take_its_last_usage() {
+    let mut service = Service::with(" --drain-s 1");
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let (_camera, mut viewer) = (service.publish("site", ""), service.watch(&service.token));
+    let edge = viewer.goes_on()["relay"].as_u64().unwrap() as usize;
+    service.etcd.signal(Signal::STOP);
+    service.cluster.drain(edge).unwrap();
+    eventually("it waits", || service.cluster.log(edge).contains("to take the last usage"));
+    service.etcd.signal(Signal::CONT);
+    eventually("it exits", || !service.cluster.is_running(edge));
+    let files = fs::read_dir(service.cluster.plan().recordings(edge).join("usage.d")).unwrap();
+    let is_report = |name: std::ffi::OsString| name.to_str().unwrap().parse::<u64>().is_ok();
+    assert!(!files.map(|it| it.unwrap().file_name()).any(is_report), "usage stayed on its disk");
+}
+
+#[test]
 fn a_recording_that_comes_only_from_a_spool_has_its_event() {
     let mut service = Service::new();
     let spool = format!("--spool {}", service.etcd.folder.path().join("spool").display());

@@ -145,6 +145,18 @@ fn a_call_outlives_tilers_that_die_or_hang_on_one_connection_of_its_camera() {
 }
 
 #[test]
+fn a_camera_stays_connected_while_its_pools_only_tiler_is_replaced() {
+    let service = Service::new();
+    let [front, first] = service.pool([0, 8]);
+    let mut pushing = camera(PATTERN, &front.url("rtmp", &service.recorded_key("site")));
+    first.saves_more("site");
+    drop(first);
+    std::thread::sleep(Duration::from_secs(2));
+    service.ingest_with("next", "--cores 8").saves_more("site");
+    assert!(pushing.is_running());
+}
+
+#[test]
 fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_connection() {
     let service = Service::new();
     let ([old, new, tiler, _spare], key) =
