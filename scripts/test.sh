@@ -15,7 +15,7 @@ XDG_STATE_HOME=$(mktemp -d)
 export XDG_STATE_HOME
 trap 'rm -rf "$XDG_STATE_HOME"' EXIT
 
-virtual_time='package(/^panorelay-(proto|cc|client|relay|recorder|wasm|lab)$/)'
+virtual_time='package(/^panorelay-(proto|cc|client|store|catalog|control|recorder|reader|relay|wasm|lab)$/)'
 bench='binary_id(panorelay::bench)'
 long_simulations='package(panorelay-lab) & (test(/^chaos::/) | (kind(test) - binary(rate_control)))'
 quick="($virtual_time | kind(lib) | binary(transport)) - ($long_simulations)"

@@ -14,6 +14,7 @@ use panorelay_lab::scenario::{CatalogFault, CatalogFaultKind, Scenario, Target};
 use crate::experiment::{Experiment, progress_bar};
 use crate::failure::{Outcome, bad_input};
 use crate::options::{Cluster, address};
+use crate::output::{answer, complain};
 use crate::signals::Stop;
 
 /// How many of the driver's latest-running seconds are listed: enough to tell a burst of joins, a
@@ -147,7 +148,7 @@ pub fn run(args: Args) -> Outcome {
     }
     drop(folder);
     let Some(history) = history? else {
-        println!("the leading driver has this slice's history");
+        answer!("the leading driver has this slice's history");
         return Ok(ExitCode::SUCCESS);
     };
     let remarks = remarks(&history);
@@ -169,7 +170,7 @@ fn show(bar: &ProgressBar, scenario: &Scenario, progress: Progress<'_>, told: &m
     bar.set_message(format!("{}: {} watching", scenario.name, progress.watching));
     for fault in &progress.faults[std::mem::replace(told, progress.faults.len())..] {
         let (at_s, kind) = (fault.at.0 as f64 / 1e6, format!("{:?}", fault.kind).to_lowercase());
-        bar.suspend(|| eprintln!("{at_s:.1} s: {kind} relay {}", fault.relay));
+        bar.suspend(|| complain!("{at_s:.1} s: {kind} relay {}", fault.relay));
     }
 }
 

@@ -10,6 +10,7 @@ use panorelay_proto::room::Order;
 
 use crate::failure::Outcome;
 use crate::options::Cluster;
+use crate::output::{answer, complain};
 
 /// A relay answers within three seconds, unless it is stuck.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,14 +38,14 @@ pub fn run(Args { call, order, cluster }: Args) -> Outcome {
     for relay in cluster.addresses()? {
         match runtime.block_on(client.order(relay, &call, order)) {
             Ok(state) => {
-                println!("{}", serde_json::to_string(&state)?);
+                answer!("{}", serde_json::to_string(&state)?);
                 // Tokens alone can make a call, and it can be locked beforehand, so no name can be refused.
                 let has_camera =
                     || runtime.block_on(client.get(relay, &format!("/calls/{call}/has-camera")));
                 if matches!(order, Some(Order::End | Order::Lock))
                     && has_camera().is_ok_and(|it| it == "false")
                 {
-                    eprintln!(
+                    complain!(
                         "No camera is live in {call}, so the order holds for its next use. If you meant a running call, check its name."
                     );
                 }

@@ -7,6 +7,7 @@ use panorelay_lab::judge;
 use panorelay_lab::scenario::moment;
 
 use crate::failure::{Outcome, bad_input};
+use crate::output::answer;
 
 /// Judge a stored history again.
 #[derive(clap::Args)]
@@ -22,11 +23,14 @@ pub struct Args {
 
 pub fn run(Args { dir, viewer }: Args) -> Outcome {
     if let Some((viewer, near_s)) = viewer {
-        print!("{}", judge::explain(&dir, viewer, near_s.map(moment)).map_err(bad_input)?);
+        answer!(
+            "{}",
+            judge::explain(&dir, viewer, near_s.map(moment)).map_err(bad_input)?.trim_end()
+        );
         return Ok(ExitCode::SUCCESS);
     }
     let report = judge::check(&dir).map_err(bad_input)?;
-    print!("{}", report.summary());
+    answer!("{}", report.summary().trim_end());
     report.write(&dir)?;
     Ok(report.exit_code().into())
 }

@@ -20,6 +20,7 @@ use panorelay_node::origin::require_local;
 use panorelay_proto::access::Right;
 
 use crate::failure::Outcome;
+use crate::output::say;
 use crate::signals::{ASK_EVERY, Stop};
 
 const RELAYS: usize = 3;
@@ -58,12 +59,12 @@ pub fn run(args: Args) -> Outcome {
         }
         for (relay, since) in down_since.iter_mut().enumerate() {
             if since.is_none() && !cluster.is_running(relay) {
-                println!("{}", style(format!("Relay {relay} is dead.")).red());
+                say!("{}", style(format!("Relay {relay} is dead.")).red());
                 *since = Some(Instant::now());
             }
             if since.take_if(|since| since.elapsed() > DOWN_TIME).is_some() {
                 cluster.restart(relay)?;
-                println!("Relay {relay} is back, as process {}.", cluster.pid(relay));
+                say!("Relay {relay} is back, as process {}.", cluster.pid(relay));
             }
         }
     }
@@ -75,7 +76,7 @@ fn start_camera(cluster: &LocalCluster, more: &[String]) -> anyhow::Result<Proce
     let mut command = Command::new(&cluster.plan().program);
     command.args(["publish", "--call", CALL, "--relay", &entries.join(",")]).args(more);
     command.env("PANORELAY_TOKEN", cluster.token(&[Right::Publish])?);
-    println!("Starting the camera. A scene that is new to it takes a minute or two.");
+    say!("Starting the camera. A scene that is new to it takes a minute or two.");
     // The camera's progress lines would scroll the link away.
     Ok(Process(command.stdout(Stdio::null()).spawn()?))
 }
@@ -110,15 +111,13 @@ fn take_orders(guide: String) -> anyhow::Result<(u16, Receiver<usize>)> {
 fn describe(cluster: &LocalCluster, port: u16) -> std::io::Result<()> {
     let token = cluster.token(&[Right::Speak])?;
     let link = format!("http://{}/?call={CALL}&demo={port}#token={token}", cluster.http(0));
-    println!("\n{}", style("Three relays and a camera are running. Open this:").bold());
-    println!("\n  {}\n", style(link).cyan().underlined());
-    println!("Drag to look around, and press I to see the tiles.");
-    println!("The panel at the lower left slows your link, and kills the relay that you are on.");
-    println!(
-        "\nIn a second window, be the guide: talk, see where people look, and turn their heads."
-    );
+    say!("\n{}", style("Three relays and a camera are running. Open this:").bold());
+    say!("\n  {}\n", style(link).cyan().underlined());
+    say!("Drag to look around, and press I to see the tiles.");
+    say!("The panel at the lower left slows your link, and kills the relay that you are on.");
+    say!("\nIn a second window, be the guide: talk, see where people look, and turn their heads.");
     let link = format!("http://127.0.0.1:{port}/guide");
-    println!("\n  {}\n", style(link).cyan().underlined());
-    println!("Ctrl-C stops everything.\n");
+    say!("\n  {}\n", style(link).cyan().underlined());
+    say!("Ctrl-C stops everything.\n");
     Ok(())
 }

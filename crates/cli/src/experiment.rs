@@ -13,6 +13,7 @@ use panorelay_proto::unit::{Frame, USUAL_CHAIN_FRAMES};
 use panorelay_relay::feed::Strategy;
 
 use crate::failure::{Outcome, bad_input};
+use crate::output::answer;
 
 /// A scenario, and how to run it.
 #[derive(clap::Args)]
@@ -121,10 +122,10 @@ impl Experiment {
         spinner.enable_steady_tick(Duration::from_millis(100));
         let report = judge_rest(population, run, viewers, shares, folder.as_deref())?;
         spinner.finish_and_clear();
-        println!("{}{remarks}", report.summary());
+        answer!("{}{remarks}", report.summary());
         if let Some(out) = &self.out {
             report.write(out)?;
-            println!("the report is {}", out.join("report.html").display());
+            answer!("the report is {}", out.join("report.html").display());
         }
         Ok(report.exit_code().into())
     }

@@ -18,6 +18,7 @@ use panorelay_proto::units::Rate;
 use crate::experiment::progress_bar;
 use crate::failure::{Outcome, bad_input};
 use crate::options;
+use crate::output::{answer, complain};
 
 /// How far a table's PSNR may be from that of views really drawn, in the mean.
 const TOLERANCE_DB: f32 = 0.2;
@@ -151,7 +152,7 @@ fn film(args: Film) -> anyhow::Result<()> {
         return Err(bad_input(format!("{} exists already", args.out.display())));
     }
     film::film(&shot, &args.out).map_err(bad_input)?;
-    println!("Wrote {} frames into {}", shot.frames, args.out.display());
+    answer!("Wrote {} frames into {}", shot.frames, args.out.display());
     Ok(())
 }
 
@@ -193,7 +194,7 @@ fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
     bar.finish_and_clear();
 
     let Manifest { base_rate, level_rates, loop_frames, encoder_cores, .. } = footage.manifest;
-    println!(
+    answer!(
         "{name}: {} at {:.2} frames/s, a loop of {loop_frames} frames; encoding takes {encoder_cores:.1} cores",
         clip.size(),
         clip.fps
@@ -201,7 +202,7 @@ fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
     let levels = Level::ALL.map(|level| (Some(level), level_rates[level.index()]));
     for (level, rate) in [(None, base_rate)].into_iter().chain(levels) {
         let psnr_db = rival::psnr_all_round(std::slice::from_ref(footage.mean_errors(level)));
-        println!("{:>8} {:7.3} Mbit/s {psnr_db:6.2} dB", level_name(level), rate.as_mbps());
+        answer!("{:>8} {:7.3} Mbit/s {psnr_db:6.2} dB", level_name(level), rate.as_mbps());
     }
     Ok(())
 }
@@ -232,12 +233,12 @@ fn rivals(root: &Path, scenario: &Path, kinds: &[Kind]) -> anyhow::Result<()> {
         if !missing.is_empty() {
             let clip = Clip::load(&recipe).map_err(bad_input)?;
             rival::encode(&clip, &missing, &folder, |kind, link, trial| {
-                eprintln!("tried {kind} for {} Mbit/s: {trial}", link.as_mbps());
+                complain!("tried {kind} for {} Mbit/s: {trial}", link.as_mbps());
             })?;
         }
         for &kind in kinds {
             for Rival { summary, .. } in Rivals::load(&folder, &recipe, kind)?.all() {
-                println!(
+                answer!(
                     "{name}, {kind:6} for {:6} Mbit/s: {}",
                     summary.link.as_mbps(),
                     summary.best
@@ -265,7 +266,7 @@ fn tracks(folder: &Path, out: &Path) -> anyhow::Result<()> {
             footage.stream(track, frames, &payloads),
         )?;
     }
-    println!(
+    answer!(
         "Wrote {} tracks of {frames} frames into {}",
         manifest.take.tracks().count(),
         out.display()
@@ -283,7 +284,7 @@ fn verify(root: &Path, run: &Path, views: usize) -> Outcome {
     let mean = differences.iter().sum::<f32>() / count as f32;
     differences.sort_by(|a, b| a.abs().total_cmp(&b.abs()));
     let (p95, worst) = (differences[(count - 1) * 95 / 100].abs(), differences[count - 1]);
-    println!(
+    answer!(
         "Tables less {count} views really drawn: {mean:+.3} dB in the mean, \
          95% within {p95:.3} dB, {worst:+.3} dB at worst"
     );

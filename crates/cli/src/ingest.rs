@@ -22,6 +22,7 @@ use crate::catalog::{self, Folder};
 use crate::failure::{Outcome, bad_input, report};
 use crate::logging;
 use crate::options::{self, Roots};
+use crate::output::say;
 use crate::publish::SpoolArgs;
 use crate::signals::{ASK_EVERY, Stop};
 
@@ -221,7 +222,7 @@ pub fn run(args: Args) -> Outcome {
     let leave_api = directory
         .map(|it| args.join_api(it, &ingest, identity.clone(), (entries, trust)))
         .transpose()?;
-    println!("{}", serde_json::to_string(&ingest.ports())?);
+    say!("{}", serde_json::to_string(&ingest.ports())?);
 
     let mut read = Instant::now();
     while !stop.is_asked() {

@@ -115,6 +115,7 @@ fn main() -> ExitCode {
     {
         Ok(cli) => params::apply(&cli.set)
             .and_then(|()| cli.command.run())
+            .and_then(|status| output::ensure_answered().map(|()| status))
             .unwrap_or_else(|error| failure::report(&error)),
         Err(error) => failure::report_usage(&error),
     };

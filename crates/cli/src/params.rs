@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use panorelay_proto::params::{self, Policy};
 
 use crate::failure::{Outcome, bad_input};
+use crate::output::answer;
 
 /// Every policy that `--set` can reach.
 #[rustfmt::skip]
@@ -57,7 +58,7 @@ pub fn apply(overrides: &[String]) -> anyhow::Result<()> {
 pub fn print() -> Outcome {
     for policy in POLICIES {
         for param in (policy.describe)() {
-            println!("{}.{}={}\n    {}", policy.name, param.name, param.value, param.doc);
+            answer!("{}.{}={}\n    {}", policy.name, param.name, param.value, param.doc);
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -10,6 +10,7 @@ use panorelay_proto::access::{BUDGETS_MBPS, Right};
 
 use crate::failure::{Outcome, bad_input};
 use crate::options;
+use crate::output::answer;
 
 /// Print a token that gives rights in a call, for a while
 #[derive(clap::Args)]
@@ -71,16 +72,16 @@ pub fn run(args: Args) -> Outcome {
     if args.stream_key {
         let expiry = SystemTime::UNIX_EPOCH.elapsed()?.saturating_add(args.valid);
         let key = StreamKey::new(args.call.parse().map_err(bad_input)?, args.record, expiry);
-        println!("{}", key.sign(&keys));
+        answer!("{}", key.sign(&keys));
         return Ok(ExitCode::SUCCESS);
     }
     let scope = args.call.parse().map_err(bad_input)?;
     let bearer = Bearer { viewer: args.viewer, max_mbps: args.max_mbps };
-    println!("{}", keys.issue_to(bearer, &scope, &args.right, args.valid));
+    answer!("{}", keys.issue_to(bearer, &scope, &args.right, args.valid));
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn print_key() -> Outcome {
-    println!("{}", Keys::generate());
+    answer!("{}", Keys::generate());
     Ok(ExitCode::SUCCESS)
 }

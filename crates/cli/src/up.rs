@@ -11,6 +11,7 @@ use panorelay_proto::units::Rate;
 
 use crate::failure::Outcome;
 use crate::options;
+use crate::output::say;
 use crate::signals::{ASK_EVERY, Stop};
 
 /// Start a cluster on this machine, until Ctrl-C
@@ -38,7 +39,7 @@ pub fn run(args: Args) -> Outcome {
     let mut running: Vec<usize> = (0..args.relays.into()).collect();
     while !stop.is_asked() {
         for relay in running.extract_if(.., |&mut relay| !cluster.is_running(relay)) {
-            println!("Relay {relay} has ended.");
+            say!("Relay {relay} has ended.");
         }
         ensure!(!running.is_empty(), "no relay is left");
         thread::sleep(ASK_EVERY);
@@ -50,26 +51,26 @@ fn describe(cluster: &LocalCluster) -> io::Result<()> {
     let token = cluster.token(&[Right::Publish, Right::Guide, Right::Administer])?;
     let program = env::args().next().unwrap_or_else(|| "panorelay".into());
     let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
-    println!("{}\n", style("The cluster is up.").bold().green());
-    println!("{}", style("  relay  process  address          page").dim());
+    say!("{}\n", style("The cluster is up.").bold().green());
+    say!("{}", style("  relay  process  address          page").dim());
     for (relay, entry) in entries.iter().enumerate() {
         let (pid, http) = (cluster.pid(relay), cluster.http(relay));
-        println!("  {relay:>5}  {pid:>7}  {entry:<15}  http://{http}/");
+        say!("  {relay:>5}  {pid:>7}  {entry:<15}  http://{http}/");
     }
-    println!("\nIn other terminals:\n");
-    println!("  export PANORELAY_RELAY={}", entries.join(","));
+    say!("\nIn other terminals:\n");
+    say!("  export PANORELAY_RELAY={}", entries.join(","));
     let pages: Vec<_> = (0..entries.len()).map(|relay| cluster.http(relay).to_string()).collect();
-    println!("  export PANORELAY_HTTP={}", pages.join(","));
-    println!("  export PANORELAY_TOKEN={token}");
-    println!("  {program} publish --call hall");
-    println!("  {program} watch --call hall");
-    println!("  {program} status\n");
-    println!(
+    say!("  export PANORELAY_HTTP={}", pages.join(","));
+    say!("  export PANORELAY_TOKEN={token}");
+    say!("  {program} publish --call hall");
+    say!("  {program} watch --call hall");
+    say!("  {program} status\n");
+    say!(
         "In a browser: http://{}/?call=hall#token={}\n",
         pages[0],
         cluster.token(&[Right::Speak])?
     );
-    println!("Kill a relay's process, and the picture goes on.");
-    println!("Logs are in {}. Ctrl-C removes everything.", cluster.plan().folder.display());
+    say!("Kill a relay's process, and the picture goes on.");
+    say!("Logs are in {}. Ctrl-C removes everything.", cluster.plan().folder.display());
     Ok(())
 }

@@ -22,6 +22,7 @@ use panorelay_store::Op;
 pub use self::admission::{Folder, admit};
 pub use self::location::Location;
 use crate::failure::{Outcome, bad_input};
+use crate::output::answer;
 
 /// Look after the catalog, which is the cluster's record of what is saved
 #[derive(clap::Args)]
@@ -72,7 +73,7 @@ pub fn run(args: Args) -> Outcome {
             let init =
                 |it: &Overview| it.init(founding::random()?, calendar_ms()).map_err(bad_input);
             founding::change(&store, init)?;
-            println!("Founded cluster {}. Its relays can now start.", id_of(&store)?);
+            answer!("Founded cluster {}. Its relays can now start.", id_of(&store)?);
         }
         Task::Restore { id, relays } => {
             let store = args.location.open(false)?;
@@ -81,19 +82,19 @@ pub fn run(args: Args) -> Outcome {
             founding::change(&store, |overview| {
                 overview.restore(&ids, &relays, founding::random()?).map_err(bad_input)
             })?;
-            println!(
+            answer!(
                 "Restoring cluster {}. `panorelay status` names the relays that have yet to report.",
                 id_of(&store)?
             );
         }
-        Task::Id => println!("{}", id_of(&args.location.open_existing()?)?),
+        Task::Id => answer!("{}", id_of(&args.location.open_existing()?)?),
         Task::Rebuild => {
             change(&args.location, |overview| Ok(overview.rebuild(fastrand::u64(..))))?;
-            println!("Rebuilding. `panorelay status` names the relays that have yet to report.");
+            answer!("Rebuilding. `panorelay status` names the relays that have yet to report.");
         }
         Task::RemoveRelay { id } => {
             change(&args.location, |it| it.remove_relay(RelayId(id)).map_err(bad_input))?;
-            println!("Removed relay {id}. `panorelay status` shows when its copies are made anew.");
+            answer!("Removed relay {id}. `panorelay status` shows when its copies are made anew.");
         }
         Task::AcceptLoss => accept_loss(&args.location)?,
         Task::Serve { folder } => process::serve(&folder)?,
@@ -114,10 +115,10 @@ fn accept_loss(location: &Location) -> anyhow::Result<()> {
         Ok(overview.accept_losses())
     })?;
     if losses.is_empty() {
-        println!("The catalog knows of no loss.");
+        answer!("The catalog knows of no loss.");
     }
     for loss in losses {
-        println!("Accepted that {}.", loss.cause);
+        answer!("Accepted that {}.", loss.cause);
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ use panorelay_reader::{Finding, Task};
 use super::read;
 use super::target::{Target, relays};
 use crate::failure::Outcome;
+use crate::output::answer;
 
 /// Erase a recording for good. A relay that is down erases its copy when it returns
 #[derive(clap::Args)]
@@ -23,9 +24,9 @@ pub fn run(Args { target }: Args) -> Outcome {
                 return Err(read::not_found(&target, &listing));
             }
             Finding::Listed(listing) => hidden = read::hidden_takes(&listing),
-            Finding::Deleted { key, pending } if pending.is_empty() => println!("Deleted {key}"),
+            Finding::Deleted { key, pending } if pending.is_empty() => answer!("Deleted {key}"),
             Finding::Deleted { key, pending } => {
-                println!("Deleted {key}; what is on {} will go when it is back", relays(pending));
+                answer!("Deleted {key}; what is on {} will go when it is back", relays(pending));
             }
             _ => {}
         }

@@ -7,6 +7,7 @@ use panorelay_server::recordings::Recordings;
 
 use crate::failure::Outcome;
 use crate::options::Cluster;
+use crate::output::{answer, complain};
 
 /// Erase every recording that ended more than a set time ago
 #[derive(clap::Args)]
@@ -29,11 +30,11 @@ pub fn run(Args { keep, unclaimed, cluster }: Args) -> Outcome {
         |_| Some(keep),
         |visit, take| {
             has_deleted = true;
-            println!("Deleted {} take {}", visit.call, take.0);
+            answer!("Deleted {} take {}", visit.call, take.0);
         },
     )?;
     if !has_deleted {
-        eprintln!("No recording has expired.");
+        complain!("No recording has expired.");
     }
     Ok(ExitCode::SUCCESS)
 }

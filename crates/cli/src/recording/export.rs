@@ -16,6 +16,7 @@ use super::fetch;
 use super::read::Reading;
 use super::target::Target;
 use crate::failure::{Outcome, bad_input};
+use crate::output::{answer, complain};
 use crate::signals::Stop;
 
 /// RFC 3339 has no later date, though a camera may number its take so.
@@ -87,25 +88,25 @@ pub fn run(args: Args) -> Outcome {
     let Exported { size, fps, frames, missing, cuts, sound, repeats, unplaced_s, remarks } =
         export(fetched, &reading, &args, &out)?;
     let (seconds, sound) = (frames as f64 / fps, if sound { "with" } else { "without" });
-    println!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
+    answer!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
     if repeats > 0 {
-        println!(
+        answer!(
             "{repeats} frames repeat earlier ones, which have got their sound, and are left out"
         );
     }
     if unplaced_s > 0.0 {
-        eprintln!(
+        complain!(
             "WARNING: {unplaced_s:.2} s of late sound are left out: their pictures are not in this file"
         );
     }
     if missing > 0 {
-        eprintln!("WARNING: the picture stands still where the recording lacks {missing} frames");
+        complain!("WARNING: the picture stands still where the recording lacks {missing} frames");
     }
     for Cut { at_s, removed_s } in cuts {
-        eprintln!("WARNING: {removed_s:.1} s of a gap are left out, at {at_s:.1} s in the file");
+        complain!("WARNING: {removed_s:.1} s of a gap are left out, at {at_s:.1} s in the file");
     }
     for remark in remarks {
-        eprintln!("NOTE: {remark}");
+        complain!("NOTE: {remark}");
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -194,7 +195,7 @@ fn export(
         if !frames.is_empty() {
             let gap = format!("{key}: the picture or sound of frames {frames} cannot be decoded");
             anyhow::ensure!(args.partial, "{gap} (--partial keeps the rest)");
-            eprintln!("WARNING: {gap}");
+            complain!("WARNING: {gap}");
         }
     }
     let exported = export.finish().map_err(|error| match error {
@@ -225,7 +226,7 @@ impl Progress {
 
     fn show(&self, percent: u64) {
         if self.prints_lines && percent > self.bar.position() {
-            eprintln!("PROGRESS: {:.2}", percent as f64 / 100.0);
+            complain!("PROGRESS: {:.2}", percent as f64 / 100.0);
         }
         self.bar.set_position(percent);
     }

@@ -13,7 +13,7 @@ use tempfile::NamedTempFile;
 use super::read::{self, Reading};
 use super::target::Target;
 use crate::failure::{Outcome, bad_input};
-use crate::output::say;
+use crate::output::{complain, say};
 use crate::signals::Stop;
 
 /// Copy a recording into a file. It fails, and leaves no file, unless every saved frame is there
@@ -84,7 +84,7 @@ pub fn fetch(
     let reading = read::read(target, task, keep)?;
     read::print(&reading);
     if partial {
-        reading.gaps.iter().for_each(|gap| eprintln!("WARNING: {gap}"));
+        reading.gaps.iter().for_each(|gap| complain!("WARNING: {gap}"));
     } else {
         reading.ensure_whole(" (--partial keeps the rest)")?;
     }

@@ -12,6 +12,7 @@ use serde::Serialize;
 use super::read;
 use super::target::{Source, relays};
 use crate::failure::Outcome;
+use crate::output::{answer, complain};
 
 /// Show the recorded takes, where they are, and whether each has two copies
 #[derive(clap::Args)]
@@ -74,9 +75,9 @@ pub fn run(args: Args) -> Outcome {
             break;
         }
     }
-    warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
+    warnings.iter().for_each(|warning| complain!("WARNING: {warning}"));
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&report)?)
+        answer!("{}", serde_json::to_string_pretty(&report)?)
     } else {
         table.finish(&report)
     }
@@ -132,27 +133,27 @@ impl Table {
             &read::levels(manifest),
         ]);
         let notes = read::gaps(account).into_iter().chain(read::remarks(account));
-        notes.for_each(|note| println!("  {note}"));
+        notes.for_each(|note| answer!("  {note}"));
     }
 
     fn line(&self, [call, take, state, frames, length, size, held, copies, level]: [&str; 9]) {
         let width = self.width.unwrap_or(0);
-        println!(
+        answer!(
             "{call:width$}  {take:16}  {state:5}  {frames:>7}  {length:>8}  {size:>9}  {held:13}  {copies:10}  {level}"
         );
     }
 
     fn finish(&self, Report { silent, warning, next, .. }: &Report) {
         match warning {
-            Some(warning) => eprintln!("WARNING: {warning}"),
-            None if self.width.is_none() => println!("No recordings."),
+            Some(warning) => complain!("WARNING: {warning}"),
+            None if self.width.is_none() => answer!("No recordings."),
             None => {}
         }
         if !silent.is_empty() {
-            eprintln!("No answer from {}.", relays(silent));
+            complain!("No answer from {}.", relays(silent));
         }
         if let Some(call) = next {
-            eprintln!("To go on, add --after {call}");
+            complain!("To go on, add --after {call}");
         }
     }
 }

@@ -10,6 +10,7 @@ use panorelay_proto::unit::Level;
 use panorelay_reader::{Account, Claimant, Finding, Listing, TakeName, Task};
 
 use super::target::{Target, relays};
+use crate::output::{answer, complain};
 
 /// The result of reading a recording.
 pub struct Reading {
@@ -67,7 +68,7 @@ pub fn read(
                     ensure!(!is_deleted, "that recording of {} has been deleted", target.call);
                     return Err(not_found(target, &listing));
                 }
-                warnings(&listing).for_each(|warning| eprintln!("WARNING: {warning}"));
+                warnings(&listing).for_each(|warning| complain!("WARNING: {warning}"));
                 let frames = listing.kept().map(|copies| copies.once_and_twice().0.len() as u64);
                 progress.set_length(progress.length().unwrap_or(0) + frames.sum::<u64>());
                 reading.gaps.extend(hidden_takes(&listing).filter(|_| target.take.is_empty()));
@@ -205,11 +206,11 @@ pub fn print(reading: &Reading) {
     for account in &reading.accounts {
         let (key, frames) = (account.manifest.key(), account.present.len());
         let running = if account.manifest.is_closed() { "" } else { " so far" };
-        println!("{key}: {frames} frames{running} ({})", length(account));
+        answer!("{key}: {frames} frames{running} ({})", length(account));
         if account.manifest.level_shares().next().is_some() {
-            println!("  level: {}", levels(&account.manifest));
+            answer!("  level: {}", levels(&account.manifest));
         }
-        remarks(account).iter().for_each(|remark| println!("  {remark}"));
+        remarks(account).iter().for_each(|remark| answer!("  {remark}"));
     }
 }
 

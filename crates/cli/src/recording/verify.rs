@@ -7,6 +7,7 @@ use panorelay_reader::Task;
 use super::read;
 use super::target::Target;
 use crate::failure::Outcome;
+use crate::output::answer;
 
 /// Read and check every copy of a recording. It fails if a saved frame is missing
 #[derive(clap::Args)]
@@ -27,10 +28,10 @@ pub fn run(args: Args) -> Outcome {
     read::print(&reading);
     reading.ensure_whole("")?;
     if reading.accounts.iter().all(|account| account.single.is_empty()) {
-        println!("Every saved frame is intact, has its chains, and has two copies.");
+        answer!("Every saved frame is intact, has its chains, and has two copies.");
     } else {
         anyhow::ensure!(!args.two_copies, "some saved frames have only one good copy");
-        println!("Every saved frame is intact and has its chains.");
+        answer!("Every saved frame is intact and has its chains.");
     }
     Ok(ExitCode::SUCCESS)
 }

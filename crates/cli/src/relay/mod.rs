@@ -30,6 +30,7 @@ use panorelay_relay::feed::Strategy;
 
 use crate::catalog::{self, Folder};
 use crate::failure::{Outcome, bad_input};
+use crate::output::say;
 use crate::signals::{ASK_EVERY, Stop};
 use crate::{logging, options};
 
@@ -375,7 +376,7 @@ pub fn run(args: Args) -> Outcome {
         let must_flush = must_flush.clone();
         thread::spawn(move || obey_supervisor(&must_flush));
     }
-    println!("{}", serde_json::to_string(&member)?);
+    say!("{}", serde_json::to_string(&member)?);
     tracing::info!(id = args.id, host = %member.host, ports = ?member.ports, "relay started");
 
     while !stop.is_asked() {

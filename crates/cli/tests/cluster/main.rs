@@ -19,6 +19,7 @@ mod membership;
 #[cfg(target_os = "linux")]
 mod one_port;
 mod operation;
+mod output;
 mod packages;
 mod pictures;
 mod pins;
