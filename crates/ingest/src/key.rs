@@ -80,7 +80,7 @@ impl Admission {
         }
         let CallTerms { is_open, expires_s, .. } = terms(&key.call);
         let is_its_expiry = |at: &u64| at.div_ceil(DAY_S) == u64::from(key.expiry_day);
-        if expires_s.filter(is_its_expiry).is_some_and(|at| at < keys.calendar_s()) {
+        if expires_s.filter(is_its_expiry).is_some_and(|at| at < keys.now().secs()) {
             return Err("the stream key has expired");
         }
         match is_open {
@@ -109,7 +109,7 @@ impl Admission {
 
     /// If it still holds, a key that admits its stream at any ingest now, although its own may have expired.
     pub fn renew(&mut self, keys: &dyn Authority, terms: &TermsOf) -> Option<String> {
-        let tomorrow = Duration::from_secs(keys.calendar_s() + DAY_S);
+        let tomorrow = Duration::from_secs(keys.now().secs() + DAY_S);
         let key = StreamKey::new(self.key.call.clone(), self.key.record, tomorrow);
         self.holds(keys, terms).then(|| key.salted(self.key.salt).sign(keys))
     }
@@ -190,7 +190,7 @@ impl StreamKey {
     /// SRT's access control syntax, `#!::r=KEY,m=publish`. The error is for its bearer to read.
     pub fn verify(text: &str, keys: &dyn Authority, terms: &TermsOf) -> Result<Self, &'static str> {
         let key = Self::genuine(text, keys, terms)?;
-        let is_in_time = keys.calendar_s() < u64::from(key.expiry_day) * DAY_S;
+        let is_in_time = keys.now().secs() < u64::from(key.expiry_day) * DAY_S;
         is_in_time.then_some(key).ok_or("the stream key has expired")
     }
 
@@ -262,7 +262,7 @@ mod tests {
     const UNKNOWN: &TermsOf = &|_| CallTerms::default();
 
     fn key(keys: &Keys, valid_s: i64) -> StreamKey {
-        let expiry = Duration::from_secs(keys.calendar_s().saturating_add_signed(valid_s));
+        let expiry = Duration::from_secs(keys.now().secs().saturating_add_signed(valid_s));
         StreamKey::new("site-2".parse().unwrap(), true, expiry)
     }
 
@@ -314,7 +314,7 @@ mod tests {
     #[test]
     fn a_calls_key_stops_admitting_at_its_expiry_and_not_at_the_midnight_after() {
         let keys = Keys::parse(&Keys::generate()).unwrap();
-        let terms = CallTerms { expires_s: Some(keys.calendar_s() - 1), ..CallTerms::default() };
+        let terms = CallTerms { expires_s: Some(keys.now().secs() - 1), ..CallTerms::default() };
         let key = StreamKey::new(
             "site".parse().unwrap(),
             true,
@@ -334,7 +334,7 @@ mod tests {
         let keys = Keys::parse(&Keys::generate()).unwrap().with_clock(clock);
         let old = key(&keys, 60).sign(&keys);
         let mut admission = Admission::new(&old, &keys, UNKNOWN).unwrap();
-        let noon_s = (keys.calendar_s() / DAY_S + 4) * DAY_S + DAY_S / 2;
+        let noon_s = (keys.now().secs() / DAY_S + 4) * DAY_S + DAY_S / 2;
         clock.set(Some(Estimate::of(TimeDelta::secs(noon_s as f64) - since_boot())));
         assert_eq!(Admission::new(&old, &keys, UNKNOWN).err(), Some("the stream key has expired"));
         let renewed = admission.renew(&keys, UNKNOWN).unwrap();

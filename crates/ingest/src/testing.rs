@@ -15,7 +15,7 @@ use crate::{Config, Ports, StreamKey, Tiling};
 /// A registry whose calls have no threads, and a stream key for the call `site`.
 pub fn registry() -> (Arc<Registry>, String) {
     let keys = Arc::new(Keys::parse(&Keys::generate()).unwrap());
-    let expiry = Duration::from_secs(keys.calendar_s() + 3600);
+    let expiry = Duration::from_secs(keys.now().secs() + 3600);
     let key = StreamKey::new("site".parse().unwrap(), false, expiry).sign(&*keys);
     let config = Config {
         listen: Ipv4Addr::LOCALHOST.into(),

@@ -21,6 +21,7 @@ use panorelay_proto::decisions::Decisions;
 use panorelay_proto::room::Role;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Rate;
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_transport::wall_clock::{WALL_CLOCK, WallClock};
 use serde::{Deserialize, Serialize};
 
@@ -332,8 +333,9 @@ impl Keys {
     /// A token for this node's own use, with rights in one call or in every call. It has this `life` by
     /// the clock of any relay.
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
-        let life = life
-            .saturating_add(Duration::from_secs(self.latest_s().saturating_sub(self.calendar_s())));
+        let life = life.saturating_add(Duration::from_secs(
+            self.latest().secs().saturating_sub(self.now().secs()),
+        ));
         self.issue_to(
             Bearer::default(),
             &call.cloned().map_or(Scope::Every, Scope::Call),
@@ -355,7 +357,7 @@ impl Keys {
             _ => (Rights::Several(rights.into()), Right::Watch),
         };
         let call = scope.to_string();
-        let exp = self.calendar_s().saturating_add(life.as_secs()).into();
+        let exp = self.now().secs().saturating_add(life.as_secs()).into();
         // A viewer's new token must differ from one that has just been revoked.
         let jti = viewer.as_ref().map(|_| new_jti());
         let claims = Claims {
@@ -476,7 +478,7 @@ impl Keys {
             let error = match key
                 .and_then(|key| jsonwebtoken::decode::<Claims>(token, &key, &validation))
             {
-                Ok(token) if must_be_current => return token.claims.current_at(self.calendar_s()),
+                Ok(token) if must_be_current => return token.claims.current_at(self.now().secs()),
                 Ok(token) => return Ok(token.claims),
                 Err(error) => error,
             };
@@ -584,16 +586,12 @@ impl Authority for Keys {
         self.file().keys.iter().map(|key| key.tickets).collect()
     }
 
-    fn calendar_s(&self) -> u64 {
-        self.calendar_ms() / 1000
+    fn now(&self) -> WallTime {
+        self.clock.now()
     }
 
-    fn latest_s(&self) -> u64 {
-        self.clock.latest_ms() / 1000
-    }
-
-    fn calendar_ms(&self) -> u64 {
-        self.clock.now_ms()
+    fn latest(&self) -> WallTime {
+        self.clock.latest()
     }
 }
 

@@ -10,7 +10,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::calendar_ms;
+use crate::clock::wall_time;
 use crate::recording::identity::{self, replace_durably};
 use crate::store::StoreClient;
 
@@ -136,7 +136,7 @@ pub fn prepare(catalog: &Path, folders: &[PathBuf]) -> io::Result<()> {
     let is_new = !claims.iter().any(lacks) && found.status().epoch.is_none();
     change(&store, |overview| {
         let ops = match is_new {
-            true => overview.init(random()?, calendar_ms()),
+            true => overview.init(random()?, wall_time().ms()),
             false => overview.restore(&ids, &relays.clone().collect(), random()?),
         };
         ops.map_err(io::Error::other)

@@ -10,6 +10,7 @@ use crate::room::{ParticipantId, Role, is_default};
 use crate::stays::Stays;
 use crate::unit::TakeId;
 use crate::units::Rate;
+use crate::wall_clock::WallTime;
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -142,15 +143,11 @@ pub trait Authority: Send + Sync {
     fn peer_token(&self) -> String;
     /// The secrets under which tickets are good. The first seals new ones. Never empty.
     fn secrets(&self) -> Vec<Secret>;
-    /// Seconds since 1970, by the [cluster's wall clock](crate::wall_clock).
-    fn calendar_s(&self) -> u64;
-    /// The same in milliseconds, for what relays can do better if their clocks agree better.
-    fn calendar_ms(&self) -> u64 {
-        self.calendar_s().saturating_mul(1000)
-    }
-    /// The latest that another node's [`Self::calendar_s`] may be. What others will judge is dated by this.
-    fn latest_s(&self) -> u64 {
-        self.calendar_s()
+    /// The date by the [cluster's wall clock](crate::wall_clock).
+    fn now(&self) -> WallTime;
+    /// The latest that another node's [`Self::now`] may be. What others will judge is dated by this.
+    fn latest(&self) -> WallTime {
+        self.now()
     }
 }
 
@@ -175,8 +172,8 @@ impl Authority for Open {
         vec![Secret::default()]
     }
 
-    fn calendar_s(&self) -> u64 {
-        0
+    fn now(&self) -> WallTime {
+        WallTime::default()
     }
 }
 
@@ -255,7 +252,7 @@ pub struct Terms {
 impl Pass {
     /// A pass that is good for [`Ticket::LIFE_S`] from now.
     pub fn new(keys: &dyn Authority, viewer: ViewerId, terms: Terms) -> Self {
-        Self { viewer, expiry_s: keys.calendar_s() + Ticket::LIFE_S, terms }
+        Self { viewer, expiry_s: keys.now().secs() + Ticket::LIFE_S, terms }
     }
 
     /// Whether it is a camera's, and good for this take.
@@ -298,7 +295,7 @@ impl Ticket {
     /// good whatever its date, since a wrong wall clock must never keep frames from being saved.
     pub fn check(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<Pass> {
         self.open(keys, call, token)
-            .filter(|pass| pass.expiry_s > keys.calendar_s() || pass.viewer == ViewerId::CAMERA)
+            .filter(|pass| pass.expiry_s > keys.now().secs() || pass.viewer == ViewerId::CAMERA)
     }
 
     /// Like [`Self::check`], but the ticket may have expired.
@@ -341,8 +338,8 @@ mod tests {
         fn secrets(&self) -> Vec<Secret> {
             self.0.clone()
         }
-        fn calendar_s(&self) -> u64 {
-            self.1
+        fn now(&self) -> WallTime {
+            WallTime::from_secs(self.1)
         }
     }
 

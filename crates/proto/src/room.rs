@@ -134,7 +134,7 @@ pub struct Turn(pub u32, pub u32);
 /// two sides of a cut. Their own wall clocks may differ by minutes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReading {
-    /// Milliseconds since 1970, by the calendar of the relay that started the clock.
+    /// Milliseconds since 1970, by the wall clock of the relay that started the clock.
     pub now_ms: u64,
     /// How long the clock has run. Of two clocks, the older stands.
     pub age_ms: u64,

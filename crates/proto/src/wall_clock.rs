@@ -6,7 +6,57 @@
 //! The clocks that have been read place the median within an interval, as in Marzullo's algorithm. That is a
 //! point if an odd number have all answered. It is wide if two clocks differ and no third one decides.
 
+use std::ops::{Add, Sub};
+
+use serde::{Deserialize, Serialize};
+
 use crate::units::TimeDelta;
+
+/// A date, which is stored and sent as milliseconds since 1970. Unlike a [`Time`](crate::units::Time), it means the
+/// same on every machine, and may jump either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct WallTime(u64);
+
+impl WallTime {
+    /// So many milliseconds after 1970 began.
+    pub const fn from_ms(ms: u64) -> Self {
+        Self(ms)
+    }
+
+    /// So many seconds after 1970 began.
+    pub const fn from_secs(secs: u64) -> Self {
+        Self(secs.saturating_mul(1000))
+    }
+
+    /// Milliseconds since 1970.
+    pub const fn ms(self) -> u64 {
+        self.0
+    }
+
+    /// Whole seconds since 1970.
+    pub const fn secs(self) -> u64 {
+        self.0 / 1000
+    }
+}
+
+impl Add<TimeDelta> for WallTime {
+    type Output = Self;
+
+    fn add(self, span: TimeDelta) -> Self {
+        Self(self.0.saturating_add_signed(span.as_ms() as i64))
+    }
+}
+
+impl Sub for WallTime {
+    type Output = TimeDelta;
+
+    /// Stored dates may be anything, so a span is cut off at about 270 years, which keeps sums from overflowing.
+    fn sub(self, other: Self) -> TimeDelta {
+        let ms = self.0.abs_diff(other.0).min(1 << 43) as i64;
+        TimeDelta::ms(if self < other { -ms } else { ms })
+    }
+}
 
 /// A clock that is no further than this from the median is left alone.
 pub const TOLERANCE: TimeDelta = TimeDelta::ms(1000);

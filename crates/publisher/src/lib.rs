@@ -24,7 +24,7 @@ pub use self::tally::Refused;
 
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.
 pub fn new_take_id() -> TakeId {
-    TakeId(panorelay_node::clock::calendar_ms())
+    TakeId(panorelay_node::clock::wall_time().ms())
 }
 
 /// A name for a stream that has just been accepted.

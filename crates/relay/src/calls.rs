@@ -7,6 +7,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::unit::Track;
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wall_clock::WallTime;
 use rustc_hash::FxHashMap;
 
 use super::context::Context;
@@ -32,7 +33,7 @@ struct Remembered {
     memory: Memory,
     since: Time,
     /// The same by the cluster's wall clock.
-    since_ms: u64,
+    date: WallTime,
     /// Whether only what outlasts a run is left of it.
     is_lasting: bool,
 }
@@ -40,9 +41,9 @@ struct Remembered {
 impl Remembered {
     /// Forgets what is too old, and returns whether anything is left. The date, if it is given, shows the time
     /// for which this machine's clocks have stood still.
-    fn age(&mut self, now: Time, now_ms: Option<u64>) -> bool {
-        let dated_age = now_ms.map_or(0, |it| it.saturating_sub(self.since_ms));
-        let age = (now - self.since).max(TimeDelta::ms(dated_age as i64) - params().save_interval);
+    fn age(&mut self, now: Time, date: Option<WallTime>) -> bool {
+        let dated_age = date.unwrap_or(self.date) - self.date;
+        let age = (now - self.since).max(dated_age - params().save_interval);
         if !self.is_lasting && age >= params().memory {
             let decisions = Arc::new(self.memory.decisions.lasting());
             self.memory = Memory { decisions, ..Memory::default() };
@@ -80,9 +81,8 @@ impl Calls {
         act: impl FnOnce(&mut CallRouter) -> T,
     ) -> T {
         let router = self.routers.entry(call.clone()).or_insert_with(|| {
-            let (remembered, now_ms) = (self.remembered.remove(call), self.authority.calendar_ms());
-            let memory =
-                remembered.and_then(|mut it| it.age(now, Some(now_ms)).then_some(it.memory));
+            let (remembered, date) = (self.remembered.remove(call), self.authority.now());
+            let memory = remembered.and_then(|mut it| it.age(now, Some(date)).then_some(it.memory));
             CallRouter::new(now, call.clone(), memory.unwrap_or_default())
         });
         let outcome = act(router);
@@ -137,9 +137,9 @@ impl Calls {
         readings
     }
 
-    pub fn remember(&mut self, call: CallName, memory: Memory, (since, since_ms): (Time, u64)) {
+    pub fn remember(&mut self, call: CallName, memory: Memory, (since, date): (Time, WallTime)) {
         if !memory.decisions.is_empty() || memory.finished.is_some() {
-            self.remembered.insert(call, Remembered { memory, since, since_ms, is_lasting: false });
+            self.remembered.insert(call, Remembered { memory, since, date, is_lasting: false });
         }
     }
 
@@ -153,11 +153,7 @@ impl Calls {
                 dropped.extend(camera_reading(&call, &router, |_| false));
             }
             let awaits_next_take = router.keeper.awaits_next_take(now);
-            self.remember(
-                call.clone(),
-                router.keeper.into_memory(),
-                (now, self.authority.calendar_ms()),
-            );
+            self.remember(call.clone(), router.keeper.into_memory(), (now, self.authority.now()));
             if awaits_next_take {
                 self.with(now, &call, |_| {});
             }
@@ -168,7 +164,7 @@ impl Calls {
     pub fn drop_all(&mut self, since: Time) {
         (self.calls, self.timers) = (FxHashMap::default(), Timers::new());
         for (call, router) in std::mem::take(&mut self.routers) {
-            self.remember(call, router.keeper.into_memory(), (since, self.authority.calendar_ms()));
+            self.remember(call, router.keeper.into_memory(), (since, self.authority.now()));
         }
     }
 

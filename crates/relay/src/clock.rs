@@ -3,6 +3,7 @@
 
 use panorelay_proto::room::ClockReading;
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wall_clock::WallTime;
 
 /// Ages that differ by less than this are the same, but for the delay between relays.
 const TOLERANCE: TimeDelta = TimeDelta::ms(1000);
@@ -25,9 +26,9 @@ impl CallClock {
         Self { zero: ago(now_ms), started: ago(age_ms) }
     }
 
-    /// A new clock, set by this relay's calendar.
-    pub fn start(now: Time, calendar_ms: u64) -> Self {
-        Self::of(now, ClockReading { now_ms: calendar_ms, age_ms: 0 })
+    /// A new clock, set by this relay's wall clock.
+    pub fn start(now: Time, date: WallTime) -> Self {
+        Self::of(now, ClockReading { now_ms: date.ms(), age_ms: 0 })
     }
 
     pub fn ms(self, at: Time) -> u64 {
@@ -68,9 +69,10 @@ mod tests {
     fn two_clocks_come_to_agree_and_one_that_has_long_run_is_not_moved() {
         let (now, delay) = (Time(60_000_000), TimeDelta::ms(150));
         for younger_ms in (0..10_000).step_by(50) {
-            for calendar_ms in [700_000, 1_300_000] {
-                let old = CallClock::start(Time(0), 1_000_000);
-                let mut clocks = [old, CallClock::start(Time(younger_ms * 1000), calendar_ms)];
+            for date_ms in [700_000, 1_300_000] {
+                let old = CallClock::start(Time(0), WallTime::from_ms(1_000_000));
+                let mut clocks =
+                    [old, CallClock::start(Time(younger_ms * 1000), WallTime::from_ms(date_ms))];
                 for _ in 0..3 {
                     let [a, b] = clocks.map(|it| CallClock::of(now, it.reading(now - delay)));
                     clocks = [clocks[0].merge(b), clocks[1].merge(a)];

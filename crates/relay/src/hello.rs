@@ -126,7 +126,7 @@ fn authorise(
     if withdrawal == Some(Withdrawal::Revoked) {
         return Err(denial(Withdrawal::Revoked));
     }
-    let late_s = authority.calendar_s().checked_sub(pass.expiry_s);
+    let late_s = authority.now().secs().checked_sub(pass.expiry_s);
     let mut overdue = None;
     if is_camera || late_s.is_some() {
         let grace_s = if is_camera { Ticket::CAMERA_GRACE_S } else { 0 };
@@ -154,7 +154,7 @@ fn authorise(
 fn has_only_just_expired(token: &str, authority: &dyn Authority) -> bool {
     authority
         .expiry_s(token)
-        .is_some_and(|at| authority.calendar_s().saturating_sub(at) < Ticket::LIFE_S)
+        .is_some_and(|at| authority.now().secs().saturating_sub(at) < Ticket::LIFE_S)
 }
 
 /// What a good token says of a bearer that has no ticket.

@@ -10,6 +10,7 @@ use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Seat, SeatState};
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_store::{Reply, Request};
 
 use super::Shard;
@@ -25,7 +26,7 @@ pub struct SavedDecisions {
     /// The decisions.
     pub decisions: Arc<Decisions>,
     /// When their run was last known to go on, by the cluster's wall clock.
-    pub date_ms: u64,
+    pub date: WallTime,
 }
 
 impl Shard {
@@ -123,10 +124,8 @@ impl Shard {
     /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that
     /// have changed, or were last taken long ago.
     pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, SavedDecisions)> {
-        let dated = |decisions| SavedDecisions {
-            decisions,
-            date_ms: self.state.config.authority.calendar_ms(),
-        };
+        let dated =
+            |decisions| SavedDecisions { decisions, date: self.state.config.authority.now() };
         let routers = self.calls.routers.iter_mut();
         routers
             .filter_map(|(call, it)| Some((call.clone(), dated(it.keeper.take_decisions(now)?))))
@@ -140,7 +139,7 @@ impl Shard {
         let age = (age - params().save_interval).max(TimeDelta::ZERO);
         if self.state.routers(call) {
             let memory = Memory { decisions: saved.decisions, ..Memory::default() };
-            self.calls.remember(call.clone(), memory, (now - age, saved.date_ms));
+            self.calls.remember(call.clone(), memory, (now - age, saved.date));
         }
     }
 

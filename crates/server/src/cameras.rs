@@ -65,7 +65,7 @@ impl IngestLink {
     /// Has the ingest cut off the camera of any call that is ended, closed or deleted from now on.
     pub fn new(directory: Arc<Directory>, ingest: &Arc<Ingest>, address: IngestAddress) -> Self {
         let weak = Arc::downgrade(ingest);
-        let (keys, started_ms) = (directory.keys.clone(), clock::calendar_ms());
+        let (keys, started_ms) = (directory.keys.clone(), clock::wall_time().ms());
         directory.listen(Box::new(move |name, before, call| {
             if cuts_off(before, call, (!keys.has_calls()).then_some(started_ms)) {
                 weak.upgrade().inspect(|ingest| ingest.end(name));
@@ -130,7 +130,7 @@ impl IngestLink {
         if let Some(spool) = &mut self.spool {
             outcome = outcome.and(spool.report(store).await);
         }
-        outcome = outcome.and(self.filming.report(store, &running, clock::calendar_ms()).await);
+        outcome = outcome.and(self.filming.report(store, &running, clock::wall_time().ms()).await);
         let Some(own) = own else { return outcome };
         let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
         outcome = outcome.and(self.pool.exchange(store, peer).await);

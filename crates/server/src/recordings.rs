@@ -169,7 +169,7 @@ impl Recordings {
 
 /// The visits that a listing has, deleted ones included.
 pub(crate) fn visits_in(listing: &Listing, directory: Option<&Directory>) -> Vec<Visit> {
-    listing.visits(clock::calendar_ms(), &|name| terms_of(name, directory))
+    listing.visits(clock::wall_time().ms(), &|name| terms_of(name, directory))
 }
 
 fn terms_of(name: &CallName, directory: Option<&Directory>) -> Terms {

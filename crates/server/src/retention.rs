@@ -67,7 +67,7 @@ async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
     if !has_turn(&site.directory.store, lease, site.keep_recordings).await? {
         return Ok(());
     }
-    filming::await_renewals(&site.directory.store, clock::calendar_ms()).await?;
+    filming::await_renewals(&site.directory.store, clock::wall_time().ms()).await?;
     site.directory.sync().await?;
     let keep = |visit: &Visit| {
         let call = site.directory.cached(&visit.call);

@@ -59,7 +59,7 @@ pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<D
         if directory.cached(name).is_some_and(|call| closure(&call, &room) != call.closure) {
             let follow = |call: &mut Call| {
                 match closure(call, &room) {
-                    None => open(call, room.run().opened_ms(), directory.keys.calendar_ms()),
+                    None => open(call, room.run().opened_ms(), directory.keys.now().ms()),
                     closure => call.closure = closure,
                 }
                 io::Result::Ok(())

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wall_clock::WallTime;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -13,9 +14,9 @@ pub fn now() -> Time {
     Time(START.elapsed().as_micros() as i64)
 }
 
-/// Milliseconds since 1970, by the [cluster's wall clock](crate::wall_clock).
-pub fn calendar_ms() -> u64 {
-    crate::wall_clock::WALL_CLOCK.now_ms()
+/// The date by the [cluster's wall clock](crate::wall_clock).
+pub fn wall_time() -> WallTime {
+    crate::wall_clock::WALL_CLOCK.now()
 }
 
 /// How long the machine has been suspended since it booted. [`now`] stands still meanwhile.

@@ -4,7 +4,7 @@ use std::sync::{PoisonError, RwLock};
 use std::time::SystemTime;
 
 use panorelay_proto::units::TimeDelta;
-use panorelay_proto::wall_clock::Estimate;
+use panorelay_proto::wall_clock::{Estimate, WallTime};
 use rustix::time::{ClockId, clock_gettime};
 
 /// The clock of this process.
@@ -15,14 +15,14 @@ pub static WALL_CLOCK: WallClock = WallClock(RwLock::new(None));
 pub struct WallClock(RwLock<Option<Estimate>>);
 
 impl WallClock {
-    /// Milliseconds since 1970. They jump when the estimate changes.
-    pub fn now_ms(&self) -> u64 {
-        self.read_ms(|it| it.setting)
+    /// The date. It jumps when the estimate changes.
+    pub fn now(&self) -> WallTime {
+        self.read(|it| it.setting)
     }
 
-    /// The latest that [`Self::now_ms`] may be at another node of the cluster.
-    pub fn latest_ms(&self) -> u64 {
-        self.read_ms(|it| it.latest)
+    /// The latest that [`Self::now`] may be at another node of the cluster.
+    pub fn latest(&self) -> WallTime {
+        self.read(|it| it.latest)
     }
 
     /// What it goes by.
@@ -39,9 +39,9 @@ impl WallClock {
         *self.0.read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn read_ms(&self, setting: fn(Estimate) -> TimeDelta) -> u64 {
+    fn read(&self, setting: fn(Estimate) -> TimeDelta) -> WallTime {
         let date = self.last_set().map_or_else(machine_date, |it| since_boot() + setting(it));
-        date.0.max(0) as u64 / 1000
+        WallTime::default() + date
     }
 }
 

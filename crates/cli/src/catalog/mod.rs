@@ -13,7 +13,7 @@ use anyhow::bail;
 use panorelay_catalog::State;
 use panorelay_catalog::admin::Overview;
 use panorelay_catalog::cluster_id;
-use panorelay_node::clock::calendar_ms;
+use panorelay_node::clock::wall_time;
 use panorelay_node::founding;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::member::RelayId;
@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Outcome {
         Task::Init => {
             let store = args.location.open(false)?;
             let init =
-                |it: &Overview| it.init(founding::random()?, calendar_ms()).map_err(bad_input);
+                |it: &Overview| it.init(founding::random()?, wall_time().ms()).map_err(bad_input);
             founding::change(&store, init)?;
             answer!("Founded cluster {}. Its relays can now start.", id_of(&store)?);
         }

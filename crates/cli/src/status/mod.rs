@@ -15,6 +15,7 @@ use panorelay_node::relay::{CallLine, ClusterStatus, Health, RelayLine};
 
 use crate::failure::Outcome;
 use crate::options::Cluster;
+use crate::output::answer;
 
 /// The timeout of the request. It is long because the relay first waits for its silent members, a
 /// few at a time.
@@ -39,11 +40,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let (status, out) = (fetch(&args.cluster)?, &mut io::stdout().lock());
+    let (status, mut text) = (fetch(&args.cluster)?, Vec::new());
     match args.json {
-        true => writeln!(out, "{}", serde_json::to_string_pretty(&status)?)?,
-        false => describe(status, out)?,
+        true => serde_json::to_writer_pretty(&mut text, &status)?,
+        false => describe(status, &mut text)?,
     }
+    answer!("{}", String::from_utf8_lossy(&text).trim_end());
     Ok(ExitCode::SUCCESS)
 }
 

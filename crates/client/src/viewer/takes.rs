@@ -47,7 +47,7 @@ impl Viewer {
     }
 
     /// Follows a take whatever its number, once all relays that answer have sent it for a while.
-    /// After they have all restarted, they accept a camera whose calendar is behind. If the camera
+    /// After they have all restarted, they accept a camera whose wall clock is behind. If the camera
     /// before it comes back, its first new frame is proof enough.
     pub(super) fn review_take(&mut self, now: Time) {
         let Some(current) = self.playout.take().map(|take| take.id) else { return };

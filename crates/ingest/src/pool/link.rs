@@ -175,7 +175,7 @@ pub async fn hold(peer: &Peer, keys: &Keys, call: &CallName) -> Option<Hold> {
 /// When the stream of a link that has closed lost its tiler, in milliseconds since 1970. That is after its last
 /// take there began, and before any newer connection's.
 pub fn lost_ms(link: &Closer) -> u64 {
-    let (now_ms, word_ms) = (clock::calendar_ms(), (TIMEOUT / WORDS).as_millis() as u64);
+    let (now_ms, word_ms) = (clock::wall_time().ms(), (TIMEOUT / WORDS).as_millis() as u64);
     match (link.open_ms(), link.reason().as_deref()) {
         (Some(open_ms), Some(LOST)) => open_ms.max(now_ms.min(open_ms + word_ms)),
         // The clock that has numbered that take may be ahead of this one.
@@ -190,7 +190,7 @@ mod tests {
 
     #[test]
     fn a_stream_moves_after_its_last_take_began_even_if_its_fronts_clock_is_slow() {
-        let (link, tilers_ms) = (Closer::new(Weak::new()), clock::calendar_ms() + 60_000);
+        let (link, tilers_ms) = (Closer::new(Weak::new()), clock::wall_time().ms() + 60_000);
         link.set_peers_word(Verdict::Accepted, tilers_ms);
         link.close(DRAINING);
         assert_eq!(lost_ms(&link), tilers_ms);

@@ -178,9 +178,9 @@ impl Borrower {
         let mut receiving = tokio::spawn(receive_share(records, writer, has_next));
         // A process that exits before its last word would have the front lend frames again that are saved.
         let mut unreported = Some(self.registry.await_report());
-        let mut open_ms = clock::calendar_ms();
+        let mut open_ms = clock::wall_time().ms();
         loop {
-            let now_ms = clock::calendar_ms().max(closer.sent_until_ms().unwrap_or(0));
+            let now_ms = clock::wall_time().ms().max(closer.sent_until_ms().unwrap_or(0));
             let (is_whole, closed) = (receiving.is_finished(), closer.reason());
             closer.note_word();
             open_ms = if closed.is_none() { now_ms } else { open_ms };

@@ -111,7 +111,7 @@ struct Tiled {
 }
 
 fn now() -> Now {
-    Now { at: Instant::now(), wall_ms: clock::calendar_ms() }
+    Now { at: Instant::now(), wall_ms: clock::wall_time().ms() }
 }
 
 impl Registry {

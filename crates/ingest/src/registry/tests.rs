@@ -75,9 +75,9 @@ async fn a_stream_that_lost_its_tiler_before_its_camera_connected_here_is_refuse
         let offer = Offer { moved_ms, ..Fit::Any.into() };
         registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer)
     };
-    let (before_ms, camera) = (clock::calendar_ms() - 1, admit(None).unwrap());
+    let (before_ms, camera) = (clock::wall_time().ms() - 1, admit(None).unwrap());
     assert!(matches!(admit(Some(before_ms)), Err(Refusal::Stale)) && !camera.closer.is_closed());
-    assert!(admit(Some(clock::calendar_ms())).is_ok() && camera.closer.is_closed());
+    assert!(admit(Some(clock::wall_time().ms())).is_ok() && camera.closer.is_closed());
 }
 
 #[tokio::test]
@@ -85,7 +85,7 @@ async fn a_draining_tiler_takes_back_a_stream_that_no_other_has_taken() {
     let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
     flap(&registry, &key, 1).await;
     registry.calls().running.get_mut(&call).unwrap().stop = Some(Stop::HandOver);
-    let offer = Offer { moved_ms: Some(clock::calendar_ms()), ..Fit::Any.into() };
+    let offer = Offer { moved_ms: Some(clock::wall_time().ms()), ..Fit::Any.into() };
     assert!(registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer).is_ok());
     assert_eq!(registry.stop_of(&call), None);
 }
@@ -93,7 +93,7 @@ async fn a_draining_tiler_takes_back_a_stream_that_no_other_has_taken() {
 #[tokio::test]
 async fn a_draining_tiler_that_is_held_stays_and_takes_back_a_call_that_it_has_ended() {
     let (registry, key) = testing::registry();
-    let offer = Offer { moved_ms: Some(clock::calendar_ms()), ..Fit::Any.into() };
+    let offer = Offer { moved_ms: Some(clock::wall_time().ms()), ..Fit::Any.into() };
     let admit = || registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer);
     registry.drain();
     drop(registry.hold("site".parse().unwrap()));

@@ -43,7 +43,7 @@ fn a_token_that_has_expired_still_names_its_viewer() {
 fn forged_stale_and_incomplete_tokens_are_refused() {
     use serde_json::json;
     let keys = Keys::parse(KEY).unwrap();
-    let soon = keys.calendar_s() + 60;
+    let soon = keys.now().secs() + 60;
     let why = |token: &str, right| keys.check(token, &hall(), right).unwrap_err();
     let watch = |claims| why(&signed(Algorithm::HS256, claims), Right::Watch);
     assert!(watch(json!({"call": "hall", "right": "watch", "exp": 9})).contains("expired"));
@@ -69,7 +69,7 @@ fn a_revoked_or_replaced_token_admits_nobody_and_its_replacement_does() {
         assert!(
             keys.check(&old, &hall(), Right::Watch).is_err_and(|why| why.contains(word.trim()))
         );
-        let new = keys.issue_link(&hall(), Right::Speak, keys.calendar_s() + HOUR.as_secs());
+        let new = keys.issue_link(&hall(), Right::Speak, keys.now().secs() + HOUR.as_secs());
         assert_eq!(keys.check(&new, &hall(), Right::Speak), Ok(()));
     }
 }
@@ -161,7 +161,7 @@ fn a_token_is_judged_by_the_clusters_clock_whatever_the_machines_reads() {
     for hours in [-2, 2] {
         let keys = keys_ahead_by(hours, hours);
         let check = |nbf_s: i64, exp_s: i64| {
-            let [nbf, exp] = [nbf_s, exp_s].map(|it| keys.calendar_s().saturating_add_signed(it));
+            let [nbf, exp] = [nbf_s, exp_s].map(|it| keys.now().secs().saturating_add_signed(it));
             let claims =
                 serde_json::json!({"call": "hall", "right": "watch", "nbf": nbf, "exp": exp});
             keys.check(&signed(Algorithm::HS256, claims), &hall(), Right::Watch)
@@ -206,7 +206,7 @@ fn no_prefix_covers_another_customers_calls() {
     let keys = Keys::parse(KEY).unwrap();
     let covers = |prefix: &str| {
         let claims =
-            serde_json::json!({"call": prefix, "right": "read", "exp": keys.calendar_s() + 60});
+            serde_json::json!({"call": prefix, "right": "read", "exp": keys.now().secs() + 60});
         keys.check(
             &signed(Algorithm::HS256, claims),
             &"acme-eu_board_1".parse().unwrap(),
@@ -243,7 +243,7 @@ fn a_half_written_file_lifts_no_revocation_and_one_that_stays_so_does() {
 #[test]
 fn a_token_is_good_from_a_fractional_nbf_and_not_after_its_expiry() {
     let keys = Keys::parse(KEY).unwrap();
-    let now = keys.calendar_s() as f64;
+    let now = keys.now().secs() as f64;
     let check = |nbf: f64, exp: f64| {
         let claims = serde_json::json!({"call": "hall", "right": "watch", "nbf": nbf, "exp": exp});
         keys.check(&signed(Algorithm::HS256, claims), &hall(), Right::Watch)

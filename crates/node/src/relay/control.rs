@@ -11,6 +11,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, Web};
 use panorelay_proto::room::Role;
 use panorelay_proto::units::Time;
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_relay::Shard;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
@@ -264,11 +265,7 @@ impl Authority for Keyless {
         Open.secrets()
     }
 
-    fn calendar_s(&self) -> u64 {
-        self.calendar_ms() / 1000
-    }
-
-    fn calendar_ms(&self) -> u64 {
-        clock::calendar_ms()
+    fn now(&self) -> WallTime {
+        clock::wall_time()
     }
 }

@@ -14,6 +14,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::{Author, Decision, Decisions};
 use panorelay_proto::room::{ParticipantId, Ruling};
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_relay::params::room::params;
 use panorelay_relay::{SavedDecisions, Shard};
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,7 @@ type Calls = BTreeMap<CallName, (SavedDecisions, SystemTime)>;
 struct Saved {
     /// By this machine's clock, and by the cluster's. Earlier releases wrote only the former.
     at: SystemTime,
-    date_ms: Option<u64>,
+    date_ms: Option<WallTime>,
     #[serde(default)]
     decisions: Decisions,
     /// The decisions as release 06bdbae wrote them.
@@ -153,8 +154,8 @@ fn read(path: &Path) -> io::Result<Calls> {
         parts.iter().for_each(|part| _ = decisions.adopt(&part.decisions()));
         let own_ms =
             at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let date_ms = date_ms.unwrap_or(own_ms);
-        (call, (SavedDecisions { decisions: Arc::new(decisions), date_ms }, at))
+        let date = date_ms.unwrap_or(WallTime::from_ms(own_ms));
+        (call, (SavedDecisions { decisions: Arc::new(decisions), date }, at))
     };
     Ok(saved.into_iter().map(merge).collect())
 }
@@ -162,7 +163,7 @@ fn read(path: &Path) -> io::Result<Calls> {
 /// After a crash the file holds either the old text or the new.
 fn write(path: &Path, calls: &Calls) -> io::Result<()> {
     let saved = calls.iter().map(|(call, (it, at))| {
-        let (decisions, date_ms) = (Decisions::clone(&it.decisions), Some(it.date_ms));
+        let (decisions, date_ms) = (Decisions::clone(&it.decisions), Some(it.date));
         (call, Saved { at: *at, date_ms, decisions, parts: Vec::new() })
     });
     let folder = path.parent().unwrap_or(Path::new("."));

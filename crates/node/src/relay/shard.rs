@@ -302,7 +302,7 @@ mod tests {
         let now = after_poll.window_start;
         let mut shard = new_shard(now);
         let lock = Decisions::default().deciding(Decision::Lock, (ParticipantId(1), None), 1000);
-        let saved = relay::SavedDecisions { decisions: Arc::new(lock), date_ms: u64::MAX };
+        let saved = relay::SavedDecisions { decisions: Arc::new(lock), date: Default::default() };
         shard.recall(now, &hall(), saved, TimeDelta::ZERO);
         (now, shard, after_poll)
     }

@@ -28,7 +28,7 @@ pub(crate) fn any_call() -> CallName {
 /// Takes are numbered by the time, but a camera's clock may be ahead.
 pub(crate) fn newest_take(authority: &dyn Authority, takes: &Takes, call: &CallName) -> TakeId {
     let held = takes.all.range(Key::of_call(call)).next_back().map(|(key, _)| key.take);
-    TakeId(authority.calendar_s() * 1000).max(held.unwrap_or_default())
+    TakeId(authority.now().secs() * 1000).max(held.unwrap_or_default())
 }
 
 /// Why a connection is to be closed.

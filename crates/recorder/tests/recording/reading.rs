@@ -10,6 +10,7 @@ use panorelay_proto::recording::{
     FrameSet, ListRequest, ListSource, Manifest, RecorderHello, RecorderMessage,
 };
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_proto::wire::Reason;
 use panorelay_reader::{AdminError, Finding, Task};
 use panorelay_recorder::{DiskRequest, params};
@@ -166,8 +167,8 @@ impl Authority for Named {
     fn secrets(&self) -> Vec<Secret> {
         vec![Secret::default()]
     }
-    fn calendar_s(&self) -> u64 {
-        0
+    fn now(&self) -> WallTime {
+        WallTime::from_secs(0)
     }
 }
 

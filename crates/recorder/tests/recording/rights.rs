@@ -11,6 +11,7 @@ use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_proto::wire::{Datagram, Message};
 use panorelay_recorder::{MemoryDisk, Recorder};
 
@@ -42,8 +43,8 @@ impl Authority for Keys {
     fn secrets(&self) -> Vec<Secret> {
         vec![Secret::default()]
     }
-    fn calendar_s(&self) -> u64 {
-        0
+    fn now(&self) -> WallTime {
+        WallTime::from_secs(0)
     }
 }
 

@@ -34,14 +34,14 @@ fn restart_everything(world: &mut World) {
 
 #[test]
 fn relays_without_a_folder_keep_the_lock_when_they_restart_with_the_camera_whatever_the_date() {
-    for calendar_s in [0, 7100] {
+    for date_s in [0, 7100] {
         let mut world = running(2, 1000.0, 0);
         let ann = open_page(&mut world, "ann", None);
         let (mut world, guide) = guard(world);
         let ticket = close_page(&mut world, ann);
         leave(&mut world, guide);
         stop_camera(&mut world);
-        world.keys.calendar_s.store(calendar_s, Ordering::Relaxed);
+        world.keys.date_s.store(date_s, Ordering::Relaxed);
         restart(&mut world, &[0, 1]);
         let early = knock(&mut world, 0, LINK);
         world.add_camera(0, take(2));

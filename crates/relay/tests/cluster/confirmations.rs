@@ -29,7 +29,7 @@ fn assert_fast_camera_is_refused(is_open: bool) {
     let (mut world, take) = (World::new(2, 1000.0), 3_600_000);
     world.keys.is_open.store(is_open, Ordering::Relaxed);
     let ticket = publish(&mut world, TOKEN, None, take).ticket(&world);
-    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.keys.date_s.store(60, Ordering::Relaxed);
     restart(&mut world, &[0, 1]);
     [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
     let refusal = publish(&mut world, TOKEN, ticket, take).refusal(&world);
@@ -39,7 +39,7 @@ fn assert_fast_camera_is_refused(is_open: bool) {
 #[test]
 fn a_camera_does_not_outlast_a_close_at_a_relay_whose_clock_is_behind() {
     let mut world = World::new(2, 1000.0);
-    world.keys.calendar_s.store(5000, Ordering::Relaxed);
+    world.keys.date_s.store(5000, Ordering::Relaxed);
     world.keys.behind_s.lock().unwrap().insert(RelayId(1), 90);
     let camera = publish(&mut world, TOKEN, None, 5_000_000);
     world.run(500);
@@ -54,12 +54,12 @@ fn a_camera_does_not_outlast_a_close_at_a_relay_whose_clock_is_behind() {
 #[test]
 fn a_take_goes_on_that_began_after_an_opening_of_which_its_relay_had_not_heard() {
     let mut world = World::new(2, 1000.0);
-    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.keys.date_s.store(60, Ordering::Relaxed);
     world.is_cut = Box::new(|_, _| true);
     world.catalog.cut_off = vec![RelayId(0)];
     let states = [Order::End, Order::Open].map(|it| order(&mut world, 1, Some(it)));
     assert_eq!(states.map(|it| (it.ended, it.pending)), [(true, false), (false, false)]);
-    world.keys.calendar_s.store(70, Ordering::Relaxed);
+    world.keys.date_s.store(70, Ordering::Relaxed);
     let camera = publish(&mut world, TOKEN, None, 70_000);
     let ticket = camera.ticket(&world);
     world.is_cut = Box::new(|_, _| false);
@@ -76,7 +76,7 @@ fn a_take_that_began_while_the_catalog_was_out_of_reach_does_not_outlast_a_close
     world.run(1000);
     let ticket = camera.ticket(&world);
     assert!(ticket.is_some());
-    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.keys.date_s.store(60, Ordering::Relaxed);
     world.catalog.cut_off.clear();
     restart(&mut world, &[0, 1]);
     [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
@@ -202,7 +202,7 @@ fn an_order_waits_for_no_host_of_a_take_that_is_finished_or_abandoned() {
 #[test]
 fn an_opening_that_comes_late_does_not_undo_a_later_end() {
     let mut world = World::new(2, 1000.0);
-    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.keys.date_s.store(60, Ordering::Relaxed);
     world.disks = Some(Default::default());
     let ends = [Order::Close { by_guide: true, opened_ms: 0 }, Order::End].map(|end| {
         order(&mut world, 0, Some(end));

@@ -10,6 +10,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Role;
+use panorelay_proto::wall_clock::WallTime;
 
 use crate::world::TOKEN;
 
@@ -22,16 +23,16 @@ pub struct Keys {
     pub expired: AtomicBool,
     /// Those that have expired before the rest.
     pub expired_tokens: Mutex<Vec<String>>,
-    /// When tokens expire, by a true calendar.
+    /// When tokens expire, by a true wall clock.
     pub expiry_s: AtomicU64,
-    pub calendar_s: AtomicU64,
+    pub date_s: AtomicU64,
     /// The milliseconds beyond that.
-    pub calendar_part_ms: AtomicU64,
+    pub date_part_ms: AtomicU64,
     pub revoked: Mutex<Vec<String>>,
     pub replaced: Mutex<Vec<String>>,
     /// The key file, if it is not just [`FIRST_KEY`].
     pub file: Mutex<Vec<u8>>,
-    /// By how many seconds the calendars of some relays are behind.
+    /// By how many seconds the wall clocks of some relays are behind.
     pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
     /// Whether those relays have never been able to ask another for the time.
     pub are_clocks_unread: AtomicBool,
@@ -42,7 +43,7 @@ pub struct Keys {
     pub has_lost_copies: AtomicBool,
 }
 
-/// The keys as one relay has them, with its own calendar.
+/// The keys as one relay has them, with its own wall clock.
 pub struct KeysOf(pub RelayId, pub Arc<Keys>);
 
 impl Authority for KeysOf {
@@ -80,17 +81,16 @@ impl Authority for KeysOf {
     fn secrets(&self) -> Vec<Secret> {
         self.1.secrets()
     }
-    fn calendar_s(&self) -> u64 {
-        self.calendar_ms() / 1000
-    }
-    fn calendar_ms(&self) -> u64 {
-        self.1.calendar_ms() - self.1.behind_s.lock().unwrap().get(&self.0).unwrap_or(&0) * 1000
+    fn now(&self) -> WallTime {
+        WallTime::from_ms(
+            self.1.now().ms() - self.1.behind_s.lock().unwrap().get(&self.0).unwrap_or(&0) * 1000,
+        )
     }
     /// No majority has put the clocks right, but each relay has read the others'.
-    fn latest_s(&self) -> u64 {
+    fn latest(&self) -> WallTime {
         match self.1.are_clocks_unread.load(Ordering::Relaxed) {
-            true => self.calendar_s(),
-            false => self.1.calendar_s(),
+            true => self.now(),
+            false => self.1.now(),
         }
     }
 }
@@ -148,10 +148,9 @@ impl Authority for Keys {
     fn secrets(&self) -> Vec<Secret> {
         self.keys().into_iter().map(|key| [key; 32]).collect()
     }
-    fn calendar_s(&self) -> u64 {
-        self.calendar_s.load(Ordering::Relaxed)
-    }
-    fn calendar_ms(&self) -> u64 {
-        self.calendar_s() * 1000 + self.calendar_part_ms.load(Ordering::Relaxed)
+    fn now(&self) -> WallTime {
+        WallTime::from_ms(
+            self.date_s.load(Ordering::Relaxed) * 1000 + self.date_part_ms.load(Ordering::Relaxed),
+        )
     }
 }

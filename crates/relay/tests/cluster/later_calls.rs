@@ -30,7 +30,7 @@ fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_nam
         leave(&mut world, guide);
         stop_camera(&mut world);
         world.run(700_000);
-        world.keys.calendar_s.store(710, Ordering::Relaxed);
+        world.keys.date_s.store(710, Ordering::Relaxed);
         let other = (relay.0 + 1) % 3;
         world.add_camera(other as usize, take(2));
         world.run(3000);
@@ -70,7 +70,7 @@ fn start_a_relay_with_an_old_lock(world: World, idle_hours: u32) -> (World, Pupp
     stop_camera(&mut world);
     world.run(700_000);
     crate::catalog::pass_hours(&mut world, idle_hours);
-    world.keys.calendar_s.store(710 + 3600 * u64::from(idle_hours), Ordering::Relaxed);
+    world.keys.date_s.store(710 + 3600 * u64::from(idle_hours), Ordering::Relaxed);
     world.add_camera(1, take(2));
     world.run(3000);
     let ticket = knock(&mut world, 1, LINK).ticket(&world);
@@ -111,7 +111,7 @@ fn assert_open_after_a_relay_wakes(new_call: fn() -> World, then: fn(&mut World,
         stop_camera(&mut world);
         let (others, list) = ([1, 2].map(|it| (relay.0 + it) % 3), world.members.clone().into());
         others.into_iter().for_each(|it| world.kill(RelayId(it)));
-        world.keys.calendar_s.store(7100, Ordering::Relaxed);
+        world.keys.date_s.store(7100, Ordering::Relaxed);
         others.into_iter().for_each(|it| world.start(RelayId(it), &list));
         world.run(700_000);
         world.add_camera(others[0] as usize, take(2));
@@ -155,14 +155,14 @@ fn with_the_catalog_down_a_call_that_begins_as_a_suspended_machine_wakes_is_lock
 }
 
 #[test]
-fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_costs_the_call_no_decision() {
+fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_wall_clock_costs_the_call_no_decision() {
     for relay in (0..2).map(RelayId) {
         let (mut world, guide) = guarded(2);
         leave(&mut world, guide);
         world.is_cut = Box::new(|from, to| from != to);
         world.kill(relay);
-        // The camera's ticket has expired by that calendar, so it brings no decisions.
-        world.keys.calendar_s.store(7100, Ordering::Relaxed);
+        // The camera's ticket has expired by that wall clock, so it brings no decisions.
+        world.keys.date_s.store(7100, Ordering::Relaxed);
         world.run(1000);
         let list = world.members.clone().into();
         world.start(relay, &list);
@@ -174,7 +174,7 @@ fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_costs_the_call_no_de
 }
 
 #[test]
-fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_is_not_taken_for_a_later_call() {
+fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_wall_clock_is_not_taken_for_a_later_call() {
     for relay in (0..2).map(RelayId) {
         let (mut world, guide) = guarded(2);
         leave(&mut world, guide);
@@ -182,7 +182,7 @@ fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_is_not_taken_for_a_l
         stay(&mut world, &[guide], 1000);
         world.is_cut = Box::new(|from, to| from != to);
         world.kill(relay);
-        world.keys.calendar_s.store(7100, Ordering::Relaxed);
+        world.keys.date_s.store(7100, Ordering::Relaxed);
         world.run(1000);
         let list = world.members.clone().into();
         world.start(relay, &list);
@@ -209,9 +209,9 @@ fn without_mal(relays: u32) -> (World, Option<Ticket>) {
     (world, ticket)
 }
 
-/// Which of the first few relays do not keep [`MAL`] out, with a ticket that the calendar has not ended.
+/// Which of the first few relays do not keep [`MAL`] out, with a ticket that the wall clock has not ended.
 fn open_to_mal(world: &mut World, relays: u32, ticket: &Option<Ticket>) -> Vec<u32> {
-    world.keys.calendar_s.store(10, Ordering::Relaxed);
+    world.keys.date_s.store(10, Ordering::Relaxed);
     let is_open = |&relay: &u32| {
         let address = door(world, relay);
         let mal = Puppet::join(world, address, MAL, ticket.clone());
@@ -222,11 +222,11 @@ fn open_to_mal(world: &mut World, relays: u32, ticket: &Option<Ticket>) -> Vec<u
 }
 
 #[test]
-fn a_removal_holds_at_every_relay_in_a_next_take_though_the_calendar_was_put_forward() {
+fn a_removal_holds_at_every_relay_in_a_next_take_though_the_wall_clock_was_put_forward() {
     for relay in 0..4 {
         let (mut world, ticket) = without_mal(4);
         restart(&mut world, &[0, 1, 2, 3]);
-        world.keys.calendar_s.store(3600, Ordering::Relaxed);
+        world.keys.date_s.store(3600, Ordering::Relaxed);
         world.add_camera(relay, take(2));
         world.run(3000);
         assert_eq!(open_to_mal(&mut world, 4, &ticket), [0; 0], "the camera came to {relay}");
@@ -242,7 +242,7 @@ fn a_removal_holds_at_every_relay_when_viewers_have_long_waited_for_the_camera_b
         restart(&mut world, &[0, 1]);
         let viewers = [0, 1].map(|it| show(&mut world, it, tickets[it as usize].clone()));
         stay(&mut world, &viewers, 720_000);
-        world.keys.calendar_s.store(750, Ordering::Relaxed);
+        world.keys.date_s.store(750, Ordering::Relaxed);
         world.add_camera(relay, take(2));
         stay(&mut world, &viewers, 5000);
         assert_eq!(open_to_mal(&mut world, 2, &ticket), [0; 0], "the camera came to {relay}");
@@ -250,11 +250,11 @@ fn a_removal_holds_at_every_relay_when_viewers_have_long_waited_for_the_camera_b
 }
 
 #[test]
-fn a_removal_holds_in_a_next_take_that_began_beyond_a_cut_with_a_calendar_far_ahead() {
+fn a_removal_holds_in_a_next_take_that_began_beyond_a_cut_with_a_wall_clock_far_ahead() {
     let (mut world, ticket) = without_mal(3);
     let away = pause(&mut world, RelayId(0));
     world.disks = None;
-    world.keys.calendar_s.store(3600, Ordering::Relaxed);
+    world.keys.date_s.store(3600, Ordering::Relaxed);
     restart(&mut world, &[1, 2]);
     world.add_camera(1, take(2));
     world.run(3000);
@@ -273,7 +273,7 @@ fn a_cameras_ticket_outlasts_its_date_but_the_decisions_in_it_do_not() {
         world.run(1000);
         let ticket = camera.ticket(&world);
         restart(&mut world, &[0, 1]);
-        world.keys.calendar_s.store(late_s, Ordering::Relaxed);
+        world.keys.date_s.store(late_s, Ordering::Relaxed);
         world.keys.expired_tokens.lock().unwrap().push(TOKEN.into());
         assert_eq!(publish(&mut world, TOKEN, ticket, 2).refusal(&world), None);
         let stranger = knock(&mut world, 0, LINK);

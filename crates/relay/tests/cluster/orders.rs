@@ -93,7 +93,7 @@ fn a_camera_that_was_away_while_its_call_was_ended_and_opened_does_not_go_on() {
     let mut world = World::new(2, 1000.0);
     let camera = publish(&mut world, TOKEN, None, 1);
     let ticket = camera.ticket(&world);
-    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.keys.date_s.store(60, Ordering::Relaxed);
     world.run(60_000);
     [Order::End, Order::Open].into_iter().for_each(|it| _ = order(&mut world, 0, Some(it)));
     assert_eq!(publish(&mut world, TOKEN, ticket, 1).refusal(&world), Some(Reason::Ended));
@@ -121,7 +121,7 @@ fn an_old_ticket_excuses_no_replaced_link_in_a_later_take() {
     world.run(2000);
     let ticket = close_page(&mut world, bob);
     stop_camera(&mut world);
-    world.keys.calendar_s.store(700, Ordering::Relaxed);
+    world.keys.date_s.store(700, Ordering::Relaxed);
     world.run(60_000);
     world.add_camera(0, take(2));
     let bob = open_page(&mut world, "bob", ticket);
@@ -183,7 +183,7 @@ fn those_who_take_no_video_count_towards_the_limit() {
 #[test]
 fn a_close_that_comes_late_does_not_end_the_next_visit() {
     let mut world = World::new(2, 1000.0);
-    world.keys.calendar_s.store(60, Ordering::Relaxed);
+    world.keys.date_s.store(60, Ordering::Relaxed);
     let close = Order::Close { by_guide: false, opened_ms: 0 };
     assert!(order(&mut world, 0, Some(close)).ended);
     order(&mut world, 0, Some(Order::Open));

@@ -23,7 +23,7 @@ use crate::world::{Node, World, take};
 pub fn lose_key(world: &mut World, relay: RelayId) {
     let wrong = Keys::default();
     wrong.expired.store(true, Ordering::Relaxed);
-    wrong.calendar_s.store(100 * Ticket::LIFE_S, Ordering::Relaxed);
+    wrong.date_s.store(100 * Ticket::LIFE_S, Ordering::Relaxed);
     let right = std::mem::replace(&mut world.keys, Arc::new(wrong));
     world.kill(relay);
     world.start(relay, &world.members.clone().into());
@@ -149,7 +149,7 @@ fn a_viewer_whose_ticket_has_lapsed_in_its_sleep_is_admitted_again() {
         world.run(2000);
         let asleep = std::mem::replace(&mut world.nodes[node], Node::Dead);
         world.run(31_000);
-        world.keys.calendar_s.store(Ticket::LIFE_S + 60, Ordering::Relaxed);
+        world.keys.date_s.store(Ticket::LIFE_S + 60, Ordering::Relaxed);
         world.nodes[node] = asleep;
         world.take_events();
         world.run(2000);
@@ -173,7 +173,7 @@ fn trial(seed: u64) {
         if fault == 0 {
             let asleep = nodes.map(|it| std::mem::replace(&mut world.nodes[it], Node::Dead));
             world.run(31_000);
-            world.keys.calendar_s.fetch_add(Ticket::LIFE_S + 1, Ordering::Relaxed);
+            world.keys.date_s.fetch_add(Ticket::LIFE_S + 1, Ordering::Relaxed);
             nodes.into_iter().zip(asleep).for_each(|(node, it)| world.nodes[node] = it);
             world.run(2000);
             for node in &mut world.nodes {

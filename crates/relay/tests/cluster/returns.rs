@@ -154,7 +154,7 @@ fn half_a_minute_without_any_relay_puts_nobody_out_of_a_locked_call() {
     lock(&mut world, guide);
     world.kill(RelayId(0));
     world.run(35_000);
-    world.keys.calendar_s.store(world.now().0 as u64 / 1_000_000, Ordering::Relaxed);
+    world.keys.date_s.store(world.now().0 as u64 / 1_000_000, Ordering::Relaxed);
     restart(&mut world, &[0]);
     world.run(20_000);
     assert!(world.hall().iter().any(|(_, call)| call.camera));

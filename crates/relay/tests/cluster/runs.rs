@@ -311,7 +311,7 @@ fn a_closed_pages_ticket_is_void_though_all_relays_restart_between_visits() {
 /// Lets time pass on the wall clocks too.
 fn pass_time(world: &mut World, ms: i64) {
     world.run(ms);
-    world.keys.calendar_s.store(world.now().0 as u64 / 1_000_000, Ordering::Relaxed);
+    world.keys.date_s.store(world.now().0 as u64 / 1_000_000, Ordering::Relaxed);
 }
 
 /// Finishes a take, and stops all relays after one span, for a second, and until a third before the next
@@ -408,14 +408,14 @@ fn the_ticket_with_which_one_waited_for_the_camera_ends_with_the_run() {
     world.run(3000);
     let ticket = early.ticket(&world);
     assert!(ticket.is_some() && !early.is_assigned(&world));
-    world.keys.calendar_s.store(10, Ordering::Relaxed);
+    world.keys.date_s.store(10, Ordering::Relaxed);
     world.add_camera(0, take(10_000));
     let page = world.add_viewer(0);
     world.run(3000);
     finish_take(&mut world, page);
     world.keys.expired_tokens.lock().unwrap().push(LINK.into());
     world.run(130_000);
-    world.keys.calendar_s.store(150, Ordering::Relaxed);
+    world.keys.date_s.store(150, Ordering::Relaxed);
     world.add_camera(0, take(150_000));
     world.run(2000);
     let address = door(&world, 0);

@@ -76,7 +76,7 @@ fn a_guide_is_told_that_the_camera_is_dead_although_one_of_two_relays_is_too() {
 }
 
 #[test]
-fn a_viewer_follows_a_camera_whose_calendar_is_behind_once_all_relays_have_restarted() {
+fn a_viewer_follows_a_camera_whose_wall_clock_is_behind_once_all_relays_have_restarted() {
     let mut world = World::new(3, 1000.0);
     world.add_camera(0, take(100));
     let node = world.add_viewer(0);
@@ -168,7 +168,7 @@ fn a_viewer_that_wakes_with_a_lapsed_ticket_is_told_that_there_is_no_camera() {
         let asleep = std::mem::replace(&mut world.nodes[node], Node::Dead);
         kill_camera(&mut world);
         world.run(31_000);
-        world.keys.calendar_s.store(Ticket::LIFE_S + 60, Ordering::Relaxed);
+        world.keys.date_s.store(Ticket::LIFE_S + 60, Ordering::Relaxed);
         world.nodes[node] = asleep;
         world.run(5000);
         assert_eq!(notice(&world, node), Some(&Output::Waiting));

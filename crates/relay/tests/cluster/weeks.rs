@@ -47,9 +47,9 @@ struct Story {
 }
 
 impl Story {
-    fn set_calendar(&self) -> u64 {
+    fn set_date(&self) -> u64 {
         let now_s = 1_000_000 + (self.world.now().0 / 1_000_000) as u64;
-        self.world.keys.calendar_s.store(now_s, Ordering::Relaxed);
+        self.world.keys.date_s.store(now_s, Ordering::Relaxed);
         now_s
     }
 
@@ -76,7 +76,7 @@ impl Story {
         // Relays count only the time in which they run.
         for step_s in [1.0; 900].into_iter().chain((0..days * 24).map(|_| 3600.0)) {
             self.world.skip(TimeDelta::secs(step_s));
-            self.set_calendar();
+            self.set_date();
             self.world.run(150);
         }
         (self.has_camera, self.model.removed) = (false, false);
@@ -86,7 +86,7 @@ impl Story {
 
     /// Does one thing, and returns how many days that took.
     fn step(&mut self) -> u32 {
-        self.set_calendar();
+        self.set_date();
         let seat = ViewerId::named(&format!("v{}", self.model.viewer)).into();
         let [link, named] = self.model.tokens();
         match self.random.u32(..13) {
@@ -138,7 +138,7 @@ impl Story {
     fn check(&mut self) {
         if !self.has_camera {
             stop_camera(&mut self.world);
-            let take = take(self.set_calendar() * 1000 + 999);
+            let take = take(self.set_date() * 1000 + 999);
             self.world.add_camera(self.random.usize(..RELAYS as usize), take);
             self.world.run(2000);
         }

@@ -215,7 +215,7 @@ async fn create_call(
     };
     settings.check()?;
     check_range("valid_days", Some(valid_days), 1..=MAX_LIFE_S / DAY_S)?;
-    let created_ms = site.keys.calendar_ms();
+    let created_ms = site.keys.now().ms();
     let created_s = created_ms / 1000;
     let expires_s = created_s + valid_days * DAY_S;
     let make = |name: &CallName| {

@@ -145,7 +145,7 @@ impl FromRequestParts<Arc<Site>> for Guided {
 impl Target {
     /// Whether its stream key and its links have stopped working.
     pub fn has_expired(&self) -> bool {
-        self.call.expires_s < self.site.keys.calendar_s()
+        self.call.expires_s < self.site.keys.now().secs()
     }
 
     /// Whether the request has been carried out before.

@@ -97,7 +97,7 @@ impl ReplayLinks {
     /// Those of a recording. A link may be from before it got its first take.
     pub fn of(site: &Site, recording: &Recording) -> Self {
         let (name, id) = (&recording.call, TakeId(recording.id));
-        let (call, now_s) = (site.directory.any_cached(name), site.keys.calendar_s());
+        let (call, now_s) = (site.directory.any_cached(name), site.keys.now().secs());
         let shares = call.iter().flat_map(|call| &call.shares);
         // A take that outlives a deletion is in the next recording, which earlier links do not play.
         let plays =
@@ -142,7 +142,7 @@ async fn share_recording(
     let Some(found) = recordings.iter().find(|it| it.id == id) else {
         return Err(not_found("there is no such recording"));
     };
-    let (recording, now_s) = (TakeId(id), site.keys.calendar_s());
+    let (recording, now_s) = (TakeId(id), site.keys.now().secs());
     let expires_s = now_s + valid_s.unwrap_or(USUAL_LIFE_S);
     let token = site.keys.issue_share(&name, recording, found.ranks(), expires_s);
     let id = owner.request.unwrap_or_else(|| format!("{:016x}", fastrand::u64(..)));

@@ -37,7 +37,7 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[utoipa::path(post, path = "/api/calls/{name}/end", params(Named, IdempotencyKey),
     responses((status = NO_CONTENT), Failure))]
 async fn end_visit(target: Target) -> Answer {
-    let status = target.commit(|call| call.ends_ms.push(target.site.keys.calendar_ms())).await?;
+    let status = target.commit(|call| call.ends_ms.push(target.site.keys.now().ms())).await?;
     sleep(INGESTS_LAG).await;
     Ok(status)
 }
@@ -94,8 +94,7 @@ async fn open_call(target: Target) -> Answer {
     if room.is_ended() && opened_ms == before.run().opened_ms() {
         return Err(io::Error::other("the call was closed while it was being opened").into());
     }
-    let status =
-        target.commit(|call| rooms::open(call, opened_ms, site.keys.calendar_ms())).await?;
+    let status = target.commit(|call| rooms::open(call, opened_ms, site.keys.now().ms())).await?;
     // That may have lifted the closure of a later end.
     rooms::reconcile(&site.directory, name).await?;
     sleep(INGESTS_LAG).await;

@@ -233,7 +233,7 @@ impl Directory {
             if new == *old {
                 return Ok(());
             }
-            new.mark_changes(&old, self.keys.calendar_ms().max(old.version + 1));
+            new.mark_changes(&old, self.keys.now().ms().max(old.version + 1));
             if self.write(name, new, revision).await? {
                 return Ok(());
             }

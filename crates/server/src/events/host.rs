@@ -3,7 +3,11 @@
 use std::io;
 
 use panorelay_node::clock;
-pub use panorelay_node::clock::calendar_ms as date_ms;
+
+/// The cluster's date, in milliseconds since 1970.
+pub fn date_ms() -> u64 {
+    clock::wall_time().ms()
+}
 
 /// A clock that is never stepped, and that counts the time for which the machine was suspended.
 pub fn steady_ms() -> i64 {

@@ -126,7 +126,7 @@ impl Keeper {
         books.fold(store, lease, &last).await?;
         if books.is_long() || (books.ledger.is_idle() && !has_marks) {
             books.save(store, lease).await?;
-            books.span.trim(store, lease, books.ledger.agreed_calendar_ms()).await?;
+            books.span.trim(store, lease, books.ledger.agreed_date_ms()).await?;
         }
         self.search = match search {
             Some(search) => Some(search),

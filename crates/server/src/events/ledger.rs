@@ -87,8 +87,8 @@ impl Ledger {
     }
 
     /// A date that has surely come, though one clock be wrong.
-    pub fn agreed_calendar_ms(&self) -> u64 {
-        self.timeline.agreed_calendar_ms()
+    pub fn agreed_date_ms(&self) -> u64 {
+        self.timeline.agreed_date_ms()
     }
 
     /// The calls that wait for their cameras, each with its last take.

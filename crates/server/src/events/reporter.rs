@@ -42,7 +42,7 @@ impl Reporter {
         let own = relay.member().id.0;
         let copy = folder.as_ref().map(|folder| folder.join("events"));
         let outbox = Arc::new(Outbox::open(own, folder));
-        outbox.push(Report { is_first: true, ..Report::of(own, clock::calendar_ms(), []) });
+        outbox.push(Report { is_first: true, ..Report::of(own, clock::wall_time().ms(), []) });
         let cameras = Mutex::new(Some(Cameras { own: RelayId(own), ..Cameras::default() }));
         Self { relay, store, outbox, copy, has_news: Notify::new(), cameras }
     }
@@ -141,7 +141,7 @@ impl Reporter {
         rows.extend(usage.viewers.into_iter().map(|(call, it)| (call, Row::Viewer(it))));
         rows.extend(usage.replays.into_iter().map(|(call, it)| (call, Row::Replay(it))));
         for rows in batches(rows) {
-            self.outbox.push(Report::of(self.relay.member().id.0, clock::calendar_ms(), rows));
+            self.outbox.push(Report::of(self.relay.member().id.0, clock::wall_time().ms(), rows));
             self.has_news.notify_one();
         }
     }

@@ -34,7 +34,8 @@ pub struct Timeline {
     /// The time of the last tick. It begins as a date, and never goes back.
     now_ms: u64,
     /// The keeper's wall clock at that tick.
-    calendar_ms: u64,
+    #[serde(rename = "calendar_ms")]
+    wall_ms: u64,
     ticks: u64,
     relays: BTreeMap<u32, Witness>,
     /// The reports since the last tick.
@@ -48,7 +49,8 @@ pub struct Timeline {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Witness {
     /// When it was sent, by the relay's wall clock and by the ledger's time.
-    calendar_ms: u64,
+    #[serde(rename = "calendar_ms")]
+    wall_ms: u64,
     sent_ms: u64,
     measured_ms: u64,
     /// The tick until which more of its backlog is awaited.
@@ -86,18 +88,18 @@ impl Timeline {
     }
 
     /// The latest date that two relays have reached, or the only one.
-    pub fn agreed_calendar_ms(&self) -> u64 {
-        let mut dates = Vec::from_iter(self.relays.values().map(|it| it.calendar_ms));
+    pub fn agreed_date_ms(&self) -> u64 {
+        let mut dates = Vec::from_iter(self.relays.values().map(|it| it.wall_ms));
         dates.sort_unstable();
-        dates.get(dates.len().saturating_sub(2)).map_or(0, |it| self.calendar_ms.min(*it))
+        dates.get(dates.len().saturating_sub(2)).map_or(0, |it| self.wall_ms.min(*it))
     }
 
     /// Takes a tick of the keeper. Returns what is due, and the time up to which no more is awaited, if time
     /// goes on. A break needs no settling if the ledger `is_at_rest` and no report has waited.
     pub fn tick(&mut self, tick: &Report, is_at_rest: bool) -> (Vec<Step>, Option<u64>) {
-        let calendar_ms = tick.time_ms;
-        let last_ms = std::mem::replace(&mut self.calendar_ms, calendar_ms);
-        let (step_ms, mut steps) = (calendar_ms.saturating_sub(last_ms), Vec::new());
+        let wall_ms = tick.time_ms;
+        let last_ms = std::mem::replace(&mut self.wall_ms, wall_ms);
+        let (step_ms, mut steps) = (wall_ms.saturating_sub(last_ms), Vec::new());
         self.ticks += 1;
         if step_ms > MAX_STEP_MS {
             let is_calm = is_at_rest
@@ -144,9 +146,9 @@ impl Timeline {
         let reports = std::mem::take(&mut self.unsealed);
         let time_of = |report: Report| {
             let date_ms = lasts[&report.relay];
-            let by_keeper = (now_ms + date_ms).checked_sub(self.calendar_ms);
+            let by_keeper = (now_ms + date_ms).checked_sub(self.wall_ms);
             let witness = report.relay.and_then(|it| self.relays.get(&it));
-            let by_own = witness.and_then(|it| (it.sent_ms + date_ms).checked_sub(it.calendar_ms));
+            let by_own = witness.and_then(|it| (it.sent_ms + date_ms).checked_sub(it.wall_ms));
             // Only a short step shows whether the relay's clock is the keeper's.
             let guesses =
                 if since_ms > MAX_STEP_MS { [by_own, by_keeper] } else { [by_keeper, by_own] };
@@ -164,7 +166,7 @@ impl Timeline {
             let last = self.relays.get(&report.relay?)?;
             let step_ms = setting::step_ms(last.setting, report.setting);
             let own_ms =
-                report.sent_ms().checked_sub(last.calendar_ms.saturating_add_signed(step_ms))?;
+                report.sent_ms().checked_sub(last.wall_ms.saturating_add_signed(step_ms))?;
             sent_ms.checked_sub(last.sent_ms + own_ms)
         };
         let excess_ms = reports.iter().filter_map(excess).max().unwrap_or(0).min(length_ms);
@@ -189,9 +191,9 @@ impl Timeline {
         let last_ms = self.relays.get(&relay).map_or(0, |it| it.measured_ms);
         let measured_ms = sent_ms.saturating_sub(report.waited_ms).max(last_ms);
         let awaited_until = if report.has_more { self.ticks + TICKS_BETWEEN_REPORTS } else { 0 };
-        let (calendar_ms, setting) = (report.sent_ms(), report.setting);
+        let (wall_ms, setting) = (report.sent_ms(), report.setting);
         self.relays
-            .insert(relay, Witness { calendar_ms, sent_ms, measured_ms, awaited_until, setting });
+            .insert(relay, Witness { wall_ms, sent_ms, measured_ms, awaited_until, setting });
         self.placed.push((measured_ms, report));
     }
 }

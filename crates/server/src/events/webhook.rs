@@ -140,7 +140,7 @@ impl Webhook {
 
     async fn post(&self, events: &[Event], may_be_short: bool) -> anyhow::Result<StatusCode> {
         let (first, last) = events.first().zip(events.last()).context("there is no event")?;
-        let (id, time_s) = (format!("{}-{}", first.id, last.id), clock::calendar_ms() / 1000);
+        let (id, time_s) = (format!("{}-{}", first.id, last.id), clock::wall_time().secs());
         let mut body = serde_json::json!({ "events": events });
         if may_be_short {
             body["may_be_short"] = true.into();

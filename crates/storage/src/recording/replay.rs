@@ -204,7 +204,7 @@ impl ClusterAccess {
 }
 
 fn describe(listing: &Listing, copies: &Copies) -> StoredTake {
-    let age = listing.age(copies, clock::calendar_ms());
+    let age = listing.age(copies, clock::wall_time().ms());
     StoredTake {
         manifest: copies.manifest.clone(),
         is_over: age.is_over || age.is_stuck,

@@ -100,7 +100,7 @@ pub fn start(
     let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
     let mut doubt = None;
     let running = runner.spawn("recorder", move |now, recorder, net| {
-        recorder.set_wall_clock(now, clock::calendar_ms());
+        recorder.set_wall_clock(now, clock::wall_time().ms());
         for event in answers.try_iter() {
             if !index.as_ref().is_some_and(|it| it.was_dropped(&event)) {
                 log(now, &event, &mut quiet_until);

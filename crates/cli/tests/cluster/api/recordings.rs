@@ -21,7 +21,7 @@ impl Service {
 fn recordings_are_listed_by_call_date_and_customer_in_pages() {
     let mut service = Service::new();
     service.record(&["abc", "acme_", "acme_a", "acme_b", "zed"]);
-    let between_ms = panorelay_node::clock::calendar_ms();
+    let between_ms = panorelay_node::clock::wall_time().ms();
     service.record(&["acme_c"]);
     assert_eq!(service.recorded_calls("call=zed"), ["zed"]);
     assert_eq!(service.recorded_calls(&format!("from_ms={}", between_ms + 3_600_000)), [""; 0]);

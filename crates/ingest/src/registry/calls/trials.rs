@@ -152,7 +152,7 @@ impl Trial<'_> {
 fn every_connection_is_played_or_handed_back_and_a_drain_ends() {
     let keys = Keys::parse(&Keys::generate()).unwrap();
     let admit = |call: &str| {
-        let expiry = Duration::from_secs(keys.calendar_s() + 3600);
+        let expiry = Duration::from_secs(keys.now().secs() + 3600);
         let key = StreamKey::new(call.parse().unwrap(), true, expiry).sign(&keys);
         Admission::new(&key, &keys, &|_| Default::default()).unwrap()
     };

@@ -143,11 +143,7 @@ impl DecisionKeeper {
         let gives_up = is_home || (is_in_touch && self.is_directed(call, cx.now));
         let timeout = gives_up.then(|| params().briefing_timeout);
         if (is_home || seeks_call) && call.links.have_answered(cx.now, timeout) {
-            self.set_clock(
-                call,
-                CallClock::start(cx.now, cx.shard.config.authority.calendar_ms()),
-                cx,
-            );
+            self.set_clock(call, CallClock::start(cx.now, cx.shard.config.authority.now()), cx);
         }
     }
 

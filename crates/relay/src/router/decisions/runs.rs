@@ -84,7 +84,7 @@ impl DecisionKeeper {
             } else {
                 continue;
             };
-            let now_ms = cx.shard.config.authority.calendar_ms();
+            let now_ms = cx.shard.config.authority.now().ms();
             let after_ms = now_ms.saturating_sub(since.as_ms() as u64);
             source.credentials.tie(take, after_ms.max(self.decisions.run().opened_ms()), cx.now);
         }
@@ -164,7 +164,7 @@ impl DecisionKeeper {
         let finish = self.runs.finished.map(|(finish, _)| finish);
         let finish = finish.or(is_cut_short.then(|| run.finish_of(take)));
         let news = if let Some(finish) = finish.filter(|&it| !run.knows(it)) {
-            Decisions::finishing(finish, cx.shard.config.authority.calendar_s())
+            Decisions::finishing(finish, cx.shard.config.authority.now().secs())
         } else if call.is_live(cx.now) && recent.is_some_and(|it| it.take != take) {
             self.decisions.going_on()
         } else {
@@ -189,7 +189,7 @@ impl DecisionKeeper {
         let (run, limit) = (self.decisions.run(), params().next_take_time);
         let timed = self.runs.finished.filter(|&(_, at)| cx.now - at >= limit);
         let dated = run.recent_finish().filter(|finish| {
-            let now_s = cx.shard.config.authority.calendar_s();
+            let now_s = cx.shard.config.authority.now().secs();
             latest.is_some_and(|take| take != finish.take)
                 && self.runs.seen_finishing != Some(finish.take)
                 && run.finish_age(now_s) >= limit

@@ -14,7 +14,7 @@ use crate::router::call::Call;
 
 /// Whether a `clock` has missed so much time that its run would have ended, by both the `other` and the date.
 fn has_stood_still(clock: CallClock, other: CallClock, cx: &Context<'_>) -> bool {
-    let now_ms = other.ms(cx.now).min(cx.shard.config.authority.calendar_ms());
+    let now_ms = other.ms(cx.now).min(cx.shard.config.authority.now().ms());
     now_ms.saturating_sub(clock.ms(cx.now)) >= params().memory.as_ms() as u64
 }
 

@@ -396,7 +396,7 @@ fn a_call_that_outlasts_a_restore_is_billed_once_and_may_be_short() {
 #[test]
 fn one_relays_date_does_not_age_events() {
     let mut cluster = Cluster { skews_s: [40 * 86_400, 0, 0], ..Cluster::default() };
-    assert_eq!(cluster.run_to(5).ledger.agreed_calendar_ms(), DATE_MS);
+    assert_eq!(cluster.run_to(5).ledger.agreed_date_ms(), DATE_MS);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use tokio::time::Instant;
 
 static START: LazyLock<(std::time::Instant, u64)> =
-    LazyLock::new(|| (std::time::Instant::now(), panorelay_node::clock::calendar_ms()));
+    LazyLock::new(|| (std::time::Instant::now(), panorelay_node::clock::wall_time().ms()));
 
 pub fn date_ms() -> u64 {
     START.1 + steady_ms() as u64

@@ -14,15 +14,15 @@ use crate::returns::guide_at;
 use crate::tickets::{LINK, Puppet, admitted, door, knock};
 use crate::world::{World, take};
 
-/// Sets the calendar to the world's time and so much more.
-fn set_calendar(world: &World, ahead_ms: i64) {
+/// Sets the wall clock to the world's time and so much more.
+fn set_date(world: &World, ahead_ms: i64) {
     let ms = 1_000_000 + world.now().0 / 1000 + ahead_ms;
-    world.keys.calendar_s.store(ms as u64 / 1000, Ordering::Relaxed);
-    world.keys.calendar_part_ms.store(ms as u64 % 1000, Ordering::Relaxed);
+    world.keys.date_s.store(ms as u64 / 1000, Ordering::Relaxed);
+    world.keys.date_part_ms.store(ms as u64 % 1000, Ordering::Relaxed);
 }
 
 /// Of three viewers, one is from before the cut, and two came in beyond it `gap_ms` before the lock and after it.
-/// The calendar there is `ahead_ms` ahead, and the camera comes there `wait_ms` into the cut. When that
+/// The wall clock there is `ahead_ms` ahead, and the camera comes there `wait_ms` into the cut. When that
 /// ends, the two whom the guide could not see are out, and get in by knocking.
 #[track_caller]
 fn assert_lock_holds(ahead_ms: i64, wait_ms: i64, gap_ms: i64) {
@@ -48,10 +48,10 @@ fn with_two_clocks(ahead_ms: i64, wait_ms: i64, gap_ms: i64) -> (World, [Puppet;
     let (ranked, list) = (ranked(&world.members), world.members.clone().into());
     let (home, far) = (ranked[0].0, [ranked[2], ranked[3]]);
     ranked[..2].iter().for_each(|&relay| world.kill(relay));
-    set_calendar(&world, 0);
+    set_date(&world, 0);
     world.add_camera(far[0].0 as usize, take(1));
     for _ in 0..3000 {
-        set_calendar(&world, 0);
+        set_date(&world, 0);
         world.run(1);
     }
     let [guide, peer] = [(far[0].0, GUS), (far[1].0, EVE)].map(|(relay, token)| {
@@ -71,7 +71,7 @@ fn with_two_clocks(ahead_ms: i64, wait_ms: i64, gap_ms: i64) -> (World, [Puppet;
     stay(&mut world, &[guide, peer], wait_ms);
     world.add_camera(home as usize, take(2));
     for _ in 0..3000 {
-        set_calendar(&world, ahead_ms);
+        set_date(&world, ahead_ms);
         world.run(1);
     }
     let old = old.ticket(&world);
@@ -106,7 +106,7 @@ fn a_lock_puts_out_nobody_whose_entry_was_dated_by_a_clock_that_was_ahead_and_is
     stay(&mut world, &[viewer], 3000);
     let ticket = viewer.ticket(&world);
     stop_camera(&mut world);
-    // The calendar has stood still, so the next clock is over a minute behind.
+    // The wall clock has stood still, so the next clock is over a minute behind.
     restart(&mut world, &[0, 1]);
     world.add_camera(0, take(2));
     world.run(2000);
@@ -123,17 +123,17 @@ fn a_lock_puts_out_nobody_whose_entry_was_dated_by_a_clock_that_was_ahead_and_is
 }
 
 #[test]
-fn a_calendar_that_is_behind_beyond_a_cut_lets_no_newcomer_stay_past_the_lock() {
+fn a_wall_clock_that_is_behind_beyond_a_cut_lets_no_newcomer_stay_past_the_lock() {
     assert_lock_holds(-10_000, 0, 2000);
 }
 
 #[test]
-fn whoever_came_just_before_the_lock_beyond_a_cut_is_let_in_though_the_calendar_there_is_ahead() {
+fn whoever_came_just_before_the_lock_beyond_a_cut_is_let_in_though_the_wall_clock_there_is_ahead() {
     assert_lock_holds(10_000, 0, 2000);
 }
 
 #[test]
-fn a_calendar_that_is_ahead_beyond_a_cut_lets_no_newcomer_return_past_the_lock() {
+fn a_wall_clock_that_is_ahead_beyond_a_cut_lets_no_newcomer_return_past_the_lock() {
     let (mut world, [guide, peer, _, _, late]) = with_two_clocks(60_000, 0, 2000);
     let ticket = late.ticket(&world);
     world.wires.close(late.conn);

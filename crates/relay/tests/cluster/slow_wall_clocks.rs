@@ -1,4 +1,4 @@
-//! The tickets of one relay whose calendar is behind are good at the others.
+//! The tickets of one relay whose wall clock is behind are good at the others.
 
 use std::sync::atomic::Ordering;
 
@@ -16,7 +16,7 @@ use crate::world::{TOKEN, World, take};
 fn call(rank: usize, entry: usize) -> (World, RelayId) {
     let mut world = World::new(3, 1000.0);
     let slow = ranked(&world.members)[rank];
-    world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
+    world.keys.date_s.store(1_000_000, Ordering::Relaxed);
     world.keys.behind_s.lock().unwrap().insert(slow, 660);
     world.add_camera(entry, take(1));
     world.run(3000);
@@ -24,7 +24,7 @@ fn call(rank: usize, entry: usize) -> (World, RelayId) {
 }
 
 #[test]
-fn a_camera_and_a_viewer_whose_tokens_have_expired_come_back_after_a_calendar_was_behind() {
+fn a_camera_and_a_viewer_whose_tokens_have_expired_come_back_after_a_wall_clock_was_behind() {
     for (rank, entry) in (0..3).flat_map(|rank| (0..3).map(move |entry| (rank, entry))) {
         let (mut world, _) = call(rank, entry);
         world.add_viewer(entry);
@@ -62,7 +62,7 @@ fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
 fn a_newcomers_ticket_is_good_though_a_relay_that_had_heard_no_other_dated_it_early() {
     let mut world = World::new(3, 1000.0);
     let slow = ranked(&world.members)[0];
-    world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
+    world.keys.date_s.store(1_000_000, Ordering::Relaxed);
     world.keys.behind_s.lock().unwrap().insert(slow, 660);
     world.keys.are_clocks_unread.store(true, Ordering::Relaxed);
     world.is_cut = Box::new(move |from, to| from == slow || to == slow);
@@ -80,11 +80,11 @@ fn a_newcomers_ticket_is_good_though_a_relay_that_had_heard_no_other_dated_it_ea
     assert!(viewer.is_assigned(&world), "its ticket is good at no other relay");
 }
 
-/// Whether a camera whose token has expired gets a new second home, of which the calendar is so far ahead.
+/// Whether a camera whose token has expired gets a new second home, of which the wall clock is so far ahead.
 fn replaces_a_home(ahead_s: u64) -> bool {
     let mut world = World::new(3, 1000.0);
     let ranks = ranked(&world.members);
-    world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
+    world.keys.date_s.store(1_000_000, Ordering::Relaxed);
     world.keys.behind_s.lock().unwrap().extend([(ranks[0], ahead_s), (ranks[1], ahead_s)]);
     world.add_camera(ranks[0].0 as usize, take(1));
     world.run(3000);
@@ -95,12 +95,12 @@ fn replaces_a_home(ahead_s: u64) -> bool {
 }
 
 #[test]
-fn a_relay_whose_calendar_is_hours_ahead_takes_a_camera_whose_token_has_expired() {
+fn a_relay_whose_wall_clock_is_hours_ahead_takes_a_camera_whose_token_has_expired() {
     assert_eq!([0, 660, 14 * 3600].map(replaces_a_home), [true; 3]);
 }
 
 #[test]
-fn a_relay_whose_calendar_is_days_ahead_takes_a_camera_whose_token_has_expired() {
+fn a_relay_whose_wall_clock_is_days_ahead_takes_a_camera_whose_token_has_expired() {
     assert!(replaces_a_home(2 * 24 * 3600), "it has one home");
 }
 
@@ -113,7 +113,7 @@ fn a_ticket_that_is_past_its_date_is_good_only_while_its_take_is_live() {
     world.run(2000);
     let (cameras, viewers) = (first.ticket(&world), knock(&mut world, 0, LINK).ticket(&world));
     assert!(cameras.is_some());
-    world.keys.calendar_s.store(2 * 24 * 3600, Ordering::Relaxed);
+    world.keys.date_s.store(2 * 24 * 3600, Ordering::Relaxed);
     world.keys.expired_tokens.lock().unwrap().push(LINK.into());
     let early = show(&mut world, 1, viewers.clone());
     world.run(500);
