@@ -96,6 +96,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Which of another cluster's deletions hold](foreign-tombstones.md) | Tombstones in imported folders and logs |
 | [What no survivor can know](what-no-survivor-can-know.md) | Short reads and losses that look like a sound history |
 | [Silence confirms nothing](silence-confirms-nothing.md) | A ticket's outline, an untied take and an unchecked handshake admit nobody |
+| [One crate for calls, rights and events](control-crate.md) | Each node has one table of calls, and dates have one type |
 | [An order waits for a take's hosts](hosts-and-witnesses.md) | The catalog or five witnesses know who may be serving a call, and dead bystanders hold up nothing |
 | [One wall clock](one-wall-clock.md) | Every date is the cluster's median |
 | [Faults of access that no relay can tell](what-access-cannot-know.md) | Wrong admissions that look like right ones |

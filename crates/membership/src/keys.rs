@@ -3,18 +3,20 @@
 //! A token is a JWT signed with HS256. Every key verifies and the first signs, so a key can be
 //! replaced without a moment at which two relays disagree. A line `revoked TOKEN` among the keys
 //! puts that token's bearers out, and `replaced TOKEN` only stops it from admitting anyone new.
-//! Each call's [`CallRules`] can do the same.
+//! Each call's [rules](panorelay_control::CallRules) can do the same.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
 use std::{fmt, thread};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use panorelay_control::Calls;
+pub use panorelay_control::Scope;
 use panorelay_proto::access::{Authority, BUDGETS_MBPS, EXPIRED, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
@@ -25,10 +27,8 @@ use panorelay_proto::wall_clock::WallTime;
 use panorelay_transport::wall_clock::{WALL_CLOCK, WallClock};
 use serde::{Deserialize, Serialize};
 
-pub use crate::call_rules::CallRules;
 use crate::key_file::{self, Line, MIN_KEY_BYTES};
 pub use crate::key_file::{REPLACED, REVOKED, signed_part};
-pub use crate::scope::Scope;
 use crate::typed_file;
 
 /// How often the file is polled. Unlike a signal, polling also works where files are swapped under
@@ -68,12 +68,9 @@ impl Bearer {
 /// The keys of a cluster, which can be replaced while it runs.
 pub struct Keys {
     file: RwLock<KeyFile>,
-    /// Only of the calls that have any.
-    rules: RwLock<BTreeMap<String, CallRules>>,
-    /// What lasts of the calls' rooms, and whether this node has yet to get a copy of the calls.
-    rooms: RwLock<BTreeMap<CallName, Decisions>>,
-    lacks_calls: AtomicBool,
-    /// Counts the changes of the file and of the rules.
+    /// The records of the calls, whose rules limit their tokens.
+    calls: Calls,
+    /// Counts the changes of the file.
     generation: AtomicU64,
     clock: &'static WallClock,
 }
@@ -234,9 +231,7 @@ impl Keys {
                     withdrawn,
                     unchanged_reads: 0,
                 }),
-                rules: RwLock::default(),
-                rooms: RwLock::default(),
-                lacks_calls: false.into(),
+                calls: Calls::default(),
                 generation: 0.into(),
                 clock: &WALL_CLOCK,
             }),
@@ -293,36 +288,9 @@ impl Keys {
         differs
     }
 
-    /// Obeys these rules for a call from now on.
-    pub fn set_rules(&self, call: &CallName, rules: &CallRules) {
-        let mut all = self.rules.write().unwrap_or_else(PoisonError::into_inner);
-        let before = match *rules == CallRules::default() {
-            true => all.remove(call.as_str()),
-            false => all.insert(call.to_string(), rules.clone()),
-        };
-        // A new generation has every session's token checked again, which a cap does not need.
-        let CallRules { max_viewers, max_kbps, .. } = *rules;
-        let before = CallRules { max_viewers, max_kbps, ..before.unwrap_or_default() };
-        self.generation.fetch_add((before != *rules).into(), Ordering::SeqCst);
-    }
-
-    /// Goes by these lasting decisions of a call while the catalog is out of reach.
-    pub fn keep_decisions(&self, call: &CallName, lasting: &Decisions) {
-        let mut rooms = self.rooms.write().unwrap_or_else(PoisonError::into_inner);
-        match lasting.has_any() {
-            true => rooms.insert(call.clone(), lasting.clone()),
-            false => rooms.remove(call),
-        };
-    }
-
-    /// Notes whether it has been told of all the cluster's calls, as of any time.
-    pub fn set_has_calls(&self, has_calls: bool) {
-        self.lacks_calls.store(!has_calls, Ordering::SeqCst);
-    }
-
-    /// What [`Self::set_has_calls`] has noted.
-    pub fn has_calls(&self) -> bool {
-        !self.lacks_calls.load(Ordering::SeqCst)
+    /// This node's records of the calls. They are empty unless a directory keeps them.
+    pub fn calls(&self) -> &Calls {
+        &self.calls
     }
 
     /// These keys, going by another clock than that of the process.
@@ -443,8 +411,8 @@ impl Keys {
         if claims.recording.is_some() && right != Right::Replay {
             return Err("the token only plays one recording".into());
         }
-        let call = call.map_or(&*claims.call, CallName::as_str);
-        match self.withdrawal_by_rules(call, token, &claims, right) {
+        let call = call.cloned().or_else(|| claims.call.parse().ok());
+        match call.and_then(|call| self.withdrawal_by_rules(&call, token, &claims, right)) {
             Some(withdrawal) => Err(withdrawal.to_string()),
             None => Ok(claims),
         }
@@ -452,13 +420,12 @@ impl Keys {
 
     fn withdrawal_by_rules(
         &self,
-        call: &str,
+        call: &CallName,
         token: &str,
         claims: &Claims,
         right: Right,
     ) -> Option<Withdrawal> {
-        let rules = self.rules.read().unwrap_or_else(PoisonError::into_inner);
-        rules.get(call)?.withdrawal(signed_part(token), claims.viewer.as_ref(), right)
+        self.calls.get(call)?.rules.withdrawal(signed_part(token), claims.viewer.as_ref(), right)
     }
 
     fn decode(
@@ -526,8 +493,7 @@ impl Authority for Keys {
         let by_key = genuine.is_none().then_some(Withdrawal::KeyRemoved);
         // One who has outlasted the key of its token can still be revoked.
         let claims = genuine.or_else(|| unverified(token));
-        let by_rules =
-            claims.and_then(|it| self.withdrawal_by_rules(call.as_str(), token, &it, right));
+        let by_rules = claims.and_then(|it| self.withdrawal_by_rules(call, token, &it, right));
         by_rules.filter(|&it| it == Withdrawal::Revoked).or(by_file).or(by_rules).or(by_key)
     }
 
@@ -536,17 +502,15 @@ impl Authority for Keys {
     }
 
     fn is_deleted(&self, call: &CallName) -> bool {
-        let rules = self.rules.read().unwrap_or_else(PoisonError::into_inner);
-        rules.get(call.as_str()).is_some_and(|it| it.deleted)
+        self.calls.get(call).is_some_and(|it| it.rules.deleted)
     }
 
     fn max_viewers(&self, call: &CallName) -> Option<u32> {
-        self.rules.read().unwrap_or_else(PoisonError::into_inner).get(call.as_str())?.max_viewers
+        self.calls.get(call)?.rules.max_viewers
     }
 
     fn budget_of_call(&self, call: &CallName) -> Option<Rate> {
-        let rules = self.rules.read().unwrap_or_else(PoisonError::into_inner);
-        Some(Rate(i64::from(rules.get(call.as_str())?.max_kbps?) * 1000))
+        Some(Rate(i64::from(self.calls.get(call)?.rules.max_kbps?) * 1000))
     }
 
     fn budget_of_token(&self, token: &str) -> Option<Rate> {
@@ -554,12 +518,12 @@ impl Authority for Keys {
     }
 
     fn kept_decisions(&self, call: &CallName) -> Option<Decisions> {
-        let rooms = || self.rooms.read().unwrap_or_else(PoisonError::into_inner);
-        self.has_calls().then(|| rooms().get(call).cloned().unwrap_or_default())
+        let room = self.calls.get(call).filter(|it| it.room.has_any()).map(|it| it.room.clone());
+        self.calls.is_whole().then(|| room.unwrap_or_default())
     }
 
     fn generation(&self) -> u64 {
-        self.generation.load(Ordering::SeqCst)
+        self.generation.load(Ordering::SeqCst) + self.calls.generation()
     }
 
     fn expiry_s(&self, token: &str) -> Option<u64> {

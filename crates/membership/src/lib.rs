@@ -1,9 +1,7 @@
 //! Who belongs to a cluster, by a file of [`members`] or by [`etcd`], and the [`keys`] that prove it.
 
-mod call_rules;
 pub mod etcd;
 mod key_file;
 pub mod keys;
 pub mod members;
-mod scope;
 pub mod typed_file;

@@ -1,84 +1,20 @@
 //! Counts what one session of a viewer uses, and how the call looks to it.
 
-use std::ops::{AddAssign, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
+pub use panorelay_control::usage::{Counts, MAX_CAMERA_WAIT_MS};
 use panorelay_proto::call::CallName;
 use panorelay_proto::call::Homes;
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
-use serde::{Deserialize, Serialize};
 
 /// A turn that is sharp this soon is in time.
 const IN_TIME_MS: u16 = 150;
-/// A call, and each stay in it, ends when its camera has been lost for this long. No ingest waits longer by default.
-pub const MAX_CAMERA_WAIT_MS: u64 = 120_000;
 /// Meters are read each second, so a shard that was not read for this long has been paused.
 const MIN_PAUSE: TimeDelta = TimeDelta::secs(3.0);
 /// How long it then takes to read the packets that have waited.
 const CATCHING_UP: TimeDelta = TimeDelta::ms(500);
-
-/// What a viewer has used in some time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "[u64; 8]", into = "[u64; 8]")]
-pub struct Counts {
-    /// Media that it was sent.
-    pub bytes: u64,
-    /// The packets of that whose fate is known.
-    pub packets: u64,
-    /// How many of them were lost.
-    pub lost_packets: u64,
-    /// How often it turned to another relay.
-    pub relay_changes: u64,
-    /// By its own word, like the rest: its waits of over 500 ms for a picture.
-    pub freezes: u64,
-    /// How long they took in all.
-    pub frozen_ms: u64,
-    /// How often it turned.
-    pub turns: u64,
-    /// How many of those turns were sharp within 150 ms.
-    pub turns_in_time: u64,
-}
-
-impl From<Counts> for [u64; 8] {
-    fn from(counts: Counts) -> Self {
-        let Counts {
-            bytes,
-            packets,
-            lost_packets,
-            relay_changes,
-            freezes,
-            frozen_ms,
-            turns,
-            turns_in_time,
-        } = counts;
-        [bytes, packets, lost_packets, relay_changes, freezes, frozen_ms, turns, turns_in_time]
-    }
-}
-
-impl From<[u64; 8]> for Counts {
-    fn from(counts: [u64; 8]) -> Self {
-        let [bytes, packets, lost_packets, relay_changes, freezes, frozen_ms, turns, turns_in_time] =
-            counts;
-        Self {
-            bytes,
-            packets,
-            lost_packets,
-            relay_changes,
-            freezes,
-            frozen_ms,
-            turns,
-            turns_in_time,
-        }
-    }
-}
-
-impl AddAssign for Counts {
-    fn add_assign(&mut self, more: Self) {
-        let [own, more] = [*self, more].map(<[u64; 8]>::from);
-        *self = std::array::from_fn::<_, 8, _>(|nth| own[nth].saturating_add(more[nth])).into();
-    }
-}
 
 /// How a call's camera stands at one relay.
 #[derive(Clone, Debug)]

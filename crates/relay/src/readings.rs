@@ -1,42 +1,14 @@
 //! Reads the meters of a shard's viewers, for the cluster's usage records.
 
+pub use panorelay_control::usage::Reading;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::{Time, TimeDelta};
-use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::meter::{CameraReading, Counts};
 use super::replay::ReplayReading;
 use super::session::ViewerSession;
-
-/// What one session has used since its last reading.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reading {
-    /// The viewer's seat.
-    pub id: ParticipantId,
-    /// What tells this session from the others of that seat at its relay, as in two tabs.
-    pub session: u64,
-    /// The viewer that its token names, if any.
-    pub viewer: Option<String>,
-    /// The name that it gives.
-    pub name: String,
-    /// Whether the session is known to go over TCP.
-    pub tcp: bool,
-    /// In how many seconds the next reading comes. 0 if the viewer no longer watches here.
-    pub next_s: u64,
-    /// Whether it is known to have left the call.
-    pub left: bool,
-    /// What it has used.
-    pub counts: Counts,
-    /// How long before the reading it was last heard.
-    #[serde(default)]
-    pub silent_ms: u64,
-    /// For how long it had watched by then, beyond what earlier readings have said.
-    #[serde(default)]
-    pub watched_ms: u64,
-}
 
 impl Shard {
     /// How the cameras stand whose home it is, or has been since this was last called.

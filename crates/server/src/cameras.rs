@@ -16,10 +16,10 @@ use panorelay_node::keys::READ_EVERY;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
+use panorelay_proto::wall_clock::WallTime;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::call::Call;
 use crate::cluster::Cluster;
 use crate::directory::Directory;
 use crate::filming::FilmingReporter;
@@ -29,6 +29,7 @@ use crate::pool::{self, Membership};
 use crate::spools::SpoolReporter;
 use crate::stored::AT_ONCE;
 use crate::{rooms, stored};
+use panorelay_control::Call;
 
 /// Where an ingest tells its status.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,9 +66,9 @@ impl IngestLink {
     /// Has the ingest cut off the camera of any call that is ended, closed or deleted from now on.
     pub fn new(directory: Arc<Directory>, ingest: &Arc<Ingest>, address: IngestAddress) -> Self {
         let weak = Arc::downgrade(ingest);
-        let (keys, started_ms) = (directory.keys.clone(), clock::wall_time().ms());
+        let (keys, started) = (directory.keys.clone(), clock::wall_time());
         directory.listen(Box::new(move |name, before, call| {
-            if cuts_off(before, call, (!keys.has_calls()).then_some(started_ms)) {
+            if cuts_off(before, call, (!keys.calls().is_whole()).then_some(started)) {
                 weak.upgrade().inspect(|ingest| ingest.end(name));
             }
         }));
@@ -175,10 +176,9 @@ impl IngestLink {
 }
 
 /// Whether a change of a call's record cuts its camera off. In an ingest's first copy of the calls all
-/// ends are new, so only those count that came since it `started_ms`.
-fn cuts_off(before: &Call, call: &Call, started_ms: Option<u64>) -> bool {
-    let has_ended =
-        call.ends_ms != before.ends_ms && call.ends_ms.iter().max().copied() >= started_ms;
+/// ends are new, so only those count that came since it `started`.
+fn cuts_off(before: &Call, call: &Call, started: Option<WallTime>) -> bool {
+    let has_ended = call.ends_ms != before.ends_ms && call.ends_ms.iter().max().copied() >= started;
     call.closure.is_some() || call.rules.deleted || has_ended
 }
 
@@ -228,8 +228,9 @@ mod tests {
 
     #[test]
     fn an_end_from_before_a_new_ingest_started_cuts_off_no_camera() {
-        let ended = Call { ends_ms: vec![1000], ..Call::default() };
-        let cuts = [Some(2000), Some(500), None].map(|it| cuts_off(&Call::default(), &ended, it));
+        let ended = Call { ends_ms: vec![WallTime::from_ms(1000)], ..Call::default() };
+        let starts = [Some(2000), Some(500), None].map(|it| it.map(WallTime::from_ms));
+        let cuts = starts.map(|it| cuts_off(&Call::default(), &ended, it));
         assert_eq!(cuts, [false, true, true]);
     }
 }

@@ -6,7 +6,7 @@
 
 mod acme;
 mod api;
-mod call;
+mod call_links;
 mod cameras;
 mod cluster;
 mod config;

@@ -174,7 +174,8 @@ pub(crate) fn visits_in(listing: &Listing, directory: Option<&Directory>) -> Vec
 
 fn terms_of(name: &CallName, directory: Option<&Directory>) -> Terms {
     let call = directory.and_then(|it| it.any_cached(name)).unwrap_or_default();
-    Terms { ends_ms: call.ends_ms.clone(), opened_ms: call.opened_ms, created_s: call.created_s }
+    let ends_ms = call.ends_ms.iter().map(|it| it.ms()).collect();
+    Terms { ends_ms, opened_ms: call.opened_ms, created_s: call.created_s }
 }
 
 impl Recording {

@@ -213,7 +213,7 @@ impl Borrower {
         let (folder, takes) = (self.watch.folder().map(ToOwned::to_owned), self.watch.takes());
         let look = move || {
             let spool = registry.config.saving.spool.as_ref();
-            let has_calls = registry.config.keys.has_calls();
+            let has_calls = registry.config.keys.calls().is_whole();
             spool.zip(folder).is_some_and(|(it, log)| it.has_saved(&call, &log, &takes, has_calls))
         };
         tokio::task::spawn_blocking(look).await.unwrap_or(false)

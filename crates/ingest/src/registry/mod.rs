@@ -132,7 +132,7 @@ impl Registry {
     }
 
     pub fn check_key(&self, key: &str) -> Result<Admission, Refusal> {
-        let has_calls = self.config.keys.has_calls();
+        let has_calls = self.config.keys.calls().is_whole();
         Admission::new(key, &*self.config.keys, &self.config.terms)
             .map_err(|why| Refusal::Key(if has_calls { why } else { connection::CANNOT_CHECK }))
     }

@@ -73,7 +73,7 @@ impl Registry {
 
     /// Whether a key that is shown now may have been withdrawn without this ingest's knowing.
     pub fn is_unchecked(&self) -> bool {
-        !self.config.keys.has_calls()
+        !self.config.keys.calls().is_whole()
     }
 
     /// Begins the log of a connection, in the spool if that is recorded.

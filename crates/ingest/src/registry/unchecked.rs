@@ -15,7 +15,7 @@ impl Registry {
     /// Waits until the ingest has the calls or the call is stopped. It then lets go of the unchecked
     /// connections whose keys it has not found good. What they have brought stays in the spool.
     pub fn await_check(self: &Arc<Self>, call: &CallName) {
-        while !self.config.keys.has_calls() && self.stop_of(call).is_none() {
+        while !self.config.keys.calls().is_whole() && self.stop_of(call).is_none() {
             if self.is_draining() && self.has_lost_camera(call) {
                 break;
             }
@@ -29,7 +29,7 @@ impl Registry {
                 running.pending.push_back(connection);
                 continue;
             }
-            let why = if self.config.keys.has_calls() { WITHDRAWN } else { CANNOT_CHECK };
+            let why = if self.config.keys.calls().is_whole() { WITHDRAWN } else { CANNOT_CHECK };
             tracing::warn!(%call, why, "stream given up");
             connection.closer.close(why);
             calls.status.calls.entry(call.clone()).or_default().problem = Some(why.into());
@@ -46,7 +46,7 @@ impl Registry {
 
     /// Whether the key of an unchecked connection has turned out to be good.
     pub fn upholds(&self, key: &str) -> bool {
-        self.config.keys.has_calls()
+        self.config.keys.calls().is_whole()
             && Admission::stands(key, &*self.config.keys, &self.config.terms)
     }
 }
@@ -93,7 +93,7 @@ mod tests {
                 salts: vec![known.load(Ordering::SeqCst)],
                 ..CallTerms::default()
             });
-            config.keys.set_has_calls(false);
+            config.keys.calls().set_whole(false);
             let (text, peer) = (key.sign(&*config.keys), ([127, 0, 0, 1], 1).into());
             let camera = route::admit(&registry, &text, Protocol::Rtmp, peer).unwrap();
             (Self { registry, call: key.call, salt, is_closed, spool, _folder: folder }, camera)
@@ -101,7 +101,7 @@ mod tests {
 
         fn learn(&self, is_replaced: bool) {
             self.salt.store(is_replaced.into(), Ordering::SeqCst);
-            self.registry.config.keys.set_has_calls(true);
+            self.registry.config.keys.calls().set_whole(true);
         }
 
         fn goes_live(&self) -> bool {

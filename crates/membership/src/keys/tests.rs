@@ -16,6 +16,14 @@ fn signed(algorithm: Algorithm, claims: serde_json::Value) -> String {
     jsonwebtoken::encode(&Header::new(algorithm), &claims, &key).unwrap()
 }
 
+fn change_rules(keys: &Keys, name: &CallName, change: fn(&mut panorelay_control::CallRules)) {
+    let old = keys.calls().get(name).unwrap_or_default();
+    let mut call = panorelay_control::Call::clone(&old);
+    change(&mut call.rules);
+    call.mark_changes(&old, old.version + 1);
+    keys.calls().absorb(name, call.into());
+}
+
 #[test]
 fn a_token_gives_only_its_rights_in_only_its_call() {
     let keys = Keys::parse(KEY).unwrap();
@@ -128,9 +136,7 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
     let rights = [Right::Watch, Right::Publish];
     let [here, elsewhere] = ["hall", "yard"]
         .map(|call| keys.issue_to(Bearer::named("eve"), &call.parse().unwrap(), &rights, HOUR));
-    let mut rules = CallRules::default();
-    rules.revoked_viewers.insert("eve".into());
-    keys.set_rules(&hall(), &rules);
+    change_rules(&keys, &hall(), |rules| _ = rules.revoked_viewers.insert("eve".into()));
     assert_eq!(keys.withdrawal(&here, &hall(), Right::Publish), None);
     assert_eq!(
         (keys.withdrawal(&elsewhere, &"yard".parse().unwrap(), Right::Watch), keys.generation()),
@@ -176,10 +182,7 @@ fn a_token_is_judged_by_the_clusters_clock_whatever_the_machines_reads() {
 fn a_revoked_name_loses_the_call_and_its_recordings_whatever_its_tokens_scope() {
     let keys = Keys::parse(KEY).unwrap();
     let call = "acme_hall".parse().unwrap();
-    keys.set_rules(
-        &call,
-        &CallRules { revoked_viewers: ["eve".into()].into(), ..CallRules::default() },
-    );
+    change_rules(&keys, &call, |rules| _ = rules.revoked_viewers.insert("eve".into()));
     for scope in ["acme_hall", "acme_*", "*"] {
         let rights = [Right::Guide, Right::Read];
         let token = keys.issue_to(Bearer::named("eve"), &scope.parse().unwrap(), &rights, HOUR);
@@ -193,7 +196,7 @@ fn a_revoked_name_loses_the_call_and_its_recordings_whatever_its_tokens_scope() 
 #[test]
 fn a_deleted_call_loses_all_its_viewers_and_keeps_its_owner() {
     let keys = Keys::parse(KEY).unwrap();
-    keys.set_rules(&hall(), &CallRules { deleted: true, ..CallRules::default() });
+    change_rules(&keys, &hall(), |rules| rules.deleted = true);
     let viewer = keys.issue(None, &[Right::Watch], HOUR);
     assert_eq!(keys.withdrawal(&viewer, &hall(), Right::Watch), Some(Withdrawal::Revoked));
     let rights = [Right::Administer, Right::Guide];

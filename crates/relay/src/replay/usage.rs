@@ -2,26 +2,15 @@
 
 use std::collections::BTreeMap;
 
+pub use panorelay_control::usage::ReplayReading;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
-use serde::{Deserialize, Serialize};
 
 use crate::params::replay::params;
 
 /// Each reading becomes an event that is kept for long, so one who plays on is read only this often.
 const INTERVAL: TimeDelta = TimeDelta::secs(60.0);
-
-/// What one shard has sent of a recording since its last reading.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplayReading {
-    /// The recording's id.
-    pub recording: TakeId,
-    /// The viewer that the token names. All who have no name are counted together.
-    pub viewer: Option<String>,
-    /// Media that was sent.
-    pub bytes: u64,
-}
 
 /// A call, a recording of it, and the viewer that a token names.
 pub(super) type Account = (CallName, TakeId, Option<String>);

@@ -19,8 +19,8 @@ use utoipa_axum::routes;
 use super::answer::{Answer, Failure, Shared, check_limit, check_range, conflict, invalid};
 use super::description::{Description, describe, describe_one};
 use super::owner::{IdempotencyKey, Named, Owner, Target};
-use crate::call::{self, Call};
 use crate::site::Site;
+use panorelay_control::Call;
 
 const DAY_S: u64 = 86_400;
 /// How long a new call waits to hear whether the archive has recordings under its name.
@@ -173,12 +173,12 @@ async fn list_calls(
     site.directory.sync().await?;
     let place = |name: CallName| {
         let call = site.directory.cached(&name).filter(|_| owner.check(&name).is_ok());
-        call.map(|it| (Reverse(it.creation_ms()), name))
+        call.map(|it| (Reverse(it.created()), name))
             .ok_or(invalid("after is not the next of a page"))
     };
     let after = after.map(place).transpose()?;
     let all = site.directory.within(&owner.scope).into_iter();
-    let mut places: Vec<_> = all.map(|(name, created_ms)| (Reverse(created_ms), name)).collect();
+    let mut places: Vec<_> = all.map(|(name, created)| (Reverse(created), name)).collect();
     places.retain(|place| Some(place) > after.as_ref());
     let limit = limit.filter(|&limit| limit < places.len());
     if let Some(limit) = limit {
@@ -204,7 +204,7 @@ async fn create_call(
     let names = match (name, &owner.scope) {
         (Some(name), _) => owner.check(&name).map(|()| vec![name])?,
         (None, Scope::Call(name)) => vec![name.clone()],
-        (None, scope) => call::names(scope.prefix(), &title, &request),
+        (None, scope) => panorelay_control::names(scope.prefix(), &title, &request),
     };
     let settings = CallChange {
         title: Some(title),
@@ -215,8 +215,8 @@ async fn create_call(
     };
     settings.check()?;
     check_range("valid_days", Some(valid_days), 1..=MAX_LIFE_S / DAY_S)?;
-    let created_ms = site.keys.now().ms();
-    let created_s = created_ms / 1000;
+    let created = site.keys.now();
+    let created_s = created.secs();
     let expires_s = created_s + valid_days * DAY_S;
     let make = |name: &CallName| {
         let [viewer_token, guide_token] = [Right::Speak, Right::Guide]
@@ -226,7 +226,7 @@ async fn create_call(
         let mut call = Call {
             record,
             created_s,
-            created_ms: Some(created_ms),
+            created_ms: Some(created),
             expires_s,
             viewer_token,
             guide_token,

@@ -13,10 +13,10 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::answer::{Answer, not_found};
-use crate::call::{Call, ClosedBy};
 use crate::cameras::IngestAddress;
-use crate::rooms;
 use crate::site::Site;
+use crate::{call_links, rooms};
+use panorelay_control::{Call, ClosedBy};
 
 /// A call, with its key and its links. Times are in seconds since 1970.
 #[derive(Serialize, ToSchema)]
@@ -102,13 +102,17 @@ pub async fn describe(site: &Site, names: &[CallName]) -> io::Result<Vec<Descrip
 
 /// Sees to it that each link that is shown works.
 async fn renew_dead_links(site: &Site, name: &CallName) -> io::Result<()> {
-    if site.directory.cached(name).is_none_or(|call| call.dead_links(name, &site.keys).is_empty()) {
+    if site
+        .directory
+        .cached(name)
+        .is_none_or(|call| call_links::dead(&call, name, &site.keys).is_empty())
+    {
         return Ok(());
     }
     let renew = |call: &mut Call| {
-        call.dead_links(name, &site.keys)
+        call_links::dead(call, name, &site.keys)
             .into_iter()
-            .for_each(|it| call.replace_link(name, it, &site.keys));
+            .for_each(|it| call_links::replace(call, name, it, &site.keys));
         Ok(())
     };
     site.directory.update(name, renew).await

@@ -78,7 +78,11 @@ async fn replace_link(target: Target) -> Answer<Json<Description>> {
     if target.has_expired() {
         return Err(conflict("the call has expired, so no link to it would work: make a new call"));
     }
-    target.commit(|call| call.replace_link(&target.name, Right::Speak, &target.site.keys)).await?;
+    target
+        .commit(|call| {
+            crate::call_links::replace(call, &target.name, Right::Speak, &target.site.keys)
+        })
+        .await?;
     describe_one(&target.site, &target.name).await
 }
 

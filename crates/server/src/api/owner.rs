@@ -17,8 +17,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::answer::{Answer, Failure, MAX_BODY_BYTES, conflict, not_found, unauthorized};
-use crate::call::{Call, ClosedBy};
 use crate::site::{OWNER_RIGHTS, Site};
+use panorelay_control::{Call, ClosedBy};
 
 /// The pages know this error by its words.
 pub const DELETED: &str = "the call has been deleted";

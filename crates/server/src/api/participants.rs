@@ -16,8 +16,8 @@ use utoipa_axum::routes;
 use super::answer::{Answer, Failure, check_limit, check_range, invalid};
 use super::owner::{IdempotencyKey, Named, Target};
 use super::shares::revoke_shares;
-use crate::call::Call;
 use crate::site::Site;
+use panorelay_control::Call;
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()

@@ -20,9 +20,9 @@ use utoipa_axum::routes;
 use super::answer::{Answer, Failure, Shared, check_range, conflict, not_found};
 use super::calls::MAX_LIFE_S;
 use super::owner::{IdempotencyKey, Owner};
-use crate::call::{Call, Share};
 use crate::recordings::Recording;
 use crate::site::Site;
+use panorelay_control::{Call, Share};
 
 /// How long a link works, unless another time is asked for.
 const USUAL_LIFE_S: u64 = 30 * 86_400;

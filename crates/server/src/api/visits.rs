@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use panorelay_control::room;
 use panorelay_node::keys::READ_EVERY;
 use panorelay_proto::access::Authority;
 use panorelay_proto::room::Order;
@@ -14,9 +15,9 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure};
 use super::owner::{Guided, IdempotencyKey, Named, Target};
-use crate::call::{Call, ClosedBy};
 use crate::rooms;
 use crate::site::Site;
+use panorelay_control::{Call, ClosedBy};
 
 /// How long ingests may take to read of a visit's end. They then cut off whichever camera they have, so no
 /// answer comes before.
@@ -37,7 +38,7 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[utoipa::path(post, path = "/api/calls/{name}/end", params(Named, IdempotencyKey),
     responses((status = NO_CONTENT), Failure))]
 async fn end_visit(target: Target) -> Answer {
-    let status = target.commit(|call| call.ends_ms.push(target.site.keys.now().ms())).await?;
+    let status = target.commit(|call| call.ends_ms.push(target.site.keys.now())).await?;
     sleep(INGESTS_LAG).await;
     Ok(status)
 }
@@ -68,7 +69,7 @@ async fn close_call(target: Target) -> Answer {
 async fn refuse_cameras(target: &Target, opened_ms: u64) -> io::Result<()> {
     let close = |call: &mut Call| {
         if !target.has_changed(call) {
-            rooms::close(call, target.asker, opened_ms.max(target.call.opened_ms));
+            room::close(call, target.asker, opened_ms.max(target.call.opened_ms));
         }
         Ok(())
     };
@@ -94,7 +95,7 @@ async fn open_call(target: Target) -> Answer {
     if room.is_ended() && opened_ms == before.run().opened_ms() {
         return Err(io::Error::other("the call was closed while it was being opened").into());
     }
-    let status = target.commit(|call| rooms::open(call, opened_ms, site.keys.now().ms())).await?;
+    let status = target.commit(|call| room::open(call, opened_ms, site.keys.now())).await?;
     // That may have lifted the closure of a later end.
     rooms::reconcile(&site.directory, name).await?;
     sleep(INGESTS_LAG).await;

@@ -11,7 +11,7 @@ use panorelay_proto::call::CallName;
 use serde::Deserialize;
 
 use super::file::{cannot_read, read};
-use crate::call::{Call, ClosedBy, Closure};
+use panorelay_control::{Call, ClosedBy, Closure};
 
 #[derive(Deserialize)]
 struct EarlierCall {

@@ -15,8 +15,8 @@ use panorelay_node::vital;
 use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 
-use crate::call::Call;
 use crate::data;
+use panorelay_control::Call;
 
 /// The file is written anew once it is larger by this much than twice its latest lines.
 const SLACK_BYTES: u64 = 64 << 10;

@@ -15,8 +15,8 @@ use panorelay_store::{Entry, MAX_OPS, Op, Revision};
 use tokio::time::{Instant, sleep};
 
 use super::{CALLS, Directory, HEAD, LOG, Position};
-use crate::call::Call;
 use crate::stored::{self, AT_ONCE};
+use panorelay_control::Call;
 
 const TRIMMED: &str = "call-log/trimmed";
 /// How long a change stays in the log, at least. A node that is away for longer reads all calls again.
@@ -93,7 +93,7 @@ impl Directory {
     async fn reload(&self) -> io::Result<bool> {
         let stored =
             self.absorb_all(&stored::list_large(&self.store, CALLS, Revision::ABSENT).await?);
-        let (own, mut writes) = (self.calls.read().clone(), Vec::new());
+        let (own, mut writes) = (self.keys.calls().all(), Vec::new());
         for (name, call) in own {
             let (version, revision) = stored.get(&name).copied().unzip();
             if version.flatten() < Some(call.version) {

@@ -29,8 +29,10 @@ impl Directory {
     /// Merges all that this node knows of rooms into the catalog's. The later decision stands.
     pub(super) async fn give_rooms_back(&self) -> io::Result<()> {
         let mut rooms = BTreeMap::new();
-        for (name, call) in self.calls.read().iter().filter(|(_, it)| !it.room.is_empty()) {
-            rooms.insert(name.clone(), call.room.clone());
+        for (name, call) in
+            self.keys.calls().all().into_iter().filter(|(_, it)| !it.room.is_empty())
+        {
+            rooms.insert(name, call.room.clone());
         }
         for (name, seen) in self.changes.lock().rooms.iter() {
             rooms.entry(name.clone()).or_default().adopt(seen);

@@ -1,5 +1,4 @@
-//! One node's copy of all the calls. It is what relays and ingests go by, so no admission waits for
-//! the catalog.
+//! Keeps a node's [`Calls`](panorelay_control::Calls) in step with the catalog and its disk, and changes them.
 //!
 //! | Key in the catalog | Value |
 //! |---|---|
@@ -18,31 +17,34 @@ mod file;
 mod follow;
 pub(crate) mod handshakes;
 mod lost_rooms;
-mod merge;
 pub(crate) mod peers;
 mod rebuild;
 mod seen_rooms;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod trials;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use panorelay_control::Change;
 use panorelay_ingest::CallTerms;
 use panorelay_node::keys::{Keys, Scope};
 use panorelay_node::store::StoreClient;
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_store::{Op, Outcome, Revision};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use self::file::CallFile;
-use crate::call::Call;
 use crate::stored;
+use panorelay_control::Call;
 
 const CALLS: &str = "calls/";
 const LOG: &str = "call-log/entries/";
@@ -76,7 +78,6 @@ enum Role {
 pub struct Directory {
     pub(crate) store: StoreClient,
     pub(crate) keys: Arc<Keys>,
-    calls: RwLock<BTreeMap<CallName, Arc<Call>>>,
     file: Option<CallFile>,
     role: Role,
     position: tokio::sync::Mutex<Option<Position>>,
@@ -92,13 +93,12 @@ pub struct Directory {
 impl Directory {
     /// Reads the calls that an earlier run has left in `file`, and has `keys` obey their rules.
     pub fn open(store: StoreClient, keys: Arc<Keys>, file: Option<PathBuf>) -> io::Result<Self> {
-        keys.set_has_calls(file.as_deref().is_some_and(Path::exists));
+        keys.calls().set_whole(file.as_deref().is_some_and(Path::exists));
         let (file, kept) = file.map(CallFile::open).transpose()?.unzip();
-        let (calls, role, position, listener, shortest_keep_s) = Default::default();
+        let (role, position, listener, shortest_keep_s) = Default::default();
         let directory = Self {
             store,
             keys,
-            calls,
             changes: Mutex::default(),
             handshakes: Mutex::default(),
             file: None,
@@ -137,16 +137,16 @@ impl Directory {
 
     /// The same, even if it [is only shared](Call::is_only_shared).
     pub(crate) fn any_cached(&self, name: &CallName) -> Option<Arc<Call>> {
-        self.calls.read().get(name).cloned()
+        self.keys.calls().get(name)
     }
 
     /// The calls in a scope that are not deleted, and when each was made.
-    pub(crate) fn within(&self, scope: &Scope) -> Vec<(CallName, u64)> {
-        let calls = self.calls.read();
-        let calls = calls.iter().filter(|(name, it)| {
+    pub(crate) fn within(&self, scope: &Scope) -> Vec<(CallName, WallTime)> {
+        let mut calls = self.keys.calls().all();
+        calls.retain(|(name, it)| {
             scope.covers(Some(name)) && !it.rules.deleted && !it.is_only_shared
         });
-        calls.map(|(name, call)| (name.clone(), call.creation_ms())).collect()
+        calls.into_iter().map(|(name, call)| (name, call.created())).collect()
     }
 
     /// The shortest time for which any call has been set to keep its recordings.
@@ -226,8 +226,7 @@ impl Directory {
     ) -> Result<(), E> {
         loop {
             let revision = self.fetch(name).await?;
-            let blank = || Arc::new(Call { is_only_shared: true, ..Call::default() });
-            let old = self.any_cached(name).unwrap_or_else(blank);
+            let old = self.any_cached(name).unwrap_or_else(Call::only_shared);
             let mut new = Call::clone(&old);
             change(&mut new)?;
             if new == *old {
@@ -263,23 +262,17 @@ impl Directory {
 
     /// Goes from now on by whatever a record adds to the one that is known.
     fn absorb(&self, name: &CallName, call: impl Into<Arc<Call>>) {
-        let (mut call, mut calls) = (call.into(), self.calls.write());
-        if let Some(known) = calls.get(name).filter(|known| **known != call) {
-            let (earlier, later) =
-                if call.version > known.version { (known, &call) } else { (&call, known) };
-            let merged = later.merged_with(earlier);
-            self.has_merged.fetch_or(merged.is_some(), Ordering::Relaxed);
-            call = merged.map_or_else(|| later.clone(), Arc::new);
-        }
-        if calls.get(name) == Some(&call) {
+        // Under this lock, the file gets the changes of a call in their order.
+        let mut changes = self.changes.lock();
+        let Some(Change { before, after: call, is_merged }) =
+            self.keys.calls().absorb(name, call.into())
+        else {
             return;
-        }
-        self.keys.set_rules(name, &call.rules);
-        self.keys.keep_decisions(name, &call.room);
+        };
+        self.has_merged.fetch_or(is_merged, Ordering::Relaxed);
         self.file.iter().for_each(|file| file.append(name, call.clone()));
-        let before = calls.insert(name.clone(), call.clone()).unwrap_or_default();
-        drop(calls);
-        self.changes.lock().note(name);
+        changes.note(name);
+        drop(changes);
         let mut shortest = self.shortest_keep_s.lock();
         *shortest = shortest.iter().chain(&call.keep_s).copied().min();
         drop(shortest);
@@ -288,8 +281,8 @@ impl Directory {
 
     /// Notes that it has had all calls once. That its file exists says the same to the next start.
     fn note_whole_copy(&self) {
-        if !self.keys.has_calls() {
-            self.keys.set_has_calls(true);
+        if !self.keys.calls().is_whole() {
+            self.keys.calls().set_whole(true);
             self.file.iter().for_each(CallFile::create);
         }
     }

@@ -23,8 +23,8 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Directory;
-use crate::call::Call;
 use crate::stored;
+use panorelay_control::Call;
 
 /// Where a relay tells other nodes of its changes.
 pub(crate) const CHANGES_PATH: &str = "/api/call-changes";
@@ -56,7 +56,7 @@ pub(crate) type ChangePage = (Vec<(CallName, Call)>, Cursor);
 impl Directory {
     /// The records that another node may lack.
     pub(crate) fn changes_after(&self, cursor: Cursor) -> ChangePage {
-        let has_calls = self.keys.has_calls();
+        let has_calls = self.keys.calls().is_whole();
         let changes = self.changes.lock();
         let behind =
             cursor.behind_ms.map_or(Duration::MAX, Duration::from_millis).saturating_add(TIMEOUT);

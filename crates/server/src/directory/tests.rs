@@ -29,13 +29,13 @@ fn run<T>(future: impl Future<Output = io::Result<T>>) -> T {
 }
 
 async fn create(node: &Directory, request: &str) -> io::Result<CallName> {
-    let names = crate::call::names("", "Site", request);
+    let names = panorelay_control::names("", "Site", request);
     Ok(node.create(names, |_| Call::default(), request).await?.unwrap())
 }
 
 async fn end_visit(node: &Directory, name: &CallName) -> io::Result<()> {
     node.update(name, |call| {
-        call.ends_ms.push(1);
+        call.ends_ms.push(WallTime::from_ms(1));
         Ok(())
     })
     .await
@@ -72,7 +72,7 @@ fn a_node_that_was_away_hears_of_a_change_that_has_left_the_log() {
     run(writer.trim(run(writer.sync())));
     assert_eq!(run(stored::get(&writer.store, &format!("{LOG}{name}"))), None);
     run(away.sync());
-    assert_eq!(away.cached(&name).unwrap().ends_ms, [1]);
+    assert_eq!(away.cached(&name).unwrap().ends_ms, [WallTime::from_ms(1)]);
 }
 
 #[test]

@@ -10,14 +10,15 @@ use panorelay_node::store::StoreClient;
 use panorelay_store::{MAX_OPS, MAX_REQUEST_BYTES, Op};
 use serde::{Deserialize, Serialize};
 
-use super::event::Event;
 use super::host;
 use super::lease::Lease;
-use super::ledger::Ledger;
 use super::log::Span;
-use super::reports::{self, Loss};
-use super::upgrade::{self, Upgrade};
+use super::reports::{self};
 use crate::stored;
+use panorelay_control::events::event::Event;
+use panorelay_control::events::ledger::Ledger;
+use panorelay_control::events::reports::Loss;
+use panorelay_control::events::upgrade::{self, Upgrade};
 
 pub const SNAPSHOT: &str = "ledger/snapshot";
 

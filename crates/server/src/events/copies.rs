@@ -12,11 +12,11 @@ use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::event::Event;
 use super::lease::PERIOD;
 use super::liveness::AskLiveness;
 use super::log::{self, SPAN, Span};
 use crate::stored;
+use panorelay_control::events::event::Event;
 
 pub const COPIES: &str = "ledger/copies";
 /// An event is published once so many disks have it.

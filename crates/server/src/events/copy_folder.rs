@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 
-use super::event::Event;
 use crate::data;
+use panorelay_control::events::event::Event;
 
 const LEDGER: &str = "ledger";
 const POSITION: &str = "position";

@@ -16,14 +16,15 @@ use tokio::time::sleep;
 
 use super::books::Books;
 use super::copies::Copies;
-use super::event::{Event, EventKind};
-use super::finished::{Finding, Listed, Marked, Schedule, keep_marked};
 use super::lease::{Lease, PERIOD};
-use super::ledger::Ledger;
 use super::liveness::AskLiveness;
-use super::reports::{self, KEEPER, Report, Row};
+use super::reports::{self, KEEPER};
 use super::{host, log};
 use crate::stored;
+use panorelay_control::events::event::{Event, EventKind};
+use panorelay_control::events::finished::{Finding, Listed, Marked, Schedule, keep_marked};
+use panorelay_control::events::ledger::Ledger;
+use panorelay_control::events::reports::{Report, Row};
 
 /// How far the date of a recording's end may be ahead of that of its event.
 const DATE_SLACK_MS: u64 = 60_000;

@@ -7,9 +7,9 @@ use panorelay_proto::call::CallName;
 use panorelay_store::{List, MAX_OPS, MAX_REQUEST_BYTES, Op};
 use serde::{Deserialize, Serialize};
 
-use super::event::Event;
 use super::lease::Lease;
 use crate::stored;
+use panorelay_control::events::event::Event;
 
 const PREFIX: &str = "events/";
 pub(super) const SPAN: &str = "ledger/span";

@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::host;
-use super::reports::{self, Loss, Report, ReportId, Seen};
-use super::setting::ClockSetting;
+use super::reports::{self, Seen};
 use crate::data;
+use panorelay_control::events::reports::{Loss, Report, ReportId};
 
 /// How many rows wait while the catalog is down: over an hour's of a full relay.
 const MAX_WAITING_ROWS: usize = 500_000;
@@ -95,7 +95,7 @@ impl Outbox {
             return;
         }
         report.loss = std::mem::take(&mut queue.has_dropped).then_some(Loss::Reports);
-        report.setting = Some(ClockSetting::now());
+        report.setting = Some(reports::clock_setting());
         queue.pushed_at = Some(Instant::now());
         queue.last.number += 1;
         let id = queue.last;
@@ -202,7 +202,7 @@ impl Queue {
         }
         // The ledger takes a relay's reports to be in the order of their times.
         let first = self.reports.front().map(|it| (it.report.time_ms, it.report.setting));
-        let (time_ms, setting) = first.unwrap_or((host::date_ms(), Some(ClockSetting::now())));
+        let (time_ms, setting) = first.unwrap_or((host::date_ms(), Some(reports::clock_setting())));
         let loss = Some(Loss::Catalog { last_id: self.seen.last_id, report });
         self.loss = Some(Arc::new(Waiting {
             id: ReportId { process: fastrand::u64(..), number: 0 },

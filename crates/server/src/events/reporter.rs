@@ -22,7 +22,7 @@ use super::host::blocking;
 use super::lease::PERIOD;
 use super::liveness;
 use super::outbox::Outbox;
-use super::reports::{LIVE_EVERY_S, Report, Row, batches};
+use panorelay_control::events::reports::{LIVE_EVERY_S, Report, Row, batches};
 
 /// Reports one relay's usage.
 pub struct Reporter {

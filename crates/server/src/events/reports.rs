@@ -3,35 +3,22 @@
 //! A report's key begins with the revision that the keeper's lease had when it was written. So each renewal
 //! seals a part of the log, and every reader sees the sealed reports in the same order.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::LazyLock;
 
+use panorelay_control::events::reports::{Marks, Report, ReportId};
 use panorelay_node::store::StoreClient;
-use panorelay_proto::call::CallName;
-use panorelay_proto::unit::TakeId;
-use panorelay_relay::{Reading, ReplayReading};
-use panorelay_store::{
-    Applied, Entry, List, MAX_OPS, MAX_REQUEST_BYTES, Op, Outcome, Page, Revision,
-};
+use panorelay_store::{Applied, Entry, List, MAX_OPS, Op, Outcome, Page, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::copies::{COPIES, Copies};
-use super::event::FinishedRecording;
 use super::host;
 use super::log::{SPAN, Span};
-use super::setting::{ClockSetting, step_ms};
 use crate::stored;
+use panorelay_control::events::setting::{ClockSetting, step_ms};
 
 pub const PREFIX: &str = "reports/";
 pub const KEEPER: &str = "ledger/keeper";
-/// The most rows of a report, and participants of an event.
-const BATCH: usize = 500;
-/// How often a home repeats that a call is live.
-pub const LIVE_EVERY_S: u64 = 5;
-/// How long another relay's word on the same matter is waited for.
-pub const GRACE_MS: u64 = 2500;
-/// How overdue a report may be before its camera or viewer counts as gone.
-pub const PATIENCE_MS: u64 = 15_000;
 /// For so many of a relay's processes, the last report is known.
 const MAX_MARKS: usize = 32;
 
@@ -57,145 +44,10 @@ pub async fn last_tick(store: &StoreClient) -> io::Result<Option<String>> {
     Ok(keys.map(|entry| entry.key).rfind(|key| key.ends_with('~')))
 }
 
-/// What one node has seen at one moment.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Report {
-    /// By its wall clock, in milliseconds since 1970.
-    pub time_ms: u64,
-    /// None for the keeper, whose reports also mark the passing of a second.
-    pub relay: Option<u32>,
-    pub calls: BTreeMap<CallName, Vec<Row>>,
-    /// How long after that moment it was sent.
-    #[serde(default)]
-    pub waited_ms: u64,
-    /// Whether later ones wait behind it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_more: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub loss: Option<Loss>,
-    /// The setting of the clock that `time_ms` is by.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub setting: Option<ClockSetting>,
-    /// By this the ledger knows a relay's report that it has had before.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub id: Option<ReportId>,
-    /// Whether a catalog that was lost may have had it, and billed it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_repeat: bool,
-    /// Whether it is the first of its process, so that no more will come of the one before.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_first: bool,
-    /// In the keeper's reports, the relays that have no heartbeat, and the id of the log's last event.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub down: Option<BTreeSet<u32>>,
-    #[serde(default)]
-    pub last_id: u64,
-    /// Whether open calls and stays wait for the relays that are `down`. Earlier keepers gave those two minutes.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub awaits_down: bool,
-    /// Whether the keeper has seen reports in an earlier turn, in which it could not tick.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_delayed: bool,
-}
-
-impl Report {
-    pub fn of(relay: u32, time_ms: u64, rows: impl IntoIterator<Item = (CallName, Row)>) -> Self {
-        let mut report = Self { time_ms, relay: Some(relay), ..Self::default() };
-        rows.into_iter().for_each(|(call, row)| report.calls.entry(call).or_default().push(row));
-        report
-    }
-
-    /// When it was sent, by its node's wall clock.
-    pub fn sent_ms(&self) -> u64 {
-        self.time_ms + self.waited_ms
-    }
-
-    pub fn rows(&self) -> usize {
-        self.calls.values().map(Vec::len).sum()
-    }
-}
-
-/// What has been lost before a report.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Loss {
-    /// Reports that the ledger never had.
-    Reports,
-    /// What the catalog once had, with events up to this id at least. The relay repeats its reports after this one.
-    Catalog {
-        last_id: u64,
-        #[serde(default)]
-        report: Option<ReportId>,
-    },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Row {
-    /// Frames are coming from the camera.
-    Live {
-        take: TakeId,
-        record: bool,
-    },
-    /// They come through this other relay, which knows best when they stop.
-    Ingest(u32),
-    /// They have stopped coming to this relay.
-    Silent,
-    /// The camera has finished this take, and with it the call.
-    Ended(TakeId),
-    Viewer(Reading),
-    Replay(ReplayReading),
-    /// These recordings have ended, or have changed since.
-    Recorded {
-        /// Only a ledger of the first format reads it.
-        until_ms: u64,
-        recordings: Vec<FinishedRecording>,
-    },
-}
-
-/// Cuts rows or participants into batches that fit in one write, whatever their names.
-pub fn batches<T: Serialize>(items: impl IntoIterator<Item = T>) -> Vec<Vec<T>> {
-    let (mut all, mut bytes) = (Vec::<Vec<T>>::new(), 0);
-    for item in items {
-        let size = serde_json::to_vec(&item).expect("it is plain data").len();
-        bytes += size;
-        match all.last_mut().filter(|it| it.len() < BATCH && bytes <= MAX_REQUEST_BYTES / 4) {
-            Some(batch) => batch.push(item),
-            None => {
-                all.push(vec![item]);
-                bytes = size;
-            }
-        }
-    }
-    all
-}
-
-/// Names a report: a random number for the process that made it, and a number that grows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ReportId {
-    pub process: u64,
-    pub number: u64,
-}
-
-/// The last report of each of a relay's latest processes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Marks(Vec<ReportId>);
-
-impl Marks {
-    pub fn knows(&self, process: u64) -> bool {
-        self.0.iter().any(|it| it.process == process)
-    }
-
-    pub fn has(&self, id: ReportId) -> bool {
-        self.0.iter().any(|it| it.process == id.process && it.number >= id.number)
-    }
-
-    /// Notes a report, and keeps so many processes at most.
-    pub fn add(&mut self, id: ReportId, most: usize) {
-        self.0.retain(|it| it.process != id.process);
-        self.0.insert(0, id);
-        self.0.truncate(most);
-    }
+/// How this process's wall clock is set.
+pub fn clock_setting() -> ClockSetting {
+    static PROCESS: LazyLock<u64> = LazyLock::new(|| fastrand::u64(..));
+    ClockSetting { process: *PROCESS, ahead_ms: host::date_ms() as i64 - host::steady_ms() }
 }
 
 /// What a relay has seen the catalog to have: its own last report, and the last event that was published.
@@ -267,7 +119,7 @@ pub async fn append(
         if marks.has(id) {
             return Ok(now_seen);
         }
-        let setting = Some(ClockSetting::now());
+        let setting = Some(clock_setting());
         let step_ms = step_ms(std::mem::replace(&mut report.setting, setting), setting);
         report.time_ms = report.time_ms.saturating_add_signed(step_ms);
         report.waited_ms = host::date_ms().saturating_sub(report.time_ms);

@@ -6,13 +6,14 @@ use panorelay_node::store::StoreClient;
 
 use super::books::Books;
 use super::copy_folder::CopyFolder;
-use super::event::Event;
 use super::host::blocking;
 use super::lease::Lease;
-use super::ledger::Ledger;
 use super::log::DELIVERED;
-use super::{reports, upgrade};
+use super::reports;
 use crate::stored;
+use panorelay_control::events::event::Event;
+use panorelay_control::events::ledger::Ledger;
+use panorelay_control::events::upgrade;
 
 /// Does so while it holds the keeper's `lease`. Returns whether the disk has nothing that the catalog still lacks.
 ///

@@ -8,21 +8,22 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use panorelay_catalog::liveness::Liveness;
+use panorelay_control::usage::{Counts, Reading};
 use panorelay_node::store::{StoreClient, StoreServer};
 use panorelay_proto::call::CallName;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::{Counts, Reading};
 use panorelay_store::{MemoryStore, Revision};
 use serde_json::{Value, json};
 
 use super::copier::Copier;
 use super::keeper::{Calls, Keeper};
-use super::ledger::Ledger;
 use super::liveness::AskLiveness;
-use super::reports::{self, KEEPER, Report, ReportId, Row, Seen};
+use super::reports::{self, KEEPER, Seen};
 use super::{Event, Listed, log};
 use crate::stored;
+use panorelay_control::events::ledger::Ledger;
+use panorelay_control::events::reports::{Report, ReportId, Row};
 
 const LIVE: Row = Row::Live { take: TakeId(1), record: false };
 const ENDED: Row = Row::Ended(TakeId(1));

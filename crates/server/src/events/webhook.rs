@@ -19,10 +19,10 @@ use reqwest::{Client, StatusCode, Url};
 use tokio::time::{sleep, timeout};
 
 use super::copies::Copies;
-use super::event::Event;
 use super::lease::{self, Lease, PERIOD};
 use super::log::{self, DELIVERED};
 use crate::stored;
+use panorelay_control::events::event::Event;
 
 const EVENTS_A_REQUEST: usize = 100;
 /// How long a request may take.

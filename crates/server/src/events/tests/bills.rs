@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use super::*;
-use crate::events::reports::Loss;
-use crate::events::setting::ClockSetting;
+use panorelay_control::events::reports::Loss;
+use panorelay_control::events::setting::ClockSetting;
 
 const DATE_MS: u64 = 1_800_000_000_000;
 

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 
 use super::*;
 use crate::events::FinishedRecording;
-use crate::events::event::EventKind;
 use crate::events::host::date_ms;
 use crate::events::outbox::Outbox;
+use panorelay_control::events::event::EventKind;
 
 /// What a listing of any call gives.
 #[derive(Default)]

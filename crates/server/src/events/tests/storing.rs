@@ -7,12 +7,12 @@ use panorelay_store::Op;
 use tempfile::TempDir;
 
 use super::*;
-use crate::events::event::{CallUsage, EventKind};
 use crate::events::host::date_ms;
 use crate::events::lease::Lease;
 use crate::events::log::{DELIVERED, Span};
 use crate::events::outbox::Outbox;
 use crate::events::webhook::Webhook;
+use panorelay_control::events::event::{CallUsage, EventKind};
 
 struct Catalog {
     store: StoreClient,
@@ -170,7 +170,9 @@ async fn long_names_fit_in_reports_and_events() {
         })
     };
     let rows = [LIVE].into_iter().chain((0..450).map(row)).chain([ENDED]);
-    catalog.send(reports::batches(rows).iter().map(|it| minutes_ago(it))).await;
+    catalog
+        .send(panorelay_control::events::reports::batches(rows).iter().map(|it| minutes_ago(it)))
+        .await;
     assert_eq!(json!(catalog.fold(Closed(false)).await.last())["usage"]["participants"], 450);
 }
 

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::usage::{Counts, Reading, ReplayReading};
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::{Counts, Reading, ReplayReading};
 use serde::Deserialize;
 
 use crate::events::event::{Arrival, CallUsage, Departure, Event, EventKind};

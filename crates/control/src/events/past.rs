@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_relay::Reading;
+use crate::usage::Reading;
 use serde::{Deserialize, Serialize};
 
 use super::event::{Addition, EventKind};

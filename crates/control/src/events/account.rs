@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::usage::{Counts, MAX_CAMERA_WAIT_MS, Reading, ReplayReading};
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::{Counts, MAX_CAMERA_WAIT_MS, Reading, ReplayReading};
 use serde::{Deserialize, Serialize};
 
 use super::event::{Arrival, CallUsage, EventKind};

@@ -27,7 +27,9 @@ pub const LAST_TAKE: TakeId = TakeId(0);
 /// A recording as it is listed.
 #[derive(Clone, Debug)]
 pub struct Listed {
+    /// What its event would say.
     pub recording: FinishedRecording,
+    /// Its takes.
     pub takes: Vec<TakeId>,
     /// Whether nothing is adding to it, and its holders answer or have been given up.
     pub is_finished: bool,
@@ -59,7 +61,9 @@ impl Marked {
 
 /// What a look at one call has found.
 pub struct Finding {
+    /// The call's name.
     pub call: CallName,
+    /// The marks of its takes that have changed.
     pub marks: Vec<Marked>,
     /// The recordings that those marks are of.
     pub listed: Vec<Listed>,

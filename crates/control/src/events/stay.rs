@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use panorelay_relay::{Counts, Reading};
+use crate::usage::{Counts, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::event::{Arrival, Departure};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[serde(default)]
 pub struct CallRules {
     /// The tokens that are revoked or replaced, by the hash of their signed part.
-    pub(crate) withdrawn: BTreeMap<String, Withdrawal>,
+    withdrawn: BTreeMap<String, Withdrawal>,
     /// The viewers all of whose tokens are revoked.
     pub revoked_viewers: BTreeSet<String>,
     /// Whether the call is deleted, which revokes every token for watching it.
@@ -41,13 +41,20 @@ impl CallRules {
         *stands = if how == Withdrawal::Revoked { how } else { *stands };
     }
 
+    /// Whether both withdraw the same tokens, whatever their limits.
+    pub(crate) fn withdraws_the_same(&self, other: &Self) -> bool {
+        self.deleted == other.deleted
+            && self.withdrawn == other.withdrawn
+            && self.revoked_viewers == other.revoked_viewers
+    }
+
     /// How many tokens and viewers it names.
     pub fn count(&self) -> usize {
         self.withdrawn.len() + self.revoked_viewers.len()
     }
 
     /// How a token that names this `viewer`, and is shown for this `right`, has been withdrawn.
-    pub(crate) fn withdrawal(
+    pub fn withdrawal(
         &self,
         signed_part: &str,
         viewer: Option<&String>,

@@ -26,6 +26,7 @@ pub struct Ledger {
     timeline: Timeline,
     /// The time up to which all that was over has been closed.
     now_ms: u64,
+    /// Which relays can report.
     #[serde(default)]
     pub hearing: Hearing,
     /// The reports that it has had of each relay.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::usage::MAX_CAMERA_WAIT_MS;
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::MAX_CAMERA_WAIT_MS;
 use serde::{Deserialize, Serialize};
 
 use super::hearing::Hearing;

@@ -23,7 +23,7 @@ fn readmission(viewer: &str) -> String {
 
 impl Call {
     /// Gives a new version to the record, and to each field in which it differs from the `old` one.
-    pub(super) fn mark_changes(&mut self, old: &Self, version: u64) {
+    pub fn mark_changes(&mut self, old: &Self, version: u64) {
         let (before, after) = (old.fields(), self.fields());
         let names =
             before.keys().chain(after.keys()).filter(|it| before.get(*it) != after.get(*it));
@@ -43,7 +43,7 @@ impl Call {
     }
 
     /// What this record and an `earlier` one say together, if that has anything to add. It outranks both.
-    pub(super) fn merged_with(&self, earlier: &Self) -> Option<Self> {
+    pub(crate) fn merged_with(&self, earlier: &Self) -> Option<Self> {
         let is_behind = |name: &str| earlier.version_of(name) > self.version_of(name);
         let mut fields = self.fields();
         fields.retain(|name, _| !is_behind(name));

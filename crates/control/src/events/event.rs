@@ -1,7 +1,7 @@
 //! What a back end is told.
 
+use crate::usage::Counts;
 use panorelay_proto::call::CallName;
-use panorelay_relay::Counts;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,7 +33,10 @@ impl Event {
 pub enum EventKind {
     /// A camera's first pictures have come.
     #[serde(rename = "call.started")]
-    Started { record: bool },
+    Started {
+        /// Whether they are recorded.
+        record: bool,
+    },
     /// They have stopped, and the call waits for the camera.
     #[serde(rename = "camera.lost")]
     CameraLost,
@@ -45,28 +48,44 @@ pub enum EventKind {
     CameraReturned,
     /// Some have begun to watch.
     #[serde(rename = "participants.joined")]
-    Joined { participants: Vec<Arrival> },
+    Joined {
+        /// Who they are.
+        participants: Vec<Arrival>,
+    },
     /// Some have gone.
     #[serde(rename = "participants.left")]
-    Left { participants: Vec<Departure> },
+    Left {
+        /// Their stays.
+        participants: Vec<Departure>,
+    },
     /// The call is over, and everyone has left.
     #[serde(rename = "call.ended")]
-    Ended { usage: CallUsage },
+    Ended {
+        /// What it has used.
+        usage: CallUsage,
+    },
     /// A relay has reported usage too late for the stay or the call that it belongs to. No `call.ended` counts it.
     #[serde(rename = "usage.added")]
     Added {
+        /// For how much longer the camera was sending.
         live_seconds: f64,
+        /// How much longer viewers watched.
         participant_seconds: f64,
+        /// What more they were sent.
         bytes: u64,
         /// The part of that which no `participants.left` counts either.
         participants: Vec<Addition>,
     },
     /// A recording has ended. This comes again whenever one that has ended changes.
     #[serde(rename = "recording.finished")]
-    Recorded { recording: FinishedRecording },
+    Recorded {
+        /// The recording as it is now.
+        recording: FinishedRecording,
+    },
     /// Some of a recording has been played. This comes when playing stops, and each minute while it goes on.
     #[serde(rename = "recording.played")]
     Played {
+        /// The recording's id.
         recording_id: u64,
         /// The viewer that the token names. All who have no name are counted together.
         viewer: Option<String>,
@@ -94,6 +113,7 @@ pub struct Arrival {
 /// One stay in a call, through however many relays.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Departure {
+    /// Who it was, and when it began.
     #[serde(flatten)]
     pub arrival: Arrival,
     /// How long it lasted.
@@ -107,6 +127,7 @@ pub struct Departure {
     pub transport: String,
     /// The relays that served it, in order.
     pub relays: Vec<u32>,
+    /// What it was sent.
     #[serde(flatten)]
     pub traffic: Traffic,
 }
@@ -118,7 +139,9 @@ pub struct Addition {
     pub id: u64,
     /// The viewer that its token names.
     pub viewer: Option<String>,
+    /// How much longer it watched.
     pub seconds: f64,
+    /// What more it was sent.
     pub bytes: u64,
 }
 
@@ -133,6 +156,7 @@ pub struct CallUsage {
     pub participants: u64,
     /// The sum of their `seconds`.
     pub participant_seconds: f64,
+    /// What all of them were sent.
     #[serde(flatten)]
     pub traffic: Traffic,
     /// Present, and true, if reports or events were lost while the call was under way.
@@ -173,9 +197,14 @@ impl From<Counts> for Traffic {
 /// A recording, with the fields that its listing gives it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FinishedRecording {
+    /// Its id.
     pub id: u64,
+    /// When it began, in milliseconds since 1970.
     pub began_ms: u64,
+    /// When it ended, likewise.
     pub end_ms: u64,
+    /// How long it plays.
     pub seconds: f64,
+    /// Whether it lacks no frame.
     pub whole: bool,
 }

@@ -1,0 +1,19 @@
+//! A cluster's events and usage records, as a pure function of its relays' reports.
+//!
+//! The [`ledger`] folds [`reports`] into [events](event), so whoever has the same reports arrives at the same events
+//! with the same ids.
+
+mod account;
+pub mod event;
+pub mod finished;
+mod hearing;
+pub mod ledger;
+mod news;
+mod past;
+pub mod reports;
+mod run;
+pub mod setting;
+mod spans;
+mod stay;
+mod timeline;
+pub mod upgrade;

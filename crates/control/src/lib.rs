@@ -1,0 +1,21 @@
+//! The rules for calls, rights, orders and events, without I/O.
+//!
+//! A [`Call`] is the one record of a call: its settings, the [`CallRules`] for its tokens, and what lasts of its
+//! [`room`]. Any two copies of it merge, and each node has one table of them, its [`Calls`]. Relays, ingests and
+//! the API all go by that table. The [`events`] are a pure function of what relays report of their [`usage`].
+
+mod call;
+mod calls;
+pub mod events;
+mod merge;
+mod names;
+pub mod room;
+mod rules;
+mod scope;
+pub mod usage;
+
+pub use self::call::{Call, ClosedBy, Closure, Share};
+pub use self::calls::{Calls, Change};
+pub use self::names::names;
+pub use self::rules::CallRules;
+pub use self::scope::Scope;
