@@ -46,6 +46,7 @@ export function cleanInvitation(given: Invitation, relay: URL): Invitation {
     token: cleanText("token", given.token),
     transport: cleanChoice("transport", given.transport, ["webtransport", "websocket"]),
     delay: cleanChoice("delay", given.delay, ["auto", "shortest"]),
+    ...cleanLimits({ maxMbps: given.maxMbps }),
     name: cleanName(given.name),
     guide: Boolean(given.guide),
     video: Boolean(given.video ?? true),

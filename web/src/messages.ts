@@ -50,6 +50,10 @@ export interface Invitation {
   // Turn it on for talking with the person at the camera. See journal/playout.md.
   /** `auto` if absent. */
   readonly delay?: Delay | undefined;
+  // Gains a bound on the viewer's traffic. Off because it lowers the picture on a fast link. Turn it
+  // on for a metered link. See journal/a-budget-for-each-viewer.md.
+  /** The most Mbit/s that it is sent over any 10 s. A lower budget of its token or its call holds too. */
+  readonly maxMbps?: number | undefined;
   /** What the others in the call see this viewer called. */
   readonly name?: string | undefined;
   // Gains the guide's controls, which have no figure. Off because most tokens lack that right. Turn

@@ -112,6 +112,8 @@ pub struct Invitation {
     pub secure: bool,
     /// How far behind the camera to play.
     pub delay: Delay,
+    /// The budget to ask for.
+    pub max_kbps: Option<u32>,
     /// Whether to take the picture.
     pub video: bool,
     /// The recording to play, in place of the live picture.

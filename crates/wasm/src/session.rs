@@ -156,6 +156,7 @@ impl Session {
         config.video = invitation.video;
         self.wants_video = invitation.video;
         config.delay = invitation.delay;
+        config.max_kbps = invitation.max_kbps;
         config.render_delay = RENDER_DELAY;
         let Memory { ticket, endpoints } = &invitation.memory;
         let viewer = self.viewer.insert(Viewer::new(self.now, config));

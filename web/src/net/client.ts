@@ -26,6 +26,7 @@ export type Input =
         token: string;
         secure: boolean;
         delay: Delay;
+        max_kbps: number | undefined;
         video: boolean;
         replay: Subject | undefined;
         seed: number;

@@ -129,7 +129,8 @@ export class Driver {
 
   /** Starts a new viewer. */
   private join(): void {
-    const { call, relay, delay = "auto", video = true, replay } = this.invitation;
+    const { call, relay, delay = "auto", video = true, replay, maxMbps = 0 } = this.invitation;
+    const max_kbps = maxMbps > 0 ? Math.ceil(Math.min(maxMbps, 1000) * 1000) : undefined;
     const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
     if (!this.memory.ticket) {
       this.token = this.next.token;
@@ -139,7 +140,7 @@ export class Driver {
     this.client = new Client(this.module);
     this.step((now) => {
       this.input(now, {
-        join: { call, token: this.token, secure, delay, video, replay, seed, memory },
+        join: { call, token: this.token, secure, delay, max_kbps, video, replay, seed, memory },
       });
       this.input(now, this.presence);
       if (this.look) this.input(now, this.look);

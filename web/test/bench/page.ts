@@ -12,6 +12,7 @@ export interface Assignment {
   readonly leave: number;
   readonly fov_deg: [number, number];
   readonly decoders: number | null;
+  readonly max_mbps: number | null;
   readonly delay: Delay;
   readonly gaze: [at: number, yawDeg: number, pitchDeg: number][];
 }
@@ -109,7 +110,8 @@ export async function play(Player: typeof Viewer, part: Assignment, settings: Se
     }
   });
   const { relay, call, delay, decoders } = part;
-  const viewer = new Player(canvas, { relay, call, delay, transport: settings.transport });
+  const maxMbps = part.max_mbps ?? undefined;
+  const viewer = new Player(canvas, { relay, call, delay, maxMbps, transport: settings.transport });
   viewer.eye.fixedFov = part.fov_deg;
   viewer.fixedLimits = { decoders: decoders ?? undefined, levels: settings.levels };
 

@@ -32,6 +32,7 @@ struct Assignment {
     leave: Time,
     fov_deg: [f32; 2],
     decoders: Option<usize>,
+    max_mbps: Option<f64>,
     delay: Delay,
     /// Each sample of the head: its time, before which it must not be used, its yaw and its pitch.
     gaze: Vec<(Time, f32, f32)>,
@@ -61,6 +62,7 @@ impl Assignment {
             leave,
             fov_deg: population.fov_deg(viewer),
             decoders: cohort.decoders,
+            max_mbps: population.budget(viewer).map(Rate::as_mbps),
             delay: cohort.delay,
             gaze: gaze.collect(),
         }

@@ -479,7 +479,6 @@ pub struct Hello {
     pub replay: Option<Subject>,
     /// A budget that a viewer asks for, in kbit/s. It gets the least of this, its token's and its call's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(target_family = "wasm", serde(skip))]
     pub max_kbps: Option<u32>,
 }
 
