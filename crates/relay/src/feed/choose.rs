@@ -154,7 +154,7 @@ impl Feed {
 
     /// Whether the viewer's reports have stopped, or say that its picture has.
     fn is_out_of_step(&self, now: Time, due: Option<Due>) -> bool {
-        let Some(Reported { sent, came }) = self.reported else { return false };
+        let Some(Reported { sent, came, .. }) = self.reported else { return false };
         now - came > UNHEARD_AFTER || due.is_some_and(|due| sent - due.at > STOPPED_AFTER)
     }
 }

@@ -281,6 +281,9 @@ impl ViewerSession {
         self.answer(conn, report, subscribers, cx);
         if let Some(feed) = &mut self.feed {
             feed.on_report(cx.now, report);
+            if cx.shard.stall > TimeDelta::ZERO || cx.shard.peers.overload.holds(cx.now) {
+                feed.on_late_read();
+            }
             feed.share_target(cx.now, &mut subscribers.common_target);
         }
     }
