@@ -8,6 +8,8 @@ use crate::params::egress::params;
 /// In one tick a gap widens by this much for each whole core of excess load. It narrows by at most the second.
 const WIDENING: TimeDelta = TimeDelta::ms(100);
 const NARROWING: TimeDelta = TimeDelta::ms(2);
+/// The first step by which a budget rises, as a share of the demand.
+const RAISE: f64 = 0.02;
 /// A head that moves faster than this, in degrees a second, is turning.
 const TURNING_DEG_S: f32 = 40.0;
 
@@ -32,6 +34,8 @@ impl Gaps {
 pub(super) struct Throttle {
     pub busy: f64,
     budget: Option<Rate>,
+    /// The steps in a row that have raised the budget.
+    raises: u32,
     /// How many viewers have been served since the last step, and their lateness in all.
     served: (u32, TimeDelta),
     gaps: Gaps,
@@ -52,10 +56,16 @@ impl Throttle {
         let widening_left = params().max_gap - self.gaps.steady;
         let tolerated = (params().shed_after + widening_left) * f64::from(served);
         if self.busy <= params().shed_above_cpu || lateness < tolerated * 0.5 {
-            let raised = self.budget.map(|_| present + usage.demand * 0.02);
+            // Feeds that are held back ask for little more than they get, so even steps would take ten seconds.
+            let share = RAISE * (1.0 + f64::from(self.raises) * params().raise_growth);
+            let raised = self.budget.map(|_| present + usage.demand * share);
             self.budget = raised.filter(|&raised| raised < usage.demand);
-        } else if lateness >= tolerated {
-            self.budget = Some((present * 0.95).max(usage.bases));
+            self.raises = self.budget.map_or(0, |_| self.raises + 1);
+        } else {
+            self.raises = 0;
+            if lateness >= tolerated {
+                self.budget = Some((present * 0.95).max(usage.bases));
+            }
         }
         self.budget.unwrap_or(Rate::UNLIMITED)
     }
@@ -102,6 +112,17 @@ mod tests {
             });
         let [all, bases] = [Rate::UNLIMITED, usage.bases];
         assert_eq!(budgets, [all, bases, all, bases, all]);
+    }
+
+    #[test]
+    fn tiles_are_back_within_three_seconds_although_feeds_ask_for_little_more_than_they_get() {
+        let (full, mut rate) = (Rate::mbps(1000.0), Rate::mbps(100.0));
+        let mut throttle = Throttle { budget: Some(rate), ..Throttle::default() };
+        for _ in 0..30 {
+            let usage = Usage { demand: (rate * 1.3).min(full), ..Usage::default() };
+            rate = throttle.step(&usage).min(usage.demand);
+        }
+        assert_eq!(rate, full);
     }
 
     /// The gaps in milliseconds after 10 s on a core whose `load` follows from them.

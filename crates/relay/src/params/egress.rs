@@ -55,6 +55,8 @@ panorelay_proto::params! {
         /// Even then it sheds only while its bursts are this late on average. At half of that it takes
         /// tiles back.
         shed_after: TimeDelta = TimeDelta::ms(20),
+        /// A shard that is no longer late gives tiles back in steps, each larger by this share of the first.
+        raise_growth: f64 = 0.3,
         /// A shard sends fewer and larger bursts above this share of its core.
         widen_above_cpu: f64 = 0.78,
         /// The gap between a viewer's bursts that steady heads then get, and turning heads above
