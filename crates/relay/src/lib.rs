@@ -374,7 +374,7 @@ impl Shard {
         self.note_if_late(now);
         self.tick_at = now + TICK;
         self.state.read_authority();
-        self.state.peers.tick(now, self.cpu.load.unwrap_or_default());
+        self.state.peers.tick(now, self.cpu.load.unwrap_or_default(), self.calls.routers.len());
         self.state.refused_cameras.retain(|_, &mut until| now < until);
         self.state.new_cameras = [0, self.state.new_cameras[0]];
         self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, &mut self.state.catalog));

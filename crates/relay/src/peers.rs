@@ -15,6 +15,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use crate::cpu::CpuLoad;
 use crate::lag::Standing;
 use crate::params::cpu::params as cpu_params;
+use crate::params::egress::params as egress_params;
 use crate::params::peers::params;
 
 #[derive(Debug, Default)]
@@ -23,6 +24,8 @@ pub(crate) struct Peers {
     pub overload: Overload,
     /// That of the relay's own recorder.
     pub recorder_overload: Overload,
+    /// While the shard has no time to spare, how many dials it may have under way to all the relays that it hears.
+    dial_budget: Option<usize>,
     relays: BTreeMap<RelayId, Peer>,
 }
 
@@ -69,23 +72,35 @@ impl Peers {
     /// Whether one more call may dial a relay now.
     pub fn may_dial(&self, now: Time, relay: RelayId) -> bool {
         let Some(peer) = self.relays.get(&relay) else { return true };
+        if self.is_heard(now, relay) && self.has_spent_dial_budget(now) {
+            return false;
+        }
         let is_well = self.patience(now, relay) == TimeDelta::ZERO
             && peer.is_heard(now, TimeDelta::ZERO)
             && now - peer.back_at > params().suspect_after * 2.0;
         is_well || peer.dials.len() < params().dial_window
     }
 
+    /// Whether further handshakes would take the time of the media that they are meant to save.
+    fn has_spent_dial_budget(&self, now: Time) -> bool {
+        let heard = self.relays.iter().filter(|&(&relay, _)| self.is_heard(now, relay));
+        let under_way = heard.map(|(_, peer)| peer.dials.len());
+        self.dial_budget.is_some_and(|budget| under_way.sum::<usize>() >= budget)
+    }
+
     pub fn on_dial(&mut self, now: Time, relay: RelayId, conn: ConnId) {
         self.relays.entry(relay).or_default().dials.push((conn, now));
     }
 
-    /// Takes the shard's own load, gives up the dials that have had their time, and forgets relays that are long gone.
-    pub fn tick(&mut self, now: Time, load: CpuLoad) {
+    /// Takes the shard's own load and its number of calls, gives up the dials that have had their time, and forgets relays that are long gone.
+    pub fn tick(&mut self, now: Time, load: CpuLoad, calls: usize) {
         let limits = overload::params();
         let bearable = if self.overload.holds(now) { limits.lasting_lag } else { limits.lag };
         if let Some(lag) = load.lag.filter(|&lag| lag > bearable) {
             self.overload.note(now, Patience::for_lag(lag));
         }
+        let is_full = load.runnable > egress_params().shed_above_cpu || self.overload.holds(now);
+        self.dial_budget = is_full.then_some(1 + calls / params().calls_for_a_dial);
         if load.recorder > limits.recorder_share {
             self.recorder_overload.note(now, Patience::MOST);
         }
@@ -140,7 +155,7 @@ mod tests {
 
     /// How many of a hundred calls dial the peer now.
     fn dials(peers: &mut Peers, now: Time) -> usize {
-        peers.tick(now, CpuLoad::default());
+        peers.tick(now, CpuLoad::default(), 0);
         let mut count = 0;
         while count < 100 && peers.may_dial(now, PEER) {
             peers.on_dial(now, PEER, ConnId(count as u64));
@@ -163,6 +178,18 @@ mod tests {
         let peers = &mut heard_for_long(false);
         let window = params().dial_window;
         assert_eq!([4000, 5000, 5500].map(|ms| dials(peers, at(ms))), [window, 0, window]);
+    }
+
+    #[test]
+    fn a_shard_with_no_time_to_spare_dials_for_a_small_share_of_its_calls_at_once() {
+        let (peers, now) = (&mut heard_for_long(false), at(3000));
+        peers.tick(now, CpuLoad { runnable: 1.0, ..CpuLoad::default() }, 100);
+        let dial = |&conn: &u64| {
+            let may_dial = peers.may_dial(now, PEER);
+            peers.on_dial(now, PEER, ConnId(conn));
+            may_dial
+        };
+        assert_eq!((0..100).take_while(dial).count(), 1 + 100 / params().calls_for_a_dial);
     }
 
     #[test]

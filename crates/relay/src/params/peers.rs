@@ -28,6 +28,8 @@ panorelay_proto::params! {
         /// The most dials that a shard has unanswered at a relay which is silent or has just come back,
         /// or while either of the two is overloaded.
         dial_window: usize = 4,
+        /// A shard that has no time to spare may have one dial under way, and one more for so many of its calls.
+        calls_for_a_dial: usize = 12,
         /// A relay pulls a call's tiles for this long after its last viewer has gone, since
         /// starting again costs every chain.
         tiles_linger: TimeDelta = TimeDelta::ms(3000),
