@@ -80,6 +80,8 @@ pub(super) struct Home {
     last_feedback_at: Time,
     /// The greatest recent lateness of its feedback.
     jitter: WindowedMin<Reverse<TimeDelta>>,
+    /// The longest that an answer has been overdue in the last moments.
+    pause: WindowedMin<Reverse<TimeDelta>>,
 }
 
 /// A home that has been replaced, and is still in use.
@@ -121,6 +123,7 @@ impl Home {
             leaving_since: None,
             last_feedback_at: now,
             jitter: WindowedMin::new(params().jitter_window),
+            pause: WindowedMin::new(params().pause_memory),
         }
     }
 
@@ -146,6 +149,7 @@ impl Home {
 
     pub fn on_feedback(&mut self, now: Time, feedback: &TransportFeedback, cache: &Cache) {
         self.jitter.push(now, Reverse(self.lateness(now)));
+        self.pause.push(now, Reverse(self.overdue(now)));
         if self.overdue(now) > params().long_outage {
             self.filter.resume(now, cache);
             self.started = now;
@@ -330,6 +334,15 @@ impl Home {
         self.lateness(now) > timeout && self.lateness(other.last_feedback_at) > timeout * 0.5
     }
 
+    /// Whether it has been silent for longer than the overload of either explains, while the `other` home answers.
+    fn is_left_behind(&self, now: Time, other: &Self) -> bool {
+        let pause = |home: &Self| home.pause.get().map_or(TimeDelta::ZERO, |it| it.0);
+        let excused = pause(self).max(pause(other)) * params().pause_factor;
+        other.is_answering(now)
+            && !other.partitioned
+            && self.silence(now) > params().silence_timeout + excused
+    }
+
     /// The first frame that may have gone no further than this home. None if it is partitioned,
     /// since what it has acknowledged then says nothing.
     pub fn first_unforwarded(&self, newest: Frame) -> Option<Frame> {
@@ -341,7 +354,8 @@ impl Home {
     pub fn outranks(&self, now: Time, ingest: &Self, cache: &Cache) -> bool {
         let take = cache.take();
         if ingest.waited_for > TimeDelta::ZERO {
-            return self.health(now) > ingest.health(now) && !ingest.partitioned;
+            return (self.health(now) > ingest.health(now) && !ingest.partitioned)
+                || ingest.is_left_behind(now, self);
         } else if ingest.is_outrun(self, cache) && self.health(now) >= Health::Leaving {
             return true;
         } else if self.is_starved && !ingest.is_silent(now) && !ingest.partitioned {

@@ -220,6 +220,10 @@ panorelay_proto::params! {
         overtaken_timeout: TimeDelta = TimeDelta::ms(30),
         /// How long the greatest lateness of a home's feedback is remembered.
         jitter_window: TimeDelta = TimeDelta::ms(30_000),
+        /// While both homes are overloaded, the ingest may be silent for longer by this many times their longest pause.
+        pause_factor: f64 = 2.0,
+        /// For how long that pause is remembered.
+        pause_memory: TimeDelta = TimeDelta::ms(1000),
         /// The RTT that is assumed until one has been measured.
         initial_rtt: TimeDelta = TimeDelta::ms(400),
         /// A replacement is sought for a home that has been silent for this long.

@@ -42,6 +42,8 @@ pub(super) struct Timeouts {
     pub is_busy: bool,
     /// What is added to every timeout, because the relays are overloaded.
     pub overload: TimeDelta,
+    /// The part of that which is added to `silence` and `answer`. It follows the pauses that relays have just made.
+    pub lateness: TimeDelta,
     /// Whether the link is known to have no room for the base from two relays.
     pub is_thin: bool,
 }
@@ -63,6 +65,8 @@ pub(super) struct Link {
     rtt: WindowedMin<TimeDelta>,
     /// The longest recent gap between two packets from the edge.
     gap: WindowedMin<Reverse<TimeDelta>>,
+    /// The longest of the last moments, from any relay that was sending, and even if that was taken for dead.
+    pause: WindowedMin<Reverse<TimeDelta>>,
     /// When a relay other than the edge last said that it lacks the next frame too.
     upstream_late_at: Time,
     /// Until when others are taken to use most of the link.
@@ -87,6 +91,7 @@ impl Link {
             can_wait: false,
             rtt: WindowedMin::new(params().window),
             gap: WindowedMin::new(params().window),
+            pause: WindowedMin::new(params().pause_memory),
             upstream_late_at: now,
             crowded_until: Time(i64::MIN),
             vouched: (Rate::ZERO, Time(i64::MIN)),
@@ -165,6 +170,13 @@ impl Link {
         }
     }
 
+    /// Notes the time between two answers of any relay that is sending.
+    pub fn on_pause(&mut self, now: Time, pause: TimeDelta) {
+        if pause > params().max_feedback_delay {
+            self.pause.push(now, Reverse(pause));
+        }
+    }
+
     /// Takes in a heartbeat. False if an outage has held it up: it then says nothing of the RTT, nor of
     /// its relay, which may have died since.
     pub fn on_heartbeat(
@@ -219,8 +231,12 @@ impl Link {
             (true, false) => params.stall_timeout,
             (true, true) => params.failure_timeout,
         };
+        let silence = silence.max(params.min_silence + repair).max(replay_silence);
+        let overload = self.overload.patience(now);
+        let pause = self.pause.get().map_or(TimeDelta::ZERO, |pause| pause.0);
+        let longest = pause * params.pause_factor + params.silence_margin;
         Timeouts {
-            silence: silence.max(params.min_silence + repair).max(replay_silence),
+            silence,
             answer: self.rtt() + params.answer_margin,
             handshake: if self.is_browser {
                 handshake * 2.0 + params.failure_timeout
@@ -233,7 +249,8 @@ impl Link {
             decoded: playout.decoded(),
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
-            overload: self.overload.patience(now),
+            overload,
+            lateness: (longest - silence).max(TimeDelta::ZERO).min(overload),
             is_thin,
         }
     }

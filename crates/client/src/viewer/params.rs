@@ -11,6 +11,10 @@ panorelay_proto::params! {
         max_silence: TimeDelta = TimeDelta::ms(120),
         /// The silence timeout is this much longer than the longest recent gap between packets.
         silence_margin: TimeDelta = TimeDelta::ms(20),
+        /// While relays are overloaded, one that is sending may be silent for this many times its longest pause.
+        pause_factor: f64 = 1.25,
+        /// For how long that pause is remembered.
+        pause_memory: TimeDelta = TimeDelta::ms(1000),
         /// A link that carries less than this multiple of the base has no room for two relays at once.
         thin_rate: f64 = 6.0,
         /// What a viewer counts on of a link that its relay says is crowded, in multiples of the base.
