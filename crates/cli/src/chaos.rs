@@ -27,7 +27,7 @@ pub struct Args {
     /// lose a zone, a region or both homes, or have a slow relay. From 15000000000 on, more come
     /// than slow cores carry, and a relay or a zone then fails. From 16000000000 on, a tour loses
     /// the relays that forward it. From 17000000000 on, busy relays must recover from an overload or
-    /// an outage
+    /// an outage. From 17500000000 on, a relay dies among overloaded ones
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u64,
     /// Run this one seed, and print its scenario, its log and its report

@@ -6,6 +6,7 @@ mod ailments;
 mod archives;
 mod catalogs;
 mod crowds;
+mod deaths;
 mod disasters;
 mod draw;
 mod losses;
@@ -60,6 +61,8 @@ pub const FIRST_TREE_SEED: u64 = 16_000_000_000;
 /// Seeds from this one on have busy relays that lose their cores, a zone or all their processes for a
 /// while, and must recover.
 pub const FIRST_RECOVERY_SEED: u64 = 17_000_000_000;
+/// Seeds from this one on have relays that are overloaded or have just been, one of which then dies.
+pub const FIRST_DEATH_SEED: u64 = 17_500_000_000;
 
 /// One seed's scenario, with all its faults.
 pub struct Trial {
@@ -87,7 +90,8 @@ impl Trial {
             FIRST_OVERLOAD_SEED..FIRST_LARGE_OVERLOAD_SEED => overloads::draw(seed, 0.3),
             FIRST_LARGE_OVERLOAD_SEED..FIRST_TREE_SEED => overloads::draw(seed, 0.8),
             FIRST_TREE_SEED..FIRST_RECOVERY_SEED => trees::draw(seed),
-            FIRST_RECOVERY_SEED.. => recoveries::draw(seed),
+            FIRST_RECOVERY_SEED..FIRST_DEATH_SEED => recoveries::draw(seed),
+            FIRST_DEATH_SEED.. => deaths::draw(seed),
         };
         Self { population, options: Options { sabotage, ..options } }
     }
@@ -123,8 +127,10 @@ impl Trial {
         let short_reads = ailments::short_reads(&history);
         let is_of_catalog = (FIRST_CATALOG_SEED..FIRST_DISASTER_SEED).contains(&seed);
         let of_catalog = is_of_catalog.then(|| catalogs::counts(&self.population, &history));
-        let is_recovery = seed >= FIRST_RECOVERY_SEED;
+        let is_recovery = (FIRST_RECOVERY_SEED..FIRST_DEATH_SEED).contains(&seed);
         let of_recovery = is_recovery.then(|| recoveries::counts(&self.population, &history));
+        let at_death =
+            (seed >= FIRST_DEATH_SEED).then(|| deaths::counts(&self.population, &history));
         let sure_reads = history.early_reads.iter().filter(|read| read.is_sure).count();
         let reads = [sure_reads, history.early_reads.len() - sure_reads];
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
@@ -132,7 +138,7 @@ impl Trial {
         let mut violations = report.violations;
         let is_disaster = (FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED).contains(&seed);
         let allowed_gap = is_disaster.then(|| disasters::allowed_gap(seed));
-        if is_recovery
+        if seed >= FIRST_RECOVERY_SEED
             || allowed_gap.flatten().is_some_and(|it| report.longest_freeze_ms as f64 <= it.as_ms())
         {
             violations.freeze = 0;
@@ -142,6 +148,7 @@ impl Trial {
         let counts =
             counts.chain([("short_read", short_reads)]).chain(of_catalog.into_iter().flatten());
         let counts = counts.chain(of_recovery.into_iter().flatten());
+        let counts = counts.chain(at_death.into_iter().flatten());
         let wrong = counts.filter(|&(_, count)| count > 0);
         Ok(TrialResult {
             wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),

@@ -17,14 +17,14 @@ use crate::scenario::{
 use crate::sim::{History, InjectedFault, Options};
 
 /// When all viewers have come, and other work fills the machines.
-const SQUEEZE_S: f64 = 5.0;
-const TRIGGER_S: f64 = 8.0;
+pub const SQUEEZE_S: f64 = 5.0;
+pub const TRIGGER_S: f64 = 8.0;
 /// How long a recovery may take.
 const RECOVERY_S: f64 = 10.0;
 /// For how long service is measured, before the trigger and after the recovery.
 const MEASURED: TimeDelta = TimeDelta::ms(2500);
 /// The longest that a viewer may go without a new frame, and a recording without a saved one.
-const LONGEST_GAP: TimeDelta = TimeDelta::ms(500);
+pub const LONGEST_GAP: TimeDelta = TimeDelta::ms(500);
 const LONGEST_PAUSE: TimeDelta = TimeDelta::ms(2000);
 /// The least share of their earlier bytes that viewers must get. Their heads alone make it vary.
 const LEAST_SHARE: f64 = 0.8;
@@ -32,10 +32,8 @@ const LEAST_SHARE: f64 = 0.8;
 /// The population and the options that a seed stands for.
 pub fn draw(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "recoveries", 0));
-    let relays = dice.pick([3, 6, 6, 9]);
-    let cluster =
-        Cluster { relays, zones: 3, threads: 1, core_speed: Some(1.0), ..Cluster::default() };
-    let calls = dice.small_calls(relays);
+    let cluster = busy_cluster(dice);
+    let calls = dice.small_calls(cluster.relays);
     let busy = dice.between(0.6, 0.9);
     let for_s = dice.between(2.0, 8.0);
     let mut injected_faults = vec![(moment(SQUEEZE_S), InjectedFault::Squeeze { busy })];
@@ -65,9 +63,15 @@ pub fn draw(seed: u64) -> (Population, Options) {
     (Population::new(scenario, None).expect("every draw is a valid scenario"), options)
 }
 
+/// A few relays in three zones, whose work takes time.
+pub fn busy_cluster(dice: &mut Dice) -> Cluster {
+    let relays = dice.pick([3, 6, 6, 9]);
+    Cluster { relays, zones: 3, threads: 1, core_speed: Some(1.0), ..Cluster::default() }
+}
+
 impl Dice {
     /// Light calls on good links, so that only the cores are short.
-    fn small_calls(&mut self, relays: usize) -> Calls {
+    pub(super) fn small_calls(&mut self, relays: usize) -> Calls {
         let link =
             |mbps, rtt_ms| Link { mbps: Some(Range::exactly(mbps)), rtt_ms, ..Link::default() };
         let camera = Camera {
@@ -121,7 +125,7 @@ pub fn counts(population: &Population, history: &History) -> [(&'static str, u64
 }
 
 /// The longest part of a period that has none of these moments, which are in order.
-fn longest_gap(moments: impl Iterator<Item = Time>, during: &Span<Time>) -> TimeDelta {
+pub fn longest_gap(moments: impl Iterator<Item = Time>, during: &Span<Time>) -> TimeDelta {
     let within = moments.filter(|at| during.contains(at));
     let all: Vec<_> = [during.start].into_iter().chain(within).chain([during.end]).collect();
     all.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()

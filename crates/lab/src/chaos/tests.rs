@@ -45,25 +45,34 @@ fn a_tour_survives_the_loss_of_the_relays_that_forward_it() {
 #[test]
 fn busy_relays_do_not_collapse_after_an_overload_a_zones_outage_or_a_restart() {
     let sweep = Sweep::run(FIRST_RECOVERY_SEED..FIRST_RECOVERY_SEED + 18, None, || {});
-    let is_slow =
-        |wrong: &str| wrong.starts_with("still_short") || wrong.starts_with("still_unsaved");
-    let are_slow = sweep.failures.iter().all(|(_, wrong)| wrong.split(", ").all(is_slow));
-    assert!(
-        are_slow && sweep.failures.len() <= 3,
-        "try `panorelay chaos --replay SEED`: {sweep:#?}"
-    );
+    assert!(sweep.failures.is_empty(), "try `panorelay chaos --replay SEED`: {sweep:#?}");
     assert!(sweep.long_gaps.len() >= 6, "the triggers did no harm");
 }
 
+/// In some, feeds begin on a report that has waited for seconds. In the others, shards have shed nearly all tiles.
 #[test]
-#[should_panic(expected = "the recovery took longer")]
-fn known_issue_very_busy_relays_now_and_then_take_over_ten_seconds_to_recover() {
-    for seed in FIRST_RECOVERY_SEED..FIRST_RECOVERY_SEED + 60 {
+fn viewers_get_their_bytes_back_within_ten_seconds_of_a_deep_overload() {
+    for seed in [42, 52, 84, 92, 100, 124].map(|it| FIRST_RECOVERY_SEED + it) {
+        assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
+    }
+}
+
+/// If a silent edge gets all the patience that its relay had asked for, viewers freeze in about half of these trials.
+#[test]
+fn viewers_leave_a_relay_in_time_that_dies_among_overloaded_ones() {
+    let sweep = Sweep::run(FIRST_DEATH_SEED..FIRST_DEATH_SEED + 16, None, || {});
+    let is_later =
+        |(_, wrong): &(u64, String)| wrong.split(", ").all(|it| it.starts_with("froze_later"));
+    assert!(sweep.failures.iter().all(is_later) && sweep.faults >= 16, "{sweep:#?}");
+}
+
+/// The relays that are left have far less CPU than the calls took, and the new second homes need handshakes too.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_few_viewers_freeze_seconds_after_a_death_that_leaves_too_little_cpu() {
+    for seed in (FIRST_DEATH_SEED..).step_by(2).take(100) {
         let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
-        assert!(
-            !wrong.iter().any(|it| it.starts_with("still_")),
-            "the recovery took longer in {seed}"
-        );
+        assert!(!wrong.iter().any(|it| it.starts_with("froze_later")), "viewers froze in {seed}");
     }
 }
 

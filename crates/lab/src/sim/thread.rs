@@ -98,6 +98,13 @@ impl Thread {
         if let Some(core) = &mut self.core
             && let Some(load) = core.measure(now)
         {
+            let CpuLoad { busy, lag, .. } = load;
+            let lag_ms = lag.unwrap_or_default().as_ms();
+            tracing::debug!(
+                "{now} thread {}: {busy:.2} busy, {lag_ms:.0} ms late, recorder {recorder:.2} busy, {} calls",
+                self.address,
+                core.calls
+            );
             core.calls = self.host.machine.set_cpu_load(CpuLoad { recorder, ..load });
         }
     }
