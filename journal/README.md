@@ -51,6 +51,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Load balancing](load-balancing.md) | Draw edges from the lighter half, migrate viewers, keep to regions |
 | [CPU overload](cpu-overload.md) | Admit by the measured CPU that cannot be shed |
 | [Recovering from an overload](recovery.md) | A relay says how late it is, and others wait for it |
+| [Deaths among overloaded relays](deaths-among-overloaded-relays.md) | Only handshakes wait for the patience; why recoveries were slow |
 | [A seat is a lease](seats-as-leases.md) | Two classes of feed, and no ages |
 | [A lock names its seats](seats-and-locks.md) | Numbered seats in place of clocks |
 | [Runs of a call](runs-of-a-call.md) | The room is in the catalog, and no wall clock ends a run |
