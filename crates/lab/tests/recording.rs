@@ -53,6 +53,21 @@ fn synced(camera: &CameraLog, relay: usize, during: Range<f64>) -> impl Iterator
     there.map(|(_, _, unit)| unit)
 }
 
+/// The low level goes too, and is a sixth of the top one. The middle level would add over a third.
+#[test]
+fn with_an_archive_little_more_than_one_copy_of_a_recording_goes_between_zones() {
+    let text = "name = 'zones'
+        duration_s = 12
+        cluster = { relays = 6, zones = 3, threads = 1 }
+        calls = [{ record = 'fit', camera = { top_mbps = 12 } }]";
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let options = Options { archive: Some(Default::default()), ..Options::default() };
+    let history = sim::run(&population, &options, |_| {});
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
+    let copies = report.cost.between_zones_mbps.unwrap() / 12.0;
+    assert!((1.0..1.45).contains(&copies), "{copies}");
+}
+
 #[test]
 fn two_holders_may_be_wiped_ten_seconds_apart_while_viewers_want_all_the_egress() {
     let events = "{ at_s = 20, fault = { kind = 'wipe', relay = 'recorder:0', for_s = 2 } },

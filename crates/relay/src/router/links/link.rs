@@ -5,13 +5,13 @@ use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::access::{Right, Secret};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
-use panorelay_proto::catalog::CatalogSender;
+use panorelay_proto::catalog::{CatalogSender, TrackInfo};
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::RecordMode;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Level, TakeId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Hello, Holds, Message, Pull, Route, Want};
 
@@ -274,6 +274,11 @@ impl Link {
         }
         let mut selection = max_level.map(|it| self.selection(homes, it)).unwrap_or_default();
         self.records = homes.second == Some(self.relay) && homes.record.is_on();
+        // While the whole top level comes, no frame is recorded at the middle one.
+        let has_top = || cache.catalog().level(Level::Top).all(TrackInfo::is_sent);
+        if self.pull.want == Want::Recorded && selection.levels[Level::Top.index()] && has_top() {
+            selection.levels[Level::Middle.index()] = false;
+        }
         if selection.essentials && self.filter.is_none() {
             self.filter = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
         }
