@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use cpu_time::ProcessTime;
 use panorelay_media::sound::Sample;
-use panorelay_media::{Advance, Codec, Decoder, Format, Picture, Settings, Source, SphereEncoder};
+use panorelay_media::{
+    Advance, Codec, Decoder, Format, Input, Picture, Settings, Source, SphereEncoder,
+};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::Take;
@@ -14,7 +16,7 @@ use panorelay_proto::units::{Rate, Time};
 use rayon::prelude::*;
 
 use crate::cells::{Errors, POINTS, Reference};
-use crate::clip::Clip;
+use crate::clip::{Clip, Origin, Recipe};
 use crate::drawing::Spot;
 use crate::footage::StoredFrame;
 use crate::texture::Texture;
@@ -24,6 +26,8 @@ use crate::{Error, Footage, Manifest};
 /// at least this long, and at least so many of the usual keyframe intervals.
 const SHORTEST_LOOP_S: f64 = 8.0;
 const SHORTEST_LOOP_INTERVALS: f64 = 1.5;
+/// How long ffmpeg may take over a picture of a file.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Encodes a clip as a camera with this format and codec would, and stores it in a folder. `progress` hears
 /// how many frames are done, and how many there will be at least.
@@ -34,7 +38,7 @@ pub fn prepare(
     folder: &Path,
     mut progress: impl FnMut(Frame, Frame),
 ) -> Result<Footage, Error> {
-    let mut source = ClipSource { clip, layout: format.layout, frame: 0 };
+    let mut source = ClipSource { clip, layout: format.layout, frame: 0, bitrate: bitrate(clip)? };
     let mut encoder = SphereEncoder::new(
         TakeId(1),
         format,
@@ -105,6 +109,20 @@ pub fn prepare(
     Ok(footage)
 }
 
+/// The camera's bitrate that `publish` has found when it reaches the clip's last picture. None if the
+/// pictures are not the camera's own, since a filter or noise has changed them.
+fn bitrate(clip: &Clip) -> Result<Option<Rate>, Error> {
+    let Recipe { origin: Origin::File { path, filter: None }, noise: 0.0, .. } = &clip.recipe
+    else {
+        return Ok(None);
+    };
+    let mut input = Input::open(&path.to_string_lossy(), &[], None, INPUT_TIMEOUT)?;
+    for _ in &clip.pictures {
+        input.advance()?;
+    }
+    Ok(input.bitrate())
+}
+
 /// The mean of the tracks' longest intervals between keyframes so far, weighted by keyframes' sizes.
 fn usual_keyframe_interval(frames: &[StoredFrame]) -> f64 {
     let (mut weighted, mut weights) = (0.0, f64::MIN_POSITIVE);
@@ -127,6 +145,7 @@ struct ClipSource<'a> {
     clip: &'a Clip,
     layout: Layout,
     frame: usize,
+    bitrate: Option<Rate>,
 }
 
 impl ClipSource<'_> {
@@ -142,6 +161,10 @@ impl Source for ClipSource<'_> {
 
     fn has_sound(&self) -> bool {
         false
+    }
+
+    fn bitrate(&self) -> Option<Rate> {
+        self.bitrate
     }
 
     fn prepare(&mut self, _: &Format) {}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::units::Rate;
 
 use crate::{Error, Fisheye, Format, Origin, Picture};
 
@@ -81,6 +82,11 @@ pub trait Source: Send + Sync {
 
     /// Whether its frames have sound.
     fn has_sound(&self) -> bool;
+
+    /// The recent bitrate of the stream that its pictures are decoded from, if that is known.
+    fn bitrate(&self) -> Option<Rate> {
+        None
+    }
 
     /// When the present frame was due, if frames come at a pace of their own and not as fast as they
     /// are asked for. [`Self::advance`] has then waited for that moment.

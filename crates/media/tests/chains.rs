@@ -18,6 +18,7 @@ const CODECS: [Codec; 2] = [Codec::H264, Codec::Av1];
 struct Walker {
     scene: Scene,
     is_walking: bool,
+    bitrate: Option<Rate>,
 }
 
 impl Source for Walker {
@@ -27,6 +28,10 @@ impl Source for Walker {
 
     fn has_sound(&self) -> bool {
         false
+    }
+
+    fn bitrate(&self) -> Option<Rate> {
+        self.bitrate
     }
 
     fn prepare(&mut self, format: &Format) {
@@ -55,7 +60,7 @@ struct Run {
 
 impl Run {
     fn new(format: &Format, settings: Settings) -> Self {
-        let mut walker = Walker { scene: Scene::new(format.fps), is_walking: true };
+        let mut walker = Walker { scene: Scene::new(format.fps), is_walking: true, bitrate: None };
         let encoder = SphereEncoder::new(TakeId(1), format, &mut walker, settings).unwrap();
         Self { walker, encoder, frames: Vec::new() }
     }
@@ -255,6 +260,22 @@ fn each_level_settles_at_its_bitrate_and_the_catalog_tells_the_truth() {
             before = declared;
         }
     }
+}
+
+#[test]
+fn the_top_level_follows_a_thin_camera_within_a_limit_unless_its_bitrate_was_chosen() {
+    let usual = format("4x2", 768).take(TakeId(1), Codec::H264, false).level_rates[2];
+    let shares = |top_rate, camera_share: f64| {
+        let mut run = Run::new(&Format { top_rate, ..format("4x2", 768) }, Settings::default());
+        run.walker.bitrate = Some(usual * camera_share);
+        run.go(true, 256);
+        [Level::Low, Level::Top].map(|level| run.rate(96..256, is_at(level)) / usual)
+    };
+    let [rich, thin, thinnest] = [2.0, 0.55, 0.1].map(|share| shares(None, share));
+    assert!(rich[1] > 0.9 && (1.3..1.5).contains(&(thin[1] / 0.55)), "{rich:?}, {thin:?}");
+    assert!((0.6..0.75).contains(&thinnest[1]), "{thinnest:?}");
+    assert!((thin[0] / rich[0] - 1.0).abs() < 0.01, "thin links lose nothing");
+    assert_eq!(shares(Some(usual), 0.1), rich);
 }
 
 #[test]

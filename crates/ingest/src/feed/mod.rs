@@ -14,6 +14,7 @@ use panorelay_media::{Advance, Error, Format, Input, Origin, Picture, Source, St
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::units::Rate;
 
 use crate::params::params;
 use crate::registry::{Registry, Stop};
@@ -205,6 +206,10 @@ impl Source for Feed {
 
     fn stream_time_s(&self) -> Option<f64> {
         self.stream.input.stream_time_s()
+    }
+
+    fn bitrate(&self) -> Option<Rate> {
+        self.stream.input.bitrate()
     }
 
     fn due(&self) -> Option<Instant> {

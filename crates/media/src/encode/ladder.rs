@@ -45,10 +45,22 @@ pub(crate) fn min_qp(ladder: &Ladder, rung: usize, codec: Codec) -> f64 {
     finest_qp(codec) + params().level_qp * levels_above.count() as f64
 }
 
-/// How much finer than its level's `qp` a plain tile is quantised. That is paid for only with bitrate
-/// that the level would leave unspent, `spare_qp` steps' worth: taken from other tiles, it loses.
-pub(crate) fn plain_qp(qp: f64, spare_qp: f64, codec: Codec) -> f64 {
-    params().plain_share * (qp - finest_qp(codec)) * (spare_qp / AMPLE_SPARE_QP).min(1.0)
+/// How much finer than its level's `qp` a tile is quantised, if the views that it is in ask for
+/// `view_offset` steps coarser, and its `plainness` is so much from 0 to 1.
+///
+/// The level may leave `spare_qp` steps' worth of its bitrate unspent. No tile is made coarser to save
+/// that, and only that pays for plainness: taken from other tiles, it loses.
+pub(crate) fn finer_qp(
+    qp: f64,
+    spare_qp: f64,
+    view_offset: f64,
+    plainness: f64,
+    codec: Codec,
+) -> f64 {
+    let room = qp - finest_qp(codec);
+    let plain = params().plain_share * plainness * room * (spare_qp / AMPLE_SPARE_QP).min(1.0);
+    let coarser = (view_offset - spare_qp).max(view_offset.min(0.0));
+    (plain - coarser).min(room)
 }
 
 fn finest_qp(codec: Codec) -> f64 {

@@ -1,10 +1,12 @@
 //! A frame of a source, as one unit for every track of a take.
 //!
 //! [`ladder`] divides the uplink among the levels, [`rate`] gives each level the quantiser that meets
-//! its share, and each [`track`] places its own keyframes and picks its [`resolution`] at each. Tracks
-//! are encoded by [`worker`]s, so that a slow one delays its frame but not the next.
+//! its share, and [`views`] moves each tile's from that. Each [`track`] places its own keyframes and
+//! picks its [`resolution`] at each. Tracks are encoded by [`worker`]s, so that a slow one delays its
+//! frame but not the next.
 
 mod gop;
+mod inheritance;
 mod ladder;
 pub mod params;
 mod rate;
@@ -14,6 +16,7 @@ mod stillness;
 #[cfg(test)]
 mod tests;
 mod track;
+mod views;
 mod worker;
 
 use std::collections::VecDeque;
@@ -34,6 +37,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use self::ladder::Ladder;
 use self::rate::{Mean, RateController};
 use self::track::Order;
+use self::views::Views;
 use self::worker::{Context, Done, Job, RawFrame, Worker};
 use crate::{Codec, Error, Format, Picture, Source, child, origin, sound};
 
@@ -106,6 +110,7 @@ pub struct SphereEncoder {
     origins: Option<origin::Writer>,
     catalog: Catalog,
     base_mse: Vec<Mean>,
+    views: Views,
     pending: VecDeque<Pending>,
     /// Pictures to paint again, as fresh memory of this size is slow to touch.
     spares: Vec<RawFrame>,
@@ -173,6 +178,7 @@ impl SphereEncoder {
             origins: None,
             catalog: Catalog::nominal(&take),
             base_mse: vec![Mean::default(); take.layout.tile_count()],
+            views: Views::of(take.layout),
             pending: VecDeque::new(),
             spares: Vec::new(),
             next: 0,
@@ -248,30 +254,15 @@ impl SphereEncoder {
     ) -> Result<(), Error> {
         let (raw, frame) = (Arc::new(self.paint(source, captured)), self.next);
         let (done, results) = mpsc::channel();
-        let mut orders = [None; 4];
-        for (rung, controller) in self.controllers.iter_mut().enumerate() {
-            let bytes = frame_bytes(self.ladder[rung], &self.take);
-            let frames =
-                if rung == 0 { track::base_keyframe_frames(self.take.fps) } else { f64::MAX };
-            let max_keyframe_bytes = bytes * frames * KEYFRAME_TOLERANCE;
-            if bytes > 0.0 {
-                let qp = controller.next_qp(bytes, ladder::min_qp(&self.ladder, rung, self.codec));
-                let plain_qp = ladder::plain_qp(qp, controller.spare_qp(bytes), self.codec);
-                orders[rung] = Some(Order {
-                    frame,
-                    qp,
-                    plain_qp,
-                    max_keyframe_bytes,
-                    keyframes_from: self.keyframes_from,
-                });
-            }
-        }
+        // A bitrate that the user has chosen is kept, whatever the camera's.
+        let camera_rate = source.bitrate().filter(|_| self.format.top_rate.is_none());
+        let orders: [_; 4] = std::array::from_fn(|rung| self.orders(rung, camera_rate));
         // The slowest go first, so that no thread is left alone with a long job at the end.
         let mut slots: Vec<_> = self.slots.iter().filter(|slot| slot.is_allowed).collect();
         slots.sort_by(|a, b| b.work_s.value.total_cmp(&a.work_s.value));
         for slot in slots {
-            if let Some(mut order) = orders[slot.rung] {
-                order.plain_qp *= slot.track.tile().map_or(0.0, |(tile, _)| self.plainness(tile));
+            let nth = slot.track.tile().map_or(0, |(tile, _)| tile.index());
+            if let Some(&order) = orders[slot.rung].get(nth) {
                 slot.worker.submit(Job { raw: raw.clone(), order, done: done.clone() }, &self.pool);
             }
         }
@@ -281,6 +272,41 @@ impl SphereEncoder {
         self.pending.push_back(Pending { raw, results, done: Vec::new(), sound });
         self.next += 1;
         Ok(())
+    }
+
+    /// The next frame's order for the base, or for each tile of a level. A level that is left out has none.
+    fn orders(&mut self, rung: usize, camera_rate: Option<Rate>) -> Vec<Order> {
+        let mut bytes = frame_bytes(self.ladder[rung], &self.take);
+        if bytes <= 0.0 {
+            return Vec::new();
+        }
+        let (controller, params) = (&mut self.controllers[rung], params::params());
+        let min_qp = ladder::min_qp(&self.ladder, rung, self.codec);
+        if let Some(rate) = camera_rate.filter(|_| rung > 0) {
+            let most_bytes = frame_bytes(rate * params.camera_share, &self.take);
+            bytes = controller.limit(bytes, min_qp, most_bytes, params.camera_qp);
+        }
+        let qp = controller.next_qp(bytes, min_qp);
+        let spare_qp = controller.spare_qp(bytes);
+        let order = Order {
+            frame: self.next,
+            qp,
+            finer_qp: 0.0,
+            max_keyframe_bytes: f64::MAX,
+            keyframes_from: self.keyframes_from,
+        };
+        let Some(level) = rung.checked_sub(1).map(|index| Level::ALL[index]) else {
+            let frames = track::base_keyframe_frames(self.take.fps) * KEYFRAME_TOLERANCE;
+            return vec![Order { max_keyframe_bytes: bytes * frames, ..order }];
+        };
+        let tiles = || self.take.layout.tiles();
+        let mse = |tile| self.catalog.mse(tile, Some(level)).map_or(0.0, f64::from);
+        let offsets = self.views.qp_offsets(&Vec::from_iter(tiles().map(mse)));
+        let of_tile = |(tile, offset)| Order {
+            finer_qp: ladder::finer_qp(qp, spare_qp, offset, self.plainness(tile), self.codec),
+            ..order
+        };
+        tiles().zip(offsets).map(of_tile).collect()
     }
 
     /// The bytes of the present frame's unit of sound, if it has one.

@@ -23,7 +23,24 @@ panorelay_proto::params! {
         /// How much coarser that limit is for each level further down. As with a capped CRF, easy
         /// footage then gets a cheaper ladder, whose low level has keyframes that thin links can take.
         level_qp: f64 = 9.0,
-        /// How much finer a frame is quantised for each temporal layer above its own.
+        /// No level should have more than this many times the bitrate of the camera's own stream, which
+        /// holds all that there is to show.
+        camera_share: f64 = 1.45,
+        /// The most that a level's quantiser is raised for that. Coding a picture again loses more of it
+        /// with each step: see journal/camera-bitrate.md.
+        camera_qp: f64 = 3.0,
+        /// How far a view's quantiser follows its own error. At 0 the sphere has the least mean squared
+        /// error for its bitrate, and at 1 its views have the highest mean PSNR.
+        view_power: f64 = 1.0,
+        /// A gaze is taken to be as likely as this power of its pitch's cosine.
+        horizon_power: f64 = 0.5,
+        /// The most that those two move a tile's quantiser from its level's.
+        view_qp: f64 = 8.0,
+        /// How much finer a frame of a moving tile is quantised for each doubling of the frames that
+        /// inherit it. x264 has 2, but its references are not sent again to each viewer who turns.
+        inherited_qp: f64 = 1.3,
+        /// How much finer a frame of the base or of a still tile is quantised for each temporal layer
+        /// above its own.
         layer_qp: f64 = 2.0,
         /// How much finer again the lowest temporal layer is quantised.
         lowest_layer_qp: f64 = 1.0,

@@ -66,6 +66,12 @@ impl RateController {
         self.qp
     }
 
+    /// Lowers `target_bytes` to `most_bytes`, as far as that raises the quantiser by `steps` at most.
+    pub fn limit(&self, target_bytes: f64, min_qp: f64, most_bytes: f64, steps: f64) -> f64 {
+        let usual_bytes = target_bytes.min(self.long.value / complexity(1.0, min_qp));
+        most_bytes.max(complexity(usual_bytes, -steps)).min(target_bytes)
+    }
+
     /// How many steps finer the quantiser could be within `target_bytes`, if its limit allowed that.
     pub fn spare_qp(&self, target_bytes: f64) -> f64 {
         (self.qp - steps_between(self.long.value, target_bytes)).max(0.0)

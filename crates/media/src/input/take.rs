@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::{Layout, Projection, Tile};
+use panorelay_proto::units::Rate;
 use rayon::prelude::*;
 
 use super::account::Account;
@@ -272,6 +273,13 @@ impl Source for Input {
         let Origin { stream, time_s, .. } = &self.frame.origin;
         let offset_s = self.account.log.as_ref().map_or(0.0, |log| log.setup().offset_s);
         Some(offset_s + time_s + stream.shift_s())
+    }
+
+    fn bitrate(&self) -> Option<Rate> {
+        match &self.account.log {
+            Some(log) => log.bitrate_before(undecoded(self.frame.origin.time_s)),
+            None => self.process()?.stated_bitrate(),
+        }
     }
 
     fn due(&self) -> Option<Instant> {

@@ -5,6 +5,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::units::Rate;
 
 use super::open::Push;
 use super::stream_log::StreamLog;
@@ -81,6 +82,10 @@ impl Source for InputTakes {
 
     fn stream_time_s(&self) -> Option<f64> {
         self.input.stream_time_s()
+    }
+
+    fn bitrate(&self) -> Option<Rate> {
+        self.input.bitrate()
     }
 
     fn due(&self) -> Option<Instant> {

@@ -1,6 +1,7 @@
 //! What an input makes of real streams: colours, timing and sound.
 
 mod backlog;
+mod bitrate;
 mod camera;
 mod changed_clock;
 mod crashes;

@@ -3,6 +3,8 @@
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+use panorelay_proto::units::Rate;
+
 use super::convert::Fisheye;
 use super::length::{Length, is_being_written};
 use super::omission;
@@ -21,6 +23,8 @@ pub struct Process {
     pipe: Option<Arc<Pipe>>,
     /// Set once a picture has had to be recoloured or reprojected.
     pub converted: Arc<OnceLock<()>>,
+    /// The highest bitrate that its input's container states of a track of pictures.
+    stated_bitrate: Arc<Mutex<Option<Rate>>>,
     pub(super) fisheye: Arc<Mutex<Option<Fisheye>>>,
 }
 
@@ -53,17 +57,29 @@ impl Process {
         let (input_name, length) = (length.name.clone(), Arc::new(Mutex::new(length)));
         let omission = Arc::<OnceLock<String>>::default();
         let (name, logged_length, omitted) = (input_name.clone(), length.clone(), omission.clone());
-        let mut hides_end = false;
+        let stated_bitrate = Arc::<Mutex<Option<Rate>>>::default();
+        let bitrate = stated_bitrate.clone();
+        let (mut hides_end, mut lists_input) = (false, true);
         let ffmpeg = Ffmpeg::spawn_logged(&mut command, move |line| {
             hides_end |= omission::hides_end(line);
             if let Some(why) = omission::told_by(line, &name).filter(|_| !hides_end) {
                 omitted.get_or_init(|| why);
             }
+            lists_input &= !line.contains("Stream mapping:") && !line.contains("Output #");
+            if lists_input {
+                let highest = &mut *lock(&bitrate);
+                *highest = picture_bitrate(line).max(*highest);
+            }
             lock(&logged_length).read(line);
             read(line);
         })?;
         let (pipe, converted, fisheye) = Default::default();
-        Ok(Self { ffmpeg, input_name, omission, length, pipe, converted, fisheye })
+        Ok(Self { ffmpeg, input_name, omission, length, pipe, converted, stated_bitrate, fisheye })
+    }
+
+    /// The bitrate of its input's pictures, if the container states one.
+    pub fn stated_bitrate(&self) -> Option<Rate> {
+        *lock(&self.stated_bitrate)
     }
 
     /// Whether it has had no room for a picture.
@@ -117,6 +133,13 @@ impl Process {
     fn conceal(&self, words: &str) -> String {
         words.replace(&format!("{}: ", self.input_name), "").replace(&self.input_name, "the input")
     }
+}
+
+/// The bitrate in a line such as `Stream #0:0: Video: h264 (High), yuv420p, 3840x1920, 8012 kb/s, 30 fps`.
+fn picture_bitrate(line: &str) -> Option<Rate> {
+    let mut fields = line.split_once(": Video: ")?.1.split(", ");
+    let kbps: u32 = fields.find_map(|field| field.strip_suffix(" kb/s"))?.parse().ok()?;
+    Some(Rate(i64::from(kbps) * 1000))
 }
 
 pub(super) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -142,6 +142,7 @@ impl Intake {
         if let Some(time) = timed.piece.shown_at().filter(|_| !inner.state.has_ended) {
             inner.books.iter().filter_map(Weak::upgrade).for_each(|books| books.receive(time));
         }
+        inner.bitrate.add(&timed.piece);
         inner.state.announces_sound = announces_sound;
         inner.state.push(Instant::now(), timed);
         inner.flush();

@@ -8,8 +8,10 @@ use std::{io, thread};
 
 use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Rate;
 
 use super::backlog::Backlog;
+use super::bitrate::BitrateMeter;
 use super::files::LogSetup;
 use super::segments::Place;
 use super::share::Receipt;
@@ -30,6 +32,7 @@ pub(super) struct Inner {
     pub state: State,
     /// The accounts that each new picture is entered in.
     pub books: Vec<Weak<Books>>,
+    pub bitrate: BitrateMeter,
     /// Why the stream, or a segment on disk, could not be read to its end.
     pub failure: Option<io::Error>,
     /// The bytes that wait for the writer, and when the entry that it is writing was queued.
@@ -90,6 +93,7 @@ impl Shared {
         let inner = Inner {
             state: State::new(setup, folder.is_some()),
             books: Vec::new(),
+            bitrate: BitrateMeter::default(),
             failure: None,
             queued_bytes: 0,
             writing_since: None,
@@ -232,6 +236,11 @@ impl StreamLog {
     /// Notes that the pictures before this time have been given to an encoder.
     pub(in crate::input) fn note_played(&self, until_s: f64) {
         self.0.lock().state.note_played(until_s);
+    }
+
+    /// The bitrate of its pictures in the seconds before a piece's `time`.
+    pub(in crate::input) fn bitrate_before(&self, time: i64) -> Option<Rate> {
+        self.0.lock().bitrate.before(time)
     }
 
     /// Notes that its live decoder has given its last frame.

@@ -12,6 +12,7 @@
 //! leaves a `backlog` wherever none has. Segments that fit neither the memory nor the folder go to `scratch` files.
 
 mod backlog;
+mod bitrate;
 mod claim;
 mod coverage;
 mod cursor;
