@@ -103,10 +103,11 @@ mod tests {
 
     #[test]
     fn a_plain_view_is_quantised_more_finely_but_a_plain_tile_in_a_busy_view_hardly() {
-        let half = offsets("24x1", |tile| if tile < 12 { 3.0 } else { 31.0 });
-        assert!((half[18] - half[6] - 9.0).abs() < 0.5, "{half:?}");
-        let lone = offsets("24x1", |tile| if tile == 6 { 3.0 } else { 31.0 });
-        assert!((0.0..1.5).contains(&(lone[18] - lone[6])), "{lone:?}");
+        // Tiles 54 and 66 lie on the horizon, opposite each other. An eighth of the error is 9 steps.
+        let half = offsets("24x5", |tile| if tile % 24 < 12 { 3.0 } else { 31.0 });
+        assert!((half[66] - half[54] - 9.0).abs() < 0.5, "{half:?}");
+        let lone = offsets("24x5", |tile| if tile == 54 { 3.0 } else { 31.0 });
+        assert!((0.0..1.5).contains(&(lone[66] - lone[54])), "{lone:?}");
     }
 
     #[test]
