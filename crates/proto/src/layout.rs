@@ -69,7 +69,7 @@ impl Layout {
     pub fn snapped(self, width: usize) -> Self {
         let exact = self.unsnapped();
         let divides = |row: Row| width.is_multiple_of(2 * row.tiles.len());
-        let snapped = Self { steps: u16::try_from(width / 2).ok(), ..self };
+        let snapped = Self { steps: u16::try_from(width / 16).ok(), ..self };
         if snapped.is_valid() && !exact.rows().all(divides) { snapped } else { exact }
     }
 
@@ -86,7 +86,7 @@ impl Layout {
                 && (1..90).contains(&poles.height_deg)
         };
         let is_fine = |steps: u16| {
-            self.projection == Projection::Erp && usize::from(steps) >= Self::MAX_TILES
+            self.projection == Projection::Erp && steps >= 16
         };
         self.columns > 0
             && self.rows > 0
