@@ -123,6 +123,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 |---|---|
 | [Encoding](video-encoding.md) | One OpenH264 for each track, steered from outside |
 | [The ladder](picture-ladder.md) | Each track picks its own size and keyframes |
+| [The grid](grids.md) | Twelve tall columns stay: finer or nested tiles gain little, and harm phones |
 | [Quantisers by view](quantisers-by-view.md) | Each view's quantiser follows its own error, and each reference's what is inherited |
 | [The camera's bitrate](camera-bitrate.md) | No level takes much more than the camera sent |
 | [Still footage](still-footage.md) | Chains of up to 512 frames that a take declares, and larger keyframes where they are rare |
