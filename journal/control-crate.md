@@ -26,5 +26,6 @@ The recorder, the reader and the ledger still take numbers from it at their edge
 
 | Trial | Does | Checks |
 |---|---|---|
+| `relay/tests/cluster/order_trials.rs` | Locks, ends and removes while 2 to 8 relays die or are partitioned, with or without the catalog, and cameras begin, finish or crash | A confirmed order holds at every relay, also for a take that begins afterwards. Every order is confirmed once all is well |
 | `server/src/directory/trials.rs` | Locks, revokes, replaces links and deletes calls at three nodes with real tokens that expire, while the catalog is lost or put back | Every node judges every token as the owner was told |
 | `recorder/tests/recording/visits.rs`, as before | Deletes and expires recordings | The listing is that of a plain model |

@@ -20,11 +20,11 @@ If some set of relays may begin a call without the catalog, an order cannot be c
 
 ## The rule
 
-A home names the take's *hosts*: the homes, and the three relays that the camera would turn to. No relay shows the take to viewers until a home is *cleared*: by the catalog, by most witnesses, or by a host that is cleared.
+A home names the take's *hosts*: the homes, and the three relays that the camera would turn to. No relay shows the take to viewers until it or both homes are *cleared*: by the catalog, by most witnesses, or by a host that is cleared.
 The last is what lets one relay of three carry on when the other two take etcd with them.
 
 The catalog's key for the hosts and the room are compared in one transaction, so of an order and a take at least one finds the other. A witness that sees a host fall silent stays until the catalog has the hosts.
-An order that no camera's home confirms waits for the hosts of an unfinished take, and for enough witnesses. The key goes when the take is finished, or when its camera has gone and no host has fallen silent.
+An order that the camera has not acknowledged waits for the hosts of an unfinished take, and for enough witnesses. The key goes when the take is finished, or when its camera has gone and no host has fallen silent.
 
 A take costs one more write and one deletion. In the simulator a call's first picture comes in the same millisecond with the catalog as without it.
 
@@ -34,9 +34,14 @@ A take costs one more write and one deletion. In the simulator a call's first pi
 - Keeping only newcomers out of an uncleared take, as before, left an end unheeded by viewers who were already waiting there. The gate is now on the frames.
 - A witness that stayed for the catalog kept the call's lock alive for as long as the outage. Its run now ends after ten minutes as any other does.
 - Counting a witness as soon as it was heard did not show that it knew of the take. It now sends the hosts back.
+- We kept the old rule that a home which has just heard the camera confirms an order. [Random trials](control-crate.md#the-trials) broke that in 8 runs of 500: in the first half second of a partition the camera has moved on without the order.
+  A camera now acknowledges its ticket by a pong, and an end by hanging up.
+- An ingest wrote its own take's hosts over any other's. One whose camera had died thus erased those of the next take, in one trial of 1,000. A later take now keeps its place.
+- One cleared home is not enough to serve a take. A camera that finds only one other relay goes on naming the home that it has lost.
 
 **What is left.** Three cases need a take that began without the catalog, and whose hosts have never reached it since.
-All its witnesses on the other side restart before they reach the catalog either; or relays are added during the partition and displace witnesses; or a second camera takes over the call on this side.
+All its witnesses on the other side restart before they reach the catalog either; or relays are added during the partition and displace witnesses; or the camera of another take acknowledges the order on this side.
+An edge that has just been cut off can still show the last pictures that it had before the order. The trials first counted those too, but no rule can recall them.
 A camera that dies together with a host still leaves orders pending until that relay is back or given up, since the two may be cut off together.
 
 ## Clocks that stood still

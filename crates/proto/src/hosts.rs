@@ -50,8 +50,9 @@ impl Hosts {
         self.take == other.take && self.relays.is_superset(&other.relays)
     }
 
-    /// Whether one of these homes is cleared, so that their take may be served.
-    pub fn clears(&self, homes: &Homes) -> bool {
-        self.take == homes.take.id && homes.relays().any(|home| self.cleared.contains(&home))
+    /// Whether a relay may serve the take of these homes: if it is cleared, or all that it can get frames from are.
+    pub fn clears(&self, relay: RelayId, homes: &Homes) -> bool {
+        let is_cleared = |relay| self.cleared.contains(&relay);
+        self.take == homes.take.id && (is_cleared(relay) || homes.relays().all(is_cleared))
     }
 }

@@ -268,10 +268,15 @@ impl Context<'_> {
     }
 
     pub fn refuse(&mut self, conn: ConnId, refusal: Refusal) {
+        self.send_refusal(conn, refusal);
+        self.close(conn);
+    }
+
+    /// Refuses a peer, and leaves its connection open.
+    pub fn send_refusal(&mut self, conn: ConnId, refusal: Refusal) {
         *self.shard.counters.refused.entry(refusal.reason).or_default() += 1;
         let event = RelayEvent::new(EventKind::Refusal(refusal.reason));
         self.shard.events.push(RelayEvent { detail: refusal.detail.clone(), ..event });
         self.net.send(conn, Message::Refused(refusal));
-        self.close(conn);
     }
 }

@@ -360,13 +360,14 @@ impl Credentials {
 
     /// Looks at a camera's token again, and sends a fresh ticket for its take if that is due. A take has
     /// none until it is [tied](Self::tie).
+    /// Returns whether it has sent a ticket.
     pub fn renew_camera(
         &mut self,
         to: (&CallName, ConnId),
         take: Option<TakeId>,
         decisions: &Decisions,
         cx: &mut Context<'_>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         self.review(Right::Publish, cx)?;
         match (take, self.withdrawal) {
             (None, Some(withdrawal)) => return Err(denial(withdrawal)),
@@ -375,10 +376,11 @@ impl Credentials {
             {
                 self.terms.take = Some(take);
                 self.send(to, decisions, cx);
+                return Ok(true);
             }
             _ => {}
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Whether its ticket keeps the rulings through a restart of all relays. Nobody is admitted before

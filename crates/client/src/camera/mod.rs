@@ -442,6 +442,7 @@ impl Machine for Camera {
                     self.search.show_ticket(&other.endpoint, net);
                 }
             }
+            (Event::Message(Message::Ping), Some(_)) => net.send(conn, Message::Pong),
             // A relay that has just started may know only itself, and the homes then know better.
             (Event::Message(Message::Candidates { endpoints, .. }), None)
                 if self.homes.iter().any(|home| home.is_healthy(now))

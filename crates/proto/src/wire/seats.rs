@@ -107,7 +107,10 @@ pub struct Census {
     pub digest: u32,
     /// Whether it hears the camera.
     pub has_camera: bool,
-    /// Whether it has put a live camera out, because the call is ended.
+    /// Whether that has acknowledged a ticket with those decisions, and so takes them to any relay that it moves to.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_camera_briefed: bool,
+    /// Whether the call is ended, and its camera has hung up on being told so.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_put_out_camera: bool,
     /// The lock that it knows of, since when it has given no new seat.

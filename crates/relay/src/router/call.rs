@@ -29,6 +29,8 @@ pub(crate) struct Call {
     /// Whether the take may be [served](super::decisions). Until then its units reach no shard.
     pub is_cleared: bool,
     pub(super) sources: BTreeMap<ConnId, Source>,
+    /// The cameras that have been told of the call's end and have yet to hang up, and when they were told.
+    pub(super) dismissed: BTreeMap<ConnId, Time>,
     pub links: Links,
     /// The call's viewers on each shard of this relay that has any, or standbys.
     pub shards: BTreeMap<usize, Interest>,
@@ -36,7 +38,7 @@ pub(crate) struct Call {
 
 impl Call {
     pub fn new(now: Time, name: CallName) -> Self {
-        let (homes, cache, home_since, sources, links, shards) = Default::default();
+        let (homes, cache, home_since, sources, dismissed, links, shards) = Default::default();
         Self {
             name,
             homes,
@@ -45,6 +47,7 @@ impl Call {
             home_since,
             is_cleared: false,
             sources,
+            dismissed,
             links,
             shards,
         }
@@ -101,6 +104,12 @@ impl Call {
     /// When a camera that is connected, and has declared a take, was last heard.
     pub fn camera_heard_at(&self) -> Option<Time> {
         self.sources.values().filter(|it| it.homes.is_some()).map(|it| it.heard).max()
+    }
+
+    /// Whether the camera of the latest take has acknowledged a ticket with the decisions of this digest.
+    pub fn has_briefed_camera(&self, digest: u32) -> bool {
+        let take = self.homes.as_ref().map(|homes| homes.take.id);
+        self.sources.values().any(|it| it.take == take && it.known_digest == Some(digest))
     }
 
     pub fn has_heard_camera_since(&self, since: Time, cx: &Context<'_>) -> bool {

@@ -94,6 +94,10 @@ impl CallRouter {
         if !source.allows_message(cx.now) {
             return Err(source::too_many_messages());
         }
+        if message == Message::Pong {
+            source.on_pong();
+            return Ok(());
+        }
         if let Some(refusal) = &source.credentials.overdue {
             return Err(*refusal.clone());
         }

@@ -35,6 +35,7 @@ impl CallRouter {
         Census {
             digest,
             has_camera,
+            is_camera_briefed: self.call.has_briefed_camera(digest),
             has_put_out_camera,
             lock,
             held,
@@ -88,7 +89,8 @@ impl CallRouter {
         };
         let is_due = is_time(*asked_at, params().census_interval);
         let with_seats = is_time(*seats_asked_at, self.seats_interval());
-        if !self.keeper.is_directed(&self.call, cx.now) || !(is_due || self.keeper.needs_census) {
+        let is_needed = self.keeper.needs_census || self.keeper.has_just_decided(cx.now);
+        if !self.keeper.is_directed(&self.call, cx.now) || !(is_due || is_needed) {
             return;
         }
         self.censuses.asked_at = is_due.then_some(cx.now).or(self.censuses.asked_at);

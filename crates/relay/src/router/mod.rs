@@ -126,6 +126,7 @@ impl CallRouter {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.call.sources.remove(&conn);
+        self.call.dismissed.remove(&conn);
         if self.call.links.open.get(&conn).is_some_and(Link::is_child) {
             self.room.forget_child(conn);
         }
@@ -167,6 +168,13 @@ impl CallRouter {
     }
 
     pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
+        if self.call.dismissed.contains_key(&conn) {
+            if matches!(event, Event::Closed) {
+                self.keeper.has_put_out_camera = self.keeper.decisions.is_ended();
+                cx.shard.closed.push(conn);
+            }
+            return;
+        }
         if matches!(event, Event::Message(_) | Event::Datagram(_)) {
             self.call.sources.entry(conn).and_modify(|source| source.heard = cx.now);
             self.reach.absence.on_heard(&self.call, self.keeper.clock.is_some(), cx.now);
@@ -270,6 +278,7 @@ impl CallRouter {
             && !self.admissions.is_busy(now)
             && !self.keeper.has_owner(now)
             && self.call.sources.is_empty()
+            && self.call.dismissed.is_empty()
             && self.call.links.open.is_empty()
     }
 

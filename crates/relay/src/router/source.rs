@@ -63,6 +63,11 @@ pub(super) struct Source {
     /// The relays that did not answer then.
     lost: Vec<RelayId>,
     messages: RateLimit,
+    /// The digests of the decisions in its last ticket, in the one that a ping has followed, and in the last that
+    /// it has acknowledged by a pong.
+    sent_digest: Option<u32>,
+    pinged_digest: Option<u32>,
+    pub known_digest: Option<u32>,
 }
 
 impl Source {
@@ -83,6 +88,9 @@ impl Source {
             members: cx.shard.members.clone(),
             lost: Vec::new(),
             messages: RateLimit::new(cx.now, MESSAGE_BURST),
+            sent_digest: None,
+            pinged_digest: None,
+            known_digest: None,
         }
     }
 
@@ -90,6 +98,11 @@ impl Source {
     pub fn untied_take(&self) -> Option<TakeId> {
         let take = self.homes.as_ref()?.take.id;
         self.credentials.tied_ms(take).is_none().then_some(take)
+    }
+
+    /// Notes that the camera has read all that was sent before the last ping.
+    pub fn on_pong(&mut self) {
+        self.known_digest = self.pinged_digest.take().or(self.known_digest);
     }
 
     pub fn allows_message(&mut self, now: Time) -> bool {
@@ -118,9 +131,14 @@ impl Source {
         if cx.now - self.heard > params().idle_timeout {
             return cx.close(conn);
         }
-        if let Err(refusal) = self.credentials.renew_camera((call, conn), self.take, decisions, cx)
-        {
-            return cx.refuse(conn, refusal);
+        match self.credentials.renew_camera((call, conn), self.take, decisions, cx) {
+            Err(refusal) => return cx.refuse(conn, refusal),
+            Ok(true) if decisions.has_any() => self.sent_digest = Some(decisions.digest()),
+            Ok(_) => {}
+        }
+        if self.pinged_digest.is_none() && self.sent_digest != self.known_digest {
+            self.pinged_digest = self.sent_digest;
+            cx.net.send(conn, Message::Ping);
         }
         let is_same_list = Arc::ptr_eq(&self.members, &cx.shard.members);
         if !is_same_list || self.lost != lost {

@@ -25,6 +25,7 @@ mod late_decisions;
 mod later_calls;
 mod locks;
 mod meters;
+mod order_trials;
 mod orders;
 mod outages;
 mod recorded_talk;

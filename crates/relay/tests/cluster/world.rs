@@ -122,6 +122,8 @@ pub struct Wires {
     pub signals: BTreeMap<usize, Vec<(Time, Signal)>>,
     /// By puppet, the oldest frame of which it has been sent any byte in a datagram.
     pub oldest: BTreeMap<usize, Frame>,
+    /// Likewise, when the newest was captured.
+    pub newest: BTreeMap<usize, Time>,
     /// For each puppet that acknowledges packets, their arrivals.
     pub receivers: BTreeMap<usize, Receiver>,
     /// A relay that does not run, and the messages that wait for it.
@@ -550,6 +552,10 @@ impl World {
             (Node::Puppet(_, total), Packet::Datagram(bytes)) => {
                 *total += bytes.len();
                 if let Event::Datagram(Datagram::Media(media)) = &event {
+                    for captured in media.fragments.iter().map(|it| it.header.captured) {
+                        let newest = net.newest.entry(owner).or_insert(captured);
+                        *newest = captured.max(*newest);
+                    }
                     for frame in media.fragments.iter().map(|it| it.header.frame) {
                         net.oldest
                             .entry(owner)

@@ -73,17 +73,28 @@ impl DecisionKeeper {
             }
         }
         call.post(|name| ShardMessage::Briefing(name, news.clone(), None), cx);
-        let has_camera = call.has_heard_camera_since(cx.now - params().absent_after, cx);
-        self.has_put_out_camera =
-            self.decisions.is_ended() && (self.has_put_out_camera || has_camera);
-        for (&conn, source) in &call.sources {
-            let Some(homes) = &source.homes else { continue };
+        self.has_put_out_camera &= self.decisions.is_ended();
+        self.dismiss_cameras(call, cx);
+    }
+
+    /// Puts out the cameras whose take has been ended. A camera hangs up when it is told so, which shows that it
+    /// will not go on at another relay.
+    fn dismiss_cameras(&self, call: &mut Call, cx: &mut Context<'_>) {
+        let latest = call.homes.as_ref().map(|homes| homes.take.id);
+        call.sources.retain(|&conn, source| {
+            let Some(take) = source.homes.as_ref().map(|homes| homes.take.id) else { return true };
+            if self.decisions.is_ended() && Some(take) == latest {
+                cx.send_refusal(conn, ended());
+                call.dismissed.insert(conn, cx.now);
+                return false;
+            }
             if self.decisions.is_ended()
-                || source.credentials.missed_end(homes.take.id, self.decisions.run())
+                || source.credentials.missed_end(take, self.decisions.run())
             {
                 cx.refuse(conn, ended());
             }
-        }
+            true
+        });
     }
 
     /// The decisions, if it is time to save them.

@@ -7,12 +7,11 @@
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
 use panorelay_proto::placement;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Census;
 
 use super::DecisionKeeper;
 use super::state::Confirmation;
-use super::witnesses::WITNESS_DELAY;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::router::call::Call;
@@ -33,12 +32,16 @@ impl DecisionKeeper {
         }
     }
 
-    /// Whether someone here awaits a confirmation that no camera's home seems about to give.
-    pub(super) fn seeks_camera(&self, call: &Call, now: Time) -> bool {
-        let Some(since) = self.confirmation.since else { return false };
-        let is_filming = call.homes.as_ref().is_some_and(|homes| !homes.ended)
-            && (call.is_live(now) || now - since < WITNESS_DELAY);
-        self.decisions.has_any() && self.is_directed(call, now) && !is_filming
+    /// For how long someone here has awaited the confirmation of an order.
+    pub(super) fn waiting_time(&self, call: &Call, now: Time) -> Option<TimeDelta> {
+        let is_awaited = self.decisions.has_any() && self.is_directed(call, now);
+        self.confirmation.since.filter(|_| is_awaited).map(|since| now - since)
+    }
+
+    /// Whether an order is so new that the homes are asked at every tick whether their camera has it.
+    pub fn has_just_decided(&self, now: Time) -> bool {
+        let is_new = |since| now - since < params().catch_up;
+        self.decisions.has_any() && self.confirmation.since.is_some_and(is_new)
     }
 
     /// Whether a take is known to be over. An end voids its tickets too, but may not have reached its camera.
@@ -47,7 +50,8 @@ impl DecisionKeeper {
     }
 
     /// Whether a home that has the camera knows the decisions. Every relay that has frames to give then
-    /// does too, since they come along the same links. Without a camera there are no frames to withhold,
+    /// does too, since they come along the same links. The camera must know them too, unless every host does to
+    /// which it could move. Without a camera there are no frames to withhold,
     /// unless it is at a relay that is not heard here.
     fn are_in_effect(
         &self,
@@ -63,13 +67,18 @@ impl DecisionKeeper {
         let is_echo = |(census, at): &&(Census, Time)| {
             *at >= since && census.digest == self.decisions.digest()
         };
-        let mut echoes = censuses.latest.values().filter(is_echo).map(|(census, _)| census);
+        let echoes = censuses.latest.values().filter(is_echo).map(|(census, _)| census);
         if self.has_put_out_camera || echoes.clone().any(|it| it.has_put_out_camera) {
             return true;
         }
-        if call.has_heard_camera_since(since, cx) || echoes.any(|it| it.has_camera) {
+        if call.has_heard_camera_since(since, cx) || echoes.clone().any(|it| it.has_camera) {
             let has_frames = call.cache.as_ref().and_then(Cache::newest).is_some();
-            return call.shards.is_empty() || (has_frames && call.advanced > since);
+            let stays_in_effect = !self.decisions.has_any()
+                || !self.is_any_host_silent(call, is_heard, cx)
+                || call.has_briefed_camera(self.decisions.digest())
+                || echoes.clone().any(|it| it.is_camera_briefed);
+            return stays_in_effect
+                && (call.shards.is_empty() || (has_frames && call.advanced > since));
         }
         if self.is_finished(homes) {
             return is_nowhere_else();

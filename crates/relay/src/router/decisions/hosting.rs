@@ -1,7 +1,7 @@
 //! No take is served where an order could overlook it.
 //!
 //! A home names a take's [`Hosts`]: the homes, and the relays that the camera would turn to. Viewers get the take
-//! only once a home is *cleared*, in one of three ways.
+//! only once its homes are *cleared*, in one of three ways.
 //!
 //! - The catalog has stored the hosts. The same transaction gave the home every stored order.
 //! - Most [witnesses](super::witnesses) of its region have sent them back, each after the orders that it knew.
@@ -23,6 +23,13 @@ use crate::params::room::params;
 use crate::router::admissions::DIRECTORY_WIDTH;
 use crate::router::call::Call;
 
+/// Whether another relay is not heard, although it has neither drained nor been given up.
+fn is_silent(relay: RelayId, is_heard: impl Fn(RelayId) -> bool, cx: &Context<'_>) -> bool {
+    let has_left = cx.shard.relays_gone.contains(&relay)
+        || cx.shard.member(relay).is_some_and(|it| it.has_drained);
+    relay != cx.shard.id() && !is_heard(relay) && !has_left
+}
+
 impl DecisionKeeper {
     /// Names the hosts if this relay is a home, and clears them if it can. Returns whether the take may be served.
     pub fn tend_hosts(&mut self, call: &Call, cx: &mut Context<'_>) -> bool {
@@ -34,8 +41,8 @@ impl DecisionKeeper {
             let spares = call.links.listed().filter(|&it| !call.links.is_missing(cx.now, it));
             hosts.relays.extend(spares.take(DIRECTORY_WIDTH));
         }
-        if let Some(stored) = self.stored_hosts().filter(|it| it.take == take) {
-            hosts.merge(&stored.all_cleared());
+        if let Some(stored) = self.stored_hosts().filter(|it| it.take >= take) {
+            hosts.merge(&Hosts { take, ..stored.all_cleared() });
         }
         let mut is_news = self.merge_hosts(&hosts);
         let known = &self.hosting.hosts;
@@ -51,7 +58,7 @@ impl DecisionKeeper {
         if is_news {
             self.spread_hosts(call, cx);
         }
-        let is_cleared = self.hosting.hosts.clears(homes);
+        let is_cleared = self.hosting.hosts.clears(me, homes);
         let waits_since = self.hosting.waits_since.unwrap_or(cx.now);
         self.hosting.waits_since = (is_filming && !is_cleared).then_some(waits_since);
         is_cleared
@@ -90,9 +97,16 @@ impl DecisionKeeper {
     pub fn whom_to_ask(&self, call: &Call, cx: &Context<'_>) -> Vec<RelayId> {
         let witnesses = || Witnesses::new(&call.name, cx.shard);
         let mut relays = Vec::new();
-        if self.seeks_camera(call, cx.now) {
-            relays.extend(witnesses().all().chain(self.unfinished_hosts(call)));
-        } else if self.hosting.waits_since.is_some_and(|it| cx.now - it >= WITNESS_DELAY) {
+        if let Some(waited) = self.waiting_time(call, cx.now) {
+            let is_running = call.homes.as_ref().is_some_and(|homes| !homes.ended);
+            if !is_running || waited >= WITNESS_DELAY {
+                relays.extend(self.unfinished_hosts(call));
+            }
+            if !is_running || (waited >= WITNESS_DELAY && !call.is_live(cx.now)) {
+                relays.extend(witnesses().all());
+            }
+        }
+        if self.hosting.waits_since.is_some_and(|it| cx.now - it >= WITNESS_DELAY) {
             relays.extend(witnesses().of(&cx.shard.config.member.region));
         }
         relays.retain(|&relay| relay != cx.shard.id());
@@ -106,14 +120,19 @@ impl DecisionKeeper {
         is_heard: impl Fn(RelayId) -> bool,
         cx: &Context<'_>,
     ) -> bool {
-        let is_silent = |relay| {
-            let has_left = cx.shard.relays_gone.contains(&relay)
-                || cx.shard.member(relay).is_some_and(|it| it.has_drained);
-            relay != cx.shard.id() && !is_heard(relay) && !has_left
-        };
+        let witnesses = Witnesses::new(&call.name, cx.shard);
         self.stored.hosts.is_none()
-            || self.unfinished_hosts(call).any(is_silent)
-            || Witnesses::new(&call.name, cx.shard).have_majority(is_silent)
+            || self.is_any_host_silent(call, &is_heard, cx)
+            || witnesses.have_majority(|relay| is_silent(relay, &is_heard, cx))
+    }
+
+    pub(super) fn is_any_host_silent(
+        &self,
+        call: &Call,
+        is_heard: impl Fn(RelayId) -> bool,
+        cx: &Context<'_>,
+    ) -> bool {
+        self.unfinished_hosts(call).any(|relay| is_silent(relay, &is_heard, cx))
     }
 
     /// The hosts that it has heard of or that the catalog has, unless their take is over.
@@ -165,8 +184,8 @@ impl DecisionKeeper {
         if !is_writer || hosts.relays.is_empty() {
             return stored.cloned();
         }
-        let earlier =
-            stored.filter(|it| it.take == hosts.take).into_iter().flat_map(|it| &it.relays);
-        Some(Hosts::proposed(hosts.take, hosts.relays.iter().chain(earlier).copied()))
+        // A later take keeps its place and its hosts, since this camera may be one that it has replaced.
+        let kept = stored.filter(|it| it.take >= hosts.take).unwrap_or(hosts);
+        Some(Hosts::proposed(kept.take, &kept.relays | &hosts.relays))
     }
 }

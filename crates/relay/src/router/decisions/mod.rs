@@ -39,7 +39,7 @@ pub(crate) struct DecisionKeeper {
     pub clock: Option<CallClock>,
     /// Whether the homes should be asked again what they know, as when the decisions have changed.
     pub needs_census: bool,
-    /// Whether the call is ended, and this relay has told a camera so that was live.
+    /// Whether the call is ended, and its camera has hung up on being told so here.
     pub has_put_out_camera: bool,
     /// When they were last handed over to be saved, unless they have changed since.
     saved_at: Option<Time>,

@@ -214,6 +214,10 @@ impl DecisionKeeper {
     /// Settles a dispute: if that take is still live, its run has not ended.
     pub fn tend_run(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         self.end_if_deleted(call, cx);
+        let overdue = cx.now - params().catch_up;
+        for (conn, _) in call.dismissed.extract_if(.., |_, at| *at <= overdue) {
+            cx.close(conn);
+        }
         self.void_tickets_of_finished_take(call, cx);
         self.share_finish(call, cx);
         let is_ripe = |(.., at): &mut (_, _, Time)| cx.now - *at >= params().catch_up;
