@@ -1,6 +1,5 @@
 //! `panorelay chaos`: random scenarios and faults in the simulator.
 
-use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -10,6 +9,7 @@ use tracing::subscriber::with_default;
 
 use crate::experiment::progress_bar;
 use crate::failure::Outcome;
+use crate::output::answer;
 
 /// Simulate random scenarios and faults, and list the seeds that break a promise
 #[derive(clap::Args)]
@@ -59,27 +59,27 @@ pub fn run(Args { seeds, from, replay: seed, gaps, messages, out }: Args) -> Out
         Sweep::run(from..from + seeds, None, || bar.inc(1));
     bar.finish_and_clear();
     for (seed, what) in &failures {
-        println!("seed {seed}: {what}");
+        answer!("seed {seed}: {what}");
     }
     if gaps {
         for (seed, count) in &long_gaps {
-            println!("gaps {seed}: {count}");
+            answer!("gaps {seed}: {count}");
         }
     }
     let gap_count: u64 = long_gaps.iter().map(|(_, count)| count).sum();
-    println!("{gap_count} gaps over 300 ms, in {} trials", long_gaps.len());
-    println!("{faults} faults, {admitted} viewers admitted, {refused} refused");
-    println!("{} passed, {} failed", seeds - failures.len() as u64, failures.len());
+    answer!("{gap_count} gaps over 300 ms, in {} trials", long_gaps.len());
+    answer!("{faults} faults, {admitted} viewers admitted, {refused} refused");
+    answer!("{} passed, {} failed", seeds - failures.len() as u64, failures.len());
     if failures.is_empty() {
         return Ok(ExitCode::SUCCESS);
     }
-    println!("see one with: panorelay chaos --replay SEED");
+    answer!("see one with: panorelay chaos --replay SEED");
     Ok(ExitCode::FAILURE)
 }
 
 fn replay(seed: u64, messages: bool, out: Option<&Path>) -> Outcome {
     let trial = Trial::new(seed, None);
-    println!("{}", trial.describe());
+    answer!("{}", trial.describe());
     let level = if messages { Level::TRACE } else { Level::DEBUG };
     let log = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
     let log =
@@ -90,11 +90,11 @@ fn replay(seed: u64, messages: bool, out: Option<&Path>) -> Outcome {
     let TrialResult { report, wrong, .. } =
         alone.install(|| with_default(log, || trial.run(folder.as_deref())))?;
     // The log is long, and often piped into something that stops reading.
-    write!(stdout(), "{}", report.summary())?;
+    answer!("{}", report.summary().trim_end());
     out.map(|out| report.write(out)).transpose()?;
     if wrong.is_empty() {
         return Ok(ExitCode::SUCCESS);
     }
-    println!("seed {seed}: {}", wrong.join(", "));
+    answer!("seed {seed}: {}", wrong.join(", "));
     Ok(ExitCode::FAILURE)
 }

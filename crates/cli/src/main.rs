@@ -1,5 +1,8 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
+// `println!` panics once its output is closed. Use the macros of `output`.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod bench;
 mod call;
 mod catalog;
