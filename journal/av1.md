@@ -1,5 +1,7 @@
 # AV1, and what its chains need
 
+[Our own H.264 encoder](own-h264-encoder.md) has since closed most of the gap, and that entry has libaom's other speeds.
+
 **Problem.** A plain AV1 stream beats a plain H.264 one by 3 to 4.5 dB, so H.264 tiles cannot beat it. Tiles need an encoder that
 takes each frame's parent and quantiser from outside, under a licence that suits ours.
 

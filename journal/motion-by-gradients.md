@@ -1,5 +1,7 @@
 # Motion by gradients: our own loop over a predicted frame
 
+**Superseded** by [our own encoder](own-h264-encoder.md), which keeps this search.
+
 **Problem.** A call with four viewers took [0.58 to 0.65](tiler-cpu.md) of 06bdbae's CPU, against an aim of 0.5. Shorter chains had also put the hall 0.23 dB below 06bdbae.
 OpenH264 was two fifths of the profile, spread over a hundred functions, so none of them was worth tuning.
 

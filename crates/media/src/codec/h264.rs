@@ -1,4 +1,5 @@
-//! OpenH264, set up for temporal layers at a quantiser chosen frame by frame.
+//! OpenH264: the decoder, and the encoder for processors that cannot run ours. It is set up for temporal
+//! layers at a quantiser chosen frame by frame.
 //!
 //! The safe wrapper offers neither, so the encoder is driven through the C interface. That is
 //! sound because [`OpenH264`] owns its instance, uses it only through `&mut self`, checks each
@@ -14,7 +15,7 @@ use openh264_sys2::{self as sys, API, DynamicAPI, ISVCEncoder, ISVCEncoderVtbl, 
 use panorelay_proto::unit::Frame;
 
 use super::frame_numbers;
-use super::interface::{Coded, Encoder, Layers, MAX_QP, gather, mse_of};
+use super::interface::{Coded, Encoder, LayerErrors, Layers, MAX_QP, gather, mse_of};
 use crate::{Error, Picture, Size};
 
 // Built without that header, OpenH264 writes past its buffer on a noisy picture.
@@ -25,8 +26,6 @@ const _: () = assert!(
 
 /// BT.709, as H.264 numbers primaries, transfer curves and matrices.
 const BT709: u8 = 1;
-/// The error is measured in one of so many pictures. It is odd, so that each temporal layer has its turn.
-const MEASURED_EVERY: Frame = 7;
 
 /// One track's encoder. It turns every picture into exactly one access unit.
 pub(super) struct OpenH264 {
@@ -39,8 +38,7 @@ pub(super) struct OpenH264 {
     keyframes: u16,
     /// Whether its keyframes are long-term references.
     is_long_term: bool,
-    /// The last error that was measured in each temporal layer.
-    layer_mse: Vec<f64>,
+    errors: LayerErrors,
 }
 
 // SAFETY: an instance has no threads of its own and keeps nothing in thread-local storage.
@@ -78,7 +76,7 @@ impl OpenH264 {
             layers,
             keyframes: 0,
             is_long_term,
-            layer_mse: Vec::new(),
+            errors: LayerErrors::default(),
         };
         let mut quiet = sys::WELS_LOG_QUIET;
         call!(encoder, SetOption, sys::ENCODER_OPTION_TRACE_LEVEL, (&raw mut quiet).cast())?;
@@ -114,7 +112,7 @@ impl Encoder for OpenH264 {
             pData: [y, u, v, null_mut()],
             iPicWidth: width,
             iPicHeight: height,
-            bPsnrY: nth.is_multiple_of(MEASURED_EVERY),
+            bPsnrY: LayerErrors::is_measured(nth),
             ..Default::default()
         };
         call!(self, EncodeFrame, &raw const source, &raw mut *self.output)?;
@@ -134,12 +132,8 @@ impl Encoder for OpenH264 {
                 false => bytes.extend(unit),
             }
         }
-        if source.bPsnrY {
-            let mse = mse_of(parts[parts.len() - 1].rPsnr[0].into());
-            self.layer_mse.resize(self.layers.0.into(), mse);
-            self.layer_mse[usize::from(layer)] = mse;
-        }
-        Ok(Coded { bytes, mse: self.layer_mse[usize::from(layer)] })
+        let mse = source.bPsnrY.then(|| mse_of(parts[parts.len() - 1].rPsnr[0].into()));
+        Ok(Coded { bytes, mse: self.errors.latest(self.layers, nth, mse) })
     }
 
     fn refresh(&mut self) -> Result<(), Error> {
@@ -206,61 +200,4 @@ pub(super) fn decode(
     let ((width, height), strides) = (decoded.dimensions(), decoded.strides());
     let planes = [(decoded.y(), strides.0), (decoded.u(), strides.1), (decoded.v(), strides.2)];
     Ok(Some(gather(Size { width, height }, planes)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Codec, Decoder};
-
-    /// Waves that zoom and drift by `speed` pixels a frame, and a still square of noise that is new in each.
-    fn moving(size: Size, frame: Frame, speed: f32, noisy_side: usize) -> Picture {
-        let (mut picture, mut random) =
-            (Picture::new(size), fastrand::Rng::with_seed(frame.into()));
-        let (shift, zoom) = (speed * frame as f32, 1.0 + frame as f32 / 300.0);
-        for (plane, samples) in picture.planes_mut().into_iter().enumerate() {
-            let width = size.of_plane(plane).width;
-            for (at, sample) in samples.iter_mut().enumerate() {
-                let place = [at % width, at / width].map(|it| it * size.width / width);
-                let [x, y] = [(place[0], shift), (place[1], -0.6 * shift)]
-                    .map(|it| it.0 as f32 * zoom + it.1);
-                let wave = (x / 5.0 + (y / 9.0).sin()).sin() + (y / 4.0 + (x / 13.0).cos()).sin();
-                let is_noisy = place.iter().all(|it| (20..20 + noisy_side).contains(it));
-                *sample = if is_noisy { random.u8(..) } else { (128.0 + 50.0 * wave) as u8 };
-            }
-        }
-        picture
-    }
-
-    #[test]
-    fn a_decoder_gets_the_very_pictures_that_the_encoder_predicts_from() {
-        for size in [[160, 96], [128, 64], [16, 80], [80, 16]].map(Size::from) {
-            for (qp, speed) in [(2.0, 0.3), (14.0, -7.0), (27.0, 1.7), (38.0, 40.0), (51.0, -2.0)] {
-                let mut encoder = OpenH264::new(size, 30.0, Layers(1), false).unwrap();
-                let mut decoder = Decoder::new(Codec::H264).unwrap();
-                for nth in 0..=4 * MEASURED_EVERY {
-                    let picture = moving(size, nth, speed, 25);
-                    let coded = encoder.encode(&picture, nth, qp).unwrap();
-                    let mse = decoder.decode(&coded.bytes).unwrap().mse(&picture);
-                    let is_same = (coded.mse - mse).abs() <= 1e-4 * mse.max(1.0);
-                    assert!(
-                        is_same || nth % MEASURED_EVERY > 0,
-                        "{size} {qp} {nth}: {mse} {}",
-                        coded.mse
-                    );
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn motion_is_followed_to_a_fraction_of_a_pixel() {
-        let size = Size::from([320, 320]);
-        for speed in [0.4, 1.3, 2.6] {
-            let mut encoder = OpenH264::new(size, 30.0, Layers(3), false).unwrap();
-            let encode = |nth| encoder.encode(&moving(size, nth, speed, 0), nth, 30.0).unwrap();
-            let bytes = Vec::from_iter((0..17).map(encode).map(|it| it.bytes.len()));
-            assert!(bytes[1..].iter().sum::<usize>() < 2 * bytes[0], "{speed}: {bytes:?}");
-        }
-    }
 }

@@ -48,6 +48,29 @@ pub trait Encoder: Send {
     fn refresh(&mut self) -> Result<(), Error>;
 }
 
+/// The last error that was measured in each temporal layer, for an encoder that measures only some pictures.
+#[derive(Default)]
+pub(super) struct LayerErrors(Vec<f64>);
+
+impl LayerErrors {
+    /// The error is measured in one of so many pictures. It is odd, so that each temporal layer has its turn.
+    const MEASURED_EVERY: Frame = 7;
+
+    pub fn is_measured(nth: Frame) -> bool {
+        nth.is_multiple_of(Self::MEASURED_EVERY)
+    }
+
+    /// The error that stands for the `nth` picture after a keyframe, given its own if that was measured.
+    pub fn latest(&mut self, layers: Layers, nth: Frame, measured: Option<f64>) -> f64 {
+        let layer = usize::from(layers.of(nth));
+        if let Some(mse) = measured {
+            self.0.resize(layers.0.into(), mse);
+            self.0[layer] = mse;
+        }
+        self.0[layer]
+    }
+}
+
 /// A picture from three planes whose rows lie so many bytes apart.
 pub(super) fn gather(size: Size, planes: [(&[u8], usize); 3]) -> Picture {
     let mut picture = Picture::new(size);

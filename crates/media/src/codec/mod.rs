@@ -4,7 +4,11 @@
 mod av1;
 mod frame_numbers;
 mod h264;
+#[cfg(test)]
+mod h264_tests;
 mod interface;
+#[cfg(target_arch = "x86_64")]
+mod own_h264;
 
 use std::fmt;
 use std::str::FromStr;
@@ -17,7 +21,7 @@ use crate::{Error, Picture, Size};
 /// A video format that a camera can send.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Codec {
-    /// H.264 High profile in Annex B, by OpenH264. Every browser decodes it.
+    /// H.264 High profile in Annex B, by our own encoder, or without AVX2 by OpenH264. Every browser decodes it.
     #[default]
     H264,
     /// AV1 Main profile as low-overhead OBUs, by libaom: a better picture, for several times the CPU.
@@ -66,6 +70,12 @@ impl Codec {
         layers: Layers,
         keeps_keyframe: bool,
     ) -> Result<Box<dyn Encoder>, Error> {
+        #[cfg(target_arch = "x86_64")]
+        if self == Self::H264
+            && let Some(own) = own_h264::OwnH264::new(size, fps, layers, keeps_keyframe)
+        {
+            return Ok(Box::new(own));
+        }
         Ok(match self {
             Self::H264 => Box::new(h264::OpenH264::new(size, fps, layers, keeps_keyframe)?),
             Self::Av1 => Box::new(av1::Aom::new(size, fps, layers)?),

@@ -1,0 +1,126 @@
+// An H.264 encoder for tiles: one slice, one reference and one quantiser in a frame, and dyadic temporal layers.
+// src/codec/own_h264.rs calls the functions at the end. journal/own-h264-encoder.md says what each part gains.
+#include "deblock.h"
+#include "headers.h"
+#include "slice.h"
+
+namespace panorelay {
+
+class Encoder {
+ public:
+  explicit Encoder(const Stream& stream)
+      : stream_(stream),
+        columns_(stream.Columns()),
+        rows_(stream.Rows()),
+        headers_(stream),
+        motion_(columns_ * rows_, Vector{}) {}
+
+  // Returns the unit, which lasts until this thread's next. Sets `mse` unless that is null.
+  const std::vector<uint8_t>& Encode(const uint8_t* samples, Position position, float qp, double* mse) {
+    thread_local Workspace workspace;
+    const Source source = {samples, stream_.width, stream_.height};
+    const Quality quality(qp, position.nth == 0, position.nth % stream_.period == 0);
+    const bool is_reference = headers_.IsReference(position);
+    Frame& frame = workspace.frame;
+    frame.Resize(columns_, rows_);
+    workspace.Prepare(columns_, rows_);
+    const size_t length = CodeSlice(source, position, quality, workspace);
+
+    std::vector<uint8_t>& unit = workspace.unit;
+    unit.clear();
+    if (!position.nth) headers_.WriteParameterSets(std::min(quality.qp + 6, 51), unit);
+    headers_.BeginSlice(position, quality.qp, unit).Finish(workspace.data.data(), length);
+
+    if (is_reference || mse) {
+      Deblocker deblocker(frame, quality);
+      workspace.ForEach([&](const Place& place, Macroblock& own) { deblocker.Filter(place, own); });
+    }
+    if (mse) *mse = frame.MeanSquaredError(source);
+    if (is_reference) {
+      frame.FillMargin();
+      std::swap(frame, Slot(position.nth));
+    }
+    return unit;
+  }
+
+ private:
+  // What a frame needs only while it is coded. A thread's encoders share one, which so stays in its cache.
+  struct Workspace {
+    Frame frame;
+    // With a row of absent ones above, and one before each row.
+    std::vector<Macroblock> macroblocks;
+    std::vector<uint8_t> data, unit;
+    int columns, rows;
+
+    void Prepare(int new_columns, int new_rows) {
+      columns = new_columns;
+      rows = new_rows;
+      macroblocks.resize(std::max<size_t>(macroblocks.size(), (columns + 1) * (rows + 1)));
+      std::fill_n(macroblocks.begin(), columns + 1, Macroblock{});
+      for (int row = 1; row <= rows; row++) macroblocks[row * (columns + 1)] = {};
+    }
+
+    template <typename Visit>
+    void ForEach(Visit visit) {
+      for (int row = 0; row < rows; row++) {
+        Macroblock* own = &macroblocks[(row + 1) * (columns + 1) + 1];
+        for (int column = 0; column < columns; column++, own++) visit({column, row, own - 1, own - columns - 1}, *own);
+      }
+    }
+  };
+
+  // Where the `nth` frame is kept: in one place for each temporal layer, and another for a long-lived keyframe.
+  Frame& Slot(uint32_t nth) {
+    return nth || !stream_.is_long_term ? layers_[__builtin_ctz(nth | stream_.period)] : keyframe_;
+  }
+
+  size_t CodeSlice(const Source& source, Position position, const Quality& quality, Workspace& workspace) {
+    // A level has under 64 bins, a bin takes at most 6 bits, and a macroblock has 384 levels and little else.
+    const size_t kMostMacroblockBytes = 32 << 10;
+    std::vector<uint8_t>& data = workspace.data;
+    data.resize(std::max(data.size(), kMostMacroblockBytes));
+    Syntax syntax(position.nth == 0, quality.qp, data.data());
+    const Frame* reference = position.nth ? &Slot(position.nth - position.distance) : nullptr;
+    SliceCoder coder(syntax, quality, workspace.frame, reference, columns_, rows_);
+    // Motion is remembered as that over the lowest temporal layer's interval.
+    const int scale = stream_.period / Clamped(position.distance, 1, stream_.period);
+    const auto hint = [shift = __builtin_ctz(scale)](Vector it) { return Vector(it.right >> shift, it.down >> shift); };
+    workspace.ForEach([&](const Place& place, Macroblock& own) {
+      if (syntax.cabac.Length() + kMostMacroblockBytes > data.size()) {
+        data.resize(2 * data.size());
+        syntax.cabac.MoveTo(data.data());
+      }
+      if (place.column || place.row) syntax.cabac.Continue();
+      if (!reference) return coder.CodeIntra(source, place, own);
+      Vector* motion = &motion_[place.row * columns_ + place.column];
+      const Vector hints[2] = {hint(*motion), hint(motion[place.row + 1 < rows_ ? columns_ : 0])};
+      const Vector found = coder.CodePredicted(source, place, hints, own);
+      *motion = {found.right * scale, found.down * scale};
+    });
+    return syntax.cabac.Finish();
+  }
+
+  const Stream stream_;
+  const int columns_, rows_;
+  Headers headers_;
+  Frame layers_[5], keyframe_;
+  std::vector<Vector> motion_;
+};
+
+}  // namespace panorelay
+
+using panorelay::Encoder;
+
+extern "C" {
+
+Encoder* panorelay_h264_new(const panorelay::Stream* stream) noexcept { return new Encoder(*stream); }
+
+void panorelay_h264_delete(Encoder* encoder) noexcept { delete encoder; }
+
+const uint8_t* panorelay_h264_encode(Encoder* encoder, const uint8_t* samples, uint32_t nth, uint32_t distance,
+                                     float qp, double* mse, size_t* length) noexcept {
+  const std::vector<uint8_t>& unit = encoder->Encode(samples, {nth, distance}, qp, mse);
+  *length = unit.size();
+  return unit.data();
+}
+}

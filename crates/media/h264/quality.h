@@ -1,0 +1,50 @@
+// How finely a frame is coded, and how hard the encoder tries.
+#pragma once
+
+#include "blocks.h"
+#include "openh264.h"
+
+namespace panorelay {
+
+// The error, in bits, from which each tool is tried. They were fitted for the best picture in a given time.
+struct Effort {
+  // Of a skip's luma or chroma: any other prediction.
+  float search, search_for_chroma;
+  // Of the best prediction so far: a search of whole samples, the neighbours' vectors, a nudge, and partitions.
+  float whole_samples, neighbours, nudge, split;
+  // What a step along the gradients must promise.
+  float step;
+  // Of the final prediction: a residual in a quarter, and one in chroma.
+  float quarter, chroma;
+  // Of the same: intra prediction, to which this multiple of the source's gradients is added.
+  float intra, intra_gradients;
+  // What the 8x8 transform must gain for the 4x4 one to be tried.
+  float small_transform;
+  // Beyond this a quarter's error is partly coded, and so costs less than in proportion.
+  float uncoded;
+};
+
+// Later frames inherit every gain in the lowest temporal layer.
+constexpr Effort kLowestLayerEffort = {26, 16, 20, 640, 100, 50, 2, 16, 16, 40, 0.7, 25, 24};
+constexpr Effort kUpperLayerEffort = {26, 26, 70, 800, 400, 80, 1.5, 64, 40, 28, 2.2, 15, 15};
+
+struct Quality {
+  int qp, chroma_qp;
+  // The squared error that a bit is worth, in luma and in chroma.
+  float lambda, chroma_lambda;
+  Effort effort;
+
+  // The quantiser need not be whole: its fraction goes into the worth of a bit.
+  Quality(float wanted_qp, bool is_keyframe, bool is_lowest_layer)
+      : effort(is_lowest_layer ? kLowestLayerEffort : kUpperLayerEffort) {
+    // Upper layers have few levels, which are better spent in larger steps.
+    qp = Clamped(lroundf(wanted_qp + (is_lowest_layer ? 0 : 1.5)), 1, 51);
+    chroma_qp = WelsCommon::g_kuiChromaQpTable[qp];
+    // Wiegand and Girod (2001) have 0.85, for levels that are rounded and not chosen.
+    lambda = (is_keyframe ? 0.5 : 0.66) * exp2f((wanted_qp - 12) / 3);
+    // Chroma counts for a little more than its step says, so that colour gains along with luma.
+    chroma_lambda = 0.85 * lambda * exp2f((chroma_qp - qp) / 3.0f);
+  }
+};
+
+}  // namespace panorelay

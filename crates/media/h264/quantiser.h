@@ -1,0 +1,106 @@
+// The steps of one quantiser, and the order in which coefficients are coded (H.264, 8.5.6 to 8.5.13).
+#pragma once
+
+#include <vector>
+
+#include "levels.h"
+#include "transform.h"
+
+namespace panorelay {
+
+template <int kSide>
+class Quantiser {
+ public:
+  static const Quantiser& Of(int qp) {
+    static const std::vector<Quantiser> all = [] {
+      std::vector<Quantiser> all;
+      for (int qp = 0; qp < 52; qp++) all.push_back(Quantiser(qp));
+      return all;
+    }();
+    return all[qp];
+  }
+
+  // For each block of a pair, a bit for each place whose coefficient is large enough to be worth a level.
+  void FindLarge(const Coefficients& pair, uint64_t large[2]) const {
+    const auto is_large = [&](int row) {
+      return _mm256_cmpgt_epi16(_mm256_abs_epi16(__m256i(pair.rows[row])), LoadTwice(thresholds_ + 8 * row));
+    };
+    large[0] = large[1] = 0;
+#pragma GCC unroll 4
+    for (int row = 0; row < 8; row += 2) {
+      const uint64_t bits = uint32_t(_mm256_movemask_epi8(_mm256_packs_epi16(is_large(row), is_large(row + 1))));
+      large[0] |= (bits & 0xffff) << 8 * row;
+      large[1] |= bits >> 16 << 8 * row;
+    }
+  }
+
+  // Turns bits for places into bits in the order of coding.
+  uint64_t InOrder(uint64_t places) const {
+    uint64_t ordered = 0;
+    for (; places; places &= places - 1) ordered |= uint64_t(1) << orders_[__builtin_ctzll(places)];
+    return ordered;
+  }
+
+  // The coefficient that is coded `nth`, in steps.
+  float Steps(const Coefficients& pair, int block, int nth) const {
+    return pair.At(block, places_[nth]) * scales_[nth];
+  }
+
+  // Sets the coefficients that a decoder gets from the levels.
+  void Restore(const Levels& levels, int block, Coefficients& pair) const {
+    for (uint64_t rest = levels.present; rest; rest &= rest - 1) {
+      const int nth = __builtin_ctzll(rest);
+      pair.At(block, places_[nth]) = (levels.values[nth] * quadruple_steps_[nth] + 2) >> 2;
+    }
+  }
+
+  int DcStep() const { return quadruple_steps_[0] / 4; }
+
+ private:
+  explicit Quantiser(int qp) {
+    // A smaller coefficient saves too little to pay for its sign and place, which is dearer on each diagonal.
+    const float kLeastSteps = 0.58, kDiagonalSteps = 0.015 * 8 / kSide;
+    int nth = 0;
+    for (int block = 0; block < 64 / (kSide * kSide); block++) {
+      for (int diagonal = 0; diagonal < 2 * kSide - 1; diagonal++) {
+        for (int along = 0; along <= diagonal; along++) {
+          const int down = diagonal % 2 ? along : diagonal - along, across = diagonal - down;
+          if (across >= kSide || down >= kSide) continue;
+          const int place = 8 * (across + block % 2 * 4) + down + block / 2 * 4;
+          places_[nth] = place;
+          orders_[place] = nth;
+          quadruple_steps_[nth] = QuadrupleStep(qp % 6, across, down) << qp / 6;
+          scales_[nth] = 256 / (Gain(across) * Gain(down) * quadruple_steps_[nth]);
+          thresholds_[place] = (kLeastSteps + kDiagonalSteps * diagonal) / scales_[nth];
+          nth++;
+        }
+      }
+    }
+  }
+
+  // By how much the forward and inverse transforms together multiply a frequency.
+  static float Gain(int frequency) {
+    if (kSide == 4) return frequency % 2 ? 5 : 4;
+    return frequency % 2 ? 289 / 32.0f : frequency % 4 ? 5 : 8;
+  }
+
+  // Equations 8-315 and 8-318.
+  static int QuadrupleStep(int qp, int across, int down) {
+    static constexpr int k4x4[6][3] = {{10, 13, 16}, {11, 14, 18}, {13, 16, 20},
+                                       {14, 18, 23}, {16, 20, 25}, {18, 23, 29}};
+    static constexpr int k8x8[6][6] = {{20, 18, 32, 19, 25, 24}, {22, 19, 35, 21, 28, 26}, {26, 23, 42, 24, 33, 31},
+                                       {28, 25, 45, 26, 35, 33}, {32, 28, 51, 30, 40, 38}, {36, 32, 58, 34, 46, 43}};
+    static constexpr int kColumns[4][4] = {{0, 3, 4, 3}, {3, 1, 5, 1}, {4, 5, 2, 5}, {3, 1, 5, 1}};
+    return kSide == 4 ? 4 * k4x4[qp][across % 2 + down % 2] : k8x8[qp][kColumns[across % 4][down % 4]];
+  }
+
+  // By place.
+  int16_t thresholds_[64];
+  uint8_t orders_[64];
+  // In the order of coding.
+  uint8_t places_[64];
+  int quadruple_steps_[64];
+  float scales_[64];
+};
+
+}  // namespace panorelay
