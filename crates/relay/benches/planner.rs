@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use divan::Bencher;
 use panorelay_proto::cache::Cache;
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::sample;
 use panorelay_proto::sphere::Gaze;
@@ -85,7 +86,24 @@ fn feed_frame(feed: &mut Feed, link: &mut Link, cache: &Cache, degrees_per_s: f6
 
 #[divan::bench(args = [0.0, 30.0, 180.0], sample_count = 5000, sample_size = 1)]
 fn one_frame_while_turning_at_degrees_per_s(bencher: Bencher, degrees_per_s: f64) {
-    let cache = std::cell::RefCell::new(sample::cache(0));
+    feed_frames(bencher, sample::cache(0), degrees_per_s);
+}
+
+#[divan::bench(args = [0.0, 30.0, 180.0], sample_count = 5000, sample_size = 1)]
+fn the_same_with_measured_errors(bencher: Bencher, degrees_per_s: f64) {
+    let mut cache = sample::cache(0);
+    let base_mse = vec![200.0; cache.take().layout.tile_count()];
+    let mut catalog = Catalog { version: 1, base_mse, ..Catalog::nominal(cache.take()) };
+    for track in cache.take().tracks() {
+        let mse = track.tile().map(|(_, level)| [16.0, 4.0, 1.0][level.index()]);
+        catalog.tracks[track.index()].mse = mse;
+    }
+    assert!(cache.set_catalog(Arc::new(catalog)));
+    feed_frames(bencher, cache, degrees_per_s);
+}
+
+fn feed_frames(bencher: Bencher, cache: Cache, degrees_per_s: f64) {
+    let cache = std::cell::RefCell::new(cache);
     let (mut feed, mut link) = (Feed::new(Time(0), Strategy::Chain), Link::default());
     let add_frame = || {
         let mut cache = cache.borrow_mut();

@@ -50,7 +50,13 @@ impl Booker<'_> {
     /// Puts off an entry until a keyframe that is near, by longer the less it is worth. None if that
     /// keyframe has yet to be captured.
     pub(super) fn at_keyframe(&self, Entry { booking, needed }: Entry) -> Option<Entry> {
-        let latest = needed + self.window.frames_in(booking.deadline_offset);
+        let mut patience = booking.deadline_offset;
+        if self.is_priced {
+            // The chain before that keyframe would itself take this long.
+            let id = UnitId { track: booking.track, frame: needed.min(self.window.newest) };
+            patience += self.timeline.time_for(self.history.lacking_bytes(id, self.cache));
+        }
+        let latest = needed + self.window.frames_in(patience);
         // A refresh frame shortens a chain only for a viewer that has its keyframe.
         let keyframes = self.cache.keyframes(booking.track);
         let has_keyframe = self.history.has(UnitId { track: booking.track, frame: keyframes[0] });

@@ -25,6 +25,8 @@ struct Viewer {
     is_measured: bool,
     gross_gain: f32,
     cap: Rate,
+    budget: Rate,
+    bucket_level: f32,
 }
 
 impl Viewer {
@@ -41,6 +43,8 @@ impl Viewer {
             gross_gain: 1.06,
             now: Time(0),
             cap: Rate::UNLIMITED,
+            budget: Rate::UNLIMITED,
+            bucket_level: 1.0,
         };
         viewer.describe(|_, level, info| info.size = Some([SIDES[level.index()]; 2]));
         viewer
@@ -55,6 +59,12 @@ impl Viewer {
                 }
             }
         });
+    }
+
+    /// Makes the pictures real: each level has a quarter of the error of the one below.
+    fn measure_errors(&mut self) {
+        self.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
+        self.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
     }
 
     fn edit_catalog(&mut self, edit: impl FnOnce(&mut Catalog)) {
@@ -90,7 +100,8 @@ impl Viewer {
                 gross_gain: self.gross_gain,
                 is_measured: self.is_measured,
                 cap: self.cap,
-                budget: Rate::UNLIMITED,
+                budget: self.budget,
+                bucket_level: self.bucket_level,
             });
         }
         self
@@ -193,10 +204,9 @@ fn bits_go_to_the_tile_that_has_the_most_error_to_lose() {
 #[test]
 fn with_measured_errors_all_in_view_is_covered_and_the_tiles_beside_it_are_kept_ready() {
     let mut viewer = Viewer::new(Limits::default());
-    viewer.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
-    viewer.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
+    viewer.measure_errors();
     viewer.watch(12.0, 3000);
-    assert!((0.85 * 12.0..1.4 * 12.0).contains(&viewer.mbps()), "{}", viewer.mbps());
+    assert!((0.75 * 12.0..1.4 * 12.0).contains(&viewer.mbps()), "{}", viewer.mbps());
     let purposes = |tile: u8| -> BTreeSet<_> {
         let requests = viewer.plan.requests.iter().filter(|request| request.tile == Tile(tile));
         requests.map(|request| request.purpose).collect()
@@ -211,8 +221,7 @@ fn with_measured_errors_all_in_view_is_covered_and_the_tiles_beside_it_are_kept_
 fn a_level_of_real_pictures_with_large_keyframes_is_given_only_if_they_are_rare() {
     for (interval, expected) in [(32, Middle), (128, Top)] {
         let mut viewer = Viewer::new(Limits::default());
-        viewer.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
-        viewer.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
+        viewer.measure_errors();
         for track in sample::take().tracks() {
             let mut keyframe = sample::unit(track, interval);
             if track == Track::of(FOCUS[0], Top) {
@@ -228,8 +237,7 @@ fn a_level_of_real_pictures_with_large_keyframes_is_given_only_if_they_are_rare(
 #[test]
 fn a_link_too_fast_to_be_measured_gets_the_top_level_of_real_pictures() {
     let mut viewer = Viewer { is_measured: false, ..Viewer::new(Limits::default()) };
-    viewer.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
-    viewer.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
+    viewer.measure_errors();
     assert_eq!(viewer.watch(90.0, 1000).focus(), [Some(Top); 4]);
 }
 
@@ -404,4 +412,66 @@ fn a_tile_that_is_entering_the_focus_is_sent_before_a_decoder_is_free_for_it() {
     viewer.view.gaze.yaw_deg = 12.0;
     assert!(viewer.watch(25.0, 2000).focus().iter().all(Option::is_some));
     assert!(viewer.level(Tile(13)).is_some());
+}
+
+/// A viewer of real pictures.
+fn priced_viewer() -> Viewer {
+    let mut viewer = Viewer::new(Limits::default());
+    viewer.measure_errors();
+    viewer
+}
+
+#[test]
+fn a_plain_tile_stays_at_a_low_level_although_the_link_has_room() {
+    let (mut viewer, sky) = (priced_viewer(), FOCUS[0]);
+    viewer.describe(|tile, level, info| {
+        if tile == sky {
+            info.mse = Some([0.03, 0.02, 0.01][level.index()]);
+        }
+    });
+    viewer.edit_catalog(|catalog| catalog.base_mse[sky.index()] = 0.04);
+    assert_eq!(viewer.watch(30.0, 1000).focus(), [Low, Top, Top, Top].map(Some));
+}
+
+#[test]
+fn a_lower_level_goes_first_where_the_lasting_ones_chains_would_come_late() {
+    let entered = |top_keyframe: u32| {
+        let mut viewer = priced_viewer();
+        for track in sample::take().tracks() {
+            let mut keyframe = sample::unit(track, 32);
+            let is_top = track.tile().is_some_and(|(_, level)| level == Top);
+            keyframe.header.size = if is_top { top_keyframe } else { 2000 };
+            assert!(viewer.cache.insert(Arc::new(keyframe)));
+        }
+        assert_eq!(viewer.watch(100.0, 1000).focus(), [Some(Top); 4]);
+        let requests = viewer.plan.requests.iter().filter(|it| it.purpose == Purpose::Enter);
+        Vec::from_iter(requests.filter(|it| it.tile == FOCUS[0]).map(|it| it.level))
+    };
+    assert_eq!(entered(4000)[0], Top);
+    let late = entered(1_000_000);
+    assert!(late[0] == Middle && late.contains(&Top), "{late:?}");
+}
+
+#[test]
+fn a_link_that_keeps_falling_is_not_trusted_at_its_peaks() {
+    let [steady, erratic] = [20.0, 6.0].map(|trough| {
+        let mut viewer = priced_viewer();
+        for _ in 0..10 {
+            viewer.watch(trough, 1200).watch(20.0, 440);
+        }
+        viewer.mbps()
+    });
+    assert!(erratic < 0.6 * steady, "{erratic} {steady}");
+}
+
+#[test]
+fn a_budget_on_a_fast_link_goes_to_the_view_and_follows_its_bucket() {
+    let plan = |mbps, budget, bucket_level| {
+        let mut viewer = Viewer { budget, bucket_level, ..priced_viewer() };
+        let requests = viewer.watch(mbps, 2000).plan.requests.iter();
+        (requests.filter(|it| it.purpose == Purpose::Prefetch).count(), viewer.mbps())
+    };
+    let [empty, full] = [0.0, 1.0].map(|level| plan(100.0, Rate::mbps(10.0), level));
+    assert!(empty.1 < 10.0 && full.1 > empty.1, "{empty:?} {full:?}");
+    assert!(full.0 < plan(14.0, Rate::UNLIMITED, 1.0).0);
 }

@@ -46,6 +46,13 @@ pub struct Estimate {
     pub dwell: f32,
 }
 
+impl Estimate {
+    /// The view of a viewer who has turned to a target.
+    pub fn at(target: Target) -> Self {
+        Self { gaze: target.gaze, spread_deg: [target.spread_deg; 2], ..Self::default() }
+    }
+}
+
 /// Where the view is expected while what is sent now is on the screen.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Forecast {
@@ -69,6 +76,14 @@ impl Forecast {
         let (last, aside) = (self.estimates[2], params().later_spread_deg);
         let spread_deg = [last.spread_deg[0].hypot(aside), last.spread_deg[1].hypot(aside / 4.0)];
         Estimate { spread_deg, ..last }
+    }
+
+    /// The same with each spread multiplied by `gain`.
+    pub fn with_spreads(mut self, gain: f32) -> Self {
+        for estimate in &mut self.estimates {
+            estimate.spread_deg = estimate.spread_deg.map(|spread| spread * gain);
+        }
+        self
     }
 
     /// Whether the view is still enough for a tile's fall to catch the eye.
