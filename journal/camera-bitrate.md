@@ -7,14 +7,16 @@ The aim for that camera was an archive of at most 1.5 times its bytes that loses
 
 ## What it costs
 
-The camera is `steep`, encoded again by x264 at 7.75 Mbit/s. Twelve viewers with recorded heads watch on 25 Mbit/s. Each row is one run, with OpenH264, and with [references by what is inherited](quantisers-by-view.md).
+The camera is `steep`, encoded again by x264 at 7.75 Mbit/s. Twelve viewers with recorded heads watch on 25 Mbit/s. Each row is one run, with [references by what is inherited](quantisers-by-view.md).
 
 | | Base and top, Mbit/s | Over the camera | The recording, dB | A viewer, Mbit/s | Over the camera | Its viewport, dB |
 |---|---|---|---|---|---|---|
-| A fixed bitrate, and one quantiser for a level | 15.3 | 1.98 | 37.20 | 8.3 | 1.07 | 36.94 |
-| **Following the camera, with quantisers by view** | 11.0 | 1.42 | 36.15 | 6.3 | 0.81 | 35.67 |
+| OpenH264, a fixed bitrate, and one quantiser for a level | 15.3 | 1.98 | 37.20 | 8.3 | 1.07 | 36.94 |
+| Following the camera, with quantisers by view | 11.0 | 1.42 | 36.15 | 6.3 | 0.81 | 35.67 |
+| **The same with [our own encoder](own-h264-encoder.md) and [priced tiles](pricing-tiles.md)** | 10.9 | 1.40 | 36.83 | 6.4 | 0.83 | 36.31 |
 
-So the bytes are met, and with this encoder the 0.5 dB is not: a quarter of the bytes costs what it must, and only a better encoder can give that back.
+So the rule alone meets the bytes and loses the recording 1.05 dB. Only with the better encoder is that within the aim, at 0.37 dB. The viewer is still 0.6 dB below the first row,
+and far from 45 dB against the camera's picture: coding a noisy picture again at these bitrates does not come near that.
 
 On links that the tiles fill, the cost is small. A top level of 0.71 times the usual bitrate, which is the limit, took 2 to 3 points of turns and 0.1 dB from `swing` on `cliff` and `park`, and 1 to 6 points and 0.4 dB from `snap`.
 The 5th percentile rose by 0.1 to 1 dB, and flicker fell.
@@ -23,7 +25,7 @@ The 5th percentile rose by 0.1 to 1 dB, and flicker fell.
 
 | Option | Outcome |
 |---|---|
-| 1.45 times the camera, without a limit | Not built. Each halving of the top level costs about 2.5 dB. From a very thin camera, viewers with bandwidth to spare would get a picture far below the camera's own. The answer there is to pass its stream on unchanged, which is not built either. So a camera under half the usual top level still takes more than 1.5 times its bytes |
+| 1.45 times the camera, without a limit | Not built. Each halving of the top level costs the recording about 2 to 2.5 dB. From a very thin camera, viewers with bandwidth to spare would get a picture far below the camera's own. The answer there is to pass its stream on unchanged, which is not built either. So a camera under half the usual top level still takes more than 1.5 times its bytes |
 | All levels shrink together | Not built. The lower levels are not archived, and serve links that are thinner than the camera |
 | A richer top level from a rich camera | [Measured](quantisers-by-view.md#the-levels-bitrates-stay): 40% more uplink gains viewers about 0.1 dB at most |
 | Declaring the lower bitrate in the take | A pushed camera's bitrate is known only after two seconds, and changes. So the take declares the usual bitrates as upper limits, as it does for easy footage, and the catalog has the true ones. Relays therefore reserve as much as before |

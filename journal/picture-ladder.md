@@ -1,5 +1,7 @@
 # The ladder: each track picks its own size
 
+**Since then,** a level no longer has one quantiser: [each view has its own](quantisers-by-view.md).
+
 **Problem.** Levels had fixed sizes (1/3, 2/3, 1), every tile held the same bitrate, and the base took 1 Mbit/s. That beat
 one ordinary H.264 stream by 1 dB on a walk and lost to it from a tripod. A model showed that the best widths differ with
 the footage: 1/2, 4/5 and 1 on a walk, all 1 from a tripod. But people walk, stop and walk on, so nothing can be set for a clip.

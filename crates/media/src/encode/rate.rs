@@ -1,4 +1,4 @@
-//! Rate control: one quantiser for all tiles of a level, so that bytes go where the detail is.
+//! Rate control: one quantiser for a level, from which those of its tiles lie some steps away.
 //!
 //! As in x264's ABR mode, footage has a *complexity*, its size at quantiser 0 under a model in which
 //! size halves every few steps. The quantiser is what brings the recent complexity to the target.
