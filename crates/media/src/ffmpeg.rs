@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, Command};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex, Once};
 use std::thread::{self, JoinHandle};
 
 use crate::{Error, child};
@@ -47,6 +47,12 @@ impl Ffmpeg {
     /// The option that sets how frames are timed: `-fps_mode` came in ffmpeg 5.1, and `-vsync` went in 9.
     pub fn fps_mode() -> &'static str {
         if Self::is_at_least_5_1() { "-fps_mode" } else { "-vsync" }
+    }
+
+    /// Has a thread ask for its version, so that the first decoder need not wait for the answer.
+    pub fn ask_version_early() {
+        static ASKED: Once = Once::new();
+        ASKED.call_once(|| drop(thread::spawn(Self::is_at_least_5_1)));
     }
 
     /// Whether it has the options that came in version 5.1.

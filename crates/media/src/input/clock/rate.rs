@@ -15,6 +15,9 @@ const MAX_DOUBT: f64 = 0.06;
 /// Even timestamps give their rate after the first, uneven ones after twice that, and any after the second.
 const BRIEF_STUDY_S: f64 = 0.5;
 pub const LONG_STUDY_S: f64 = 2.5;
+/// Even timestamps of an everyday rate, which nothing need confirm, give it after this long and so many steps.
+const EVERYDAY_STUDY_S: f64 = 0.2;
+const EVERYDAY_STEPS: usize = 5;
 /// How unevenly a network delivers.
 const ARRIVAL_JITTER_S: f64 = 0.1;
 
@@ -56,12 +59,15 @@ pub fn first(
     let stamped = even.or_else(|| mean_rate(stamps).map(|fps| usual(fps).unwrap_or(rounded(fps))));
     let are_shared = steps.contains(&0.0);
     let jitter_s = to_and_fro_s(steps.iter().copied());
+    // A slow clock gives an everyday rate only by chance, whereas a thin uplink often makes pictures late.
+    let is_everyday = |fps: f64| fps <= USUAL_FPS && usual(fps) == Some(rounded(fps));
     let is_known = match even {
+        Some(fps) if is_everyday(fps) && steps.len() >= EVERYDAY_STEPS => {
+            studied_s >= EVERYDAY_STUDY_S
+        }
         Some(_) => studied_s >= BRIEF_STUDY_S,
         None => recent.is_some() && !are_shared && jitter_s < MAX_DOUBT * studied_s,
     };
-    // A slow clock gives an everyday rate only by chance, whereas a thin uplink often makes pictures late.
-    let is_everyday = |fps: f64| fps <= USUAL_FPS && usual(fps) == Some(rounded(fps));
     let witness = witness.filter(|_| is_suspect || !stamped.is_some_and(is_everyday));
     let step_s = 1.0 / stamped.unwrap_or(MAX_FPS);
     let belies = |it: &Witness| it.step_s - it.doubt_s > (1.0 + MAX_DRIFT) * step_s;

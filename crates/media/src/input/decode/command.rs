@@ -23,14 +23,14 @@ const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
 /// Has a lost part of a picture taken from the picture before. By default ffmpeg guesses its motion, which takes
 /// longer than a picture lasts, so that a lossy stream falls ever further behind.
 const QUICK_CONCEALMENT: [&str; 2] = ["-ec:v", "favor_inter"];
-/// What limits the harm of a hostile stream: a few decoders, pictures of up to 8K, and no files.
-const CONFINEMENT: [&str; 10] = [
+/// The largest picture of a pushed stream, which is a little over 8K.
+pub const MAX_PIXELS: usize = 34_000_000;
+/// What else limits the harm of a hostile stream: a few decoders, and no files.
+const CONFINEMENT: [&str; 8] = [
     "-codec_whitelist",
     "h264,hevc,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le,s302m",
     "-protocol_whitelist",
     "pipe",
-    "-max_pixels",
-    "34000000",
     "-max_streams",
     "2",
     "-probesize",
@@ -40,8 +40,8 @@ const CONFINEMENT: [&str; 10] = [
 /// A stream that has been probed, and that a decoder is to be given.
 pub struct Pushed<'a> {
     pub container: Container,
-    /// How much of it ffmpeg may study before it decodes any.
-    pub analysis_s: f64,
+    /// How much of it ffmpeg may study before it decodes any. It decodes for that too, on one thread.
+    pub analysis_s: Option<f64>,
     /// A filter that leaves pictures out, with a comma after it; or nothing.
     pub thinning: &'a str,
 }
@@ -102,7 +102,9 @@ pub fn add_coded_copy(command: &mut Command, choice: Choice) -> io::Result<PipeR
 pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -> Command {
     let mut command = Ffmpeg::command();
     command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
-    command.args(pushed_options(stream.container, stream.analysis_s)).args(["-fpsprobesize", "0"]);
+    command.args(pushed_options(stream.container, stream.analysis_s.unwrap_or(0.0)));
+    command.args(["-fpsprobesize", "0"]);
+    command.args(stream.analysis_s.is_none().then_some("-nofind_stream_info"));
     command.args(hardware_options()).args(QUICK_CONCEALMENT);
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
     add_logging(&mut command, "info");
@@ -131,7 +133,8 @@ pub fn pushed_options(container: Container, analysis_s: f64) -> Vec<String> {
         Container::MpegTs => &["-f", "mpegts", "-scan_all_pmts", "0"],
     };
     let analysis = ["-analyzeduration", &format!("{:.0}", analysis_s * 1e6)];
-    [format, &analysis, &CONFINEMENT].concat().into_iter().map(String::from).collect()
+    let largest = ["-max_pixels", &MAX_PIXELS.to_string()];
+    [format, &analysis, &largest, &CONFINEMENT].concat().into_iter().map(String::from).collect()
 }
 
 fn add_logging(command: &mut Command, level: &str) {

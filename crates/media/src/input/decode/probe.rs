@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use super::command::pushed_options;
+use super::command::{MAX_PIXELS, pushed_options};
 use crate::ffmpeg::Ffmpeg;
 use crate::input::demux::Container;
 use crate::{Error, Size};
@@ -30,9 +30,10 @@ pub struct Probe {
 }
 
 impl Probe {
-    fn parse(stream: &Value, sound: Option<&Value>) -> Option<Self> {
-        let side = |name: &str| stream[name].as_u64().filter(|&pixels| pixels > 0);
-        let size = Size { width: side("width")? as usize, height: side("height")? as usize };
+    fn parse(stream: &Value, sound: Option<&Value>, known: Option<Size>) -> Option<Self> {
+        let side = |name: &str| Some(stream[name].as_u64()? as usize).filter(|&pixels| pixels > 0);
+        let found = side("width").zip(side("height")).map(|(width, height)| Size { width, height });
+        let size = found.or(known.filter(|it| it.area() <= MAX_PIXELS))?;
         Some(Self { size, fps: 0.0, ambisonic_order: sound.and_then(ambisonic_order) })
     }
 }
@@ -45,10 +46,14 @@ pub struct Prober {
 }
 
 impl Prober {
-    /// Starts one for a stream that is yet to come, of which it may study `analysis_s`.
-    pub fn spawn(container: Container, analysis_s: f64) -> Result<Self, Error> {
+    /// Starts one for a stream that is yet to come, of which it may study `analysis_s`. Unless it `decodes`
+    /// pictures, it may not find their size.
+    pub fn spawn(container: Container, analysis_s: f64, decodes: bool) -> Result<Self, Error> {
+        Ffmpeg::ask_version_early();
         let options = pushed_options(container, analysis_s);
-        let options = options.iter().map(String::as_str).chain(["-threads", "1", "-i", "pipe:0"]);
+        let skipped = if decodes { "default" } else { "all" };
+        let decoding = ["-skip_frame:v", skipped, "-threads", "1", "-i", "pipe:0"];
+        let options = options.iter().map(String::as_str).chain(decoding);
         let prober = Self::start(&options.collect::<Vec<_>>())?;
         prober.process.limit_memory(MEMORY_BYTES);
         Ok(prober)
@@ -82,8 +87,8 @@ impl Prober {
         Ok(Self { process: Ffmpeg::spawn(&mut command)?, socket })
     }
 
-    /// Probes the `start` of a stream. None if it has no picture that can be decoded.
-    pub fn study(mut self, start: &[u8]) -> Result<Option<Probe>, Error> {
+    /// Probes the `start` of a stream, whose size may be `known`. None if no size is found, or it is above 8K.
+    pub fn study(mut self, start: &[u8], known: Option<Size>) -> Result<Option<Probe>, Error> {
         // ffprobe hangs up when it has seen enough.
         if self.socket.write_all(start).is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
             return Err(hung());
@@ -101,7 +106,7 @@ impl Prober {
         if let Some(codec) = streams.clone().find_map(|stream| stream["tags"]["title"].as_str()) {
             return Err(unsupported(codec));
         }
-        let probe = of_type("video").and_then(|it| Probe::parse(it, of_type("audio")));
+        let probe = of_type("video").and_then(|it| Probe::parse(it, of_type("audio"), known));
         if probe.is_some() && of_type("audio").is_some_and(|sound| sound["channels"] == 0) {
             return Err(Error::Unreadable("its sound cannot be decoded".into()));
         }

@@ -67,7 +67,7 @@ impl Track {
         let mut track = matroska::Track { codec_private: &self.config, ..Default::default() };
         let wave_format;
         track.codec_id = match &self.format {
-            Format::H264 => "V_MPEG4/ISO/AVC",
+            Format::H264 => matroska::H264,
             Format::Hevc => "V_MPEGH/ISO/HEVC",
             Format::Aac => "A_AAC",
             Format::Mp3 => "A_MPEG/L3",

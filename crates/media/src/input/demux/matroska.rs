@@ -5,6 +5,9 @@ use super::piece::{Codec, Kind, SECOND};
 /// Where a cluster's timestamp is: after the cluster's ID and size, and its own.
 const TIMESTAMP_AT: usize = 4 + 8 + 1 + 8;
 
+/// Its name for H.264.
+pub const H264: &str = "V_MPEG4/ISO/AVC";
+
 /// What is said of a track.
 #[derive(Default)]
 pub struct Track<'a> {
@@ -36,6 +39,15 @@ pub fn track_entry(kind: Kind, codec_id: &str, elements: &[Vec<u8>]) -> Vec<u8> 
     // TrackNumber, TrackUID and TrackType are all the same.
     let numbers = [0xd7, 0x73c5, 0x83].map(|id| element(id, &[kind as u8 + 1])).concat();
     element(0xae, &[numbers, element(0x86, codec_id.as_bytes()), elements.concat()].concat())
+}
+
+/// The `codec_private` in the [entry](Track::entry) of a track, if that has this codec.
+pub fn codec_private<'a>(entry: &'a [u8], codec_id: &str) -> Option<&'a [u8]> {
+    // The ID of `CodecPrivate` directly follows the codec's.
+    let before = [&element(0x86, codec_id.as_bytes())[..], &[0x63, 0xa2]].concat();
+    let at = memchr::memmem::find(entry, &before)? + before.len();
+    let (size, rest) = entry[at..].split_first_chunk()?;
+    rest.get(..(u64::from_be_bytes(*size) ^ 1 << 56) as usize)
 }
 
 /// What goes before the clusters of these tracks, whose timestamps are milliseconds.

@@ -14,6 +14,7 @@ mod mpegts;
 mod pes;
 mod piece;
 mod preface;
+mod sequence;
 mod slices;
 mod splice;
 mod starts;
@@ -22,6 +23,7 @@ mod transport;
 pub use self::flv::coded_pictures;
 pub use self::h264::{CodedPicture, ColourStatement, Orientation};
 pub use self::piece::{Codec, Container, Demuxer, Kind, Piece, SECOND};
+pub use self::sequence::Sequence;
 pub use self::splice::Splicer;
 pub use self::transport::mpegts_loss_mark;
 

@@ -3,12 +3,14 @@
 use std::time::Instant;
 
 use super::window::Window;
-use crate::Error;
 use crate::input::decode::{Probe, Prober};
-use crate::input::demux::{Kind, SECOND};
+use crate::input::demux::{Kind, SECOND, Sequence};
+use crate::{Error, Size};
 
-/// How much is studied after a keyframe: enough for a decoder to give a picture, and for sound to begin.
-const STUDY: i64 = SECOND / 2;
+/// How much is studied after a keyframe: enough for sound to begin, and for any reordering to show.
+const STUDY: i64 = SECOND * 19 / 100;
+/// How much if ffmpeg must study it too: enough for a decoder to give a picture.
+const LONG_STUDY: i64 = SECOND / 2;
 /// How long after a keyframe sound is awaited, if it has been announced. Later sound needs a new take.
 const SOUND_WAIT: i64 = SECOND;
 /// It is also awaited for this many pictures, or for this long, since B-frames put the first few ahead of it.
@@ -33,7 +35,9 @@ pub struct Study {
 impl Study {
     pub fn of(mut window: Window) -> Result<Self, Error> {
         for limit_s in BLIND_STUDIES_S {
-            let prober = Prober::spawn(window.container, 2.0 * limit_s as f64)?;
+            let container = window.container;
+            let spawn = |decodes| Prober::spawn(container, 2.0 * limit_s as f64, decodes);
+            let prober = spawn(false)?;
             // The window that an earlier decoder leaves has what the next needs.
             let is_known = limit_s == BLIND_STUDIES_S[0] && window.first_key().is_some();
             let has_ended = !is_known && gather(&mut window, limit_s * SECOND).is_none();
@@ -41,11 +45,16 @@ impl Study {
             if let Some(key) = window.first_key() {
                 window.forget_before(key);
             }
-            if let Some((start, has_sound)) = window.replay()
-                && let Some(mut probe) = prober.study(&start)?
-            {
-                probe.fps = window.fps;
-                return Ok(Self { window, start, probe, gathered, has_sound });
+            if let Some((start, has_sound)) = window.replay() {
+                let known = sequence(&window).map(|it| Size { width: it.width, height: it.height });
+                let probe = match prober.study(&start, known)? {
+                    None => spawn(true)?.study(&start, None)?,
+                    found => found,
+                };
+                if let Some(mut probe) = probe {
+                    probe.fps = window.fps;
+                    return Ok(Self { window, start, probe, gathered, has_sound });
+                }
             }
             if has_ended {
                 break;
@@ -61,15 +70,27 @@ impl Study {
         }))
     }
 
-    /// How much of it ffmpeg may study before it decodes any. It stops early once it knows both of two tracks.
-    pub fn analysis_s(&self) -> f64 {
+    /// How much of it ffmpeg may study before it decodes any, if it must. It stops early once it knows both of two
+    /// tracks.
+    pub fn analysis_s(&self) -> Option<f64> {
         let starts_with_key = self.window.first_key() == self.window.times(Kind::Picture).next();
-        if starts_with_key && !self.has_sound {
-            BRIEF_ANALYSIS_S
-        } else {
-            self.window.span_s() + 1.0
+        match (starts_with_key, has_unknown_order(&self.window), self.has_sound) {
+            (true, false, _) => None,
+            (true, true, false) => Some(BRIEF_ANALYSIS_S),
+            _ => Some(self.window.span_s() + 1.0),
         }
     }
+}
+
+/// What the oldest keyframe that is kept says of itself.
+fn sequence(window: &Window) -> Option<Sequence> {
+    Sequence::of(window.container, window.kept().find(|piece| piece.is_key)?)
+}
+
+/// Whether pictures are reordered, and may not say how far. A decoder that finds out as it goes drops some.
+fn has_unknown_order(window: &Window) -> bool {
+    window.kept().any(|piece| piece.kind == Kind::Picture && piece.shown_after != 0)
+        && !sequence(window).is_some_and(|it| it.states_reordering)
 }
 
 /// Reads until there is enough to study, or `limit` has brought no keyframe. None if the stream ends.
@@ -85,7 +106,9 @@ fn gather(window: &mut Window, limit: i64) -> Option<()> {
             // A keyframe in which nothing was found is not studied again at once.
             Some(key) if limit > BLIND_STUDIES_S[0] * SECOND && Some(key) <= first => is_overdue,
             Some(key) if !is_picture => time - key >= limit,
-            Some(key) if !window.awaits_sound() => time - key >= STUDY,
+            Some(key) if !window.awaits_sound() => {
+                time - key >= LONG_STUDY || (time - key >= STUDY && !has_unknown_order(window))
+            }
             Some(key) if window.times(Kind::Picture).count() < SOUND_WAIT_PICTURES => {
                 time - key >= LONGEST_SOUND_WAIT
             }
