@@ -2,7 +2,8 @@
 //!
 //! The delay is the longest that any frame of the last [`WINDOW`] needed, so it is next to nothing
 //! on a clean link. Only a few decoded frames are held. The rest wait, still compressed, before the
-//! decoder. A stall is not jitter: what it held up plays as fast as it may, until it is made up for.
+//! decoder, as its *backlog*. A stall is not jitter: what it held up plays as fast as it may, until it is made
+//! up for. Nor is a backlog that never runs out, however late the decoder's slowest frames seem.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -12,6 +13,10 @@ const WINDOW: Duration = Duration::from_secs(10);
 /// A frame that was decoded this many frames early was probably held up by the full queue of decoded
 /// frames, so its arrival time says nothing about the network.
 const UNMEASURED_FRAMES: u32 = 3;
+/// A backlog that has not run out for so long is more than the network needs: a camera's keyframe interval.
+const STANDING: Duration = Duration::from_millis(2500);
+/// While there is a backlog, about so many frames more than are needed wait in the decoder and behind it.
+const QUEUED_FRAMES: u32 = 6;
 /// How much faster frames play while the delay is a little too long.
 const SLEW: f64 = 0.02;
 /// How much faster they play while the delay is too long by more than can be measured.
@@ -40,12 +45,14 @@ pub struct JitterBuffer {
     /// For recent frames: when each arrived, and how long before it was due by the present delay.
     slacks: VecDeque<(Instant, Duration)>,
     debt: Option<Debt>,
+    /// Since when there has been a backlog.
+    standing: Option<Instant>,
 }
 
 impl JitterBuffer {
     /// A buffer for frames whose timestamps are `interval` apart.
     pub fn new(interval: Duration) -> Self {
-        Self { interval, next: None, slacks: VecDeque::new(), debt: None }
+        Self { interval, next: None, slacks: VecDeque::new(), debt: None, standing: None }
     }
 
     /// One for a backlog that was made at `fps`, and is to play at `min_fps` or more.
@@ -58,6 +65,19 @@ impl JitterBuffer {
         let length = self.debt.map_or(more, |debt| debt.length + more);
         self.debt = Some(Debt { length, paid: (now, length) });
         self.slacks.clear();
+    }
+
+    /// Notes how much of the stream has arrived, and has yet to be taken by the decoder.
+    pub fn note_backlog(&mut self, now: Instant, backlog: Duration) {
+        self.standing = self.standing.or(Some(now)).filter(|_| !backlog.is_zero());
+        let Some(since) = self.standing else { return };
+        if self.debt.is_some() || now - since >= STANDING {
+            let owed = self.debt.map_or(Duration::ZERO, |debt| debt.length);
+            self.owe(
+                now,
+                (backlog.min(MAX_DELAY) + self.interval * QUEUED_FRAMES).saturating_sub(owed),
+            );
+        }
     }
 
     /// When the next frame is due, given when it `arrived`.
@@ -77,7 +97,7 @@ impl JitterBuffer {
     }
 
     /// How much sooner the next frame is due, after one that was so `late`, if there is a debt. One that
-    /// has ceased to fall is forgiven: the camera had only paused, or the encoder has no time to spare.
+    /// has ceased to fall without a backlog was never owed: the camera had only paused.
     fn pay(&mut self, now: Instant, late: Duration) -> Option<Duration> {
         let Debt { length, mut paid } =
             self.debt.take().filter(|it| now - it.paid.0 < MAX_DELAY)?;
@@ -169,6 +189,43 @@ mod tests {
         let paused = |ms| if ms < 2000 { ms } else { ms + 60_000 };
         let due = play(1000, |frame| paused((frame * INTERVAL_MS + 1).next_multiple_of(700)));
         assert!(gaps(&due[200..]).all(|gap| (35..=61).contains(&gap)), "{due:?}");
+    }
+
+    /// How far behind its camera each frame is due, in milliseconds, if the decoder was `opened_ms` late. That takes
+    /// frames only as the queue behind it has room, and so long over each.
+    fn decode(opened_ms: u64, owed_ms: u64, decoding_ms: impl Fn(u64) -> u64) -> Vec<u64> {
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let mut buffer = JitterBuffer::new(Duration::from_millis(INTERVAL_MS));
+        buffer.owe(at(opened_ms), Duration::from_millis(owed_ms));
+        let (mut due, mut decoded_ms) = (Vec::<u64>::new(), opened_ms);
+        for frame in 0..1000 {
+            let room_ms = due.iter().rev().nth(4).copied().unwrap_or(0);
+            decoded_ms = decoded_ms.max(room_ms).max(frame * INTERVAL_MS) + decoding_ms(frame);
+            let now_ms = decoded_ms.max(due.last().copied().unwrap_or(0));
+            let backlog_ms = now_ms.saturating_sub((frame + 6) * INTERVAL_MS);
+            buffer.note_backlog(at(now_ms), Duration::from_millis(backlog_ms));
+            due.push((buffer.schedule(at(now_ms), at(decoded_ms)) - start).as_millis() as u64);
+        }
+        due.iter().zip(0..).map(|(due_ms, frame)| due_ms - frame * INTERVAL_MS).collect()
+    }
+
+    fn with_slow_keyframes(frame: u64) -> u64 {
+        if frame.is_multiple_of(50) { 200 } else { 20 }
+    }
+
+    #[test]
+    fn the_time_of_opening_is_made_up_for_though_a_cold_decoder_gains_nothing() {
+        let delays =
+            decode(3000, 3000, |frame| if frame < 60 { 45 } else { with_slow_keyframes(frame) });
+        assert!(delays[300..].iter().all(|&it| it <= 200), "{delays:?}");
+    }
+
+    #[test]
+    fn slow_keyframes_do_not_keep_a_backlog_standing() {
+        let delays = decode(1200, 0, with_slow_keyframes);
+        assert!(delays[200..].iter().all(|&it| it <= 200), "{delays:?}");
+        assert!(delays[300..].iter().all(|&it| it >= 190), "they still play evenly: {delays:?}");
     }
 
     #[test]

@@ -132,6 +132,7 @@ impl Playback {
             buffer.owe(now, now - live_at);
             arrived = now;
         }
+        self.pump.iter().for_each(|pump| buffer.note_backlog(now, pump.backlog()));
         let due = buffer.schedule(now, arrived);
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
         Some(due)

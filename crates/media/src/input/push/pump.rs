@@ -6,6 +6,7 @@
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use super::books::Books;
 use super::holdback::{Holdback, MAX_LAG};
@@ -24,6 +25,8 @@ use crate::input::stream_log::Tap;
 const MAX_REWIND: i64 = 2 * SECOND;
 /// How much late sound may come before the decoder is left, if no picture begins.
 const MAX_UNFED: i64 = SECOND;
+/// More than this in front of a decoder is a file, or else a stall that viewers jump over.
+const MAX_BACKLOG_S: f64 = 8.0;
 
 /// The rest of a stream, for another decoder: it has gained sound, changed a codec or its rate, left its sound
 /// behind, or left its viewers behind.
@@ -66,6 +69,8 @@ pub struct Pump {
 #[derive(Default)]
 struct Notes {
     tally: Tally,
+    /// The time of the last picture that the decoder has been offered.
+    offered: Option<i64>,
     /// For how long pictures are held back for their sound.
     lag: i64,
     jumps: Vec<(i64, Jump)>,
@@ -103,6 +108,15 @@ impl Pump {
     /// Up to when the stream could be decoded by now.
     pub fn arrived_s(&self) -> Option<f64> {
         Some(decoded_s(self.tap.newest()? - self.notes().lag))
+    }
+
+    /// How much of that waits in front of the decoder, while the camera goes on. A file that has been sent at once
+    /// has no present to catch up with.
+    pub fn backlog(&self) -> Duration {
+        let offered_s = self.notes().offered.map(decoded_s);
+        let waiting_s = self.arrived_s().zip(offered_s).map(|(until_s, from_s)| until_s - from_s);
+        let is_backlog = |it: &f64| (0.0..MAX_BACKLOG_S).contains(it) && self.tap.is_arriving();
+        Duration::from_secs_f64(waiting_s.filter(is_backlog).unwrap_or(0.0))
     }
 
     /// When the stream last changed so that it needs another take.
@@ -183,7 +197,9 @@ impl Pump {
 
     fn expect(&self, piece: &Piece) {
         if let Some(time) = piece.shown_at() {
-            self.notes().tally.expect(time);
+            let mut notes = self.notes();
+            notes.tally.expect(time);
+            notes.offered = piece.time;
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Instant;
 
 use super::files;
 use super::log::Shared;
@@ -104,6 +105,11 @@ impl Tap {
     /// The time of the newest picture that has arrived.
     pub fn newest(&self) -> Option<i64> {
         self.log.lock().state.segments.newest[Kind::Picture as usize]
+    }
+
+    /// Whether the camera is sending.
+    pub fn is_arriving(&self) -> bool {
+        self.log.lock().state.is_arriving(Instant::now())
     }
 
     /// The time of the newest change that needs another take.

@@ -11,7 +11,7 @@ mod shares;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use panorelay_proto::unit::TakeId;
 
@@ -28,6 +28,9 @@ use crate::input::push::{MAX_BYTES, MAX_LAG, Timed, decoded_s, ticks, undecoded}
 /// The most memory that a log's segments take. The oldest beyond it are on a disk alone. With the one that a
 /// reader has loaded again, a backlog takes 32 MiB.
 const MAX_MEMORY: usize = (32 << 20) - 2 * SEGMENT_BYTES;
+
+/// A camera from which nothing has come for so long is not sending.
+const SILENCE: Duration = Duration::from_millis(500);
 
 /// What has to happen before a log takes another piece.
 pub enum Room {
@@ -56,6 +59,8 @@ pub struct State {
     borrowed: Borrowed,
     /// When its first timed piece came, and that piece's time.
     began: Option<(Instant, i64)>,
+    /// When its newest one came.
+    arrived_at: Option<Instant>,
     pub announces_sound: bool,
     /// Whether the camera is being held up, since there is no room for more.
     pub is_full: bool,
@@ -88,6 +93,7 @@ impl State {
             lent: Lent::default(),
             borrowed: Borrowed::default(),
             began: None,
+            arrived_at: None,
             announces_sound: false,
             is_full: false,
             has_ended: false,
@@ -112,6 +118,11 @@ impl State {
         let newest = self.segments.newest[Kind::Picture as usize];
         let is_read = !self.readers.is_empty() || self.lent.is_lender;
         is_read && self.wanted_until.is_none_or(|until| newest <= Some(until))
+    }
+
+    /// Whether its camera is sending.
+    pub fn is_arriving(&self, now: Instant) -> bool {
+        !self.has_ended && self.arrived_at.is_some_and(|at| now - at < SILENCE)
     }
 
     /// What must be done before the next piece.
@@ -153,6 +164,7 @@ impl State {
     pub fn push(&mut self, now: Instant, timed: Timed) {
         let container = self.container.expect("its stream has begun");
         self.began = self.began.or(timed.piece.time.map(|time| (now, time)));
+        self.arrived_at = Some(now);
         let label = Label { number: self.segments.count, is_timed: true };
         let timed = Arc::new(timed);
         if let Some(name) = self.segments.push(now, container, timed.clone()) {
