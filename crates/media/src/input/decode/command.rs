@@ -167,7 +167,8 @@ fn add_output(command: &mut Command, thinning: &str, choice: Choice) {
     command.args(["-threads", "1", "-max_interleave_delta", "1", "-flush_packets", "1"]);
     // An index would grow for as long as the stream lasts.
     command.args(["-map_metadata", "-1", "-map_chapters", "-1", "-write_index", "0"]);
-    command.args(["-f", "nut", "pipe:1"]);
+    // A picture is written in one call, and not copied through a small buffer.
+    command.args(["-avioflags", "direct", "-f", "nut", "pipe:1"]);
 }
 
 /// Two cardioids, to the left and to the right, of the channels W and Y of ACN and SN3D. A head-locked

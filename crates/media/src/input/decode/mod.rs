@@ -55,6 +55,9 @@ const BYTES_A_PIXEL_AND_THREAD: usize = 8;
 /// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
 const PIXELS_A_THREAD: f64 = 120e6;
 
+/// With so much room, ffmpeg seldom waits for its reader within a picture.
+const SOCKET_BYTES: usize = 4 << 20;
+
 /// Is given each line of ffmpeg's log.
 type ReadLog = Box<dyn FnMut(&str) + Send>;
 
@@ -198,6 +201,8 @@ impl Decoder {
         // A socket has a larger buffer than a pipe, and can time out.
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(timeout))?;
+        // The system may grant less.
+        _ = rustix::net::sockopt::set_socket_send_buffer_size(&theirs, SOCKET_BYTES);
         let (mut log, (describe, descriptions)) = (LogReader::default(), mpsc::channel());
         let (coded, copy_watcher) = coded_copy.map(CodedCopy::start).unzip();
         let logged_tracks = tracks.clone();
