@@ -246,6 +246,13 @@ fn on_a_clean_link_the_delay_starts_long_and_shortens_without_a_jump() {
 }
 
 #[test]
+fn late_frames_at_a_takes_start_do_not_keep_the_delay_long() {
+    let mut units = punctual(500);
+    units.iter_mut().filter(|unit| (20..40).contains(&unit.2)).for_each(|unit| unit.0 += 100);
+    assert_eq!(delay_of(&play(&mut playout(), &units), 490), 120);
+}
+
+#[test]
 fn jitter_of_the_base_or_of_the_tile_under_the_gaze_lengthens_the_delay_for_a_while() {
     let gazed = sample::take().layout.tile_at(Gaze::default().direction());
     let other = FOCUS.into_iter().find(|&tile| tile != gazed).unwrap();
