@@ -43,6 +43,11 @@ impl Container {
         }
     }
 
+    /// Whether ffmpeg finds a track of this codec only by studying its packets.
+    pub(super) fn hides_codec(self, id: u8) -> bool {
+        self == Self::MpegTs && id == mpegts::LATM
+    }
+
     /// Writes a piece's `time` and `shown_after` into its bytes.
     pub(super) fn restamp(self, piece: &mut Piece) {
         let Some(time) = piece.time else { return };

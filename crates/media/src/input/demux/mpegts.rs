@@ -15,6 +15,8 @@ const SOUND_PID: u16 = 0x101;
 const MAP_PID: u16 = 0x1000;
 /// The stream type of whatever its descriptors name.
 const PRIVATE: u8 = 0x06;
+/// That of AAC in LATM.
+pub const LATM: u8 = 0x11;
 /// The name of the uncompressed sound of SMPTE 302M.
 const PCM: &[u8; 4] = b"BSSD";
 /// The most of a track's descriptors that is kept, so that the program map fits one packet.
@@ -256,7 +258,7 @@ fn rank(kind: Kind, codec: &Codec) -> Option<u8> {
         // MPEG-1, -2 and -4.
         (Kind::Picture, 0x01 | 0x02 | 0x10) => Some(1),
         // MPEG audio, and AAC in ADTS or in LATM.
-        (Kind::Sound, 0x03 | 0x04 | 0x0f | 0x11) => Some(0),
+        (Kind::Sound, 0x03 | 0x04 | 0x0f | LATM) => Some(0),
         (Kind::Sound, PRIVATE) if has_any([b"Opus", PCM]) => Some(0),
         (Kind::Sound, PRIVATE) if has_any([b"AC-3", b"EAC3"]) => Some(1),
         // AC-3, DTS and E-AC-3.

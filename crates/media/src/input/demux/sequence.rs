@@ -61,3 +61,24 @@ fn units(mut bytes: &[u8], length_bytes: usize) -> impl Iterator<Item = &[u8]> {
         bytes.split_off(..len as usize)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn the_size_of_h264_is_read_from_a_keyframe_in_either_container() {
+        for (container, format) in [(Container::Flv, "flv"), (Container::MpegTs, "mpegts")] {
+            let source = "-v error -f lavfi -i testsrc=s=200x100:d=0.2 -pix_fmt yuv420p";
+            let arguments = format!("{source} -c:v libx264 -f {format} -");
+            let clip = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout;
+            let mut pieces = Vec::new();
+            container.demuxer().split(&mut &clip[..], &mut pieces);
+            let key = pieces.iter().find(|piece| piece.is_key).unwrap();
+            let stated = Sequence { width: 200, height: 100, states_reordering: true };
+            assert_eq!(Sequence::of(container, key), Some(stated), "{format}");
+        }
+    }
+}

@@ -74,7 +74,10 @@ impl Study {
     /// tracks.
     pub fn analysis_s(&self) -> Option<f64> {
         let starts_with_key = self.window.first_key() == self.window.times(Kind::Picture).next();
-        match (starts_with_key, has_unknown_order(&self.window), self.has_sound) {
+        let sound_id = self.window.codec_id(Kind::Sound);
+        let needs_study = has_unknown_order(&self.window)
+            || sound_id.is_some_and(|id| self.window.container.hides_codec(id));
+        match (starts_with_key, needs_study, self.has_sound) {
             (true, false, _) => None,
             (true, true, false) => Some(BRIEF_ANALYSIS_S),
             _ => Some(self.window.span_s() + 1.0),
