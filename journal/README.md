@@ -140,6 +140,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [SRT's passphrase](srt-passphrase.md) | It is the end of the stream key |
 | [Ingest](ingest.md) | Libraries for RTMP and SRT, one take across a dropout, an adaptive jitter buffer |
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
+| [The camera's delay](camera-delay.md) | Open without decoding twice, forgive no backlog, and keep ffmpeg's pipe for now |
 | [A pool of ingests](ingest-pool.md) | Offer a stream to one tiler after another |
 | [One log of a stream](one-log.md) | It is kept where it is accepted until it is saved, and lent to tilers |
 | [The tiler's CPU](tiler-cpu.md) | Vector scaling, and a faster loop in OpenH264 |

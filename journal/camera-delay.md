@@ -1,0 +1,76 @@
+# The camera's delay
+
+**Problem.** An 8K call stayed 3.5 to 4 s behind its camera, and a 4K one on a busy machine 1.8 s. The first picture took 3.3 s at 8K.
+
+## How it was measured
+
+A script was the camera, and sent each picture at its timestamp. Eight native viewers on loopback reported in turn which frame they showed. So the figures lack the camera's encoder, a network and a screen, and a first picture is good to 60 ms.
+The clip was the hall in H.264 at 12, 35 and 100 Mbit/s, with one slice, a keyframe every 2 s and AAC, and the call was recorded. Dev builds ran on a quiet AMD EPYC of 32 threads, the three sizes at once on 6, 8 and 18 of them.
+fd232922 and the change took turns three times. A range is of those three runs, and a single figure is of one.
+
+| By RTMP | | 1920 | 4K | 8K |
+|---|---|---|---|---|
+| First picture, s | fd232922 | 1.01–1.18 | 1.57–1.73 | 3.25–3.61 |
+| | Now | 0.56–0.61 | 0.62–0.76 | 1.11–1.16 |
+| | Aim | | 0.7 | 1 |
+| Delay in seconds 6 to 10, ms | fd232922 | 371–379 | 401–443 | 3,485–4,015 |
+| | Now | 368–376 | 442–446 | 705–967 |
+| Delay in seconds 20 to 25, ms | fd232922 | 366–381 | 451–459 | 3,421–4,033 |
+| | Now | 202–206 | 283–288 | 673–696 |
+| | Aim, from the fifth second | 140 | 220 | 550 |
+| Freeze when the tiler is killed, s | fd232922 | | 0.71–0.98 | 2.06–2.17 |
+| | Now | | 0.74–1.05 | 1.34–2.40 |
+| | Aim | | 0.8 | 1.7 |
+
+Only the first picture at 4K is about at its aim. SRT added 45 ms at 1920, where it had added 70, and about 25 at 4K. At 8K with small keyframes (60 Mbit/s, a buffer of 5 Mbit) the delay was 498 ms, against an aim of 330. The tiler and its decoder together took 3.1 threads at 4K and 11 at 8K, as before.
+
+## Each change by itself
+
+| Alone | 4K: first picture, and delay in seconds 10 to 15 | 8K: the same |
+|---|---|---|
+| Opening without decoding twice | 0.64 s, 329 ms | 1.19 s, 1,450 ms |
+| A backlog is never forgiven | 1.56 s, 355 ms | 2.99 s, 3,248 ms |
+| A picture is written in one call, to a socket of 4 MiB | 1.55 s, 369 ms | 3.04 s, 2,963 ms |
+| All three | 0.62–0.76 s, 335–344 ms | 1.11–1.16 s, 629–663 ms |
+
+All four rows have the change of playout below.
+
+- **Opening.** ffprobe decoded several pictures on one thread to learn their size, and then ffmpeg did so again. The size now comes from the parameter set, and ffmpeg studies only what it must: pictures that are reordered and do not say how far, and AAC in LATM. The first try left LATM silent, which a test found. An everyday frame rate is known after 0.2 s and not 0.5. The floor is that study and one keyframe: 0.3 s at 4K and 0.5 at 8K.
+- **The backlog.** The debt of opening was forgiven after 1.5 s without a gain, and a cold decoder gains nothing. Slow keyframes then passed for jitter. The jitter buffer now sees what waits *before* the decoder. It forgives nothing while that stands, and takes a backlog that has stood for 2.5 s for a debt. Alone this does little at 8K, since the old pipe left no speed to catch up with. It pays on a tiler that is short of cores: 4K on four shared ones went from 1,850 ms to 490–540, together with the other two, in one run each.
+- **The pipe.** At 4K, ffmpeg's main thread took 6.2 ms a picture, 5.6 with `-avioflags direct`, and 4.6 with the larger socket too. A pipe of 1 MiB was worse, at 7.4, and huge pages gained nothing.
+- **Playout.** The encoder's first frames are late on every link, and the viewer remembered that as jitter for 30 s. It now ignores a take's first 4 s. At 1920 that alone took the delay in seconds 20 to 25 from 371–377 ms to 202–206.
+
+## A swinging uplink
+
+A stream 1920 wide went by SRT through a router whose rate changed every 2 s, between 0.6 and 2 times the stream's, with a queue of 200 ms. On a busy machine, in one run each of 60 s with the same seed, the median fell from 1,431 ms to 959, and the longest freeze from 1,521 ms to 346. The delay that a trough has built up is now given back 2.5 s after it, and not slowly after 10 s. The cost is that an uplink which stalls every 3 to 10 s freezes viewers each time, and then plays fast. That was not measured.
+
+## ffmpeg's pipe, or a child on libavcodec
+
+A prototype in C decodes into shared memory under seccomp, and announces each picture as soon as it is whole. It takes only 8-bit pictures without B-frames. Both were fed in real time, with nothing behind them.
+
+| Through the decoder, ms | Median | Most | Threads used |
+|---|---|---|---|
+| 4K: the mended pipe, on a busy machine | 40 | 124 | 1.1 |
+| The child | 28 | 104 | 0.9 |
+| 8K: the old pipe | 1,557 | 1,606 | 4.3 |
+| The mended pipe | 260 | 310 | 4.0 |
+| The child | 87 | 278 | 2.9 |
+| 8K with small keyframes: the mended pipe | 256 | 270 | 3.2 |
+| The same with 5 frame threads and not 8 | 157 | 182 | 3.2 |
+| The child | 64 | 119 | 2.1 |
+
+The jitter buffer covers the slowest picture, so the second column counts. With ordinary keyframes the child gains 20 to 30 ms, since the keyframe's own decoding is the floor. With small ones it gains 150 ms, and at 8K it always saves a thread. The pipe stays for now: the child would need every conversion, hardware decoding, and a build for each version of libavcodec, beside the ffmpeg that named inputs still need. It has not been built into the product, and it is the way to the aims for small keyframes and for threads.
+
+## What bounds the rest
+
+| Stage, ms | 1920 | 4K | 8K | Floor |
+|---|---|---|---|---|
+| Decoding the slowest picture, and the pipe | about 45 | 124 | 310 | One keyframe on one thread: 30, 104 and 278 |
+| Waiting for the frame's sound | about 50 | | | 0, if sound travelled apart from its frame. It overlaps with decoding |
+| Playout | 80 | 80 | 80 or more | One RTT |
+
+The first two cells at 1920 are estimates.
+
+- **A viewer's first 14 s** still have up to 260 ms of playout: it watches its link for 8 s, and then shortens the delay by 3%. That guards its first failover, and was not touched.
+- **A new tiler** must decode from the last keyframe, up to 2 s of pictures, at under twice their speed. A quicker opening did not shorten the freeze. Only a standby that already decodes would, and there is none.
+- HEVC, a call of half an hour, and Chromium were not measured.
