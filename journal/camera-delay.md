@@ -42,7 +42,17 @@ All four rows have the change of playout below.
 
 ## A swinging uplink
 
-A stream 1920 wide went by SRT through a router whose rate changed every 2 s, between 0.6 and 2 times the stream's, with a queue of 200 ms. On a busy machine, in one run each of 60 s with the same seed, the median fell from 1,431 ms to 959, and the longest freeze from 1,521 ms to 346. The delay that a trough has built up is now given back 2.5 s after it, and not slowly after 10 s. The cost is that an uplink which stalls every 3 to 10 s freezes viewers each time, and then plays fast. That was not measured.
+A stream 1920 wide went by SRT through a router whose rate changed every 2 s, between 0.6 and 2 times the stream's, with a queue of 200 ms. Each figure is of one run of 60 s on a busy machine.
+
+| Median delay and longest freeze, ms | fd232922 | Just before this change | Now |
+|---|---|---|---|
+| Seed 101 | | 1,431 and 1,521 | 959 and 346 |
+| Seed 411 | 769 and 260 | | 739 and 295 |
+| Seed 412 | 805 and 232 | | 878 and 433 |
+
+So the median is under the aim of 1.1 s, but no better than that of fd232922, which dropped what came late. Its damaged pictures were not counted here. The last run showed 49 pictures too few at its end. The script hangs up 0.2 s after its last picture, whatever it has yet to send, which is the likely cause and was not checked.
+
+The delay that a trough has built up is now given back 2.5 s after it, and not slowly after 10 s. The cost is that an uplink which stalls every 3 to 10 s freezes viewers each time, and then plays fast. That was not measured.
 
 ## ffmpeg's pipe, or a child on libavcodec
 
