@@ -36,6 +36,8 @@ panorelay_proto::params! {
         loss_packets: f64 = 100.0,
         /// For how long it is remembered once nothing comes by the path.
         loss_memory: TimeDelta = TimeDelta::ms(10_000),
+        /// A home waits this much longer before it makes way for a lossy path than for a dead one.
+        lossy_wait: TimeDelta = TimeDelta::ms(2000),
         /// A relay pulls a call's tiles for this long after its last viewer has gone, since
         /// starting again costs every chain.
         tiles_linger: TimeDelta = TimeDelta::ms(3000),

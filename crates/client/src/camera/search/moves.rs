@@ -41,10 +41,12 @@ impl Search {
             && now - second.adopted > params().link_timeout
             && second.is_healthy(now)
             && second.is_answering(now)
+            // One that has just died still seems to answer.
+            && !second.is_overtaken(now, ingest)
             && blamed.is_none_or(|&at| now - at > params().max_move_backoff)
             && self.moves.allows(now, params().max_move_backoff)
         {
-            ingest.steps_aside_until = now + params().replace_timeout;
+            ingest.steps_aside_until = now + params().review_interval;
         }
     }
 

@@ -93,13 +93,15 @@ impl Reach {
     /// The second goes first. The ingest follows only if that has not helped, as when the cut is one-way.
     fn should_make_way(&mut self, call: &Call, cx: &Context<'_>) -> bool {
         let mut homes = call.homes.iter().flat_map(|homes| homes.relays());
+        let other = homes.find(|&home| home != cx.shard.id()).filter(|_| call.is_home(cx));
+        let is_missing = other.is_some_and(|home| call.links.is_missing(cx.now, home));
         // Where more relays are cut off, a home on each side carries the base and the decisions to both.
-        let is_cut = |home| call.links.is_missing(cx.now, home) || has_better_path(home, cx);
-        let is_apart = call.is_home(cx)
-            && homes.any(|home| home != cx.shard.id() && is_cut(home))
+        let is_apart = (is_missing || other.is_some_and(|home| has_better_path(home, cx)))
             && call.links.lost(cx.now).len() <= 1;
         self.apart_since = self.apart_since.or(Some(cx.now)).filter(|_| is_apart);
         let patience = params().suspect_after * if call.is_ingest(cx) { 4.0 } else { 1.0 };
+        // If the other home loses packets to everyone, the camera is first given time to notice that.
+        let patience = if is_missing { patience } else { patience + params().lossy_wait };
         self.apart_since.is_some_and(|since| cx.now - since >= patience)
     }
 
