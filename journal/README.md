@@ -51,6 +51,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Load balancing](load-balancing.md) | Draw edges from the lighter half, migrate viewers, keep to regions |
 | [CPU overload](cpu-overload.md) | Admit by the measured CPU that cannot be shed |
 | [Recovering from an overload](recovery.md) | A relay says how late it is, and others wait for it |
+| [Lossy paths](lossy-paths.md) | Loss is judged once for each pair of relays; freezes that were traced |
 | [Deaths among overloaded relays](deaths-among-overloaded-relays.md) | Only handshakes wait for the patience; why recoveries were slow |
 | [A seat is a lease](seats-as-leases.md) | Two classes of feed, and no ages |
 | [A lock names its seats](seats-and-locks.md) | Numbered seats in place of clocks |

@@ -42,6 +42,18 @@ The guess was that calls were gathered too slowly, or that the handshakes after 
 
 The two were made together, and not measured apart. With them, none of the first 135 trials fails, and with all of the above none of 135 fresh ones from 17000001000.
 
+## On real relays
+
+Nine relays shared one core of a very busy machine, which 15 recorded calls kept 88 to 100% busy. The triggers lasted 8 s.
+
+| Trigger | Runs | Bytes after 24 s | Runs with over 1.5 changes of relay or home a second then, planned ones included |
+|---|---|---|---|
+| Other work | 8 | 104 to 111% | 0 |
+| A zone is down | 8 | 92 to 107% | 1 |
+| All restart | 8 | 101 to 116% | 1 |
+
+After a restart viewers had 2 to 16 of their 16 Mbit/s in the 4 s up to 8 s, and 14 to 18 in the next 4 s. Two more runs were void, since the core did not carry the calls before the trigger.
+
 ## What is left
 
 - Of the first 64 trials of a death, none has a freeze at the failover. In three of the 32 whose overload lasts, one to four viewers freeze later. The relays that are left have too little CPU there.

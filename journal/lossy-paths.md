@@ -11,7 +11,21 @@ A run of losses counts as three at most, and nothing counts while either relay i
 | Before | 89.7% | 92.2%, which fails | 134 |
 | After | 98.7% | Passes | 134 |
 
-The two remedies were not measured apart. The trial of a tour in which a viewer froze behind a relay that lost packets now passes. Its cause was never traced, so that may be luck.
+The two remedies were not measured apart. In that run a home made way after 750 ms, and that was wrong: where the other home lost half of what it sent to everyone, the sound one left, and saving paused for over 2 s.
+It now waits 2 s more, in which the camera notices a lossy home itself. Only the simulator has run that.
 
 **What is left.** A region of two zones keeps the path. If the ingest's zone loses packets to both others, cameras should keep replacing their second homes while that lasts; this was not tried.
 Recorders do not avoid such a path.
+
+## The ingest returns to its region
+
+In three regions 120 ms apart, with two or three relays each, the focus was sharp again 0.94 to 0.96 s after the ingest's failure at p99, and 3 s on an uplink that did not carry every level. With one relay in each region, the ingest stayed abroad after that relay had returned,
+since it came back as the second home. The camera now swaps them. In one simulated run of 30 s, turns in time rose from 88.0 to 90.5%, and `sharp` from 94.97 to 95.40%. Most of the loss is during the outage itself, and is not mended.
+The first version swapped back to an ingest that had just died, which still seems to answer for 120 ms.
+
+## Freezes that were traced, and not mended
+
+- **By WebSocket, when a zone fails.** The simulator shows it too: 400 viewers on 0.3 to 0.4 Mbit/s had two freezes in three runs of three failures. One viewer had just been moved to an edge in its old edge's zone, kept the old edge as its standby, and lost both.
+  The other froze just after dialling a new standby, and dialled again while its edge was silent. About half of the gaps of over 300 ms came 1 to 2.5 s after a failure, when standbys are dialled. So handshakes probably overflow such links, and TCP then holds up the base.
+  Keeping the old standby after a move within a zone, and pausing tiles for the handshake, are the leads.
+- **Just after a slow relay has been left.** A viewer on 1.15 Mbit/s changed relays while the old one had 120 ms queued on its link. The new feed took that for an overload, and stayed at its least rate of 0.4 Mbit/s. A keyframe of 29 kB then took 840 ms, with three losses.

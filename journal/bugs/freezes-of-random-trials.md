@@ -6,4 +6,4 @@
 
 **Cause.** It has not been traced, and no fix has been tried. Whether such freezes have become more common, or only these seeds have tipped, is not known.
 
-**Test.** The two expected failures in `crates/lab/src/chaos/tests.rs` that name the first and the last.
+**Test.** Two tests in `crates/lab/src/chaos/tests.rs` name the first and the last. Both have passed since other changes shifted their trials.

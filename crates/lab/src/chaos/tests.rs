@@ -395,7 +395,7 @@ fn assert_nobody_freezes_in_trial(seed: u64) {
     assert!(violations.freeze == 0, "a viewer froze");
 }
 
-/// The cause of its freeze was never traced. Tiles now leave such a relay.
+/// The cause of its freeze was never found, and other changes have since shifted the trial.
 #[test]
 fn no_viewer_of_a_tour_freezes_when_a_relay_that_forwards_it_loses_packets() {
     assert_nobody_freezes_in_trial(16_270_109_308);
