@@ -12,7 +12,7 @@ A run of losses counts as three at most, and nothing counts while either relay i
 | After | 98.7% | Passes | 134 |
 
 The two remedies were not measured apart. In that run a home made way after 750 ms, and that was wrong: where the other home lost half of what it sent to everyone, the sound one left, and saving paused for over 2 s.
-It now waits 2 s more, in which the camera notices a lossy home itself. Only the simulator has run that.
+It now waits 2 s more, in which the camera notices a lossy home itself. With that, and a later planner, one more real run had 99.8% of turns in time.
 
 **What is left.** A region of two zones keeps the path. If the ingest's zone loses packets to both others, cameras should keep replacing their second homes while that lasts; this was not tried.
 Recorders do not avoid such a path.
