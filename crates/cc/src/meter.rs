@@ -44,7 +44,7 @@ impl Meter {
     /// Notes the arrival of a media packet.
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         // A single missing packet may have been the short one that ended a burst.
-        self.was_full &= media.number != self.last_number.wrapping_add(2);
+        self.was_full &= !(2..=crate::params::params().z_meter).contains(&media.number.wrapping_sub(self.last_number));
         self.last_number = media.number;
         self.on_packet(now, media.encoded_len());
         // Parity is as long as a full packet, but may well end its burst.

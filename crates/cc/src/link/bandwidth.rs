@@ -74,6 +74,8 @@ pub(crate) struct BandwidthEstimator {
     noise_us: f64,
     slower: Cusum,
     faster: Cusum,
+    slowly: Cusum,
+    pub wander: TimeDelta,
 }
 
 impl BandwidthEstimator {
@@ -88,6 +90,8 @@ impl BandwidthEstimator {
             noise_us: 0.0,
             slower: Cusum::default(),
             faster: Cusum::default(),
+            slowly: Cusum::default(),
+            wander: TimeDelta::ZERO,
         }
     }
 
@@ -121,13 +125,17 @@ impl BandwidthEstimator {
         // Only early packets measure the noise, and only so far, so that a real change hardly raises it.
         let early_us = (-surprise_us).max(0.0).min(expected_us.min(2.0 * JITTER_US));
         self.noise_us += (2.0 * early_us - self.noise_us) * NOISE_WEIGHT;
-        let slower = self.slower.weigh(sample, surprise_us - tolerance_us, threshold_us);
-        let faster = self.faster.weigh(sample, -surprise_us - tolerance_us, threshold_us);
+        let w = self.wander.0 as f64;
+        let slower = self.slower.weigh(sample, surprise_us - tolerance_us - expected_us * w / 1e3 * params.x_tol, threshold_us + w * params.x_thr);
+        let slowly = self.slowly.weigh(sample, surprise_us - tolerance_us, threshold_us + w * params.x_thr2);
+        let slower = slower.or(slowly.filter(|_| params.x_thr2 > 0.0));
+        let faster = self.faster.weigh(sample, -surprise_us - tolerance_us - expected_us * w / 1e3 * params.x_tol_up, threshold_us + w * params.x_thr_up);
         if let Some(since) = slower.or(faster) {
-            self.restart_from(since, slower.is_none(), jitter_us);
+            self.restart_from(since, slower.is_none(), jitter_us + w * params.x_doubt);
+            self.slowly = Cusum::default();
         } else {
             // Jitter makes each sample worth less, so more of them are needed.
-            let window_us = params.capacity_window.0 as f64 + jitter_us * params.window_jitter_gain;
+            let window_us = params.capacity_window.0 as f64 + jitter_us * params.window_jitter_gain + w * params.x_win;
             // Nor may a train that jitter has squeezed outweigh a young estimate.
             let keep = self.work.busy_us.max(2.0 * jitter_us).min(window_us) / self.work.busy_us;
             self.work.bytes = self.work.bytes * keep + sample.bytes;

@@ -25,6 +25,7 @@ pub(crate) struct JitterEstimator {
     runs: u32,
     mean_longest: TimeDelta,
     excess: TimeDelta,
+    pub slope: f64,
 }
 
 impl JitterEstimator {
@@ -45,11 +46,11 @@ impl JitterEstimator {
         // A slower link would have stretched this gap like the last.
         let stretch = if follows { gap - service } else { TimeDelta::ZERO };
         let last_stretch = std::mem::replace(&mut self.last_stretch, stretch);
-        if gap + gap < service {
+        if gap + gap < service * (1.0 - self.slope) {
             self.longest_of_run = self.longest_of_run.max(last_stretch);
         }
         // The capacity may be an eighth off. It is further off if packets catch up with one that was not late.
-        let early = TimeDelta(service.0 - service.0 / 8) - gap;
+        let early = TimeDelta(service.0 - service.0 / 8) - service * self.slope - gap;
         self.caught_up = (self.caught_up + early).min(self.leaders_delay);
         if self.caught_up <= TimeDelta::ZERO {
             (self.caught_up, self.leaders_delay) = (TimeDelta::ZERO, delay);

@@ -13,6 +13,7 @@ mod receive_queue;
 #[cfg(test)]
 mod tests;
 pub(crate) mod train;
+mod wander;
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -59,6 +60,12 @@ pub(crate) struct LinkModel {
     pub receive_queue: ReceiveQueueDetector,
     jitter: JitterEstimator,
     policer: Policer,
+    pub back: wander::Falls,
+    forth: wander::Falls,
+    own: Time,
+    pub quick: wander::Falls,
+    left: Time,
+    pub backward: TimeDelta,
     /// The queue at which the buffer last dropped a packet, unless it has since held a longer one.
     pub buffer: Option<TimeDelta>,
     /// When the capacity was last found to have fallen.
@@ -82,6 +89,12 @@ impl LinkModel {
             jitter: JitterEstimator::default(),
             policer: Policer::default(),
             buffer: None,
+            back: Default::default(),
+            forth: Default::default(),
+            own: Time(0),
+            quick: Default::default(),
+            left: Time(i64::MIN / 2),
+            backward: TimeDelta::ZERO,
             fell_at: Time(i64::MIN),
             cross_traffic: params().shared_from * 2.0,
             lost_bytes: 0,
@@ -91,12 +104,30 @@ impl LinkModel {
 
     /// How much longer than on a clean path a packet may be held after the bottleneck.
     pub fn jitter(&self) -> TimeDelta {
-        self.jitter.excess()
+        let p = params();
+        if p.x_mode != 5 {
+            return self.jitter.excess();
+        }
+        let white = ((self.quick.mean() - self.back.mean() * p.y_rho) * (1.0 / (1.0 - p.y_rho))).min(self.quick.mean()).min(self.forth.mean() * p.y_forth);
+        (self.jitter.excess() - self.wander() * p.y_sub).max(white * p.y_white - p.jitter * 1.3).clamp(TimeDelta::ZERO, p.max_jitter)
+    }
+
+    pub fn wander(&self) -> TimeDelta {
+        let p = params();
+        let fall = match p.x_mode {
+            0 => return TimeDelta::ZERO,
+            1 => self.back.mean(),
+            2 => self.forth.mean(),
+            3 => return p.x_fixed,
+            5 => return (((self.back.mean() - self.quick.mean()) * (1.0 / (1.0 - p.y_rho))).min(self.forth.mean() * p.y_forth) * p.x_gain - p.x_floor).clamp(TimeDelta::ZERO, p.x_max),
+            _ => self.back.mean().min(self.forth.mean() * p.y_forth),
+        };
+        (fall * p.x_gain - p.x_floor - self.jitter() * p.x_jit).clamp(TimeDelta::ZERO, p.x_max)
     }
 
     /// The one-way delay that a packet of a train typically has after the bottleneck.
     pub fn usual_delay(&self) -> Option<TimeDelta> {
-        Some(self.delays.base()? + self.jitter() * params().usual_hold)
+        Some(self.delays.base()? + self.jitter() * params().usual_hold + self.wander() * params().x_usual)
     }
 
     /// Whether other flows are using the bottleneck.
@@ -106,7 +137,8 @@ impl LinkModel {
 
     /// When the bottleneck had passed on the newest packet to arrive, on our clock.
     pub fn confirmed_until(&self) -> Option<Time> {
-        Some(self.trains.last?.arrived - self.usual_delay()?)
+        let latest = self.trains.last?.arrived - self.usual_delay()?;
+        Some(self.left.clamp(latest - self.wander() * params().x_play, latest))
     }
 
     /// The highest rate that a policer or a small receive queue lets through.
@@ -169,15 +201,21 @@ impl LinkModel {
         let (sent, bytes) = (packet.sent, usize::from(packet.bytes));
         let (before, base, jitter) = (self.trains.last, self.delays.base(), self.jitter());
         self.receive_queue.on_packet(packet, false);
+        let left = self.confirmed_until().unwrap_or(sent);
         self.measure(now, packet, arrived);
         let (service, lost_bytes) =
             (self.capacity.time_for(bytes), std::mem::take(&mut self.lost_bytes));
+        self.left = left.max(sent) + self.capacity.time_for(bytes + lost_bytes);
         let Some((before, base)) = before.zip(base) else {
             self.drops.on_delivered(packet, || false);
             return None;
         };
         let (delay, gap) = (arrived - sent, arrived - before.arrived);
+        self.jitter.slope = (self.wander().as_ms() * params().z_tol).min(0.5);
         self.jitter.on_arrival(delay - base, gap, service, sent == before.sent && lost_bytes == 0);
+        self.own = (self.own.max(sent) + service).min(arrived - base);
+        self.forth.on_delay(sent, arrived - self.own, params().x_span);
+        let jitter = jitter * params().z_q + self.wander() * params().x_queue;
         let queue = (delay - base - jitter - service).max(TimeDelta::ZERO);
         let occupied = gap.min(delay - base - jitter).max(TimeDelta::ZERO);
         self.drops.on_delivered(packet, || {
@@ -197,7 +235,9 @@ impl LinkModel {
     fn measure(&mut self, now: Time, packet: &SentPacket, arrived: Time) {
         let delivery = Delivery { sent: packet.sent, arrived, bytes: packet.bytes.into() };
         let (base, jitter) = (self.delays.base(), self.jitter());
+        self.trains.no_join = params().z_join == 2 || (params().z_join == 1 && self.is_shared());
         let sample = self.trains.add(delivery, &self.capacity, jitter, base);
+        self.capacity.wander = self.wander();
         let change = sample.and_then(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter));
         let bound = base
             .filter(|_| packet.is_tail && jitter > params().jitter)

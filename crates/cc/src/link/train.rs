@@ -49,6 +49,7 @@ pub(crate) struct TrainSampler {
     /// The bytes since `last` that took their time on the link, but have no usable arrival time.
     untimed_bytes: usize,
     was_outage: bool,
+    pub no_join: bool,
     last_pause: Option<Time>,
 }
 
@@ -85,7 +86,7 @@ impl TrainSampler {
         let expected = capacity.time_for(bytes);
         let unexplained = gap - expected - jitter;
         // One burst is too short for much jitter, so a train there goes on while the link is surely busy.
-        let joins = jitter > params().jitter
+        let joins = !self.no_join && jitter > params().jitter
             && unexplained < TimeDelta::ZERO
             && base.is_some_and(|it| packet.sent + it + jitter + params().jitter < before.arrived);
         if packet.sent != before.sent && !joins {

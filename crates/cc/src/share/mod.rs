@@ -220,7 +220,7 @@ impl Controller {
                 self.used_share += (used - self.used_share) * USED_WEIGHT;
             }
             self.learn_usual_share(packet.sent);
-            if self.is_rerouted() {
+            if self.is_rerouted(path) {
                 *self = Self { calm_intervals: CALM_INTERVALS, ..Self::new(Rate::UNLIMITED) };
                 return true;
             }
@@ -266,14 +266,14 @@ impl Controller {
 
     /// Whether the queue is really a longer route. Other flows' packets would make it vary, unless
     /// they kept the buffer full.
-    fn is_rerouted(&self) -> bool {
+    fn is_rerouted(&self, path: &Path) -> bool {
         let Some(congestion) = self.congestion else { return false };
         let min = self.recent_queues.into_iter().fold(self.recent_queues[0], Ord::min);
         congestion.share_before >= LARGE_SHARE
             && congestion.was_calm
             && (REROUTE_INTERVALS + 1..=2 * REROUTE_INTERVALS).contains(&congestion.intervals)
             && congestion.tail_losses < FULL_BUFFER_TAILS
-            && self.recent_queues.iter().all(|&queue| queue - min < params().jitter)
+            && self.recent_queues.iter().all(|&queue| queue - min < params().jitter + path.wander * params().x_route)
             && !self.is_competing()
     }
 
