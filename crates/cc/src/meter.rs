@@ -12,6 +12,8 @@ use crate::{MIN_FULL_PACKET_BYTES, PACKET_OVERHEAD_BYTES};
 
 /// The flow is a mean over about this long.
 const FLOW_MEMORY: TimeDelta = TimeDelta::ms(70);
+/// Packet numbers that are further apart than this are of different connections.
+const LONGEST_TAIL: u64 = 64;
 
 /// Measures the media that comes on all of a viewer's connections.
 #[derive(Debug)]
@@ -43,8 +45,9 @@ impl Default for Meter {
 impl Meter {
     /// Notes the arrival of a media packet.
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
-        // A single missing packet may have been the short one that ended a burst.
-        self.was_full &= !(2..=crate::params::params().z_meter).contains(&media.number.wrapping_sub(self.last_number));
+        // The short packet that ended a burst may be among the missing. A policer drops just such tails.
+        let missing = media.number.wrapping_sub(self.last_number).wrapping_sub(1);
+        self.was_full &= !(1..=LONGEST_TAIL).contains(&missing);
         self.last_number = media.number;
         self.on_packet(now, media.encoded_len());
         // Parity is as long as a full packet, but may well end its burst.
@@ -57,7 +60,7 @@ impl Meter {
         self.last_arrival = now;
         // Only a burst's last packet is short, so the gap after a full one is the link's doing.
         if self.was_full && gap < MAX_GAP {
-            self.estimate.sample(bytes, gap, TimeDelta::ZERO);
+            self.estimate.sample(bytes, gap, TimeDelta::ZERO, TimeDelta::ZERO);
         }
         self.full_bytes = self.full_bytes.saturating_sub(1).max(bytes);
         self.was_full = bytes + Parity::HEADER_BYTES >= self.full_bytes.max(MIN_FULL_PACKET_BYTES);

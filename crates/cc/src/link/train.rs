@@ -49,7 +49,6 @@ pub(crate) struct TrainSampler {
     /// The bytes since `last` that took their time on the link, but have no usable arrival time.
     untimed_bytes: usize,
     was_outage: bool,
-    pub no_join: bool,
     last_pause: Option<Time>,
 }
 
@@ -65,7 +64,7 @@ impl TrainSampler {
     }
 
     /// Adds the next packet to arrive, on a path with so much `jitter` beyond the usual and this `base` delay.
-    /// Returns some bytes, and how long the bottleneck took over them.
+    /// Without one, no train goes on from one burst to the next. Returns some bytes, and how long the bottleneck took over them.
     pub fn add(
         &mut self,
         packet: Delivery,
@@ -86,7 +85,7 @@ impl TrainSampler {
         let expected = capacity.time_for(bytes);
         let unexplained = gap - expected - jitter;
         // One burst is too short for much jitter, so a train there goes on while the link is surely busy.
-        let joins = !self.no_join && jitter > params().jitter
+        let joins = jitter > params().jitter
             && unexplained < TimeDelta::ZERO
             && base.is_some_and(|it| packet.sent + it + jitter + params().jitter < before.arrived);
         if packet.sent != before.sent && !joins {

@@ -110,7 +110,7 @@ impl<T: Clone> Sender<T> {
     }
 
     pub(super) fn burst_length(&self) -> TimeDelta {
-        let length = params().max_burst + self.link.jitter() * 0.25 + self.link.wander() * params().x_burst;
+        let length = params().max_burst + self.link.jitter() * 0.25;
         let length =
             self.link.buffer.map_or(length, |it| length.min(it * 0.9)).max(params().min_burst);
         let length = length * ((self.burst_gap + FEEDBACK_WAIT) / params().max_burst).max(1.0);
