@@ -12,8 +12,6 @@ use crate::{MIN_FULL_PACKET_BYTES, PACKET_OVERHEAD_BYTES};
 
 /// The flow is a mean over about this long.
 const FLOW_MEMORY: TimeDelta = TimeDelta::ms(70);
-/// Packet numbers that are further apart than this are of different connections.
-const LONGEST_TAIL: u64 = 64;
 
 /// Measures the media that comes on all of a viewer's connections.
 #[derive(Debug)]
@@ -45,9 +43,8 @@ impl Default for Meter {
 impl Meter {
     /// Notes the arrival of a media packet.
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
-        // The short packet that ended a burst may be among the missing. A policer drops just such tails.
-        let missing = media.number.wrapping_sub(self.last_number).wrapping_sub(1);
-        self.was_full &= !(1..=LONGEST_TAIL).contains(&missing);
+        // A single missing packet may have been the short one that ended a burst.
+        self.was_full &= media.number != self.last_number.wrapping_add(2);
         self.last_number = media.number;
         self.on_packet(now, media.encoded_len());
         // Parity is as long as a full packet, but may well end its burst.

@@ -49,9 +49,10 @@ impl DelayTracker {
         self.rtt.get()
     }
 
-    /// The RTT with whatever queue the way back now has, which no sender can shorten.
-    pub fn loaded_rtt(&self) -> Option<TimeDelta> {
-        self.rtt().max(self.base().zip(self.backward).map(|(forth, back)| forth + back))
+    /// The RTT with whatever queue the way back now has, which no sender can shorten. So much `variation`
+    /// is no queue.
+    pub fn loaded_rtt(&self, variation: TimeDelta) -> Option<TimeDelta> {
+        self.rtt().max(self.base().zip(self.backward).map(|(forth, back)| forth + back - variation))
     }
 
     /// Takes a base delay and an RTT that are known from elsewhere, and soon forgets them.

@@ -10,40 +10,35 @@ use crate::params::params;
 
 /// Two measured rates that differ by less than this share are of the same policer.
 const SAME_RATE: f64 = 0.15;
-/// In one hold a limit grows by no more than this multiple of itself, which a thin link could not bear.
-const MOST_GROWTH: f64 = 2.0;
+/// Each time that the same rate is found again, the limit holds this many times as long.
+const HOLD_GROWTH: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Limit {
     rate: Rate,
     measured_at: Time,
-    /// Since when the same rate has been found each time.
-    steady_since: Time,
+    hold: TimeDelta,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Policer(Option<Limit>);
 
 impl Policer {
-    /// The highest rate to send at. To find out whether the policer is still there, it grows with the square
-    /// of the time since the last drop, and the slower the longer the rate has been steady. As in AIMD, all
-    /// flows gain the same bitrate, so that their shares of one policer meet.
+    /// The highest rate to send at. To find out whether the policer is still there, it grows with
+    /// the cube of the time since the last drop, as CUBIC's window does (RFC 9438).
     pub fn limit(&self, now: Time) -> Rate {
-        let Some(Limit { rate, measured_at, steady_since }) = self.0 else {
-            return Rate::UNLIMITED;
-        };
-        let params = params();
-        let steady = measured_at - steady_since - params.policer_hold;
-        let hold =
-            (steady * params.policer_hold_gain).clamp(params.policer_hold, params.max_policer_hold);
-        let growth = (params.policer_growth / rate.max(Rate(1))).min(MOST_GROWTH);
-        (rate * (1.0 + growth * ((now - measured_at) / hold).powi(2))).min(Rate::UNLIMITED)
+        let Some(Limit { rate, measured_at, hold }) = self.0 else { return Rate::UNLIMITED };
+        (rate * (1.0 + ((now - measured_at) / hold).powi(3))).min(Rate::UNLIMITED)
     }
 
     /// Takes in the `rate` that has passed up to a drop at `measured_at`.
     pub fn on_measured(&mut self, measured_at: Time, rate: Rate) {
-        let same = self.0.filter(|old| (rate / old.rate - 1.0).abs() < SAME_RATE);
-        let steady_since = same.map_or(measured_at, |old| old.steady_since);
-        self.0 = Some(Limit { rate, measured_at, steady_since });
+        let hold = match self.0.filter(|old| (rate / old.rate - 1.0).abs() < SAME_RATE) {
+            // The limit has hardly grown yet, so this is no new finding.
+            Some(old) if measured_at - old.measured_at < params().policer_hold * 0.25 => old.hold,
+            Some(old) => (old.hold * HOLD_GROWTH).min(params().max_policer_hold),
+            None => params().policer_hold,
+        };
+        self.0 = Some(Limit { rate, measured_at, hold });
     }
 }

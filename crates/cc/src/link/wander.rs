@@ -68,6 +68,8 @@ impl WanderEstimator {
         self.back.on_delay(sent, delay);
         let fall = self.back.mean.min(self.forth.mean * FORTH_GAIN);
         let reach = fall * params.wander_gain - params.jitter - jitter * JITTER_OVERLAP;
-        self.reach = reach.max(TimeDelta::ZERO).min(params.max_wander);
+        // Less is only the noise of measuring a steady path.
+        let is_wandering = reach > params.jitter;
+        self.reach = if is_wandering { reach.min(params.max_wander) } else { TimeDelta::ZERO };
     }
 }
