@@ -1,0 +1,81 @@
+# A delay that wanders
+
+**The problem.** In [the call of 100,000](an-event-of-100000.md) half of the turns were late, and no scenario showed why. On radio, through a VPN or on a busy host, a path's
+delay wanders over tens of milliseconds whatever is sent. With a mean wander of 8 ms, 62% of turns were in time, and with 16 ms 27%. Nine late turns in ten had an estimate that was too low.
+
+The controller took the wander for other flows' queue. A wander also stretches and squeezes each train by its slope, so the change detector kept restarting the capacity.
+The [estimator of jitter](link-model.md) saw little of it, since a capacity that follows the slope leaves nothing to catch up.
+
+**Nothing below is in the product yet.** The commit "Leave steady paths as they were" has the last form, and the next takes it back. On seeds 401 and 402 it had 97.4, 96.8 and 92.0% of turns in time
+at 4, 8 and 16 ms, with every guard. But trials 9166 and 6002271 then froze a viewer, and both pass with `cc.wander_gain=0`. So did one timing of trial 20000088. Their causes were not traced.
+A guess is that a full relay queues packets both ways, which then passes for wander. "Kept" below means kept in that commit.
+
+**Method.** All figures are simulated, for 32 viewers with recorded heads on the links of `swing`, on two or three tuning seeds. That is 1,000 to 1,500 turns, so up to a point is noise.
+[The map of links](../docs/dev/links.md) shows the product as it is.
+
+## Telling it from a queue
+
+Each design measures how far a delay typically *falls* within 45 ms. A queue that builds up has no falls. All are in the commit "Try five ways to measure a wandering delay".
+
+| Percent of turns in time | Wander of 4 ms | 8 | 16 | None | Three on a link | Four on a link with 15 ms of jitter |
+|---|---|---|---|---|---|---|
+| Before | 95.0 | 61.9 | 26.9 | 98.1 | 95.9 | 80.6 |
+| By the way forth, less our own queue | 97.2 | 94.4 | 91.9 | 98.6 | 93.8 | 69.9 |
+| By the way back, which media do not load | 97.3 | 94.8 | 92.2 | 98.9 | 95.6 | 79.2 |
+| The smaller of those two | 97.5 | 94.4 | 90.8 | | | |
+| The way back at two lags, to tell wander from jitter | | 94.7 | 92.9 | 98.5 | 95.1 | 79.9 |
+| **The smaller, with the way forth counted twice, and jitter's estimator told of the wander** | **97.3** | **96.0** | **93.5** | | | 80.4 |
+| An oracle of the wander, with jitter's estimator off | | 96.5 | | | | |
+
+The way forth alone takes neighbours' bursts for wander: three on a link had 2.5 times the flicker. The way back alone would let a rough uplink, which is usual on LTE, blunt a clean way forth.
+So both must show it. The price is that a path which wanders only on the way forth is not helped.
+
+The oracle gains only half a point, so the estimate is not what bounds these figures. Most turns that are still late follow a fall of the link, which shows later through a wander.
+
+## What reads it
+
+The *reach* is about twice the mean wander, and at most 40 ms. It is taken off each packet's queue, and added to the threshold of a change, to the capacity's window and to a burst's expected arrival.
+The congestion window believes the capacity's word on when a packet left the bottleneck, as far as the reach can explain its arrival.
+
+| Tried, at 8 and 16 ms | Result |
+|---|---|
+| A fixed offset in the window, in place of that play | 95.4 against 94.9%, and 95.7 against 96.5% with the oracle. That is noise. The play is kept because it stands no queue by itself |
+| Twelve variations of the gains, most by a factor of 1.5 to 2.5 | All within 94.2 to 95.2% and 90.6 to 92.7% |
+| A tolerance for each packet's slope in the change detector, or a second, slower detector | No gain. We had expected them to see deep falls sooner |
+| A playout delay of 280 ms in place of 260 | 95.1 against 94.9% |
+| Letting jitter's estimator ignore the squeeze that the wander explains | 95.5 to 96.0%, and 92.4 to 93.5%. Kept |
+
+Four feeds on one link with 8 ms of wander keep a queue of 38 ms at p95, where they kept 22. Their least share is 0.94, where it was 0.96.
+Beside CUBIC such a path leaves us 16% of the link, as it did before, against 37% on a steady one. The cause is not known: allowing for the reach in the tests of a full and of a draining buffer did not change it.
+
+## Other cliffs on the map
+
+**An office behind a radio.** With jitter, a train may go on from one burst to the next. On a shared link that counted neighbours' packets as our own time, so a capacity of 50 Mbit/s was measured as 17 to 37,
+and the share was then cut as well. We first blamed the estimate of the jitter, and raising that made it worse.
+
+| Trains go on across bursts | Four behind batches of 10 ms | Four with 15 ms of jitter | One with 30 ms of jitter | One behind batches of 20 ms |
+|---|---|---|---|---|
+| Always | 66.5 | 80.3 | 92.6 | 90.6 |
+| Never | 82.9 | 87.1 | 90.3 | 77.0 |
+| **Only for a sender that has the link to itself** | **83.5** | **89.8** | 92.5 | 90.7 |
+
+Its test in that commit fails: the least of four greedy feeds gets 0.65 of a fair share, where the test asks for 0.7. It was 0.55 without the change, and up to 0.88 in other builds.
+
+**A congested way back.** Parity was switched on by the least RTT, although a retransmission waits for a report that is behind an upload. It now goes by the way back's present delay.
+With 400 ms of queue there, that took turns from 72.3 to 86.4% and the stall from 668 to 175 ms a minute. With 150 ms it took them from 94.3 to 96.2%.
+
+**Policers: built, and not kept.** A limit holds for up to a minute once the same rate has been found twice, so a policer whose rate rises is followed late. Flows behind one policer also grow in proportion, and never meet.
+
+| The limit grows | A rate that swings | A steady one; its flicker | Three on a steady one |
+|---|---|---|---|
+| As it does | 64.0 | 99.2; 1.7 | 89.8 |
+| With a hold that is always 3 s | 88.1 | 99.6; 5.4 | 90.5 |
+| That, by the same bitrate for every flow | 88.3 | 99.2; 6.3 | 92.6 |
+| With a hold that is inverse to the latest changes | 88.4 | 98.8; 4.4 | 92.8 |
+| By the same bitrate, with a hold that grows with the time for which the rate has been steady | 86.5 | 99.3; 3.3 | 93.9 |
+
+The last is in the commit "Tell a wandering delay from a queue", and the next removes it. A full buffer can look like a policer, and with that rule the least of twenty greedy flows got 0.07 of a fair share.
+Comparing each rate with the first of its steady run, and not with the last, gave 0.36, but nearby constants gave 0.19. That build also failed two tests of freezes, and we did not find out which of its changes was at fault.
+The same commit keeps a viewer's meter from measuring the gap after a dropped tail, which made `age` hold behind a swinging policer in one comparison of two.
+
+**Phones on far LTE** have 79.5% at RTTs of 100 to 200 ms. Three late turns in four follow a fall of the link, or have a link too thin for the level. Nothing was tried for them.
