@@ -150,7 +150,10 @@ def scaled_traces(args: argparse.Namespace, scale: float) -> Path:
             lines = [lines[0], *(f"{ms},{float(kbps) * scale}" for ms, kbps in rows)]
         copy = folder / path.relative_to(args.traces)
         copy.parent.mkdir(parents=True, exist_ok=True)
-        copy.write_text("\n".join(lines))
+        # Runs of an earlier clip of this scale may be reading it.
+        fresh = args.out / "trace.new"
+        fresh.write_text("\n".join(lines))
+        fresh.replace(copy)
     return folder
 
 
