@@ -94,7 +94,9 @@ test("a camera that drops out and returns by each protocol stays one call and on
     (await site.server.printed(/Ended after/)).match(/s: (\d+) frames/)?.[1],
   );
   expect(published).toBeGreaterThan(lastFrame);
-  expect(Number(pictures.nb_frames)).toBe(published);
+  // The take may end with one still for the padding of its sound, of which the file has only that sound.
+  expect(Math.round(sound.duration * 15)).toBe(published);
+  expect([published - 1, published]).toContain(Number(pictures.nb_frames));
   expect(Math.abs(sound.duration - pictures.duration)).toBeLessThan(0.1);
   expect(await owner.locator("#recordings li").count()).toBe(1);
 });
