@@ -198,6 +198,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Tests that were eased](eased-tests.md) | Which were put back, and which were as strict |
 | [Tests that fixes have changed](changed-tests.md) | A second reader's verdict on each |
 | [Tests that the new rules have changed](tests-changed-by-the-rules.md) | The same since fd232922, and which promises moved |
+| [Tests that changed with the last fixes](tests-changed-with-the-last-fixes.md) | The same since ddf9a781, and which marks of promises say too much |
 | [A check of operations and the promises](check-of-operations-and-promises.md) | The guide's procedures with an archive, zones and regions, and old bugs again |
 | [A check of the records](check-of-the-records.md) | Restores, imports, bills, locks and clocks, and whole clusters under faults |
 | [Recorded pipes](recorded-pipes.md) | Why a pipe is opened by the usual decoder before it is logged, and its sound is PCM |
