@@ -90,11 +90,14 @@ inline Quarters SquaredErrors(const Pair& a, const Pair& b) { return SquaredErro
 
 // The sum of absolute differences in every other row.
 inline int SampledSad(const Luma& block, const uint8_t* other, ptrdiff_t stride) {
-  __m128i sum = _mm_setzero_si128();
-#pragma GCC unroll 8
-  for (int row = 0; row < 16; row += 2) {
-    sum = _mm_add_epi32(sum, _mm_sad_epu8(Load128(block.samples + 16 * row), Load128(other + row * stride)));
+  __m256i sums = {};
+#pragma GCC unroll 4
+  for (int row = 0; row < 16; row += 4) {
+    const __m256i own = _mm256_setr_m128i(Load128(block.samples + 16 * row), Load128(block.samples + 16 * row + 32));
+    const __m256i others = _mm256_setr_m128i(Load128(other + row * stride), Load128(other + (row + 2) * stride));
+    sums = _mm256_add_epi32(sums, _mm256_sad_epu8(own, others));
   }
+  const __m128i sum = _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1));
   return _mm_cvtsi128_si32(sum) + _mm_extract_epi32(sum, 2);
 }
 

@@ -17,10 +17,10 @@ class Cabac {
 
   __attribute__((always_inline)) void Put(int context, bool bin) {
     const unsigned state = states_[context], rare_range = tables_.rare_ranges[state] >> (range_ >> 3 & 24) & 255;
-    const unsigned usual_range = range_ - rare_range, is_rare = -((state ^ bin) & 1);
+    const unsigned usual_range = range_ - rare_range, is_rare = (state ^ bin) & 1;
     states_[context] = tables_.next[state][bin];
-    low_ += usual_range & is_rare;
-    range_ = usual_range ^ ((usual_range ^ rare_range) & is_rare);
+    low_ += usual_range & -is_rare;
+    range_ = __builtin_expect_with_probability(is_rare, 1, 0.5) ? rare_range : usual_range;
     Renormalise();
   }
 

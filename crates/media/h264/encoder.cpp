@@ -81,6 +81,7 @@ class Encoder {
     data.resize(std::max(data.size(), kMostMacroblockBytes));
     Syntax syntax(position.nth == 0, quality.qp, data.data());
     const Frame* reference = position.nth ? &Slot(position.nth - position.distance) : nullptr;
+    for (int at = 0; reference && at < 2 * columns_; at++) reference->Prefetch(at % columns_, at / columns_);
     SliceCoder coder(syntax, quality, workspace.frame, reference, columns_, rows_);
     // Motion is remembered as that over the lowest temporal layer's interval.
     const int scale = stream_.period / Clamped(position.distance, 1, stream_.period);

@@ -121,12 +121,12 @@ class IntraCoder {
     uint32_t limit = UINT32_MAX;
     int best = kMeanMode;
     for (int trial = 0, mode; trial < trials_ && (mode = TakeBest<kModes>(ranks, limit)) >= 0; trial++) {
-      uint64_t places[2];
-      residual_.large.FindLarge(pairs[mode / 2], places);
+      uint64_t candidates[2];
+      residual_.large.FindLarge(pairs[mode / 2], candidates);
       Levels levels;
       const float cost = SquaredErrors(twice, predictions[mode / 2])[mode % 2] * error_bits_ +
                          mode_bits[mode == predicted] -
-                         residual_.Choose8x8(pairs[mode / 2], mode % 2, places[mode % 2], flag_bits, levels);
+                         residual_.Choose8x8(pairs[mode / 2], mode % 2, candidates[mode % 2], flag_bits, levels);
       if (cost >= least) continue;
       least = cost;
       best = mode;
@@ -179,8 +179,8 @@ class IntraCoder {
       const int mode = kModes4x4[slot];
       ranks[slot] = Rank(sizes[slot] + mode_bits[mode == predicted], slot, sides.Modes() >> mode & 1);
     }
-    uint64_t places[2];
-    residual_.small.FindLarge(pair, places);
+    uint64_t candidates[2];
+    residual_.small.FindLarge(pair, candidates);
     const auto corner = [&](int slot) { return predictions.samples + 64 * BlockY(slot) + 4 * BlockX(slot); };
     const auto packed = [](const uint8_t* block) {
       uint8_t samples[16];
@@ -194,11 +194,10 @@ class IntraCoder {
     uint32_t limit = UINT32_MAX;
     for (int trial = 0, slot; trial < trials_ && (slot = TakeBest<8>(ranks, limit)) >= 0; trial++) {
       const int block = slot / 4, first = slot % 4 * 16;
-      const uint64_t own_places = places[block] & uint64_t(0x0f0f0f0f) << (slot % 2 * 32 + slot / 2 % 2 * 4);
       const __m256i error = _mm256_sub_epi16(exact, packed(corner(slot)));
       const float cost = Sum(SumsOfLanes(_mm256_madd_epi16(error, error), __m256i{})) * error_bits_ +
                          mode_bits[kModes4x4[slot] == predicted] -
-                         residual_.Choose4x4(pair, block, slot % 4, residual_.small.InOrder(own_places), neighbours,
+                         residual_.Choose4x4(pair, block, slot % 4, candidates[block], neighbours,
                                              levels.values + first, levels.present);
       if (cost >= least) continue;
       least = cost;

@@ -75,6 +75,7 @@ class MotionSearch {
     predicted_ = place.Predicted({}, kWhole);
     skip_ = place.Skipped(predicted_);
     count_ = 0;
+    tried_ = _mm256_set1_epi16(INT16_MAX);
     return *Try(kWhole, skip_);
   }
 
@@ -110,7 +111,7 @@ class MotionSearch {
   // Replaces a prediction by one vector with one by several, if the gradients promise a gain and that comes true.
   void Split(Prediction& prediction) {
     // About what a partition takes more if its vector differs, and what it takes in any case.
-    const float kMovedBits = 3, kPartitionBits = 3.5;
+    const float kMovedBits = 4, kPartitionBits = 3.5;
     // How much comes true of what other trials gained in single quarters.
     const float kTrialShare = 0.7;
     Trial* whole = prediction.trials[0];
@@ -176,10 +177,22 @@ class MotionSearch {
   static constexpr int kMostTrials = 40;
   static constexpr float kUnusable = 1e12;
 
+  using Interpolator = decltype(TagMcFunc::luma);
+
   struct Best {
     Trial* trial;
     float cost;
   };
+
+  static Interpolator FastestInterpolator() {
+    static const Interpolator fastest = [] {
+      TagMcFunc functions;
+      int32_t processors;
+      WelsCommon::InitMcFunc(&functions, WelsCPUFeatureDetect(&processors));
+      return functions.luma;
+    }();
+    return fastest;
+  }
 
   static Quarters Only(int mask, Quarters of, Quarters otherwise) {
     const __m128i signs = _mm_sllv_epi32(_mm_set1_epi32(mask), _mm_setr_epi32(31, 30, 29, 28));
@@ -207,20 +220,18 @@ class MotionSearch {
 
   // Predicts a partition by the allowed vector that is nearest to the given one.
   __attribute__((noinline)) Trial* Try(Partition it, Vector vector) {
-    static const auto interpolate = [] {
-      TagMcFunc functions;
-      int32_t processors;
-      WelsCommon::InitMcFunc(&functions, WelsCPUFeatureDetect(&processors));
-      return functions.luma;
-    }();
     vector = Allowed(vector);
-    for (Trial* known = trials_; known < trials_ + count_; known++) {
-      if (known->vector == vector && !(it.Mask() & ~known->mask)) return known;
-    }
+    // Its vector's first trial is reused, if that is among the first eight and covers the partition.
+    const __m256i same = _mm256_cmpeq_epi32(tried_, _mm256_broadcastd_epi32(_mm_loadu_si32(&vector)));
+    const int known = __builtin_ctz(_mm256_movemask_ps(_mm256_castsi256_ps(same)) | 256);
+    if (known < 8 && !(it.Mask() & ~trials_[known].mask)) return trials_ + known;
+    const __m256i is_next = _mm256_cmpeq_epi32(_mm256_set1_epi32(count_), _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
+    tried_ = _mm256_blendv_epi8(tried_, _mm256_broadcastd_epi32(_mm_loadu_si32(&vector)), is_next);
     if (count_ == kMostTrials) return trials_;
     Trial& trial = trials_[count_++];
-    interpolate(WholeSampleOf(vector) + 8 * (it.y * stride_ + it.x), stride_,
-                trial.luma.samples + 128 * it.y + 8 * it.x, 16, vector.right, vector.down, 8 * it.width, 8 * it.height);
+    interpolate_(WholeSampleOf(vector) + 8 * (it.y * stride_ + it.x), stride_,
+                 trial.luma.samples + 128 * it.y + 8 * it.x, 16, vector.right, vector.down, 8 * it.width,
+                 8 * it.height);
     trial.vector = vector;
     trial.mask = it.Mask();
     trial.has_slopes = false;
@@ -278,37 +289,48 @@ class MotionSearch {
     if (split.cost < prediction.cost) prediction = split;
   }
 
+  // The best of the first so many of eight vectors, once they are whole samples. It is given as its cost above the
+  // vector itself, so that keeping the least takes no branch.
+  template <int kCount>
+  int64_t BestWhole(__m256i wanted) const {
+    const auto all = [](Vector it) { return _mm256_broadcastd_epi32(_mm_loadu_si32(&it)); };
+    const __m256i rounded = _mm256_add_epi16(wanted, _mm256_set1_epi16(2)) & _mm256_set1_epi16(~3);
+    const __m256i vectors = _mm256_min_epi16(_mm256_max_epi16(rounded, all(least_)), all(most_));
+    // A difference takes two bits for each in its exponent.
+    const __m256i sizes = _mm256_abs_epi16(_mm256_sub_epi16(vectors, all(predicted_)));
+    const auto exponents = [](__m256i of) {
+      return _mm256_srli_epi32(_mm256_castps_si256(_mm256_cvtepi32_ps(of) + 0.5f), 23);
+    };
+    const __m256i both =
+        _mm256_add_epi32(exponents(sizes & _mm256_set1_epi32(0xffff)), exponents(_mm256_srli_epi32(sizes, 16)));
+    int32_t costs[8], offsets[8];
+    uint32_t packed[8];
+    Store256(costs,
+             _mm256_madd_epi16(_mm256_sub_epi32(both, _mm256_set1_epi32(251)), _mm256_set1_epi32(2 * sad_lambda_)));
+    Store256(offsets, _mm256_madd_epi16(_mm256_srai_epi16(vectors, 2), all({1, int(stride_)})));
+    Store256(packed, vectors);
+    int64_t least = INT64_MAX;
+#pragma GCC unroll 8
+    for (int nth = 0; nth < kCount; nth++) {
+      least = std::min(least,
+                       int64_t(costs[nth] + SampledSad(source_, origin_ + offsets[nth], stride_)) << 32 | packed[nth]);
+    }
+    return least;
+  }
+
   // A diamond search, from the best of the vectors around it in this frame and the last.
   Vector SearchWholeSamples(Vector start, const Vector hints[2]) const {
     // A camera that shakes makes all of those wrong. So a poor start is compared with a ring around it.
     const int kLeastCostToWiden = 480;
-    static constexpr int kRing[][2] = {{32, 0},  {16, 16},   {0, 32},  {-16, 16},
-                                       {-32, 0}, {-16, -16}, {0, -32}, {16, -16}};
-    const auto bits = [](int value) { return 63 - 2 * __builtin_clz(2 * abs(value) + 1); };
-    // The least cost, above its position, so that keeping it takes no branch.
-    int64_t least = INT64_MAX;
-    const auto test = [&](int right, int down) {
-      const Vector vector = Allowed({(right + 2) & ~3, (down + 2) & ~3}), difference = vector - predicted_;
-      const int64_t cost = SampledSad(source_, WholeSampleOf(vector), stride_) +
-                           sad_lambda_ * (bits(difference.right) + bits(difference.down));
-      least = std::min(least, cost << 32 | uint32_t(uint16_t(vector.down)) << 16 | uint16_t(vector.right));
-    };
-    for (Vector it : {start, place_.left->vectors[1], place_.above->vectors[2], place_.above[1].vectors[2], Vector{},
-                      hints[0], hints[1]}) {
-      test(it.right, it.down);
-    }
-    if (least >> 32 > kLeastCostToWiden * sad_lambda_) {
-      const int right = int16_t(least), down = int16_t(least >> 16);
-      for (const auto& it : kRing) test(right + it[0], down + it[1]);
-    }
-    for (int64_t before = INT64_MAX; least < before;) {
-      before = least;
-      const int right = int16_t(least), down = int16_t(least >> 16);
-      for (int offset : {-4, 4}) {
-        test(right + offset, down);
-        test(right, down + offset);
-      }
-    }
+    const __m256i kRing = _mm256_setr_epi16(32, 0, 16, 16, 0, 32, -16, 16, -32, 0, -16, -16, 0, -32, 16, -16);
+    const __m256i kDiamond = _mm256_zextsi128_si256(_mm_setr_epi16(-4, 0, 4, 0, 0, -4, 0, 4));
+    const auto bits = [](Vector it) { return _mm_cvtsi128_si32(_mm_loadu_si32(&it)); };
+    int64_t least =
+        BestWhole<7>(_mm256_setr_epi32(bits(start), bits(place_.left->vectors[1]), bits(place_.above->vectors[2]),
+                                       bits(place_.above[1].vectors[2]), bits(hints[0]), bits(hints[1]), 0, 0));
+    const auto around = [&](__m256i steps) { return _mm256_add_epi16(_mm256_set1_epi32(least), steps); };
+    if (least >> 32 > kLeastCostToWiden * sad_lambda_) least = std::min(least, BestWhole<8>(around(kRing)));
+    for (int64_t next; (next = BestWhole<4>(around(kDiamond))) < least;) least = next;
     return {int16_t(least), int16_t(least >> 16)};
   }
 
@@ -320,11 +342,14 @@ class MotionSearch {
   const Effort effort_;
   const float lambda_, error_bits_;
   const int sad_lambda_;
+  const Interpolator interpolate_ = FastestInterpolator();
   // The rest is of the present macroblock.
   Place place_;
   const uint8_t* origin_;
   Vector least_, most_, predicted_, skip_;
   int count_;
+  // The vectors of the first trials, and after those one that is never allowed.
+  __m256i tried_;
   // One more is for scratch.
   Trial trials_[kMostTrials + 1];
 };

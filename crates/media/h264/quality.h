@@ -25,8 +25,8 @@ struct Effort {
 };
 
 // Later frames inherit every gain in the lowest temporal layer.
-constexpr Effort kLowestLayerEffort = {26, 16, 20, 640, 100, 50, 2, 16, 16, 40, 0.7, 25, 24};
-constexpr Effort kUpperLayerEffort = {26, 26, 70, 800, 400, 80, 1.5, 64, 40, 28, 2.2, 15, 15};
+constexpr Effort kLowestLayerEffort = {40, 24, 20, 640, 160, 50, 2, 16, 16, 40, 1, 45, 24};
+constexpr Effort kUpperLayerEffort = {34, 32, 70, 800, 1000, 80, 1.5, 80, 40, 28, 2.2, 30, 15};
 
 struct Quality {
   int qp, chroma_qp;

@@ -20,25 +20,27 @@ class Quantiser {
     return all[qp];
   }
 
-  // For each block of a pair, a bit for each place whose coefficient is large enough to be worth a level.
+  // For each block of a pair, a bit for each coefficient that is large enough to be worth a level, in the order of
+  // coding.
   void FindLarge(const Coefficients& pair, uint64_t large[2]) const {
     const auto is_large = [&](int row) {
       return _mm256_cmpgt_epi16(_mm256_abs_epi16(__m256i(pair.rows[row])), LoadTwice(thresholds_ + 8 * row));
     };
-    large[0] = large[1] = 0;
+    // Byte N of a lane gets a bit for each pair of rows, for the places N, N + 16, and so on.
+    __m256i bits = {};
 #pragma GCC unroll 4
     for (int row = 0; row < 8; row += 2) {
-      const uint64_t bits = uint32_t(_mm256_movemask_epi8(_mm256_packs_epi16(is_large(row), is_large(row + 1))));
-      large[0] |= (bits & 0xffff) << 8 * row;
-      large[1] |= bits >> 16 << 8 * row;
+      bits |= _mm256_packs_epi16(is_large(row), is_large(row + 1)) & _mm256_set1_epi8(1 << row / 2);
     }
-  }
-
-  // Turns bits for places into bits in the order of coding.
-  uint64_t InOrder(uint64_t places) const {
-    uint64_t ordered = 0;
-    for (; places; places &= places - 1) ordered |= uint64_t(1) << orders_[__builtin_ctzll(places)];
-    return ordered;
+    large[0] = large[1] = 0;
+#pragma GCC unroll 4
+    for (int first = 0; first < 64; first += 16) {
+      const __m256i wanted = LoadTwice(place_bits_ + first),
+                    bytes = _mm256_shuffle_epi8(bits, LoadTwice(places_ + first));
+      const uint64_t found = uint32_t(_mm256_movemask_epi8(_mm256_cmpeq_epi8(bytes & wanted, wanted)));
+      large[0] |= (found & 0xffff) << first;
+      large[1] |= found >> 16 << first;
+    }
   }
 
   // The coefficient that is coded `nth`, in steps.
@@ -68,7 +70,7 @@ class Quantiser {
           if (across >= kSide || down >= kSide) continue;
           const int place = 8 * (across + block % 2 * 4) + down + block / 2 * 4;
           places_[nth] = place;
-          orders_[place] = nth;
+          place_bits_[nth] = 1 << place / 16;
           quadruple_steps_[nth] = QuadrupleStep(qp % 6, across, down) << qp / 6;
           scales_[nth] = 256 / (Gain(across) * Gain(down) * quadruple_steps_[nth]);
           thresholds_[place] = (kLeastSteps + kDiagonalSteps * diagonal) / scales_[nth];
@@ -96,9 +98,8 @@ class Quantiser {
 
   // By place.
   int16_t thresholds_[64];
-  uint8_t orders_[64];
   // In the order of coding.
-  uint8_t places_[64];
+  uint8_t places_[64], place_bits_[64];
   int quadruple_steps_[64];
   float scales_[64];
 };

@@ -24,10 +24,10 @@ class ResidualCoder {
         chroma_step_bits_(SquaredStep(chroma_) / quality.chroma_lambda) {}
 
   // Each of these chooses levels for one block of a pair, and returns the bits that they gain.
-  float Choose8x8(const Coefficients& pair, int block, uint64_t places, float flag_bits, Levels& levels) {
+  float Choose8x8(const Coefficients& pair, int block, uint64_t candidates, float flag_bits, Levels& levels) {
     const auto steps = [&](int at) { return large.Steps(pair, block, at); };
     float gain = 0;
-    levels.present = syntax_.luma_8x8.Choose(large.InOrder(places), steps, step_bits_, flag_bits, levels.values, gain);
+    levels.present = syntax_.luma_8x8.Choose(candidates, steps, step_bits_, flag_bits, levels.values, gain);
     return gain;
   }
 
@@ -47,20 +47,20 @@ class ResidualCoder {
   void ChooseLuma(const Place& place, const Luma& source, const Luma& prediction, int wanted, Choice& choice) {
     Macroblock& own = choice.macroblock;
     Coefficients pair;
-    uint64_t places[2];
+    uint64_t candidates[2];
     for (int quarter = 0; quarter < 4; quarter++) {
       const int block = quarter % 2;
       if (!block && wanted >> quarter & 3) {
         Transform<kSide>(source.samples + 64 * quarter, prediction.samples + 64 * quarter, pair);
-        kSide == 8 ? large.FindLarge(pair, places) : small.FindLarge(pair, places);
+        kSide == 8 ? large.FindLarge(pair, candidates) : small.FindLarge(pair, candidates);
       }
       const float empty_bits = syntax_.PatternBits(place, own, quarter, false);
       choice.cost += empty_bits;
-      if (!(wanted >> quarter & 1) || !places[block]) continue;
+      if (!(wanted >> quarter & 1) || !candidates[block]) continue;
       const float flag_bits = syntax_.PatternBits(place, own, quarter, true) - empty_bits;
       Levels& levels = choice.luma[quarter];
-      const float gain = kSide == 8 ? Choose8x8(pair, block, places[block], flag_bits, levels)
-                                    : ChooseFour(place, own, quarter, pair, places[block], levels) - flag_bits;
+      const float gain = kSide == 8 ? Choose8x8(pair, block, candidates[block], flag_bits, levels)
+                                    : ChooseFour(place, own, quarter, pair, candidates[block], levels) - flag_bits;
       if (gain <= 0 || !levels.present) {
         own.coded &= ~BlocksOf(quarter);
         continue;
@@ -93,13 +93,13 @@ class ResidualCoder {
   float ChooseChroma(const Place& place, const Pair& source, const Pair& prediction, Macroblock& own,
                      ChromaLevels& levels) {
     Coefficients pair;
-    uint64_t places[2];
+    uint64_t candidates[2];
     Transform<4>(source.samples, prediction.samples, pair);
-    chroma_.FindLarge(pair, places);
+    chroma_.FindLarge(pair, candidates);
     float dc_gain = 0, ac_gain = 0;
     for (int plane = 0; plane < 2; plane++) {
       dc_gain += ChooseDc(place, pair, plane, own, levels);
-      ac_gain += ChooseAc(place, pair, plane, places[plane], own, levels.ac[plane]);
+      ac_gain += ChooseAc(place, pair, plane, candidates[plane], own, levels.ac[plane]);
     }
     if (!own.chroma_dc && !own.chroma_ac) return 0;
     const float empty_bits = syntax_.ChromaPatternBits(place, 0);
@@ -141,9 +141,8 @@ class ResidualCoder {
   }
 
   // Chooses the levels of a quarter's four blocks, and marks those that have any.
-  float ChooseFour(const Place& place, Macroblock& own, int quarter, const Coefficients& pair, uint64_t places,
+  float ChooseFour(const Place& place, Macroblock& own, int quarter, const Coefficients& pair, uint64_t candidates,
                    Levels& levels) {
-    const uint64_t candidates = small.InOrder(places);
     float gain = 0;
     levels.present = 0;
     for (int nth = 0; nth < 4; nth++) {
@@ -172,9 +171,10 @@ class ResidualCoder {
     return gain;
   }
 
-  float ChooseAc(const Place& place, const Coefficients& pair, int plane, uint64_t places, Macroblock& own,
+  float ChooseAc(const Place& place, const Coefficients& pair, int plane, uint64_t candidates, Macroblock& own,
                  Levels& levels) {
-    const uint64_t kDcMask = 0x11'0000'0011, candidates = chroma_.InOrder(places & ~kDcMask);
+    // The first of each block is its DC.
+    candidates &= 0xfffe'fffe'fffe'fffe;
     LevelCoder<kChromaAc>& coder = syntax_.chroma_ac;
     float gain = 0;
     levels.present = 0;

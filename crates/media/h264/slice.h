@@ -22,7 +22,7 @@ class SliceCoder {
 
   void CodeIntra(const Source& source, const Place& place, Macroblock& own) {
     // In bits. Where large blocks cost less, small ones are not tried.
-    const float kLeastCostForSmall = 130;
+    const float kLeastCostForSmall = 200;
     source.Read(place.column, place.row, luma_, chroma_);
     Choice large, small;
     intra_.CodeLuma<8>(place, luma_, _mm_set1_ps(INFINITY), large);
@@ -34,6 +34,7 @@ class SliceCoder {
   Vector CodePredicted(const Source& source, const Place& place, const Vector hints[2], Macroblock& own) {
     source.Read(place.column, place.row, luma_, chroma_);
     reference_->Prefetch(place.column, place.row + 2);
+    frame_.Prefetch(place.column, place.row + 1);
     const Trial& skip = search_.Begin(place);
     if (Sum(skip.errors) < effort_.search && TrySkip(place, skip, effort_.search_for_chroma, own)) {
       return skip.vector;
