@@ -4,7 +4,7 @@
 [Our loop inside OpenH264](motion-by-gradients.md) had one vector for each macroblock and a fixed dead zone. OpenH264 itself has no 8x8 transform, ranks intra modes by their error alone, and writes 11 bytes before the first macroblock of a frame that often has 100.
 
 **Method.** The pictures and quantisers of some tracks of every level were saved from `footage prepare`, 64 frames of each, and coded again. A figure is the luma PSNR at equal bytes
-against the encoder of fd232922, averaged over tracks by the root of their bytes. The hall is 3840 wide. The constants were tuned on all but the tripod.
+against the encoder of fd232922, averaged over tracks by the root of their bytes. The hall is 3840 wide. The constants were tuned on these clips, the tripod's share by hand.
 
 ## Yardsticks
 
@@ -12,7 +12,9 @@ x264 had our keyframes and one reference, but a plain chain of frames at one qua
 
 | dB above fd232922 | `park` | `cliff` | `lean` | Hall | Tripod | Time against ours |
 |---|---|---|---|---|---|---|
-| **Ours** | 0.86 | 1.08 | 0.96 | 0.68 | 0.43 | 1 |
+| Ours, before the tuning of its time and colour | 0.86 | 1.08 | 0.96 | 0.68 | 0.43 | 1 |
+| **Ours** | 0.81 | 1.02 | 0.86 | 0.57 | 0.45 | About 0.9 |
+| Its chroma | 0.28 | 0.27 | 0.86 | 0.79 | -0.05 | |
 | x264 `veryfast` | -0.08 | 0.92 | 0.56 | 0.09 | 0.82 | |
 | x264 `veryslow` | 0.85 | 1.50 | 1.29 | 1.35 | 1.17 | |
 | The same with 16 references | 0.86 | 1.74 | 1.75 | | | |
@@ -45,6 +47,22 @@ Gaps in `frame_num`, long-term keyframes and refresh frames are as before, so ev
 
 I had expected most from the transform and the levels. The earlier entry says that partitions were never needed, but it had only the hall's smooth motion to go by, and never tried them.
 
+## On the whole sphere
+
+One run of `scripts/real_turns.py` on seed 401, with one simulator, before [the priced planner](pricing-tiles.md). Each cell has OpenH264 with our loop, and then this encoder before the tuning of its time and colour.
+The first was a build from a few minutes before 7e6ef486, so its ladder may differ slightly.
+
+| | `swing`, % in time | `snap` | PSNR on `swing` | Its 5th percentile | Flicker | Encoder's cores |
+|---|---|---|---|---|---|---|
+| `park` | 65, 78 | 42, 61 | 35.25, 35.84 | 30.00, 30.57 | 4.2, 4.3 | 0.53, 0.59 |
+| `cliff` | 70, 81 | 62, 77 | 34.96, 35.66 | 27.49, 28.04 | 4.8, 3.8 | 0.95, 0.99 |
+| Tripod | 92, 93 | 98.6, 99.5 | 48.46, 48.66 | 40.79, 40.23 | 3.2, 3.9 | 0.46, 0.50 |
+
+**The tripod's 5th percentile fell,** by 0.9 dB on `snap`, though every level's PSNR rose. The cause was not found.
+
+That version took 5 to 10% more CPU. Ranking whole-sample vectors and ordering coefficients in AVX2 then saved 7% of the encoder's time at the same picture, and trying the dearer tools less often about 4% for 0.06 dB.
+Listing CABAC's bins before coding them, and trying fewer intra modes, saved nothing. Alone and with warm caches, the encoder still takes about a sixth longer than the old one, which however was far dearer to create.
+
 ## What failed
 
 | Idea | Result |
@@ -52,7 +70,7 @@ I had expected most from the transform and the levels. The earlier entry says th
 | A quantiser for each macroblock, by how much of it the last frames inherited and how soon it leaves the tile | +0.03 dB, before paying for the changes of quantiser. Without frames to look ahead to, too little is known |
 | Valuing high frequencies less in references, since later frames keep less of them | -0.06 to -0.12 |
 | The same in scaled pictures, by the response of the player's bilinear filter | -0.05 to +0.01 |
-| Shrinking by least squares for that filter, or by a sharper cubic | +0.06 to +0.11 on average, but down to -0.3 on one noisy tile |
+| Shrinking by least squares for that filter, or by a sharper cubic | +0.06 to +0.11 on average, but down to -0.3 on one noisy tile, by least squares |
 | CABAC's two other sets of contexts; starting the contexts from another quantiser | -0.04 and -0.08; within 0.01 |
 | Weaker or stronger deblocking | Within 0.01 |
 | Chroma 2 steps finer | Chroma +0.7 for luma -0.06. It was left, since chroma already gains |
