@@ -64,7 +64,7 @@ It is [a known issue](../docs/known-issues.md#recordings).
 
 ## The promises
 
-The numbers are those of [the list](../docs/dev/promise-list.md), which has what the brief and [the documents](../docs/promises.md) promise. *Checked* means that some rule looked at a part of the promise. Many have more clauses than that.
+The numbers are those of [the list](../docs/dev/promise-list.md), which has what the project set out to do and what [the documents](../docs/promises.md) promise. *Checked* means that some rule looked at a part of the promise. Many have more clauses than that.
 
 | | Promises |
 |---|---|

@@ -63,3 +63,12 @@ P8, P46 and P238 are marked Mended on their authors' tests, which is all that th
 The list's totals are wrong: it says 44 Broken, 30 Mended and 19 Not checked, and its rows have 37, 37 and 20.
 
 One new line refers to a document that the project does not have: [the check of whole clusters](check-of-whole-clusters.md) says that the list has what "the brief" promises. A search of the new lines found no issue number and no machine's path.
+
+## Afterwards
+
+These came after the reading above, and have had no second reader.
+
+- Five runs of two fault tests [became expected failures](bugs/a-small-relay-freezes-after-its-camera-returns.md#it-came-back), which eases both.
+- The browsers' test of `serve` failed one run in six, since an export had another number of frames than was published. By reading, that is the still for the padding of the sound, which an export now leaves out.
+  The test now allows that one frame, and asks that the sound span every published frame.
+- The promises that had gained conditions are marked as broken again, and the conditions have become known issues.
