@@ -178,7 +178,7 @@ fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
     };
     let clip = Clip::load(&Recipe { origin, frames: frames.into(), turn_deg, noise })
         .map_err(bad_input)?;
-    let format = Format { layout, width: clip.size().width, fps: clip.fps, top_rate: None };
+    let format = Format::new(layout, clip.size().width, clip.fps);
     format.check().map_err(bad_input)?;
     let bar = progress_bar(name.as_str(), 0);
     let footage = panorelay_footage::prepare(

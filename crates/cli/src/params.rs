@@ -24,6 +24,8 @@ const POLICIES: &[Policy] = &[
 
     // What a relay sends to a viewer.
     panorelay_relay::feed::planner_params::POLICY,
+    panorelay_relay::feed::PRICES_POLICY,
+    panorelay_relay::feed::NESTED_POLICY,
     panorelay_relay::feed::RECOVERY_POLICY,
 
     // The rest of a relay.

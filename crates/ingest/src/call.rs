@@ -120,8 +120,7 @@ fn publish_streams(
         }
         let (grant, stream_id) = (stream.grant, stream.id().unwrap_or_else(new_stream_id));
         let record = if stream.is_recorded() { RecordMode::Fit } else { RecordMode::Off };
-        let format =
-            Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
+        let format = Format::new(Layout::DEFAULT, grant.width, grant.fps);
         let id = take_id(registry, call, &stream, last_id);
         last_id = Some(id);
         registry.set_take(call, last_id);

@@ -33,6 +33,11 @@ pub struct Format {
 }
 
 impl Format {
+    /// The format for a source of this `width`, at the usual rate, with the `grid`'s edges on its pixels.
+    pub fn new(grid: Layout, width: usize, fps: f64) -> Self {
+        Self { layout: grid.snapped(width), width, fps, top_rate: None }
+    }
+
     /// The whole picture at the source's resolution.
     pub fn size(&self) -> Size {
         let width = match self.layout.projection {
@@ -97,6 +102,8 @@ impl Format {
 /// The least size from `size` up at which the tiles' edges fall on even pixels, so that pictures of
 /// the tiles join without being moved. If none is near, `size` itself.
 pub(crate) fn mosaic_size(layout: Layout, size: Size) -> Size {
+    // Snapped edges suit only the source's width. At any other they are within two pixels of the exact ones.
+    let layout = if layout.snapped(size.width) == layout { layout } else { layout.unsnapped() };
     let rects: Vec<_> = layout.tiles().map(|tile| layout.rect(tile)).collect();
     let side = |least: usize, axis: usize| {
         let is_even = |at: f64| (at / 2.0 - (at / 2.0).round()).abs() < 1e-6;

@@ -337,3 +337,28 @@ fn a_file_goes_on_from_its_end_when_it_is_played_in_a_loop() {
     let steps = steps.take_while(|step| !matches!(step, Advance::Ended));
     assert!(steps.filter(|step| matches!(step, Advance::Frame)).count() >= 145);
 }
+
+#[test]
+fn a_grid_that_does_not_divide_the_source_is_cut_from_its_own_pixels_and_joins_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (name, mp4) = (footage(dir.path(), "25"), dir.path().join("out.mp4"));
+    let format = Format::new("5,7,5".parse().unwrap(), SIZE.width, 25.0);
+    let mut input = Input::open(&name, &[], None, Duration::from_secs(120)).unwrap();
+    input.prepare(&format);
+    while !matches!(input.advance().unwrap(), Advance::Frame) {}
+    let (mut joined, mut area) = (Picture::new(SIZE), 0);
+    for tile in format.layout.tiles() {
+        let mut picture = Picture::new(format.tile(tile));
+        input.paint(tile, &mut picture);
+        let [left, top, ..] = format.layout.rect(tile);
+        let corner = [left * SIZE.width as f64, top * SIZE.height as f64];
+        joined.paste(&picture, corner.map(|at| at.round() as usize));
+        area += picture.size().area();
+    }
+    assert_eq!(area, SIZE.area());
+    assert_eq!(joined.mse(&pictures(name.as_ref())[0]), 0.0);
+
+    let exported = export(&mp4, &[encode(&name, format.layout, SIZE.width)]);
+    assert_eq!((exported.size, exported.missing), (SIZE, 0));
+    assert_eq!(matches(&name, &mp4), (0..50).collect::<Vec<_>>());
+}

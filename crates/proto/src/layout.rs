@@ -22,6 +22,9 @@ pub struct Layout {
     rows: u16,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     poles: Option<PolarRows>,
+    /// The picture is so many steps wide, and each tile's left edge is moved left to a whole step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    steps: Option<u16>,
 }
 
 /// The first and the last row of an equirectangular layout, which lie outside its uniform grid.
@@ -53,12 +56,26 @@ impl Layout {
 
     /// A uniform grid of so many columns and rows.
     pub const fn grid(projection: Projection, columns: u16, rows: u16) -> Self {
-        Self { projection, columns, rows, poles: None }
+        Self { projection, columns, rows, poles: None, steps: None }
     }
 
     /// An equirectangular grid of equal rectangles between two polar rows.
     pub const fn with_poles(columns: u16, rows: u16, poles: PolarRows) -> Self {
-        Self { projection: Projection::Erp, columns, rows, poles: Some(poles) }
+        Self { projection: Projection::Erp, columns, rows, poles: Some(poles), steps: None }
+    }
+
+    /// The layout with its columns' edges on even pixels of a source of this `width`, so that tiles
+    /// are cut from it without resampling. A cube's edges stay on those of its faces.
+    pub fn snapped(self, width: usize) -> Self {
+        let exact = self.unsnapped();
+        let divides = |row: Row| width.is_multiple_of(2 * row.tiles.len());
+        let snapped = Self { steps: u16::try_from(width / 16).ok(), ..self };
+        if snapped.is_valid() && !exact.rows().all(divides) { snapped } else { exact }
+    }
+
+    /// The layout with tiles of exactly equal width in each row.
+    pub fn unsnapped(self) -> Self {
+        Self { steps: None, ..self }
     }
 
     /// Whether it has from 1 to [`Self::MAX_TILES`] tiles, none of them empty.
@@ -68,10 +85,14 @@ impl Layout {
                 && poles.columns > 0
                 && (1..90).contains(&poles.height_deg)
         };
+        let is_fine = |steps: u16| {
+            self.projection == Projection::Erp && steps >= 16
+        };
         self.columns > 0
             && self.rows > 0
             && self.tile_count() <= Self::MAX_TILES
             && self.poles.is_none_or(fits)
+            && self.steps.is_none_or(is_fine)
     }
 
     /// How many tiles it has.
@@ -105,8 +126,10 @@ impl Layout {
     pub fn rect(self, tile: Tile) -> [f64; 4] {
         let row = self.rows().find(|row| row.tiles.contains(&tile.index()));
         let Row { tiles, down } = row.expect("a tile of this layout");
-        let (column, columns) = ((tile.index() - tiles.start) as f64, tiles.len() as f64);
-        [column / columns, down.start, (column + 1.0) / columns, down.end]
+        let (column, columns) = (tile.index() - tiles.start, tiles.len());
+        let steps = self.steps.map_or(columns, usize::from);
+        let edge = |column: usize| (column * steps / columns) as f64 / steps as f64;
+        [edge(column), down.start, edge(column + 1), down.end]
     }
 
     /// The tile that shows a direction.
@@ -117,14 +140,18 @@ impl Layout {
     /// The tile at a point of the picture: across and down, each from 0 to 1.
     pub fn tile_at_place(self, [across, down]: [f32; 2]) -> Tile {
         let cell = |at: f32, cells: usize| ((at * cells as f32) as usize).min(cells - 1);
+        let column = |columns: usize| {
+            let steps = self.steps.map_or(columns, usize::from);
+            ((cell(across, steps) + 1) * columns - 1) / steps
+        };
         let (polar, margin) = (self.polar_columns(), self.polar_height() as f32);
         let index = if polar > 0 && down < margin {
-            cell(across, polar)
+            column(polar)
         } else if polar > 0 && down >= 1.0 - margin {
-            self.tile_count() - polar + cell(across, polar)
+            self.tile_count() - polar + column(polar)
         } else {
             let row = cell((down - margin) / (1.0 - 2.0 * margin), self.rows.into());
-            polar + row * usize::from(self.columns) + cell(across, self.columns.into())
+            polar + row * usize::from(self.columns) + column(self.columns.into())
         };
         Tile(index as u8)
     }
@@ -139,7 +166,7 @@ impl Layout {
     }
 }
 
-/// Writes the layout as [`FromStr`] reads it. The projection is left out.
+/// Writes the layout as [`FromStr`] reads it. The projection and any snapping are left out.
 impl fmt::Display for Layout {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(poles) = self.poles else { return write!(out, "{}x{}", self.columns, self.rows) };
@@ -187,8 +214,9 @@ mod tests {
 
     #[test]
     fn rectangles_cover_the_picture_and_each_holds_the_points_of_its_tile() {
-        for text in ["8x4", "1x1", "6,12,6", "3,8,8,3:30", "1,5,1:89"] {
-            let layout: Layout = text.parse().unwrap();
+        let texts = ["8x4", "1x1", "6,12,6", "3,8,8,3:30", "1,5,1:89", "7x3"];
+        for (text, width) in texts.into_iter().flat_map(|it| [(it, 0), (it, 516), (it, 2560)]) {
+            let layout = text.parse::<Layout>().unwrap().snapped(width);
             assert!(layout.is_valid());
             assert_eq!(layout.to_string(), text);
             let mut area = 0.0;
@@ -210,6 +238,22 @@ mod tests {
     }
 
     #[test]
+    fn snapping_moves_each_edge_to_an_even_pixel_close_by() {
+        for width in [1280, 2048, 2560, 4096, 8192] {
+            let layout = Layout::DEFAULT.snapped(width);
+            for tile in layout.tiles() {
+                let [exact, snapped] = [Layout::DEFAULT, layout].map(|it| it.rect(tile)[2]);
+                let pairs = snapped * width as f64 / 2.0;
+                assert!((pairs - pairs.round()).abs() < 1e-9, "{width}");
+                assert!((exact - snapped).abs() * (width as f64) < 2.0, "{width}");
+            }
+        }
+        assert_eq!(Layout::DEFAULT.snapped(2560).snapped(3840), Layout::DEFAULT);
+        let cube = Layout::grid(Projection::Eac, 6, 4);
+        assert_eq!(cube.snapped(2560), cube);
+    }
+
+    #[test]
     fn nonsense_is_refused() {
         for text in ["", "8", "6,6", "6,12,5", "6,12,8,6", "6,12,6:x"] {
             assert!(text.parse::<Layout>().is_err(), "{text}");
@@ -218,5 +262,6 @@ mod tests {
             assert!(!text.parse::<Layout>().unwrap().is_valid(), "{text}");
         }
         assert!(!Layout { projection: Projection::Eac, ..Layout::DEFAULT }.is_valid());
+        assert!(!Layout { steps: Some(0), ..Layout::DEFAULT }.is_valid());
     }
 }

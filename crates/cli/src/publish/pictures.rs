@@ -25,7 +25,7 @@ use crate::output::{complain, say};
 const SCENE_WIDTH: usize = 3840;
 
 fn format(args: &Args, width: usize, fps: f64) -> anyhow::Result<Format> {
-    let format = Format { layout: args.layout(), width, fps, top_rate: args.top_mbps };
+    let format = Format { top_rate: args.top_mbps, ..Format::new(args.layout(), width, fps) };
     format.check().map_err(bad_input)?;
     Ok(format)
 }

@@ -279,7 +279,7 @@ fn remove(folder: &Path) -> io::Result<()> {
 /// An encoder of a take like the one that a backlog follows, or of a usual one.
 fn encoder(backlog: &Backlog, input: Input) -> anyhow::Result<LiveEncoder> {
     let width = input.size().width.min(backlog.setup.max_width);
-    let mut format = Format { layout: Layout::DEFAULT, width, fps: input.fps(), top_rate: None };
+    let mut format = Format::new(Layout::DEFAULT, width, input.fps());
     let mut settings = Settings { keep_size: true, ..Settings::default() };
     if let Some(earlier) = backlog.earlier_take() {
         let width = earlier.pictures.as_ref().context("its take has no pictures")?.width.into();

@@ -85,6 +85,11 @@ impl Budget {
         if self.is_limited() { self.refill * PAYLOAD_SHARE } else { Rate::UNLIMITED }
     }
 
+    /// How full the bucket is, from 0 to 1.
+    pub fn level(&self) -> f32 {
+        if self.is_limited() { self.bytes.max(0) as f32 / self.depth().max(1) as f32 } else { 1.0 }
+    }
+
     fn depth(&self) -> i64 {
         self.limit.bytes_in(DEPTH) as i64
     }

@@ -57,6 +57,7 @@ impl Feed {
                 as f32,
             cap,
             budget: self.budget.rate(),
+            bucket_level: self.budget.level(),
             is_measured: self.sender.is_measured(),
         };
         match self.strategy {

@@ -119,6 +119,19 @@ impl<'a> Booker<'a> {
         }
     }
 
+    /// Like [`Self::book_all`], for requests whose worth already counts their chains, and each of which
+    /// is of use by itself.
+    pub fn book_each(&mut self, requests: &[TileRequest], room: usize) {
+        for request in requests {
+            if self.timeline.bytes_before(request.deadline_offset) > room as f32 {
+                break;
+            }
+            if let Some(entry) = self.book_warm(request) {
+                self.enter(&[entry]);
+            }
+        }
+    }
+
     /// Books a request as far as tracks that the viewer is on can serve it. Returns the rest.
     fn book_warm(&mut self, request: &TileRequest) -> Option<Entry> {
         let (window, TileRequest { tile, deadline_offset, purpose, needed_after, .. }) =

@@ -10,7 +10,7 @@ use glam::Vec4;
 use panorelay_proto::sphere::{Gaze, Layout, Tile, Vec3};
 use smallvec::SmallVec;
 
-use super::gaze::{Estimate, Forecast, Target};
+use super::gaze::{Forecast, Target};
 use super::lens::{FOCUS_RADIUS_DEG, Lens, Outline, Patch, SPACINGS_DEG};
 use super::params::params;
 
@@ -31,8 +31,21 @@ pub struct Attention {
     pub seen: [f32; 3],
     /// Whether a resting focus overlaps it, if only at a corner.
     pub touches_focus: bool,
-    /// Its expected share of the viewport a second or two later; 0 unless that was asked for.
-    pub later: f32,
+    /// Its expected share of the focus, at each moment of the forecast.
+    pub focus: [f32; 3],
+    /// Its expected shares a second or two later, and after a turn to the crowd's target. These two
+    /// are 0 unless the far future was asked for.
+    pub later: Shares,
+    pub target: Shares,
+    /// Its expected share of the viewport after a jumpy viewer's next turn.
+    pub jump: f32,
+}
+
+/// A tile's expected shares of the focus and of the viewport.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shares {
+    pub focus: f32,
+    pub view: f32,
 }
 
 /// The sample points of one layout.
@@ -88,16 +101,19 @@ impl TilePoints {
         Self { layout, patches, points, picture_share, tile_deg: 360.0 / horizon.len() as f32 }
     }
 
-    /// The tiles that matter to a viewer with this forecast and field of view.
+    /// The tiles that matter to a viewer with this forecast and field of view. With `is_far`, so do those
+    /// that it may turn to later.
     pub fn attend(
         &self,
         forecast: &Forecast,
         fov_deg: [u8; 2],
-        later: Option<Estimate>,
+        is_far: bool,
     ) -> impl Iterator<Item = Attention> {
         let (outline, is_jumpy) = (Outline::new(fov_deg), forecast.is_jumpy);
         let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
-        let later = later.map(|estimate| Lens::new(&estimate, &outline));
+        let later = is_far.then(|| Lens::new(&forecast.later(), &outline));
+        let target = forecast.target.filter(|_| is_far);
+        let target = target.map(|it| (Lens::new(&it.estimate(), &outline), it.chance));
         // Where the focus reaches the viewport's edge, its margin is outside the viewport and may not
         // be sharper than the least sliver inside.
         let on_rim = match is_narrow(fov_deg) && forecast.is_drifting() {
@@ -111,14 +127,20 @@ impl TilePoints {
                 share: [0.0; 3],
                 seen: [0.0; 3],
                 touches_focus: false,
-                later: 0.0,
+                focus: [0.0; 3],
+                later: Shares::default(),
+                target: Shares::default(),
+                jump: 0.0,
             };
             for (moment, lens) in lenses.iter().enumerate() {
-                let Some([noticed, in_view]) = lens.measure(patch, &self.points, &outline) else {
+                let Some([noticed, in_focus, in_view]) =
+                    lens.measure(patch, &self.points, &outline)
+                else {
                     continue;
                 };
                 it.look[moment] = lens.dwell * (0.5 * noticed).min(1.0);
                 it.share[moment] = in_view / outline.view_solid_angle;
+                it.focus[moment] = in_focus / outline.focus_solid_angle;
                 it.seen[moment] = in_view / patch.solid_angle;
             }
             it.touches_focus = it.look[0] >= 0.5 || on_rim.contains(&tile);
@@ -127,16 +149,31 @@ impl TilePoints {
             }
             if is_jumpy {
                 // A fast turn may end anywhere, but most likely near the horizon.
-                let chance = JUMP_CHANCE * (1.0 - patch.centre.y * patch.centre.y);
-                let share = chance * chance * patch.solid_angle / outline.view_solid_angle;
-                (it.seen[2], it.share[2]) = (it.seen[2].max(chance), it.share[2].max(share));
+                let level = 1.0 - patch.centre.y * patch.centre.y;
+                let chance = JUMP_CHANCE * level;
+                it.seen[2] = it.seen[2].max(chance);
+                if is_far {
+                    it.jump = chance * level.powi(3) * patch.solid_angle / outline.view_solid_angle;
+                } else {
+                    let share = chance * chance * patch.solid_angle / outline.view_solid_angle;
+                    it.share[2] = it.share[2].max(share);
+                }
             }
+            let shares = |[in_focus, in_view]: [f32; 2]| Shares {
+                focus: in_focus / outline.focus_solid_angle,
+                view: in_view / outline.view_solid_angle,
+            };
             if let Some(lens) = &later {
                 let coarse = &self.points[patch.points[1].clone()];
-                it.later =
-                    lens.weigh(coarse, SPACINGS_DEG[1], &outline)[1] / outline.view_solid_angle;
+                it.later = shares(lens.weigh(coarse, SPACINGS_DEG[1], &outline));
             }
-            let seen_later = it.later * outline.view_solid_angle / patch.solid_angle;
+            if let Some((lens, chance)) = &target
+                && let Some([_, in_focus, in_view]) = lens.measure(patch, &self.points, &outline)
+            {
+                it.target = shares([chance * in_focus, chance * in_view]);
+            }
+            let far = it.later.view.max(it.target.view);
+            let seen_later = far * outline.view_solid_angle / patch.solid_angle;
             let mut chances = it.look.into_iter().chain(it.seen).chain([seen_later]);
             chances.any(|chance| chance > params().least_chance / 2.0).then_some(it)
         })
@@ -144,11 +181,10 @@ impl TilePoints {
 
     /// The tiles of a focus on `target`, each with the chance that it is a noticeable part of it.
     pub fn around(&self, target: Target, fov_deg: [u8; 2]) -> impl Iterator<Item = (Tile, f32)> {
-        let (outline, spread_deg) = (Outline::new(fov_deg), [target.spread_deg; 2]);
-        let estimate = Estimate { gaze: target.gaze, spread_deg, ..Estimate::default() };
-        let lens = Lens::new(&estimate, &outline);
+        let outline = Outline::new(fov_deg);
+        let lens = Lens::new(&target.estimate(), &outline);
         self.layout.tiles().zip(&self.patches).filter_map(move |(tile, patch)| {
-            let [noticed, _] = lens.measure(patch, &self.points, &outline)?;
+            let [noticed, ..] = lens.measure(patch, &self.points, &outline)?;
             Some((tile, (0.5 * noticed).min(1.0)))
         })
     }
@@ -234,6 +270,7 @@ fn sample(layout: Layout, tile: Tile, spacing_deg: f32) -> Vec<(Vec3, f32)> {
 mod tests {
     use panorelay_proto::sphere::Projection;
 
+    use super::super::gaze::Estimate;
     use super::*;
 
     const GRID: Layout = Layout::grid(Projection::Erp, 8, 4);
@@ -241,7 +278,7 @@ mod tests {
     fn attend(layout: Layout, gaze: Gaze, fov_deg: [u8; 2]) -> Vec<Attention> {
         let estimates = [Estimate { gaze, dwell: 1.0, ..Estimate::default() }; 3];
         let forecast = Forecast { estimates, speed_deg_s: 30.0, ..Forecast::default() };
-        TilePoints::shared(layout).attend(&forecast, fov_deg, None).collect()
+        TilePoints::shared(layout).attend(&forecast, fov_deg, false).collect()
     }
 
     fn looked_at(gaze: Gaze) -> Vec<u8> {

@@ -11,6 +11,7 @@ use super::attention::TilePoints;
 use super::focus::Focus;
 use super::offers::is_usable;
 use super::params::params;
+use super::priced;
 use super::request::deadline_offset;
 use super::situation::Situation;
 
@@ -35,6 +36,8 @@ pub fn likeliest(
     is_unsteady: bool,
 ) -> Keyframes {
     let params = params();
+    let least_chance =
+        if it.has_errors() { priced::params().keyframe_chance } else { params.keyframe_chance };
     let shown = it.cache.newest().unwrap_or(0).saturating_sub(it.cache.reach() / 3);
     let fps = it.cache.take().fps as f32;
     let gain = if it.forecast.is_jumpy { params.jumpy_gain } else { 1.0 };
@@ -47,7 +50,7 @@ pub fn likeliest(
     let mut found: SmallVec<[Keyframe; 32]> = SmallVec::new();
     for (tile, [aside_deg, above_deg]) in points.gaps_deg(it.forecast.estimates[2].gaze) {
         let in_reach = chance_beyond(above_deg, params.stray_deg_s);
-        if in_reach < params.keyframe_chance {
+        if in_reach < least_chance {
             continue;
         }
         for &level in levels {
@@ -64,7 +67,7 @@ pub fn likeliest(
                 worth *= life_s / (life_s + params.level_change_s);
             }
             let id = UnitId { track, frame: last };
-            if worth >= params.keyframe_chance
+            if worth >= least_chance
                 && it.history.lacking_bytes(id, it.cache) > 0
                 && is_usable(track, it)
             {
@@ -72,7 +75,7 @@ pub fn likeliest(
                 let worth = if it.history.has(id) { 2.0 * worth } else { worth };
                 found.push(Keyframe {
                     id,
-                    deadline_offset: deadline_offset(worth * it.weights().optional / 2.0),
+                    deadline_offset: deadline_offset(worth * params.optional_worth / 2.0),
                 });
             }
         }

@@ -1,4 +1,5 @@
-//! A level for each tile: a greedy multiple-choice knapsack (Sinha and Zoltners, 1979).
+//! A level for each tile, where the camera measures no errors: a greedy multiple-choice knapsack
+//! (Sinha and Zoltners, 1979).
 //!
 //! A step raises one tile by one level. Steps are taken in the order of the error that they save
 //! this viewer for each bit, while they fit its link.
@@ -10,7 +11,7 @@ use super::attention::{Attention, is_narrow};
 use super::link::Bandwidth;
 use super::offers::{Offer, Offers};
 use super::params::params;
-use super::situation::{Situation, Weights};
+use super::situation::Situation;
 
 /// A tile with less than this share of itself in the viewport may be wholly outside it.
 pub const SURELY_SEEN: f32 = 0.125;
@@ -30,7 +31,6 @@ pub struct Item {
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub link: Bandwidth,
-    pub weights: Weights,
     /// The most bits a second that can be sent, which only the lowest level may count on.
     pub peak: f32,
     pub is_resting: bool,
@@ -106,18 +106,17 @@ impl Item {
         }
     }
 
-    /// What the error that a step saves counts for: the tile's share of the viewport, now and later.
+    /// What the error that a step saves counts for: the tile's share of the viewport.
     fn weight(&self, is_lowest: bool, is_held: bool, budget: &Budget) -> f32 {
-        let Attention { look, share, seen, later, .. } = self.attention;
+        let Attention { look, share, seen, .. } = self.attention;
         let [look, share] = [look, share].map(|moments| moments.iter().sum::<f32>() / 3.0);
-        let mut weight = share * (1.0 + look / 2.0) + budget.weights.later * later;
+        let mut weight = share * (1.0 + look / 2.0);
         // The step from the base also insures against turns. Any change of level costs a chain, and one
         // in a resting view catches the eye.
         let would_flicker = is_held && budget.is_resting && seen[0] >= params().least_chance;
-        let gains = [(is_lowest, 2.0), (is_held, budget.weights.held), (would_flicker, 2.0)];
-        for (applies, gain) in gains {
+        for applies in [is_lowest, is_held, would_flicker] {
             if applies {
-                weight *= gain;
+                weight *= 2.0;
             }
         }
         weight
@@ -158,8 +157,7 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
         item.add_steps(index, focus, &budget, &mut steps);
     }
     steps.sort_unstable_by_key(|step| step.rank);
-    let spare_fill =
-        if link.is_unsteady { params.unsteady_fill } else { budget.weights.spare_fill };
+    let spare_fill = if link.is_unsteady { params.unsteady_fill } else { params.spare_fill };
     for step in &steps {
         let item = &mut items[step.item];
         let is_held = item.held >= Some(step.to);

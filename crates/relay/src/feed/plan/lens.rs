@@ -50,7 +50,7 @@ pub struct Outline {
     corner: f32,
     rim: f32,
     pub view_solid_angle: f32,
-    focus_solid_angle: f32,
+    pub focus_solid_angle: f32,
 }
 
 impl Outline {
@@ -109,21 +109,21 @@ impl Lens {
         }
     }
 
-    /// How many times over a tile is expected to be noticeable in the focus, and its solid angle in the
-    /// viewport. None if it is out of reach.
+    /// How many times over a tile is expected to be noticeable in the focus, and its solid angles in the
+    /// focus and the viewport. None if it is out of reach.
     pub fn measure(
         &self,
         patch: &Patch,
         points: &[[Vec4; 4]],
         outline: &Outline,
-    ) -> Option<[f32; 2]> {
+    ) -> Option<[f32; 3]> {
         let set = self.reaches.iter().position(|&it| self.overlaps(it, patch))?;
         if self.misses(patch, outline) {
             return None;
         }
         let points = &points[patch.points[set].clone()];
         let [in_focus, in_view] = self.weigh(points, SPACINGS_DEG[set], outline);
-        Some([in_focus / self.noticeable.min(patch.solid_angle / 4.0), in_view])
+        Some([in_focus / self.noticeable.min(patch.solid_angle / 4.0), in_focus, in_view])
     }
 
     /// Whether a tile is wholly beyond one of the viewport's edges, and its margin.

@@ -6,6 +6,8 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 
 use super::params::params;
+use super::priced;
+use super::situation::Situation;
 
 /// A fall of the bandwidth by this factor is more than the estimate's noise.
 const FALL: f64 = 1.25;
@@ -20,6 +22,8 @@ pub struct Bandwidth {
     pub for_rises: f32,
     /// The least over `trust_after`, and 0 just after a fall.
     pub trusted: f32,
+    /// The least of the link's own rate over `prices.trust_after`, and over `planner.trust_after`.
+    pub lasting: [f32; 2],
     /// Whether it has fallen lately, and so may well fall again.
     pub is_unsteady: bool,
     /// Whether it is unsteady, or too new to have shown that it is not.
@@ -31,8 +35,7 @@ pub struct Bandwidth {
 pub struct LinkHistory {
     least: WindowedMin<Rate>,
     most: WindowedMin<Reverse<Rate>>,
-    /// The window of those two.
-    trust_after: TimeDelta,
+    lasting: [WindowedMin<Rate>; 2],
     began: Time,
     unsteady_until: Time,
     /// No plan can use more than this, so what the bandwidth does above it is no fall.
@@ -44,24 +47,21 @@ impl LinkHistory {
         Self {
             least: WindowedMin::new(params().trust_after),
             most: WindowedMin::new(params().trust_after),
-            trust_after: params().trust_after,
+            lasting: [priced::params().trust_after, params().trust_after].map(WindowedMin::new),
             began: now,
             unsteady_until: now,
             ample,
         }
     }
 
-    /// Says how long a bandwidth must last to be trusted. A change forgets what has been seen.
-    pub fn trust_after(&mut self, window: TimeDelta) {
-        if std::mem::replace(&mut self.trust_after, window) != window {
-            (self.least, self.most) = (WindowedMin::new(window), WindowedMin::new(window));
-        }
-    }
-
     /// Takes in the present bandwidth. One that is only a guess is not held against the link, and is
     /// trusted: a link that no burst has filled is never measured, and no tile would rise on it.
-    pub fn observe(&mut self, now: Time, bandwidth: Rate, is_measured: bool) -> Bandwidth {
-        if is_measured {
+    pub fn observe(&mut self, it: &Situation<'_>, bandwidth: Rate) -> Bandwidth {
+        let now = it.now;
+        if it.is_measured && it.has_errors() {
+            self.lasting.iter_mut().for_each(|least| least.push(now, it.bandwidth));
+        }
+        if it.is_measured {
             self.least.push(now, bandwidth);
             self.most.push(now, Reverse(bandwidth));
         }
@@ -75,6 +75,9 @@ impl LinkHistory {
             present: bandwidth.0 as f32,
             for_rises: bandwidth.0 as f32,
             trusted: if has_fallen { 0.0 } else { least },
+            lasting: self.lasting.each_ref().map(|least| {
+                least.get().filter(|_| it.is_measured).unwrap_or(it.bandwidth).0 as f32
+            }),
             is_unsteady: now < self.unsteady_until,
             may_fall: now < self.unsteady_until
                 || (now - self.began < UNSTEADY_FOR && bandwidth < self.ample),

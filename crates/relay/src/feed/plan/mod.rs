@@ -1,10 +1,12 @@
 //! Which tiles a viewer should get, at which levels, and how urgently.
 //!
 //! `gaze` says where the view will point, `attention` what each tile then is to the viewer,
-//! `offers` what each of its levels costs and gives, `link` what bandwidth can be counted on, `focus`
-//! and `knapsack` which levels are worth their bits. `request` turns those into work for the scheduler,
-//! and `keyframes` finds a use for the time that is left.
+//! `offers` what each of its levels costs and gives, and `link` what bandwidth can be counted on.
+//! For real pictures, `priced` and `allocation` choose levels and urgency by the error that each bit saves.
+//! Where the camera measures no errors, only a level that the whole focus has is known to look sharp: `focus`
+//! and `knapsack` then choose levels, and `request` their urgency. `keyframes` finds a use for the time that is left.
 
+mod allocation;
 mod attention;
 mod focus;
 mod gaze;
@@ -12,9 +14,11 @@ mod keyframes;
 mod knapsack;
 mod lens;
 mod link;
+pub mod nested;
 pub(super) mod offers;
 pub mod params;
 mod precedence;
+pub mod priced;
 mod request;
 mod situation;
 
@@ -39,6 +43,7 @@ use self::link::{Bandwidth, LinkHistory};
 use self::offers::{ErrorModel, Offers};
 use self::params::params;
 pub(super) use self::precedence::Precedence;
+use self::request::Requests;
 pub(super) use self::request::{Purpose, TileRequest};
 pub(super) use self::situation::Situation;
 
@@ -122,15 +127,22 @@ impl Plan {
         }) {
             return;
         }
-        self.link.trust_after(it.weights().trust_after);
-        let mut link = self.link.observe(it.now, steady, it.is_measured);
+        let mut link = self.link.observe(it, steady);
         link.present = allowed.min(it.cap * f64::from(params().share_keep)).0 as f32;
         let mut items = self.items(it);
         self.steps += ITEM_STEPS * items.len() as u64;
-        let budget = budget(it, link);
+        let mut budget = budget(it, link);
+        let is_nested = nested::params().decoders > 0.0;
+        if is_nested {
+            budget.bitrate += nested::hidden_bitrate(&items, it);
+            nested::limit(&mut items, it);
+        }
         self.focus.choose(it, &self.points, &items, &budget);
         self.appetite = self.focus.appetite;
-        knapsack::fill(&mut items, self.focus.level, budget);
+        let stakes = it.has_errors().then(|| priced::choose_levels(&mut items, it, budget));
+        if stakes.is_none() {
+            knapsack::fill(&mut items, self.focus.level, budget);
+        }
         if it.forecast.is_resting() {
             knapsack::favour_focus(&mut items, it);
         }
@@ -138,14 +150,13 @@ impl Plan {
         self.levels.clear();
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
-        let urgent = self.focus.urgent_level(it.now);
-        let context =
-            request::Context { situation: it, urgent, fallback: self.focus.fallback, link };
-        let mut requests = request::Requests::new();
-        for item in &items {
-            request::add(item, &context, &mut requests);
+        let mut requests = match &stakes {
+            Some(stakes) => priced::request(&items, stakes, it, budget),
+            None => self.request_by_level(&items, it, link),
+        };
+        if is_nested {
+            nested::widen(&mut requests, it.cache.take().layout);
         }
-        request::add_target(&self.points, &context, &mut requests);
         if it.now >= self.keyframes_due {
             self.keyframes = keyframes::likeliest(it, &self.points, &self.focus, link.is_unsteady);
             self.keyframes_due = it.now + LONGEST_KEPT * 0.5;
@@ -154,6 +165,19 @@ impl Plan {
         self.requests.extend_from_slice(&requests);
         self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
         self.made = Some((it.now, it.forecast, steady));
+    }
+
+    /// The requests that bring the whole focus to its level first.
+    fn request_by_level(&self, items: &[Item], it: &Situation<'_>, link: Bandwidth) -> Requests {
+        let urgent = self.focus.urgent_level(it.now);
+        let context =
+            request::Context { situation: it, urgent, fallback: self.focus.fallback, link };
+        let mut requests = Requests::new();
+        for item in items {
+            request::add(item, &context, &mut requests);
+        }
+        request::add_target(&self.points, &context, &mut requests);
+        requests
     }
 
     /// The baseline that ignores the gaze: every tile, at the one level that fits.
@@ -175,8 +199,11 @@ impl Plan {
         let (limits, model) = (it.view.limits, self.errors);
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
         let assured = (!it.has_errors()).then_some(self.focus.level);
-        let later = (it.weights().later > 0.0).then(|| it.forecast.later());
-        for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
+        let forecast = match it.has_errors() {
+            true => it.forecast.with_spreads(priced::params().spread),
+            false => it.forecast,
+        };
+        for attention in self.points.attend(&forecast, it.view.fov_deg, it.has_errors()) {
             let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
             let mut offers = Offers::of(attention.tile, it, model);
             offers.limit_keyframes(held.max(assured), |level| {
@@ -198,7 +225,16 @@ impl Plan {
             let is_ahead = |it: &Item| {
                 !it.is_in_view() || it.look() > it.attention.look[0] + params().least_chance
             };
-            items.retain(|it| places.next().is_some() || (is_ahead(it) && prefetches));
+            let mut spare = 0..nested::params().spare as usize;
+            items.retain(|it| {
+                if places.next().is_some() || (is_ahead(it) && prefetches) {
+                    return true;
+                }
+                if nested::params().spare_low > 0.0 {
+                    it.offers.levels[1..].fill(None);
+                }
+                spare.next().is_some()
+            });
         }
         items
     }
@@ -209,7 +245,6 @@ fn budget(it: &Situation<'_>, link: Bandwidth) -> Budget {
     let bitrate = |track| it.cache.catalog().track(track).bitrate.0 as f32;
     Budget {
         link,
-        weights: it.weights(),
         peak: it.bandwidth.min(it.cap).0 as f32,
         is_resting: it.forecast.is_resting(),
         bitrate: bitrate(Track::BASE) + bitrate(Track::SOUND),

@@ -12,6 +12,8 @@ use super::situation::Situation;
 /// Where the camera gives no errors, a picture's squared error is taken to fall with this power of
 /// its bitrate: about 2 dB for each doubling, as measured on real ladders.
 const ERROR_EXPONENT: f32 = 0.7;
+/// The catalog rounds errors to this. Levels that it gives the same error are told apart by the model.
+const ROUNDING: f32 = 0.01;
 
 /// One level of one tile.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,13 +53,14 @@ impl Offers {
     pub fn of(tile: Tile, it: &Situation<'_>, model: ErrorModel) -> Self {
         let (cache, catalog) = (it.cache, it.cache.catalog());
         let info = |level| catalog.track(Track::of(tile, level));
-        let is_measured = catalog.mse(tile, None).is_some()
-            && Level::ALL.iter().all(|&level| !info(level).is_sent() || info(level).mse.is_some());
         // A tile that takes more bits has more detail to lose.
-        let detail = info(Level::Low).bitrate.0 as f32;
-        let error = |level: Option<Level>| match catalog.mse(tile, level) {
-            Some(mse) if is_measured => mse,
-            _ => detail * level.map_or(model.base, |it| model.levels[it.index()]),
+        let detail = match catalog.mse(tile, None) {
+            Some(mse) => mse / model.base,
+            None => info(Level::Low).bitrate.0 as f32,
+        };
+        let error = |level: Option<Level>| {
+            let modelled = level.map_or(model.base, |it| model.levels[it.index()]);
+            catalog.mse(tile, level).map_or(detail * modelled, |mse| mse + ROUNDING * modelled)
         };
         let mut offers = Self { base_error: error(None), levels: [None; 3] };
         for level in Level::ALL.into_iter().filter(|&level| info(level).is_sent()) {

@@ -18,7 +18,7 @@ panorelay_proto::params! {
         /// How fast the view strays sideways from its forecast, even from rest. Up and down it is half.
         stray_deg_s: f32 = 6.0,
         /// How far the view may have strayed sideways by the time that a new chain has paid off.
-        later_spread_deg: f32 = 15.0,
+        later_spread_deg: f32 = 20.0,
         /// With this much of that evidence for each viewer, any other is as likely as not to follow.
         crowd_share: f32 = 0.15,
         /// The share of the focus from which a tile counts as looked at.
@@ -37,8 +37,6 @@ panorelay_proto::params! {
         fallback_fill: f32 = 0.2,
         /// How often each tile of the focus is replaced by one that must be entered, each second.
         entry_rate: f32 = 0.4,
-        /// `focus_fill` where the camera measures errors. Tiles then rise above that level by their worth.
-        measured_focus_fill: f32 = 0.3,
         /// How much of it may be filled once the viewport is covered too, and what may be looked at next.
         cover_fill: f32 = 0.9,
         /// How much of a link may be filled with higher levels. The rest is left for turns.
@@ -62,20 +60,6 @@ panorelay_proto::params! {
         fine_tiles: usize = 60,
         /// The least `cover_worth` in a narrow view, where each tile beside the focus is a larger part of it.
         narrow_cover_worth: f32 = 0.42,
-        /// `cover_worth` where the camera measures errors: real footage has a far smaller base.
-        measured_cover_worth: f32 = 0.55,
-        /// What the view a second or two from now counts for, where the camera measures errors.
-        later_weight: f32 = 0.2,
-        /// How many times a level that a tile has counts, where the camera measures errors.
-        measured_held_gain: f32 = 1.3,
-        /// `optional_worth` where the camera measures errors.
-        measured_optional_worth: f32 = 0.6,
-        /// `trust_after` where the camera measures errors.
-        measured_trust_after: TimeDelta = TimeDelta::ms(400),
-        /// There, what a focus tile's planned level is worth beside the level that the whole focus has.
-        planned_worth: f32 = 0.4,
-        /// There, what the lowest level is worth for frames that a higher one has no room for, beside cover.
-        rescue_worth: f32 = 0.95,
         /// What frames that only make a tile better are worth, beside those that it needs.
         optional_worth: f32 = 0.15,
         /// A tile is entered at its planned level at once if that takes the link no longer. Otherwise

@@ -18,7 +18,7 @@ use super::situation::Situation;
 
 /// With this share of itself in the viewport, a tile has its full worth as cover. Its share of the
 /// viewport does not count, since a small tile takes as small a share of the link.
-const WELL_SEEN: f32 = 0.25;
+pub const WELL_SEEN: f32 = 0.25;
 
 /// A plan's requests while they are gathered. They are on the stack, so that a new plan allocates only once.
 pub type Requests = SmallVec<[TileRequest; 64]>;
@@ -84,7 +84,7 @@ pub struct Context<'a> {
 /// Adds a tile's requests: for the focus, for the viewport, and for whatever it gets beyond those.
 pub fn add(item: &Item, context: &Context<'_>, requests: &mut Requests) {
     let (params, it) = (params(), context.situation);
-    let Attention { tile, share, seen, later, .. } = item.attention;
+    let Attention { tile, share, seen, .. } = item.attention;
     let Some(level) = item.level.and_then(|level| item.offers.nearest(level)) else { return };
     let request = |level, purpose, worth| TileRequest::new(tile, level, purpose, worth);
     // The base is only a blur anyway to a view that is passing through.
@@ -93,12 +93,14 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Requests) {
         return;
     }
     if !item.is_in_view() {
-        let worth = (share[2] + later) * it.weights().optional / 2.0;
+        let worth = share[2] * params.optional_worth / 2.0;
         return requests.push(request(level, Purpose::Prefetch, worth));
     }
-    let optional = share[0].max(share[1]) * it.weights().optional;
+    let optional = share[0].max(share[1]) * params.optional_worth;
     let least = if is_narrow(it.view.fov_deg) { params.narrow_cover_worth } else { 0.0 };
-    let cover = it.weights().cover.max(least) * (item.seen() / WELL_SEEN).min(1.0) * dwell;
+    let is_fine = it.cache.take().layout.tile_count() >= params.fine_tiles;
+    let usual = if is_fine { params.fine_cover_worth } else { params.cover_worth };
+    let cover = usual.max(least) * (item.seen() / WELL_SEEN).min(1.0) * dwell;
     let is_served = add_for_focus(item, level, context, requests) >= cover.max(f32::MIN_POSITIVE);
 
     // A lower level's chain would only delay a slow device's decoding of the one that it needs.
@@ -116,10 +118,6 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Requests) {
     }
     if let Some(fallback) = fallback(item, context).filter(|it| (floor..level).contains(it)) {
         requests.push(request(fallback, Purpose::Prefetch, optional));
-    }
-    // Frames that a higher level has no room for show the lowest, and not the base.
-    if first > lowest && it.has_errors() {
-        requests.push(request(lowest, Purpose::Enter, cover * params.rescue_worth));
     }
 }
 
@@ -157,11 +155,6 @@ fn add_for_focus(item: &Item, level: Level, context: &Context<'_>, requests: &mu
         ..TileRequest::new(tile, level, purpose, worth)
     };
     let urgent = item.offers.nearest(level.min(context.urgent)).unwrap_or(level);
-    if level > urgent && context.situation.has_errors() && !is_leaving {
-        // The planned level is asked for ahead of need too, and not only once the tile is in view.
-        let planned = TileRequest::new(tile, level, Purpose::Enter, worth * params().planned_worth);
-        requests.push(TileRequest { needed_after, ..planned });
-    }
     if level > urgent {
         // A higher level that is being sent takes its place.
         requests.push(request(level, Purpose::Continue));
@@ -200,7 +193,7 @@ fn quickest(item: &Item, most: Level, it: &Situation<'_>) -> Level {
 }
 
 /// From when a tile is likely enough to be looked at, given the chance at each moment.
-fn needed_after(look: [f32; 3], forecast: &Forecast) -> TimeDelta {
+pub fn needed_after(look: [f32; 3], forecast: &Forecast) -> TimeDelta {
     let enough = params().ready_share * look.into_iter().fold(0.0, f32::max);
     let Some(after @ 1..) = look.iter().position(|&it| it >= enough) else {
         return TimeDelta::ZERO;

@@ -91,6 +91,7 @@ impl Viewer {
                 is_measured: self.is_measured,
                 cap: self.cap,
                 budget: Rate::UNLIMITED,
+                bucket_level: 1.0,
             });
         }
         self

@@ -9,6 +9,7 @@ use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::SignalBody;
 
+use super::Estimate;
 use crate::feed::plan::params::params;
 
 /// The circle of yaws is cut into this many sectors.
@@ -30,6 +31,13 @@ pub struct Target {
     pub spread_deg: f32,
     /// The chance that a viewer who has not begun to turn there will.
     pub chance: f32,
+}
+
+impl Target {
+    /// The view of a viewer who has turned there.
+    pub(in crate::feed::plan) fn estimate(self) -> Estimate {
+        Estimate { gaze: self.gaze, spread_deg: [self.spread_deg; 2], ..Estimate::default() }
+    }
 }
 
 /// Where one viewer's fast turn is expected to end, or has just ended.

@@ -71,6 +71,14 @@ impl Forecast {
         Estimate { spread_deg, ..last }
     }
 
+    /// The same with each spread multiplied by `gain`.
+    pub fn with_spreads(mut self, gain: f32) -> Self {
+        for estimate in &mut self.estimates {
+            estimate.spread_deg = estimate.spread_deg.map(|spread| spread * gain);
+        }
+        self
+    }
+
     /// Whether the view is still enough for a tile's fall to catch the eye.
     pub fn is_resting(&self) -> bool {
         self.speed_deg_s < RESTING_DEG_S
