@@ -460,6 +460,8 @@ fn voices_are_heard_on_a_jittery_link_that_has_room_for_them() {
 mod budgets;
 #[path = "freezes/crowds.rs"]
 mod crowds;
+#[path = "freezes/lossy_paths.rs"]
+mod lossy_paths;
 #[path = "freezes/sacrifice.rs"]
 mod sacrifice;
 #[path = "freezes/splits.rs"]

@@ -90,6 +90,15 @@ fn cameras_and_viewers_of_a_region_that_dies_go_to_another_and_viewers_come_back
 }
 
 #[test]
+fn the_only_relay_of_a_cameras_region_becomes_the_ingest_again_once_it_is_back() {
+    let scenario = "duration_s = 12\ncluster = { relays = 3, regions = 3, threads = 1 }
+        events = [{ at_s = 4, fault = { kind = 'kill', relay = 0, for_s = 3 } }]";
+    let outcome = run(&format!("{scenario}{}", call(6)), &[]);
+    assert_back_within(2000, &outcome);
+    assert_eq!(outcome.homes[0], 0);
+}
+
+#[test]
 fn viewers_cross_a_cut_between_the_relays_of_two_regions_and_come_back() {
     let cut = (Target::Region(1), Ailment::CutFromOtherRegions, 4.0);
     let outcome = run(&format!("{REGIONS}{}", call(12)), &[cut]);

@@ -31,6 +31,7 @@ mod meter;
 mod newcomers;
 mod pacer;
 pub mod params;
+mod path_loss;
 mod peers;
 mod readings;
 mod relocation;

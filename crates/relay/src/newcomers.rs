@@ -147,6 +147,7 @@ impl ViewerSession {
         }
         let ticket = self.credentials.ticket(&self.call, &answer.decisions);
         let take = answer.homes.map(|homes| homes.take.clone());
+        self.make_way_for_dial(conn, cx);
         cx.net.send(conn, Message::Assignment { endpoints, ticket, take, here: None });
     }
 

@@ -17,6 +17,7 @@ use crate::lag::Standing;
 use crate::params::cpu::params as cpu_params;
 use crate::params::egress::params as egress_params;
 use crate::params::peers::params;
+use crate::path_loss::{PacketCounts, PathLoss};
 
 #[derive(Debug, Default)]
 pub(crate) struct Peers {
@@ -36,6 +37,7 @@ struct Peer {
     /// When it was first heard after a silence.
     back_at: Time,
     overload: Overload,
+    loss: PathLoss,
     /// The dials that it has yet to answer, and when each left.
     dials: Vec<(ConnId, Time)>,
 }
@@ -67,6 +69,20 @@ impl Peers {
     /// Whether any call has lately heard from a relay.
     pub fn is_heard(&self, now: Time, relay: RelayId) -> bool {
         self.relays.get(&relay).is_some_and(|peer| peer.is_heard(now, self.patience(now, relay)))
+    }
+
+    /// Takes what a trunk from a relay has counted. An overloaded relay drops packets, whatever their path.
+    pub fn count_packets(&mut self, now: Time, relay: RelayId, counts: PacketCounts) {
+        if self.patience(now, relay) == TimeDelta::ZERO
+            && let Some(peer) = self.relays.get_mut(&relay)
+        {
+            peer.loss.add(now, counts);
+        }
+    }
+
+    /// Whether the path from a relay loses too much for tiles.
+    pub fn is_lossy(&self, now: Time, relay: RelayId) -> bool {
+        self.relays.get(&relay).is_some_and(|peer| peer.loss.is_lossy(now) == Some(true))
     }
 
     /// Whether one more call may dial a relay now.

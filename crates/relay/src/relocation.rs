@@ -6,7 +6,7 @@
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::{Endpoint, Member};
+use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::placement;
 use panorelay_proto::wire::{Constraints, Message, Migration, MigrationCause};
 
@@ -27,7 +27,14 @@ pub(super) fn likelier_host(call: &CallName, cx: &Context<'_>) -> Option<Migrati
     let is_fit = |it: &&&Member| it.shares_region_with(this) && shard.peers.is_heard(now, it.id);
     let host = best.iter().find(is_fit).filter(|_| best.iter().all(|it| it.id != this.id))?;
     let (endpoint, cause) = (placement::router(call, host), MigrationCause::Stray);
-    Some(Migration { endpoint, beside: None, cause })
+    Some(Migration::new(endpoint, None, cause))
+}
+
+/// Whether the loss of one zone could take both a relay and this one, in a region that has others.
+pub(super) fn shares_zone(relay: RelayId, shard: &ShardState) -> bool {
+    let this = &shard.config.member;
+    shard.member(relay).is_some_and(|it| it.shares_zone_with(this))
+        && this.has_other_zones(&shard.members)
 }
 
 impl ViewerSession {
@@ -62,8 +69,7 @@ impl ViewerSession {
 
     fn better_standby(&self, shard: &ShardState) -> Option<Constraints> {
         let (this, edge) = (&shard.config.member, shard.member(self.beside?)?);
-        let is_misplaced = !this.shares_region_with(edge)
-            || (this.shares_zone_with(edge) && edge.has_other_zones(&shard.members));
+        let is_misplaced = !this.shares_region_with(edge) || shares_zone(edge.id, shard);
         let (edge, avoid) = (Some(edge.id), Vec::new());
         is_misplaced.then_some(Constraints { edge, avoid, only_near: edge })
     }
@@ -80,7 +86,7 @@ impl ViewerSession {
         if beside.is_none_or(|edge| self.beside == Some(edge)) {
             let kind = EventKind::Migration(cause);
             cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(cx.shard.id())));
-            cx.net.send(conn, Message::Migrate(Migration { endpoint, beside, cause }));
+            cx.net.send(conn, Message::Migrate(Migration::new(endpoint, beside, cause)));
         }
     }
 }

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use super::clock::CallClock;
 use super::context::Context;
 use super::credentials::{Credentials, for_now};
+use super::relocation::shares_zone;
 use super::session::{ViewerSession, out_of_turn};
 use super::shard_message::ShardMessage;
 use super::subscribers::Subscribers;
@@ -230,7 +231,7 @@ impl Viewers {
                 let ticket = guide.ticket(call, &room.decided.decisions);
                 cx.net.send(conn, Message::Ticket { ticket, pass_on: false });
                 let (endpoint, cause) = (endpoint.clone(), MigrationCause::Imbalance);
-                cx.net.send(conn, Message::Migrate(Migration { endpoint, beside: None, cause }));
+                cx.net.send(conn, Message::Migrate(Migration::new(endpoint, None, cause)));
             }
         }
     }
@@ -244,7 +245,10 @@ impl Viewers {
         for &(_, conn) in conns.range(first..).chain(conns.range(..first)).take(MIGRATION_TRIES) {
             let session = self.sessions.get_mut(&conn);
             if session.is_some_and(|it| it.agrees_to_migrate(cx.now, migration.beside, cache)) {
-                return cx.net.send(conn, Message::Migrate(migration));
+                let keeps_standby = shares_zone(migration.endpoint.relay, cx.shard);
+                return cx
+                    .net
+                    .send(conn, Message::Migrate(Migration { keeps_standby, ..migration }));
             }
         }
     }

@@ -101,6 +101,7 @@ impl Camera {
             self.search.first_handshake,
             self.cache.take(),
         );
+        self.search.bring_ingest_back(now, &mut self.homes);
         let undelivered = self.rank_homes(now, net);
         let ingest = self.homes.first().filter(|_| self.stage == Stage::Live);
         self.precedence.update(now, ingest, self.cache.take());

@@ -395,9 +395,9 @@ fn assert_nobody_freezes_in_trial(seed: u64) {
     assert!(violations.freeze == 0, "a viewer froze");
 }
 
+/// The cause of its freeze was never traced. Tiles now leave such a relay.
 #[test]
-#[should_panic(expected = "a viewer froze")]
-fn known_issue_a_viewer_of_a_tour_freezes_when_a_relay_that_forwards_it_loses_packets() {
+fn no_viewer_of_a_tour_freezes_when_a_relay_that_forwards_it_loses_packets() {
     assert_nobody_freezes_in_trial(16_270_109_308);
 }
 

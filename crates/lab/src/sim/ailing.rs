@@ -53,6 +53,9 @@ impl Ailing {
             Some(Ailment::ThrottledIn(rate)) if is_inbound => self.exceeds(now, packet, rate),
             Some(Ailment::ThrottledOut(rate)) if !is_inbound => self.exceeds(now, packet, rate),
             Some(Ailment::Lossy) if !is_inbound => self.happens(0.5),
+            Some(Ailment::LossyWith { relays, share }) => {
+                relays.contains(&peer) && self.happens(share)
+            }
             Some(Ailment::Starved) if is_inbound => self.happens(if is_large { 0.9 } else { 0.1 }),
             Some(Ailment::SmallOnly) => is_large && !is_inbound,
             Some(Ailment::Flapping { down, up }) => now.0 % (down + up).0 < down.0,

@@ -129,6 +129,13 @@ pub enum Ailment {
     },
     /// Half of what it sends is lost, at random.
     Lossy,
+    /// Packets to and from some other relays are lost at random, as on a bad path between two zones.
+    LossyWith {
+        /// Those relays.
+        relays: [u32; 2],
+        /// The share that is lost each way.
+        share: f64,
+    },
     /// Of what it is sent, nine in ten large packets are lost and one in ten small ones, as behind a throttle that others fill.
     Starved,
     /// Of what it sends, only small packets arrive, as behind a tunnel with a wrong MTU.

@@ -525,6 +525,15 @@ pub struct Migration {
     pub beside: Option<RelayId>,
     /// Why the viewer should move.
     pub cause: MigrationCause,
+    /// Whether the new edge is in the zone of the old, which must therefore not become the standby.
+    pub keeps_standby: bool,
+}
+
+impl Migration {
+    /// A move of an edge, or of the standby `beside` one.
+    pub fn new(endpoint: Endpoint, beside: Option<RelayId>, cause: MigrationCause) -> Self {
+        Self { endpoint, beside, cause, keeps_standby: false }
+    }
 }
 
 /// Which relays a viewer needs to be assigned, and which to avoid.

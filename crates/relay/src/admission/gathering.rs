@@ -119,7 +119,7 @@ impl LoadTable {
                 };
                 let endpoint = to.promise(now, context.call);
                 let cause = MigrationCause::Scattered;
-                migrations.push((from, Migration { endpoint, beside: None, cause }));
+                migrations.push((from, Migration::new(endpoint, None, cause)));
             }
         }
         migrations
@@ -161,6 +161,6 @@ impl LoadTable {
         };
         let (beside, cause) = (Some(context.homes.ingest), MigrationCause::Scattered);
         let mut endpoint = || second.name_as_standby(now, context.call, viewers, random);
-        (0..viewers).map(|_| (from, Migration { endpoint: endpoint(), beside, cause })).collect()
+        (0..viewers).map(|_| (from, Migration::new(endpoint(), beside, cause))).collect()
     }
 }

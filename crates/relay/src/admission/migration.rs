@@ -86,11 +86,7 @@ impl LoadTable {
             let Some(to) = to else { break };
             migrations.push((
                 from,
-                Migration {
-                    endpoint: to.promise(now, context.call),
-                    beside: None,
-                    cause: MigrationCause::Overload,
-                },
+                Migration::new(to.promise(now, context.call), None, MigrationCause::Overload),
             ));
         }
         migrations
@@ -132,11 +128,7 @@ impl LoadTable {
             let endpoint = to.name_as_standby(now, context.call, viewers, random);
             migrations.push((
                 from,
-                Migration {
-                    endpoint,
-                    beside: Some(beside),
-                    cause: MigrationCause::StandbyOverload,
-                },
+                Migration::new(endpoint, Some(beside), MigrationCause::StandbyOverload),
             ));
         }
         migrations
@@ -164,7 +156,7 @@ impl LoadTable {
             let endpoint = self.relays.get_mut(&to.relay).map(|it| it.promise(now, context.call));
             if let Some(endpoint) = endpoint {
                 let cause = MigrationCause::Imbalance;
-                migrations.push((from.relay, Migration { endpoint, beside: None, cause }));
+                migrations.push((from.relay, Migration::new(endpoint, None, cause)));
             }
         }
         migrations

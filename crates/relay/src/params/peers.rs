@@ -30,6 +30,12 @@ panorelay_proto::params! {
         dial_window: usize = 4,
         /// A shard that has no time to spare may have one dial under way, and one more for so many of its calls.
         calls_for_a_dial: usize = 12,
+        /// Tiles avoid a path between relays that loses this share of its packets, until it loses a quarter of that.
+        lossy_share: f64 = 0.15,
+        /// That share is a mean over about this many packets.
+        loss_packets: f64 = 100.0,
+        /// For how long it is remembered once nothing comes by the path.
+        loss_memory: TimeDelta = TimeDelta::ms(10_000),
         /// A relay pulls a call's tiles for this long after its last viewer has gone, since
         /// starting again costs every chain.
         tiles_linger: TimeDelta = TimeDelta::ms(3000),

@@ -1,6 +1,6 @@
 //! The constants of the policy `session`.
 
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::units::{Rate, TimeDelta};
 
 panorelay_proto::params! {
     /// A relay's timeouts and rate limits for each viewer.
@@ -66,6 +66,10 @@ panorelay_proto::params! {
         migration_headroom: f64 = 8.0,
         /// A viewer is not asked to migrate within this time of arriving or of being asked.
         migration_rest: TimeDelta = TimeDelta::ms(3000),
+        /// On a link by TCP of under this rate, a handshake takes a large part of the buffer.
+        handshake_rate: Rate = Rate::mbps(0.8),
+        /// Tiles pause for this long there when the viewer is given a new standby.
+        handshake_pause: TimeDelta = TimeDelta::ms(500),
         /// A report is stale if it took this much longer to arrive than the one before, as after a
         /// pause of the relay.
         stale_report_delay: TimeDelta = TimeDelta::ms(300),

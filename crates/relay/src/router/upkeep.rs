@@ -32,6 +32,7 @@ impl CallRouter {
         }
         for (&conn, link) in &mut call.links.open {
             link.review_token(&call.name, conn, cx);
+            cx.shard.peers.count_packets(cx.now, link.relay, link.counts.take());
         }
         self.reach.report_partition(call, cx);
         self.reach.report_missing_homes(call, cx);

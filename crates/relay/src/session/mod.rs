@@ -67,6 +67,8 @@ pub(super) struct ViewerSession {
     pub review_placement_at: Time,
     /// What has been asked for in place of this relay, while the answer is pending.
     pub relocation: Option<Box<Constraints>>,
+    /// Until then its link is left to the base and to a handshake with another relay.
+    dials_until: Time,
     pub alarm: Alarm,
     /// The session's key in the pacer's queue, while it waits there.
     pub turn: Option<Time>,
@@ -123,6 +125,7 @@ impl ViewerSession {
             first_edge: None,
             review_placement_at: if is_away { now + params().migration_rest } else { Time::NEVER },
             relocation: None,
+            dials_until: now,
             alarm: Alarm::OFF,
             turn: None,
             since: now,
@@ -331,6 +334,16 @@ impl ViewerSession {
         }
     }
 
+    /// Sends no tiles for a moment to a viewer on a thin link by TCP, which is about to dial another relay. The
+    /// handshake would overflow that link's buffer, and TCP would hold up the base until it had repaired the tiles.
+    pub fn make_way_for_dial(&mut self, conn: ConnId, cx: &Context<'_>) {
+        let is_thin =
+            self.active_feed(cx.now).is_some_and(|it| it.rate() < params().handshake_rate);
+        if is_thin && cx.net.stream(conn).is_some() {
+            self.dials_until = cx.now + params().handshake_pause;
+        }
+    }
+
     /// Asks the call's router for assignments.
     pub fn ask(&mut self, conn: ConnId, constraints: Constraints, cx: &mut Context<'_>) {
         if !std::mem::replace(&mut self.assign_pending, true) {
@@ -401,7 +414,9 @@ impl ViewerSession {
         feed.expect_signals(subscribers.room.signal_rate(cx.now));
         let budget = self.credentials.budget.min(subscribers.budget);
         feed.limit_to(cx.now, budget.max(cx.shard.config.floor.reservation(cache)), cache);
-        feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
+        feed.allow_tiles(
+            subscribers.work.allows_tiles(cx.now, &self.work) && cx.now >= self.dials_until,
+        );
         let mut sent =
             cache.starting_at(first, |cache| feed.wake(cx.now, cache, cap, conn, cx.net));
         let steps = feed.take_steps();

@@ -13,6 +13,8 @@ use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use panorelay_node::store::StoreClient;
 use panorelay_node::{clock, typed_file};
+use panorelay_proto::backoff::Backoff;
+use panorelay_proto::units::TimeDelta;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::redirect::Policy;
 use reqwest::{Client, StatusCode, Url};
@@ -28,6 +30,9 @@ const EVENTS_A_REQUEST: usize = 100;
 /// How long a request may take.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The pauses between tries.
+const FIRST_PAUSE: TimeDelta = TimeDelta::ms(1000);
+const LONGEST_PAUSE: TimeDelta = TimeDelta::ms(60_000);
 /// After so many failures in a row another node gets its turn, since the fault may be this one's.
 const TRIES_A_TURN: usize = 4;
 
@@ -132,7 +137,8 @@ impl Webhook {
             if failures + 1 == TRIES_A_TURN {
                 break;
             }
-            sleep(PERIOD * (1 << failures)).await;
+            let pauses = Backoff::new(FIRST_PAUSE, LONGEST_PAUSE);
+            sleep(clock::duration(pauses.wait_after(failures))).await;
             failures += 1;
         }
         all.len() - events.len()

@@ -4,7 +4,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
+use panorelay_proto::backoff::Backoff;
+use panorelay_proto::units::TimeDelta;
 use panorelay_store::{Applied, Op, Outcome, Revision};
+use panorelay_transport::clock;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -17,7 +20,8 @@ use panorelay_membership::etcd::{Client, Config, EtcdError, TIMEOUT, Tls, Uri};
 /// given up. So the wait is this short, unless etcd has lately been slow.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// How soon a member that had no leader is asked again. The pause then doubles.
-const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const FIRST_PAUSE: TimeDelta = TimeDelta::ms(25);
+const LONGEST_PAUSE: TimeDelta = TimeDelta::ms(500);
 /// A connection mends itself unseen. So one that has been unused for this long may reach a restored etcd.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
 /// Commits add about 1 MB of history a second, and etcd stops at 2 GiB.
@@ -135,7 +139,7 @@ impl Session {
     }
 
     async fn reach(&self, url: &Uri, tls: &Tls) -> Client {
-        let mut pause = FIRST_PAUSE;
+        let mut pauses = Backoff::new(FIRST_PAUSE, LONGEST_PAUSE);
         loop {
             match probe(url, tls, &self.prefix).await {
                 Ok(client) => {
@@ -144,8 +148,7 @@ impl Session {
                 }
                 Err(error) => self.member.send_modify(|member| *member = Err(error.to_string())),
             }
-            sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
-            pause = (pause * 2).min(MIN_TIMEOUT);
+            sleep(clock::duration(pauses.step() * (0.5 + fastrand::f64()))).await;
         }
     }
 

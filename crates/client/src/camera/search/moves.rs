@@ -31,6 +31,23 @@ impl Search {
         worse == Some(1)
     }
 
+    /// Has an ingest in another region step aside for a second home in the camera's own. Viewers there would
+    /// otherwise have the base at once, and tiles only once they had crossed to that region and back.
+    pub fn bring_ingest_back(&mut self, now: Time, homes: &mut [Home]) {
+        let [ingest, second] = homes else { return };
+        let blamed = self.blamed.get(&second.endpoint.relay);
+        if self.region.is_foreign(ingest.endpoint.relay)
+            && self.region.is_own(second.endpoint.relay)
+            && now - second.adopted > params().link_timeout
+            && second.is_healthy(now)
+            && second.is_answering(now)
+            && blamed.is_none_or(|&at| now - at > params().max_move_backoff)
+            && self.moves.allows(now, params().max_move_backoff)
+        {
+            ingest.steps_aside_until = now + params().replace_timeout;
+        }
+    }
+
     /// The rank of a home that is worse placed than a relay: outside the camera's region, in the
     /// zone of the other home, cut off from the catalog along with that, or overloaded in its stead.
     pub(super) fn worse_home(&self, now: Time, homes: &[Home], relay: RelayId) -> Option<usize> {

@@ -21,6 +21,7 @@ use crate::credentials::denial;
 use crate::egress::MaxLevel;
 use crate::limits::RateLimit;
 use crate::params::peers::params;
+use crate::path_loss::PacketCounts;
 use crate::watched::Watched;
 
 /// What a call is charged for each step along the chains with which tiles start on a trunk: over ten
@@ -112,6 +113,8 @@ pub(crate) struct Link {
     /// When it last brought a tile.
     pub tiles_at: Option<Time>,
     pub receiver: TrunkReceiver,
+    /// The media that has come on it since the last tick.
+    pub counts: PacketCounts,
     pub filter: Option<TrunkFilter>,
 }
 
@@ -161,6 +164,7 @@ impl Link {
             behind_since: None,
             tiles_at: None,
             receiver: TrunkReceiver::default(),
+            counts: PacketCounts::default(),
             filter: None,
         }
     }

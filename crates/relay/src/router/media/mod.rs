@@ -85,6 +85,7 @@ impl Forwarder {
                 (Some(source), _) => (&mut source.receiver, true),
                 (_, Some(link)) if link.dialled => {
                     link.behind_since = None;
+                    link.counts.on_packet(media.number);
                     if media.fragments.iter().any(|it| !it.header.track.is_essential()) {
                         link.tiles_at = Some(cx.now);
                     }

@@ -4,6 +4,7 @@ mod absence;
 mod partition;
 mod regions;
 
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
@@ -93,8 +94,9 @@ impl Reach {
     fn should_make_way(&mut self, call: &Call, cx: &Context<'_>) -> bool {
         let mut homes = call.homes.iter().flat_map(|homes| homes.relays());
         // Where more relays are cut off, a home on each side carries the base and the decisions to both.
+        let is_cut = |home| call.links.is_missing(cx.now, home) || has_better_path(home, cx);
         let is_apart = call.is_home(cx)
-            && homes.any(|home| home != cx.shard.id() && call.links.is_missing(cx.now, home))
+            && homes.any(|home| home != cx.shard.id() && is_cut(home))
             && call.links.lost(cx.now).len() <= 1;
         self.apart_since = self.apart_since.or(Some(cx.now)).filter(|_| is_apart);
         let patience = params().suspect_after * if call.is_ingest(cx) { 4.0 } else { 1.0 };
@@ -113,4 +115,20 @@ impl Reach {
             .iter_mut()
             .for_each(|(&conn, source)| source.send_condition(conn, partitioned, cx));
     }
+}
+
+/// Whether the path from the other `home` is lossy, and the camera has a third zone to turn to. If paths from
+/// that are lossy as well, no pair of homes would do better.
+fn has_better_path(home: RelayId, cx: &Context<'_>) -> bool {
+    let (shard, this) = (&*cx.shard, &cx.shard.config.member);
+    let is_lossy = |relay| shard.peers.is_lossy(cx.now, relay);
+    let Some(other) = is_lossy(home).then(|| shard.member(home)).flatten() else { return false };
+    let has_zones = this.has_other_zones(&shard.members);
+    let is_third = |it: &&Member| {
+        let is_apart =
+            |home: &Member| it.id != home.id && !(has_zones && it.shares_zone_with(home));
+        it.shares_region_with(this) && !it.draining && is_apart(this) && is_apart(other)
+    };
+    let mut thirds = shard.members.iter().filter(is_third).peekable();
+    thirds.peek().is_some() && !thirds.any(|it| is_lossy(it.id))
 }

@@ -123,15 +123,18 @@ impl Parents {
             branch.trial.take_if(|&mut (tried, _)| !fits(tried) || taken.any(|it| it == tried));
             self.branches.push(branch);
         }
-        self.review_detour(links, now);
+        self.review_detour(links, cx);
     }
 
-    fn review_detour(&mut self, links: &Links, now: Time) {
+    fn review_detour(&mut self, links: &Links, cx: &Context<'_>) {
+        let now = cx.now;
         let [usual, other] = &self.branches[..] else {
             (self.is_detoured, self.returned_at) = (false, None);
             return;
         };
-        let is_broken = usual.broken_at.is_some_and(|at| at <= now);
+        let is_lossy = |branch: &Branch| cx.shard.peers.is_lossy(now, branch.parent);
+        let is_broken =
+            usual.broken_at.is_some_and(|at| at <= now) || (is_lossy(usual) && !is_lossy(other));
         let is_detoured =
             (is_broken || (self.is_detoured && !usual.is_settled())) && other.broken_at.is_none();
         if std::mem::replace(&mut self.is_detoured, is_detoured) && !is_detoured {
