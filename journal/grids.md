@@ -133,3 +133,5 @@ The commits "Cut tiles on the source's pixels at any width" and "Try the columns
 1. Round each edge to the nearest macroblock. The trial rounds down, which moves an edge by up to two degrees. Restate its tests for macroblocks, and run that of the export, which has never run.
 2. Have the judge's own geometry (`lab/src/judge/sight.rs`) follow the edges. It assumes equal columns, so the trial's guards and flicker are slightly off. PSNR and turns use the true edges.
 3. Check the player's size and its seams, and the stored formats, since the take's layout gains a field.
+
+The trial of a nested low level, and the lowest level for tiles beyond a phone's decoders, are in commit 82bd8f2a, on a draft of the planner.

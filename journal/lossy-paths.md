@@ -29,3 +29,5 @@ The first version swapped back to an ingest that had just died, which still seem
   The other froze just after dialling a new standby, and dialled again while its edge was silent. About half of the gaps of over 300 ms came 1 to 2.5 s after a failure, when standbys are dialled. So handshakes probably overflow such links, and TCP then holds up the base.
   Keeping the old standby after a move within a zone, and pausing tiles for the handshake, are the leads.
 - **Just after a slow relay has been left.** A viewer on 1.15 Mbit/s changed relays while the old one had 120 ms queued on its link. The new feed took that for an overload, and stayed at its least rate of 0.4 Mbit/s. A keyframe of 29 kB then took 840 ms, with three losses.
+
+Untested drafts of two fixes for the freezes by WebSocket are in commit 246a8a3b.
