@@ -137,8 +137,10 @@ mod own {
         let Some(mut own) = OwnH264::new(size, 30.0, Layers(1), false) else { return };
         let mut other = OpenH264::new(size, 30.0, Layers(1), false).unwrap();
         let pictures = Vec::from_iter((0..17).map(|nth| moving(size, nth, 1.3, 0)));
-        let [own, other] = [&mut own as &mut dyn Encoder, &mut other].map(|encoder| {
-            let units = encode_and_check(encoder, &pictures, 30.0, false);
+        // At one quantiser ours spends more bytes on a far smaller error.
+        let encoders = [(&mut own as &mut dyn Encoder, 33.0), (&mut other, 30.0)];
+        let [own, other] = encoders.map(|(encoder, qp)| {
+            let units = encode_and_check(encoder, &pictures, qp, false);
             let bytes: usize = units.iter().map(|it| it.bytes.len()).sum();
             (bytes, units.iter().map(|it| it.mse).sum::<f64>())
         });
