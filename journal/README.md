@@ -174,6 +174,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Measuring the picture](footage.md) | A loop of real units, tables of error, and rivals |
 | [Real pictures on any link](real-pictures-on-any-link.md) | A turn must beat an ordinary stream by 2 dB, on clips that move, lean and have noise |
 | [Pricing tiles by the error that they save](pricing-tiles.md) | One rate-distortion rule chooses the levels, prefetching and urgency of real pictures |
+| [The planner, the quantisers and the encoder together](sharp-together.md) | Their gains and costs on fresh seeds, and on two clips that no tuning used |
 | [A budget for each viewer](a-budget-for-each-viewer.md) | One token bucket holds a viewer to its `max_mbps`, and lets a turn burst |
 | [Bytes between zones](bytes-between-zones.md) | With an archive, the third replica stays in the second home's zone |
 | [Browsers in the bench](browsers-in-the-bench.md) | Real browsers behind the same links and the same judge |
