@@ -45,3 +45,5 @@ One stable sort by a boolean turned out to cost 2 kB. A partition gives the same
 
 **Later: over again, by 0.6 kB,** with the handling of overloaded relays. Two calls of `expect` on results of `serde_json` kept the code that prints its errors. Without them the player is 199.0 kB.
 The next 3 kB or so are in `sinf`, `cosf` and `tanf`, with their reduction of huge angles, and 1 kB in one `select_nth_unstable`; neither was tried.
+
+**Later: 5.1 kB less,** from 199.8 to 194.7 kB, to make room for new features. WebAssembly got a short series for sines (`proto/src/trigonometry.rs`), and the allocator `talc`. The two were measured together.

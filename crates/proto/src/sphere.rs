@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::layout::Layout;
 pub use crate::layout::PolarRows;
 pub use crate::layout::Row;
+use crate::trigonometry::{sin_cos, tan};
 
 /// Where a head points, in degrees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,8 +40,8 @@ impl Gaze {
 
     /// The unit vector along this gaze.
     pub fn direction(self) -> Vec3 {
-        let (sin_yaw, cos_yaw) = self.yaw_deg.to_radians().sin_cos();
-        let (sin_pitch, cos_pitch) = self.pitch_deg.to_radians().sin_cos();
+        let (sin_yaw, cos_yaw) = sin_cos(self.yaw_deg.to_radians());
+        let (sin_pitch, cos_pitch) = sin_cos(self.pitch_deg.to_radians());
         Vec3::new(cos_pitch * sin_yaw, sin_pitch, cos_pitch * cos_yaw)
     }
 }
@@ -96,7 +97,7 @@ impl Projection {
             Self::Eac => {
                 let (column, row) = (((across * 3.0) as usize).min(2), usize::from(down >= 0.5));
                 let [normal, right, below] = FACES[row * 3 + column];
-                let slope = |within: f32| (within * FRAC_PI_2 - FRAC_PI_4).tan();
+                let slope = |within: f32| tan(within * FRAC_PI_2 - FRAC_PI_4);
                 let right = right * slope(across * 3.0 - column as f32);
                 (normal + right + below * slope(down * 2.0 - row as f32)).normalize()
             }

@@ -14,6 +14,11 @@ use panorelay_proto::units::Time;
 
 use crate::Session;
 
+/// It is smaller than the standard library's allocator.
+#[cfg(target_family = "wasm")]
+#[global_allocator]
+static ALLOCATOR: talc::wasm::WasmDynamicTalc = talc::wasm::new_wasm_dynamic_allocator();
+
 thread_local! {
     static INPUT: RefCell<Vec<u8>> = RefCell::default();
     static SESSION: RefCell<Session> = RefCell::default();

@@ -4,6 +4,7 @@
 //! plan still arrive, and so do the chains of tiles that it keeps ready beside the view.
 
 use panorelay_proto::sphere::{Gaze, Layout};
+use panorelay_proto::trigonometry::tan;
 use panorelay_proto::unit::Level;
 
 /// The viewport is sampled at so many points along each side, from edge to edge.
@@ -21,7 +22,7 @@ pub(super) fn keep_largest(
     if excess == 0 {
         return;
     }
-    let [wide, tall] = fov_deg.map(|fov| (f32::from(fov.min(170)).to_radians() / 2.0).tan());
+    let [wide, tall] = fov_deg.map(|fov| tan(f32::from(fov.min(170)).to_radians() / 2.0));
     let (forward, right) = (gaze.direction(), Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction());
     let (up, mut hits) = (forward.cross(right), [0_u16; Layout::MAX_TILES]);
     let offset = |step: usize| 2.0 * step as f32 / (SAMPLES - 1) as f32 - 1.0;
