@@ -11,6 +11,7 @@
 //!   decision is void once a later [`Turn`] of its guide is known, or a much earlier reading of the same.
 
 mod act;
+mod named_seats;
 mod next_run;
 mod omitted;
 mod removal_filter;
@@ -24,9 +25,9 @@ use std::collections::BTreeMap;
 
 use self::act::{Act, Subject};
 pub use self::act::{Author, Decision, LockId};
+use self::named_seats::NamedSeats;
 use self::removal_filter::OmittedRemovals;
 pub use self::run::{Finish, Run, Threshold};
-use self::seat_set::NamedSeats;
 pub use self::seat_set::SeatSet;
 use crate::room::{ParticipantId, Ruling, Turn};
 

@@ -6,8 +6,8 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::act::{Act, Author, Decision, LockId, Subject};
+use super::named_seats::NamedSeats;
 use super::removal_filter::OmittedRemovals;
-use super::seat_set::NamedSeats;
 use super::{Decisions, MAX_RULED, Run, SeatSet, Threshold};
 use crate::room::{ParticipantId, Ruling, Turn, is_default};
 
