@@ -156,9 +156,18 @@ fn every_relay_has_two_paths_that_share_no_relay_or_zone_and_each_region_is_ente
 }
 
 #[test]
-#[should_panic(expected = "children in region")]
-fn known_issue_homes_feed_every_relay_if_each_has_a_zone_of_its_own() {
-    Tour::new(20, 1, 20).assert_sound();
+fn homes_feed_few_relays_if_each_rack_is_a_zone() {
+    for (relays, regions, zones) in [(20, 1, 20), (100, 1, 100), (90, 1, 30), (80, 2, 20)] {
+        let mut tour = Tour::new(relays, regions, zones);
+        tour.assert_sound();
+        tour.assert_thrifty();
+        tour.kill(tour.largest_branch(0));
+        tour.assert_flowing(3000);
+        tour.assert_sound();
+        tour.kill(ingest(&tour.world));
+        tour.assert_flowing(4000);
+        tour.assert_sound();
+    }
 }
 
 #[test]
