@@ -60,6 +60,11 @@ pub fn lot(call: &CallName, relay: RelayId) -> u64 {
     draw(key(call), relay)
 }
 
+/// A relay's random number for a zone.
+pub fn zone_lot(zone: &str, relay: RelayId) -> u64 {
+    draw(hash(zone), relay)
+}
+
 fn draw(key: u64, relay: RelayId) -> u64 {
     mix(key ^ mix(relay.0.into()))
 }
@@ -72,10 +77,14 @@ fn distance(key: u64, member: &Member) -> f64 {
     -uniform.ln() / member.capacity.0.max(1) as f64
 }
 
-/// FNV-1a. Relays of different builds must agree, which rules out the standard library's hash.
 fn key(call: &CallName) -> u64 {
+    hash(call.as_str())
+}
+
+/// FNV-1a. Relays of different builds must agree, which rules out the standard library's hash.
+fn hash(name: &str) -> u64 {
     let step = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-    mix(call.as_str().bytes().fold(0xcbf2_9ce4_8422_2325, step))
+    mix(name.bytes().fold(0xcbf2_9ce4_8422_2325, step))
 }
 
 /// One step of SplitMix64.

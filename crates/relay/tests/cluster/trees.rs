@@ -157,7 +157,9 @@ fn every_relay_has_two_paths_that_share_no_relay_or_zone_and_each_region_is_ente
 
 #[test]
 fn homes_feed_few_relays_if_each_rack_is_a_zone() {
-    for (relays, regions, zones) in [(20, 1, 20), (100, 1, 100), (90, 1, 30), (80, 2, 20)] {
+    for (relays, regions, zones) in
+        [(20, 1, 20), (100, 1, 100), (90, 1, 30), (120, 1, 6), (80, 2, 20)]
+    {
         let mut tour = Tour::new(relays, regions, zones);
         tour.assert_sound();
         tour.assert_thrifty();

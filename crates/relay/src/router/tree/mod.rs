@@ -6,7 +6,8 @@
 //! than its homes' direct children. A home keeps only one child in each other region.
 //!
 //! A relay forwards in one tree at most, and only if it is in its parent's zone or is the first of its
-//! region. Where zones are many, one relay of each may do so too. So the two paths to any relay share no relay and no zone.
+//! region. Where zones are many, each is given to one tree, and its relays forward in that.
+//! So the two paths to any relay share no relay and no zone.
 
 mod children;
 mod parents;
@@ -62,7 +63,7 @@ impl Tree {
             let is_stranded =
                 homes.second == Some(cx.shard.id()) && call.links.is_missing(cx.now, homes.ingest);
             self.stranded_since = self.stranded_since.or(Some(cx.now)).filter(|_| is_stranded);
-            self.parents.review(call, homes, self.need(call, homes, cx).is_own, cx);
+            self.parents.review(homes, self.need(call, homes, cx).is_own, &call.links, cx);
         }
     }
 

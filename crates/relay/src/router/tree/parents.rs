@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::call::Homes;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
 use panorelay_proto::units::Time;
@@ -12,10 +12,9 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::params::peers::params;
-use crate::router::call::Call;
 use crate::router::links::{Distance, Link, Links};
 
-/// With up to so many zones in a region, the relays of one can forward a call to all.
+/// With up to so many zones in a region, the relays of one suffice to forward a call to all.
 const FEW_ZONES: usize = 4;
 
 /// What a relay needs of a call, for itself and for its children.
@@ -47,8 +46,8 @@ pub(crate) struct Parents {
     is_detoured: bool,
     /// When the last detour ended. Its tiles go on until the usual path delivers again.
     returned_at: Option<Time>,
-    /// Whether it may bring a tree into its zone, and the member list by which that is so.
-    speaks_for_zone: bool,
+    /// Whether its region has more than [`FEW_ZONES`], and the member list by which that is so.
+    has_many_zones: bool,
     members: Arc<[Member]>,
 }
 
@@ -113,12 +112,13 @@ impl Branch {
 
 impl Parents {
     /// Brings its place into line with the homes, and with what its parents have said.
-    pub fn review(&mut self, call: &Call, homes: &Homes, is_own: bool, cx: &Context<'_>) {
-        let (me, now, links) = (cx.shard.id(), cx.now, &call.links);
+    pub fn review(&mut self, homes: &Homes, is_own: bool, links: &Links, cx: &Context<'_>) {
+        let (me, now) = (cx.shard.id(), cx.now);
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {
             self.members = cx.shard.members.clone();
-            self.speaks_for_zone =
-                speaks_for_zone(&call.name, &cx.shard.config.member, &self.members);
+            let near =
+                self.members.iter().filter(|it| it.shares_region_with(&cx.shard.config.member));
+            self.has_many_zones = BTreeSet::from_iter(near.map(|it| &it.zone)).len() > FEW_ZONES;
         }
         let has_children =
             |&home: &RelayId| links.children(now).any(|(_, it)| it.pull.home == home);
@@ -235,8 +235,7 @@ impl Parents {
         match parent.distance {
             Distance::SameZone => true,
             Distance::SameRegion => {
-                let is_beside = |it| it != home && Distance::to(it, cx) == Distance::SameZone;
-                self.speaks_for_zone && !homes.relays().any(is_beside) && !is_zone_taken()
+                self.has_many_zones && zone_follows(homes, cx) == Some(home) && !is_zone_taken()
             }
             // If both trees have entered a region by one zone, the second home's gives way.
             Distance::Far => self.forwards == Some(homes.ingest) || !is_zone_taken(),
@@ -248,11 +247,11 @@ impl Parents {
     }
 }
 
-/// Whether a region has many zones, and `this` is the one relay of its zone that may forward a call below a parent
-/// in another. It forwards in one tree at most, so its zone is in no other.
-fn speaks_for_zone(call: &CallName, this: &Member, members: &[Member]) -> bool {
-    let near = members.iter().filter(|it| it.shares_region_with(this) && !it.draining);
-    let zones: BTreeSet<_> = near.clone().map(|it| &it.zone).collect();
-    let beside = near.filter(|it| it.shares_zone_with(this)).map(|it| it.id);
-    zones.len() > FEW_ZONES && beside.min_by_key(|&it| placement::lot(call, it)) == Some(this.id)
+/// The home in whose tree the relays of this one's zone may forward, where zones are many. It is the home
+/// in that zone, or else the one that all of them draw alike.
+fn zone_follows(homes: &Homes, cx: &Context<'_>) -> Option<RelayId> {
+    homes.relays().min_by_key(|&home| {
+        let is_elsewhere = Distance::to(home, cx) != Distance::SameZone;
+        (is_elsewhere, placement::zone_lot(&cx.shard.config.member.zone, home))
+    })
 }
