@@ -19,7 +19,12 @@ With referrals a parent knows its own load exactly, only relays that need the ca
 
 **One rule keeps the paths apart: a relay forwards only in its parent's zone, and in one tree.** The homes are in different zones, so their trees are too. In another region the first relay of each tree sets its zone, and the second home's gives way if both are the same.
 Colouring all zones in advance would let every relay forward. But the colours must survive each swap of the homes, which needs more state from the camera.
-So only a third of the relays can forward in each tree, which is enough for three children or more. If a parent has no child in its own zone, it keeps them all: with very many small zones, a tour is again a star.
+So only a third of the relays can forward in each tree, which is enough for three children or more. If a parent has no child in its own zone, it keeps them all.
+
+**Many zones.** With a zone for each rack, that made a tour a star again. So in a region of more than four zones, each zone draws one of the two homes by rendezvous hashing, and its relays forward in that home's tree.
+A swap of the homes changes no draw, so the camera needs no more state. A new home takes about a third of the other tree's zones, whose children are served until they have other parents.
+We first let one relay of each zone choose a tree for itself, which moves nothing when a home is replaced (the commit "Let one relay of each zone forward a call where zones are many"). With 90 relays in racks of three, the forwarders ran out, and one was left with 24 children.
+With the draw none has more than eight, among 20 to 120 relays in 6 to 100 zones. Fewer zones keep the old rule, since the third zone is where the next home will be.
 
 **A tree is dropped whole when its home is replaced.** The new home is nearly always in the third zone, so none of the old forwarders could stay. The other tree carries the call meanwhile.
 
