@@ -34,6 +34,7 @@ const POLICIES: &[Policy] = &[
     panorelay_relay::params::egress::POLICY,
     panorelay_relay::params::peers::POLICY,
     panorelay_relay::params::replay::POLICY,
+    panorelay_relay::params::posts::POLICY,
     panorelay_relay::params::room::POLICY,
     panorelay_relay::params::session::POLICY,
 

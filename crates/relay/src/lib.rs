@@ -6,6 +6,7 @@
 //! mechanism.
 
 pub mod admission;
+mod board;
 mod bucket;
 mod bundle;
 mod calls;
@@ -506,6 +507,17 @@ impl Shard {
             }
             ShardMessage::RoomDown(call, state) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.room.on_state(&state));
+            }
+            ShardMessage::PostUp(call, submission) => {
+                self.calls.with(now, &call, |router| router.on_submission(*submission, cx));
+            }
+            ShardMessage::PostDown(call, post) => {
+                by_call.entry(call).and_modify(|subscribers| subscribers.room.on_post(now, post));
+            }
+            ShardMessage::Said(conn, turn, refusal) => {
+                if self.viewers.sessions.contains_key(&conn) {
+                    cx.net.send(conn, board::answer(turn, refusal));
+                }
             }
             ShardMessage::SignalUp(call, signal) => {
                 self.calls.with(now, &call, |router| router.on_signal(None, signal, cx));

@@ -1,6 +1,8 @@
 //! A shard's part in a call's room: it describes its own viewers to the router, tells them what the
 //! router knows of everyone, and lets through the signals that their roles allow.
 
+mod posts;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody};
 
+use super::board::Delivery;
 use super::bundle::Bundle;
 use super::context::Context;
 use super::credentials::Credentials;
@@ -170,6 +173,7 @@ pub(super) struct Room {
     refresh_at: Option<Time>,
     streams: Streams,
     bundle: Bundle,
+    delivery: Option<Box<Delivery>>,
 }
 
 impl Room {
@@ -372,6 +376,7 @@ impl Room {
     ) {
         // The end of what was said has no later signal to send it.
         self.send_bundle(&attendance, cx);
+        self.deliver_posts(&attendance, cx);
         let is_unused = self.attendees.is_empty() && !self.known.is_in_use();
         if is_unused
             || self.decided.clock.is_none()

@@ -8,7 +8,8 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Seat, SeatState};
+use panorelay_proto::post::{Content, OwnerAnswer};
+use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Seat, SeatState, Turn};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wall_clock::WallTime;
 use panorelay_store::{Reply, Request};
@@ -78,6 +79,20 @@ impl Shard {
         let state = self.calls.with(now, call, |router| router.order(order, cx));
         self.settle(now, net);
         state
+    }
+
+    /// Sends a post of a call's owner, or gives it all posts if there is none. It is asked as [`Self::order`] is.
+    pub fn post(
+        &mut self,
+        now: Time,
+        (call, written): (&CallName, Option<(Turn, Content)>),
+        net: &mut dyn Net,
+    ) -> OwnerAnswer {
+        self.forget_if_paused(now, net);
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        let answer = self.calls.with(now, call, |router| router.post_for_owner(written, cx));
+        self.settle(now, net);
+        answer
     }
 
     /// Whether a call's router on this shard has heard of a camera. It looks for one after an [order](Self::order).

@@ -165,6 +165,11 @@ impl ViewerSession {
                     cx.shard.post_to_router(&self.call, find);
                 }
             }
+            (_, Message::Say { turn, after, draft }) => {
+                if self.is_in {
+                    room.on_say((conn, &self.call), (turn, after), &draft, cx);
+                }
+            }
             (Some(request), _) if self.is_in => room.on_request(conn, &self.call, request, cx),
             (_, Message::Snapshot(request)) if self.is_in => {
                 self.snapshot = snapshots.ask(conn, (request, first), cache.as_ref(), cx);

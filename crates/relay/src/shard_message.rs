@@ -7,13 +7,15 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::decisions::{Decisions, Entry};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
-use panorelay_proto::room::{ParticipantId, Presence, RoomState};
+use panorelay_proto::post::PostRefusal;
+use panorelay_proto::room::{ParticipantId, Presence, RoomState, Turn};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{
     Census, Constraints, Migration, Newcomer, SeatChange, SeatPage, SeatQuery, Signal, Verdict,
 };
 
+use super::board::{Encoded, Submission};
 use super::clock::CallClock;
 use super::egress::{Summary, Usage};
 use super::watched::Watched;
@@ -72,6 +74,12 @@ pub(super) enum ShardMessage {
     RoomUp(CallName, usize, Arc<RoomState>),
     /// From a router to each shard with subscribers: what it knows of everyone.
     RoomDown(CallName, Arc<RoomState>),
+    /// To a call's router: a viewer's message.
+    PostUp(CallName, Box<Submission>),
+    /// From a router: the answer to a `PostUp`.
+    Said(ConnId, Turn, Option<PostRefusal>),
+    /// From a router to each shard with subscribers: the next post on its board.
+    PostDown(CallName, Arc<Encoded>),
     /// To a call's router: a viewer's signal.
     SignalUp(CallName, Signal),
     /// From a router to each shard with subscribers: anyone's signal.

@@ -1,6 +1,6 @@
 //! How the API reaches the relays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsString;
 use std::io;
 use std::net::SocketAddr;
@@ -8,16 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use hyper::Response;
 use hyper::body::Incoming;
 use hyper::http::request::Parts;
+use hyper::{Method, Response};
 use panorelay_node::http::Client;
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
-use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId};
+use panorelay_proto::post::{Content, OwnerAnswer, Post, PostRefusal};
+use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Turn};
+use panorelay_proto::unit::checksum;
 
 use crate::recordings::Recordings;
 use crate::stored::AT_ONCE;
@@ -79,6 +81,35 @@ impl Cluster {
             }
         }
         Err(io::Error::other(format!("no relay could carry that out: {}", errors.join("; "))))
+    }
+
+    /// Has a call's ingest send a post, and returns that. Without one, it returns all of the call's posts.
+    /// Posts that name the same request are sent once.
+    pub(crate) async fn post(
+        &self,
+        name: &CallName,
+        written: Option<(Option<&str>, Content)>,
+    ) -> io::Result<Result<Vec<Post>, PostRefusal>> {
+        let page = |request: &str| checksum(request.as_bytes());
+        let turn = |request: Option<&str>| Turn(request.map_or_else(|| fastrand::u32(..), page), 1);
+        let body = serde_json::to_string(&written.map(|(request, it)| (turn(request), it)))?;
+        let (client, path) = (self.client(ORDER_TIMEOUT), format!("/calls/{name}/posts"));
+        let (mut errors, mut relays) = (Vec::new(), VecDeque::from(self.entries()));
+        for _ in 0..2 * ENTRIES {
+            let Some(member) = relays.pop_front() else { break };
+            let answer = client.request_with(http_address(&member), Method::POST, &path, &body);
+            match answer.await.and_then(|it| Ok(serde_json::from_str(&it)?)) {
+                Ok(OwnerAnswer::Posts(posts)) => return Ok(Ok(posts)),
+                Ok(OwnerAnswer::Refused(refusal)) => return Ok(Err(refusal)),
+                Ok(OwnerAnswer::Elsewhere(ingest)) => {
+                    let found = (self.members)().into_iter().find(|it| it.id == ingest);
+                    found.into_iter().for_each(|it| relays.push_front(it));
+                }
+                Ok(OwnerAnswer::Pending) => errors.push("no second relay has confirmed it".into()),
+                Err(error) => errors.push(error.to_string()),
+            }
+        }
+        Err(io::Error::other(format!("the call's ingest is out of reach: {}", errors.join("; "))))
     }
 
     /// The `limit` lowest seats above `after`, and how many relays did not answer.

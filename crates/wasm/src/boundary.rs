@@ -82,6 +82,8 @@ pub enum RoomInput {
         /// Mono Opus.
         packet: Vec<u8>,
     },
+    /// It sends the JSON of a message. Answered by [`Output::Said`].
+    Say(String),
     /// It points at a spot.
     Point(Gaze),
     /// As a guide, it turns everyone to a spot.
@@ -275,6 +277,10 @@ pub enum Output<'a> {
         /// When it was spoken, in steps of 20 ms.
         index: u32,
     },
+    /// The bytes are the JSON of a post.
+    Post,
+    /// The bytes say why the user's message has failed. There are none if it is confirmed.
+    Said,
     /// Somebody points at a spot.
     Pointer {
         /// Who.

@@ -95,6 +95,7 @@ impl Session {
                 RoomInput::Voice { index, packet } => {
                     viewer.speak(index, packet.into(), &mut self.outbox)
                 }
+                RoomInput::Say(draft) => viewer.say(now, draft),
                 RoomInput::Point(spot) => viewer.point(spot.into(), &mut self.outbox),
                 RoomInput::LookHere(spot) => viewer.look_here(now, spot.into(), &mut self.outbox),
                 RoomInput::Lock(locked) => viewer.lock(locked, &mut self.outbox),
@@ -281,6 +282,12 @@ impl Session {
                 }
                 viewer::Output::Room(RoomEvent::LookHere(from, spot)) => {
                     self.outbox.push(&Output::LookHere { from, spot: spot.into() }, &[])
+                }
+                viewer::Output::Room(RoomEvent::Post(json)) => {
+                    self.outbox.push(&Output::Post, json.as_bytes())
+                }
+                viewer::Output::Room(RoomEvent::Said(failure)) => {
+                    self.outbox.push(&Output::Said, failure.unwrap_or_default().as_bytes())
                 }
                 viewer::Output::Room(RoomEvent::Seats(page)) => {
                     self.outbox.push(&Output::Seats { page: &page }, &[])

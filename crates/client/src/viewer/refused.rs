@@ -107,6 +107,7 @@ impl Viewer {
             self.pool.close_where(|_| true, net);
             self.signaling.become_newcomer();
             self.room.on_put_out();
+            self.outputs.extend(self.posts.give_up().map(Output::Room));
             self.experience.excuse();
         }
         self.report(refusal);

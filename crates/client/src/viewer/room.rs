@@ -45,6 +45,10 @@ pub enum RoomEvent {
     LookHere(ParticipantId, Gaze),
     /// The seats that the viewer, as a guide, has looked for.
     Seats(SeatPage),
+    /// The JSON of a [`Post`](panorelay_proto::post::Post). Each comes at most once, and in its sender's order.
+    Post(String),
+    /// What has become of the viewer's own message: the code of its failure, or none if it is confirmed.
+    Said(Option<String>),
 }
 
 /// A decision, and its place among the guide's others.

@@ -8,7 +8,7 @@ use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{SeatQuery, SignalBody};
 
-use super::Viewer;
+use super::{Output, Viewer};
 
 impl Viewer {
     /// Enters the list of participants, or changes its entry.
@@ -26,6 +26,15 @@ impl Viewer {
     /// Points at a spot. Call it several times a second for as long as the pointer should show.
     pub fn point(&mut self, spot: Gaze, net: &mut dyn Net) {
         self.room.send_signal(SignalBody::Pointer(spot), &self.pool, net);
+    }
+
+    /// Sends the JSON of a [`Draft`](panorelay_proto::post::Draft). Wait for
+    /// [`RoomEvent::Said`](super::RoomEvent::Said) before the next, or this one fails.
+    pub fn say(&mut self, now: Time, draft: String) {
+        self.outputs.extend(self.posts.say(now, draft).map(Output::Room));
+        if self.has_left() {
+            self.outputs.extend(self.posts.give_up().map(Output::Room));
+        }
     }
 
     /// As a guide, turns everyone to a spot.

@@ -11,6 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
+use panorelay_proto::post::{OwnerAnswer, PostRefusal};
 use panorelay_proto::room::{Order, ParticipantId, Ruling};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
@@ -41,6 +42,7 @@ pub(super) fn routes() -> Router<Arc<Control>> {
     Router::new()
         .route("/calls/{call}", get(obey))
         .route("/calls/{call}/has-camera", get(has_camera))
+        .route("/calls/{call}/posts", post(pass_post))
         .route("/calls/{call}/seats", get(list_seats))
         .route("/calls/{call}/seats/{seat}/{ruling}", post(rule))
         .route("/calls/{call}/close/{by_guide}/{opened_ms}", post(close))
@@ -81,6 +83,32 @@ async fn has_camera(
         sleep(ASK_EVERY).await;
     }
     Ok(Json(relay.knows_take(&call).await?).into_response())
+}
+
+/// Sends the post in the body, or gives all posts if that is null.
+async fn pass_post(
+    State(relay): State<Arc<Control>>,
+    Path(call): Path<CallName>,
+    headers: HeaderMap,
+    body: String,
+) -> Result<Response, Stopping> {
+    if let Some(refusal) = refusal(&relay, &call, &headers) {
+        return Ok(refusal);
+    }
+    let Ok(written) = serde_json::from_str::<Option<_>>(&body) else {
+        return Ok(Json(OwnerAnswer::Refused(PostRefusal::Malformed)).into_response());
+    };
+    let began = Instant::now();
+    loop {
+        let answer = relay.post(&call, written.clone()).await?;
+        if answer != OwnerAnswer::Pending || began.elapsed() > PATIENCE {
+            return Ok(Json(answer).into_response());
+        }
+        if began.elapsed() > PATIENCE / 4 && !relay.knows_take(&call).await? {
+            return Ok(Json(OwnerAnswer::Refused(PostRefusal::NotLive)).into_response());
+        }
+        sleep(ASK_EVERY).await;
+    }
 }
 
 async fn rule(

@@ -9,7 +9,8 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::Listener;
 use panorelay_proto::member::Member;
 use panorelay_proto::placement::router_shard;
-use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId};
+use panorelay_proto::post::{Content, OwnerAnswer};
+use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Turn};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
@@ -105,6 +106,18 @@ impl Control {
         let ((answer, answered), call) = (oneshot::channel(), call.clone());
         self.shards[router_shard(&call, &self.member())]
             .act(move |now, shard, net| _ = answer.send(shard.order(now, (&call, order), net)))?;
+        answered.await.map_err(|_| Stopped)
+    }
+
+    /// As [`Shard::post`].
+    pub(crate) async fn post(
+        &self,
+        call: &CallName,
+        written: Option<(Turn, Content)>,
+    ) -> Result<OwnerAnswer, Stopped> {
+        let ((answer, answered), call) = (oneshot::channel(), call.clone());
+        self.shards[router_shard(&call, &self.member())]
+            .act(move |now, shard, net| _ = answer.send(shard.post(now, (&call, written), net)))?;
         answered.await.map_err(|_| Stopped)
     }
 

@@ -67,6 +67,11 @@ impl Run {
         self.opened_ms
     }
 
+    /// When it began, if there was one before it, or else 0.
+    pub fn since_ms(self) -> u64 {
+        self.since_ms
+    }
+
     /// Whether an earlier run may have had decisions, which this one makes void.
     pub fn voids_decisions(self) -> bool {
         self.since_ms > 0

@@ -15,6 +15,7 @@ use crate::hosts::Hosts;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::overload::Overloaded;
+use crate::post::Post;
 use crate::recording::{RecorderMessage, TakeSecret};
 use crate::replay::{ReplayMessage, Subject};
 use crate::room::{
@@ -246,6 +247,51 @@ pub enum Message {
     /// To a guide: the answer to `FindSeats`.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     SeatPage(Box<SeatPage>),
+    /// From a viewer, to its edge, until it is answered by `Said`: a message for others in the call.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    Say {
+        /// A random number for its page, and one that grows with each message, from 1.
+        turn: Turn,
+        /// The number of its last message that was confirmed, or 0 if that is long ago.
+        after: u32,
+        /// The JSON of a [`Draft`](crate::post::Draft).
+        draft: String,
+    },
+    /// To a viewer: the answer to `Say`.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
+    Said {
+        /// That of the `Say`.
+        turn: Turn,
+        /// The [code](crate::post::PostRefusal::code) of its refusal; none once two relays have it.
+        refusal: Option<String>,
+    },
+    /// To a viewer that has sent its presence, from each of its relays: a post that it may read.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
+    Heard {
+        /// Its sender.
+        from: ParticipantId,
+        /// Its place among that sender's.
+        turn: Turn,
+        /// The JSON of a [`Post`].
+        post: String,
+    },
+    /// From relay to relay: the next post on the sender's board.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Post {
+        /// The post.
+        post: Box<Post>,
+        /// Whether it has entered at the sender, which waits for `HasPost`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        asks: bool,
+    },
+    /// From relay to relay: the answer to a `Post` that asks.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    HasPost {
+        /// The post's sender.
+        from: ParticipantId,
+        /// Its turn.
+        turn: Turn,
+    },
     /// To a viewer that has sent its presence: who is in the call.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Room(Box<RoomUpdate>),

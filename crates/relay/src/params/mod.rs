@@ -3,6 +3,7 @@
 pub mod cpu;
 pub mod egress;
 pub mod peers;
+pub mod posts;
 pub mod replay;
 pub mod room;
 pub mod session;

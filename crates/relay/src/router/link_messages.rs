@@ -77,6 +77,8 @@ impl CallRouter {
             Message::RoomState(state) if state.is_valid() => {
                 self.room.on_state(cx.now, Origin::Link(conn), Some(link), state.into());
             }
+            Message::Post { post, asks } => self.on_post(conn, *post, asks, cx),
+            Message::HasPost { from, turn } => self.on_has_post(conn, (from, turn), cx),
             Message::Briefing { decisions, clock, has_more } => {
                 let mut outcome = Ok(());
                 self.with_keeper(cx, |keeper, call, cx| {

@@ -23,6 +23,8 @@ mod links;
 mod media;
 mod migration;
 mod orders;
+mod post_state;
+mod posts;
 mod reach;
 mod room;
 mod seat_state;
@@ -51,6 +53,7 @@ use self::decisions::DecisionKeeper;
 pub(super) use self::decisions::Memory;
 use self::links::Link;
 use self::media::Forwarder;
+use self::post_state::Posts;
 use self::reach::Reach;
 pub(super) use self::room::Origin;
 use self::room::RoomRouter;
@@ -81,6 +84,7 @@ pub(super) struct CallRouter {
     tree: Tree,
     reach: Reach,
     room: RoomRouter,
+    posts: Posts,
     censuses: Censuses,
     admissions: AdmissionQueue,
     standbys: StandbyQueue,
@@ -100,6 +104,7 @@ impl CallRouter {
             tree: Tree::new(now),
             reach: Reach::new(now),
             room: RoomRouter::default(),
+            posts: Posts::new(now),
             censuses: Censuses::default(),
             admissions: AdmissionQueue::default(),
             standbys: StandbyQueue::new(now),
@@ -154,6 +159,7 @@ impl CallRouter {
     /// Gives a shard that has just gained its first viewer all that it has missed.
     fn catch_up(&mut self, shard: usize, cx: &mut Context<'_>) {
         self.keeper.brief_shard(&self.call, shard, cx);
+        self.send_posts_to(shard, cx);
         if self.call.homes.is_none() {
             return;
         }

@@ -45,6 +45,7 @@ impl CallRouter {
         self.forwarder.give_tiles(&self.call, cx);
         self.tree.tick(&mut self.call, cx);
         self.room.tick(&mut self.call, &self.tree.parents, &self.keeper.decisions, cx);
+        self.tend_posts(cx);
         self.standbys.resize(self.seats.own.len(), cx.shard.members.len());
         while let Some(request) = self.standbys.pop(cx.now) {
             self.begin_assignment(request, cx);

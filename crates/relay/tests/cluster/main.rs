@@ -28,6 +28,7 @@ mod meters;
 mod order_trials;
 mod orders;
 mod outages;
+mod posts;
 mod recorded_talk;
 mod recorded_voices;
 mod refusals;

@@ -6,6 +6,7 @@ mod description;
 mod document;
 mod events;
 mod links;
+mod messages;
 mod owner;
 mod participants;
 mod recordings;
@@ -56,6 +57,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .merge(visits::routes())
         .merge(links::routes())
         .merge(events::routes())
+        .merge(messages::routes())
         .merge(participants::routes())
         .merge(recordings::routes())
         .merge(shares::routes())

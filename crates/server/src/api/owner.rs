@@ -148,6 +148,11 @@ impl Target {
         self.call.expires_s < self.site.keys.now().secs()
     }
 
+    /// What recognises a retry of the request.
+    pub fn request(&self) -> Option<&str> {
+        self.request.as_deref()
+    }
+
     /// Whether the request has been carried out before.
     pub fn is_retry(&self) -> bool {
         self.has_changed(&self.call)

@@ -81,6 +81,14 @@ impl RoomRouter {
         self.accounts.insert(origin, Account { source, at, state });
     }
 
+    /// This relay's share of a tour's audience. In a small call it is 1.
+    pub fn own_share(&self) -> f64 {
+        if !self.everyone.is_large() {
+            return 1.0;
+        }
+        f64::from(self.own.audience.max(1)) / f64::from(self.everyone.audience)
+    }
+
     /// Stops counting a child that has gone to another parent.
     pub fn forget_child(&mut self, conn: ConnId) {
         self.accounts.remove(&Origin::Link(conn));
@@ -222,6 +230,6 @@ fn send_on_links(
 }
 
 /// Whether the base flows on a link, in either direction.
-fn carries_room(now: Time, link: &Link) -> bool {
+pub(super) fn carries_room(now: Time, link: &Link) -> bool {
     link.pull.want > Want::Nothing && link.is_alive(now)
 }

@@ -1,0 +1,170 @@
+//! A call's recent posts, in the order in which this relay has learned of them.
+//!
+//! Every reader of a board, be it another relay or a viewer, is sent its posts in that order from the start. A post
+//! enters only at a relay that has its sender's previous one, so each sender's order is the same on every board.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use panorelay_proto::decisions::Run;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::post::{Content, Post, PostRefusal};
+use panorelay_proto::room::{ParticipantId, Turn};
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::Message;
+
+use crate::limits::RateLimit;
+use crate::params::posts::params;
+
+/// About what the headers around a post take, from its message's to its packet's.
+const OVERHEAD_BYTES: usize = 100;
+
+/// A post, and its JSON.
+#[derive(Debug)]
+pub(crate) struct Encoded {
+    pub post: Post,
+    pub json: String,
+}
+
+impl Encoded {
+    pub fn new(post: Post) -> Arc<Self> {
+        Arc::new(Self { json: post.to_json(), post })
+    }
+
+    /// About what it takes to send.
+    pub fn bytes(&self) -> usize {
+        self.json.len() + OVERHEAD_BYTES
+    }
+
+    fn note_id(&self) -> Option<&str> {
+        match &self.post.content {
+            Content::Note { id, .. } => Some(id),
+            Content::Message { .. } => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Board {
+    /// Each with its place, which only grows.
+    posts: VecDeque<(u64, Arc<Encoded>)>,
+    end: u64,
+    bytes: usize,
+    /// The number and the date of the last post of each sender's page. It outlasts the post.
+    last: BTreeMap<(ParticipantId, u32), (u32, u64)>,
+}
+
+impl Board {
+    /// Whether it has had this post, or a later one of the same page.
+    pub fn has_had(&self, from: ParticipantId, Turn(page, number): Turn) -> bool {
+        number <= self.last.get(&(from, page)).map_or(0, |&(last, _)| last)
+    }
+
+    /// Adds a post unless it has had it, and says whether it did.
+    pub fn add(&mut self, new: Arc<Encoded>) -> bool {
+        let Post { from, turn, at_ms, .. } = new.post;
+        if self.has_had(from, turn) {
+            return false;
+        }
+        self.last.insert((from, turn.0), (turn.1, at_ms));
+        if new.note_id().is_some() {
+            self.keep_only(|old| old.note_id() != new.note_id());
+        }
+        self.bytes += new.bytes();
+        self.posts.push_back((self.end, new));
+        self.end += 1;
+        while self.bytes > params().board_bytes
+            && let Some((_, oldest)) = self.posts.pop_front()
+        {
+            self.bytes -= oldest.bytes();
+        }
+        true
+    }
+
+    /// Drops the posts from before a time on the call's clock, and forgets senders who have been silent for much longer.
+    pub fn forget_before(&mut self, since_ms: u64) {
+        self.keep_only(|it| it.post.at_ms >= since_ms);
+        let long_ago_ms = since_ms.saturating_sub(params().memory.as_ms() as u64);
+        self.last.retain(|_, (_, at_ms)| *at_ms >= long_ago_ms);
+    }
+
+    fn keep_only(&mut self, is_kept: impl Fn(&Encoded) -> bool) {
+        self.posts.retain(|(_, it)| is_kept(it));
+        self.bytes = self.posts().map(|it| it.bytes()).sum();
+    }
+
+    pub fn posts(&self) -> impl Iterator<Item = &Arc<Encoded>> {
+        self.posts.iter().map(|(_, it)| it)
+    }
+}
+
+/// How far one reader has come on a board, and the pace that it is held to.
+pub(crate) struct Cursor {
+    place: u64,
+    pace: RateLimit,
+}
+
+impl Cursor {
+    pub fn new(now: Time) -> Self {
+        Self { place: 0, pace: RateLimit::new(now, params().pace_burst) }
+    }
+
+    pub fn is_behind(&self, board: &Board) -> bool {
+        self.place < board.end
+    }
+
+    /// Takes the next post that is for this reader, unless it must wait to keep to `rate`.
+    pub fn next<'a>(
+        &mut self,
+        now: Time,
+        (board, rate): (&'a Board, Rate),
+        is_for_reader: impl Fn(&Post) -> bool,
+    ) -> Option<&'a Encoded> {
+        if now < self.pace.free_at() {
+            return None;
+        }
+        let unread = board.posts.range(board.posts.partition_point(|it| it.0 < self.place)..);
+        let found = unread.into_iter().find(|(_, it)| is_for_reader(&it.post));
+        self.place = found.map_or(board.end, |(place, _)| place + 1);
+        let (_, next) = found?;
+        self.pace.spend(now, rate.time_for(next.bytes()));
+        Some(next)
+    }
+}
+
+/// A connection that has been sent posts.
+pub(crate) struct Reader {
+    pub cursor: Cursor,
+    /// When its viewer was let into a locked call, on the call's clock. It reads nothing from before.
+    pub let_in_ms: u64,
+}
+
+/// A shard's posts of a call that has any, and how far its viewers have come.
+pub(crate) struct Delivery {
+    pub board: Board,
+    pub readers: BTreeMap<ConnId, Reader>,
+    /// What the shard may send to all of them.
+    pub budget: RateLimit,
+    /// The connection whose turn it is when that has run out.
+    pub next: ConnId,
+}
+
+/// A viewer's post on its way to the router.
+#[derive(Debug)]
+pub(crate) struct Submission {
+    pub post: Post,
+    /// The number of its sender's previous post, if that must be on the board first.
+    pub after: u32,
+    /// The shard and the connection that wait for the answer.
+    pub asker: (usize, ConnId),
+}
+
+/// The answer to a viewer's post.
+pub(crate) fn answer(turn: Turn, refusal: Option<PostRefusal>) -> Message {
+    Message::Said { turn, refusal: refusal.map(PostRefusal::code) }
+}
+
+/// The time on the call's clock before which posts are dropped: those that are old, or of an earlier run.
+pub(crate) fn kept_since_ms(now_ms: u64, run: Run) -> u64 {
+    now_ms.saturating_sub(params().memory.as_ms() as u64).max(run.since_ms())
+}

@@ -1,0 +1,176 @@
+//! A router's part in a call's posts. It takes as many from its own viewers as the whole call can bear, and floods
+//! its [board](crate::board) along every link of both trees. A post is confirmed once a second relay has it.
+
+use std::sync::Arc;
+
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::post::{Content, MAX_POST_BYTES, OwnerAnswer, Post, PostRefusal};
+use panorelay_proto::room::{ParticipantId, Turn};
+use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wire::Message;
+
+use super::CallRouter;
+use super::post_state::{Posts, Unconfirmed};
+use super::room::carries_room;
+use crate::board::{Cursor, Encoded, Submission, kept_since_ms};
+use crate::context::Context;
+use crate::params::posts::params;
+use crate::shard_message::ShardMessage;
+
+/// How often old posts are dropped.
+const SWEEP_INTERVAL: TimeDelta = TimeDelta::ms(1000);
+
+impl CallRouter {
+    /// Takes a post from a viewer of this relay. Its sender repeats it until it is answered.
+    pub(crate) fn on_submission(&mut self, submission: Submission, cx: &mut Context<'_>) {
+        let Submission { post, after, asker: (shard, conn) } = submission;
+        let turn = post.turn;
+        if !self.posts.board.has_had(post.from, Turn(turn.0, after)) {
+            return;
+        }
+        if let Some(outcome) = self.submit(post, Some((shard, conn)), cx) {
+            cx.shard.post(shard, ShardMessage::Said(conn, turn, outcome.err()));
+        }
+    }
+
+    /// Takes the owner's post, or gives the owner all posts. One relay does that for the whole call, so they keep their order.
+    pub(crate) fn post_for_owner(
+        &mut self,
+        written: Option<(Turn, Content)>,
+        cx: &mut Context<'_>,
+    ) -> OwnerAnswer {
+        self.order(None, cx);
+        let (Some(homes), Some(clock)) = (self.call.homes.clone(), self.keeper.clock) else {
+            return OwnerAnswer::Pending;
+        };
+        if homes.ingest != cx.shard.id() {
+            return OwnerAnswer::Elsewhere(homes.ingest);
+        }
+        let Some((turn, content)) = written else {
+            return OwnerAnswer::Posts(
+                self.posts.board.posts().map(|it| it.post.clone()).collect(),
+            );
+        };
+        let is_of_other_take =
+            matches!(content, Content::Note { take, .. } if take != homes.take.id);
+        if is_of_other_take || homes.ended || self.keeper.decisions.is_ended() {
+            return OwnerAnswer::Refused(PostRefusal::NotLive);
+        }
+        let post = Post { from: ParticipantId::OWNER, turn, at_ms: clock.ms(cx.now), content };
+        match self.submit(post.clone(), None, cx) {
+            None => OwnerAnswer::Pending,
+            Some(Err(refusal)) => OwnerAnswer::Refused(refusal),
+            Some(Ok(())) => {
+                let mut kept = self.posts.board.posts().map(|it| &it.post);
+                let first = kept.find(|it| (it.from, it.turn) == (post.from, turn)).cloned();
+                OwnerAnswer::Posts(vec![first.unwrap_or(post)])
+            }
+        }
+    }
+
+    /// What has become of a post that enters here, once that is known.
+    fn submit(
+        &mut self,
+        post: Post,
+        asker: Option<(usize, ConnId)>,
+        cx: &mut Context<'_>,
+    ) -> Option<Result<(), PostRefusal>> {
+        let name = (post.from, post.turn);
+        if !self.posts.board.has_had(post.from, post.turn) {
+            let new = Encoded::new(post);
+            if let Err(refusal) = self.posts.admit(cx.now, &new, self.room.own_share()) {
+                return Some(Err(refusal));
+            }
+            self.posts.unconfirmed.insert(name, Unconfirmed { since: cx.now, asker });
+            self.add_post(new, cx);
+        }
+        let is_alone = self.call.is_ingest(cx)
+            && self.call.homes.as_ref().is_some_and(|homes| homes.second.is_none());
+        match self.posts.unconfirmed.get_mut(&name).filter(|_| !is_alone) {
+            Some(waiting) => waiting.asker = asker,
+            None => return Some(Ok(())),
+        }
+        None
+    }
+
+    /// Takes a post from another relay's board.
+    pub(super) fn on_post(&mut self, conn: ConnId, post: Post, asks: bool, cx: &mut Context<'_>) {
+        if asks {
+            cx.net.send(conn, Message::HasPost { from: post.from, turn: post.turn });
+        }
+        if !self.posts.board.has_had(post.from, post.turn) {
+            let new = Encoded::new(post);
+            if new.json.len() <= MAX_POST_BYTES && Some(new.post.at_ms) >= self.kept_since_ms(cx) {
+                self.add_post(new, cx);
+            }
+        }
+    }
+
+    /// Takes another relay's word that it has a post. That of a child shows nothing of the way to the homes.
+    pub(super) fn on_has_post(
+        &mut self,
+        conn: ConnId,
+        name: (ParticipantId, Turn),
+        cx: &mut Context<'_>,
+    ) {
+        let is_parent = self.call.links.open.get(&conn).is_some_and(|link| link.dialled);
+        if (is_parent || self.call.is_home(cx))
+            && let Some(Unconfirmed { asker: Some((shard, asker)), .. }) =
+                self.posts.unconfirmed.remove(&name)
+        {
+            cx.shard.post(shard, ShardMessage::Said(asker, name.1, None));
+        }
+    }
+
+    fn add_post(&mut self, new: Arc<Encoded>, cx: &mut Context<'_>) {
+        // A relay that has just come is sent old posts, which the call has long paid for.
+        let age_ms = self.keeper.clock.map_or(0, |it| it.ms(cx.now).saturating_sub(new.post.at_ms));
+        let taken_at = cx.now - TimeDelta::ms(age_ms as i64);
+        let cost = params().call_rate.time_for(new.bytes());
+        self.posts.limits[usize::from(new.post.leads())].spend(taken_at, cost);
+        self.posts.board.add(new.clone());
+        self.call.post(|name| ShardMessage::PostDown(name, new.clone()), cx);
+        self.flood_posts(cx);
+    }
+
+    /// Gives all posts to a shard that has just gained its first viewer.
+    pub(super) fn send_posts_to(&self, shard: usize, cx: &mut Context<'_>) {
+        for post in self.posts.board.posts() {
+            cx.shard.post(shard, ShardMessage::PostDown(self.call.name.clone(), post.clone()));
+        }
+    }
+
+    fn flood_posts(&mut self, cx: &mut Context<'_>) {
+        let Posts { board, cursors, unconfirmed, .. } = &mut self.posts;
+        self.call.links.each_flowing(|conn, link| {
+            if !carries_room(cx.now, link) {
+                return;
+            }
+            let cursor = cursors.entry(conn).or_insert_with(|| Cursor::new(cx.now));
+            while let Some(next) = cursor.next(cx.now, (board, params().link_pace), |_| true) {
+                let asks = unconfirmed.contains_key(&(next.post.from, next.post.turn));
+                cx.net.send(conn, Message::Post { post: Box::new(next.post.clone()), asks });
+            }
+        });
+    }
+
+    pub(super) fn tend_posts(&mut self, cx: &mut Context<'_>) {
+        if self.posts.board.posts().next().is_some() {
+            self.flood_posts(cx);
+        }
+        if cx.now < self.posts.sweep_at {
+            return;
+        }
+        let since_ms = self.kept_since_ms(cx).unwrap_or(0);
+        let Posts { board, cursors, unconfirmed, seats, sweep_at, .. } = &mut self.posts;
+        *sweep_at = cx.now + SWEEP_INTERVAL;
+        board.forget_before(since_ms);
+        cursors.retain(|conn, _| self.call.links.open.contains_key(conn));
+        unconfirmed.retain(|_, it| cx.now - it.since < params().memory);
+        seats.retain(|_, limit| !limit.is_rested(cx.now));
+    }
+
+    fn kept_since_ms(&self, cx: &Context<'_>) -> Option<u64> {
+        Some(kept_since_ms(self.keeper.clock?.ms(cx.now), self.keeper.decisions.run()))
+    }
+}

@@ -1,0 +1,234 @@
+//! Messages: who reads them, and that each comes once and in order while relays fail.
+
+use std::collections::BTreeMap;
+
+use panorelay_client::viewer::RoomEvent;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::placement::router_shard;
+use panorelay_proto::post::{Content, Draft, OwnerAnswer, Post, PostRefusal, Readers};
+use panorelay_proto::room::{Ruling, Turn};
+
+use crate::calls::{ingest, running};
+use crate::room::{act, join, room, watched};
+use crate::world::World;
+
+fn draft(text: &str, to: Readers) -> Draft {
+    Draft { text: text.into(), to, asker: None }
+}
+
+fn say(world: &mut World, node: usize, text: &str, to: Readers) {
+    act(world, node, |viewer, now, _| viewer.say(now, draft(text, to).to_json()));
+}
+
+/// The texts of the messages that a viewer has read.
+fn read(world: &World, node: usize) -> Vec<String> {
+    let text = |(_, event): &(_, RoomEvent)| match event {
+        RoomEvent::Post(json) => match Post::from_json(json).expect("it is a post").content {
+            Content::Message { draft, .. } => Some(draft.text),
+            Content::Note { .. } => None,
+        },
+        _ => None,
+    };
+    watched(world, node).signals.iter().filter_map(text).collect()
+}
+
+/// What has become of each of a viewer's messages: "sent", or the code of its failure.
+fn outcomes(world: &World, node: usize) -> Vec<&str> {
+    let outcomes = watched(world, node).signals.iter().filter_map(|(_, event)| match event {
+        RoomEvent::Said(failure) => Some(failure.as_deref().unwrap_or("sent")),
+        _ => None,
+    });
+    outcomes.collect()
+}
+
+fn say_and_wait(world: &mut World, node: usize, text: &str, to: Readers) -> String {
+    let before = outcomes(world, node).len();
+    say(world, node, text, to);
+    let deadline = world.now() + panorelay_proto::units::TimeDelta::secs(11.0);
+    while outcomes(world, node).len() == before {
+        assert!(world.now() < deadline, "the sender of {text:?} is told nothing");
+        world.run(20);
+    }
+    outcomes(world, node)[before].to_owned()
+}
+
+fn ask_as_owner(
+    world: &mut World,
+    relay: RelayId,
+    written: Option<(Turn, Content)>,
+) -> OwnerAnswer {
+    let hall = "hall".parse().unwrap();
+    let (router, mut shard_number) = (router_shard(&hall, &world.members[relay.0 as usize]), 0);
+    let mut answer = OwnerAnswer::Pending;
+    world.each_shard(relay, |now, shard, net| {
+        if shard_number == router {
+            answer = shard.post(now, (&hall, written.clone()), net);
+        }
+        shard_number += 1;
+    });
+    answer
+}
+
+#[test]
+fn everyone_reads_a_message_and_only_guides_a_question_even_if_they_come_later() {
+    let mut world = running(3, 1000.0, 0);
+    let people = [("guide", "gus"), ("speaker", "ann"), ("listener", "lea")];
+    let [gus, ann, lea] = people.map(|(role, name)| join(&mut world, role, name));
+    world.run(2500);
+    assert_eq!(say_and_wait(&mut world, lea, "hello", Readers::Everyone), "sent");
+    assert_eq!(say_and_wait(&mut world, lea, "why?", Readers::Guide), "sent");
+    let [late, late_guide] =
+        [("listener", "lou"), ("guide", "gil")].map(|it| join(&mut world, it.0, it.1));
+    world.run(2500);
+    for node in [gus, lea, late_guide] {
+        assert_eq!(read(&world, node), ["hello", "why?"]);
+    }
+    for node in [ann, late] {
+        assert_eq!(read(&world, node), ["hello"]);
+    }
+}
+
+#[test]
+fn a_message_is_refused_if_it_is_too_long_too_soon_or_from_one_who_is_muted() {
+    let mut world = running(3, 1000.0, 0);
+    let [gus, ann] = [("guide", "gus"), ("speaker", "ann")].map(|it| join(&mut world, it.0, it.1));
+    world.run(2500);
+    assert_eq!(say_and_wait(&mut world, ann, &"x".repeat(501), Readers::Everyone), "too_long");
+    let burst = [(); 7].map(|()| say_and_wait(&mut world, ann, "a", Readers::Everyone));
+    assert_eq!(burst, ["sent", "sent", "sent", "sent", "sent", "too_fast", "too_fast"]);
+    let id = room(&world, ann).you;
+    act(&mut world, gus, |viewer, _, net| viewer.rule(id, Ruling::Muted, net));
+    world.run(4000);
+    assert_eq!(say_and_wait(&mut world, ann, "b", Readers::Guide), "muted");
+    act(&mut world, gus, |viewer, _, net| viewer.rule(id, Ruling::Removed, net));
+    world.run(1500);
+    assert_eq!(say_and_wait(&mut world, gus, "she has gone", Readers::Everyone), "sent");
+    assert_eq!(say_and_wait(&mut world, ann, "c", Readers::Everyone), "unconfirmed");
+    assert_eq!(read(&world, gus), ["a", "a", "a", "a", "a", "she has gone"]);
+    assert_eq!(read(&world, ann), ["a"; 5]);
+}
+
+#[test]
+fn whoever_comes_after_a_lock_is_lifted_reads_nothing_from_before() {
+    let mut world = running(3, 1000.0, 0);
+    let gus = join(&mut world, "guide", "gus");
+    world.run(2500);
+    act(&mut world, gus, |viewer, _, net| viewer.lock(true, net));
+    world.run(1500);
+    assert_eq!(say_and_wait(&mut world, gus, "private", Readers::Everyone), "sent");
+    world.run(100);
+    act(&mut world, gus, |viewer, _, net| viewer.lock(false, net));
+    world.run(1500);
+    assert_eq!(say_and_wait(&mut world, gus, "public", Readers::Everyone), "sent");
+    let lea = join(&mut world, "listener", "lea");
+    world.run(2500);
+    assert_eq!(read(&world, lea), ["public"]);
+}
+
+#[test]
+fn the_owner_writes_and_reads_at_the_ingest_and_a_repeat_is_read_once() {
+    let mut world = running(4, 1000.0, 0);
+    let lea = join(&mut world, "listener", "lea");
+    world.run(2500);
+    let home = ingest(&world);
+    let content = Content::Message {
+        name: "Site".into(),
+        leads: true,
+        draft: draft("hi", Readers::Everyone),
+    };
+    let written = Some((Turn(7, 1), content));
+    let other = RelayId((home.0 + 1) % 4);
+    ask_as_owner(&mut world, other, written.clone());
+    world.run(300);
+    assert_eq!(ask_as_owner(&mut world, other, written.clone()), OwnerAnswer::Elsewhere(home));
+    assert_eq!(ask_as_owner(&mut world, home, written.clone()), OwnerAnswer::Pending);
+    world.run(300);
+    assert!(
+        matches!(ask_as_owner(&mut world, home, written), OwnerAnswer::Posts(it) if it.len() == 1)
+    );
+    say_and_wait(&mut world, lea, "why?", Readers::Guide);
+    world.run(300);
+    assert!(
+        matches!(ask_as_owner(&mut world, home, None), OwnerAnswer::Posts(it) if it.len() == 2)
+    );
+    assert_eq!(read(&world, lea), ["hi", "why?"]);
+    let (id, note) = (String::new(), Default::default());
+    let note = Content::Note { id, take: panorelay_proto::unit::TakeId(9), made_ms: 0, note };
+    let refused = OwnerAnswer::Refused(PostRefusal::NotLive);
+    assert_eq!(ask_as_owner(&mut world, home, Some((Turn(8, 1), note))), refused);
+}
+
+#[test]
+fn in_a_tour_only_guides_write_to_everyone() {
+    let mut world = running(3, 1000.0, 45);
+    let people = [("guide", "gus"), ("listener", "lea"), ("listener", "lou")];
+    let [gus, lea, lou] = people.map(|(role, name)| join(&mut world, role, name));
+    world.run(2500);
+    assert_eq!(say_and_wait(&mut world, lea, "hello", Readers::Everyone), "tour");
+    assert_eq!(say_and_wait(&mut world, lea, "why?", Readers::Guide), "sent");
+    assert_eq!(say_and_wait(&mut world, gus, "because", Readers::Everyone), "sent");
+    world.run(500);
+    assert_eq!(read(&world, gus), ["why?", "because"]);
+    assert_eq!(read(&world, lou), ["because"]);
+}
+
+/// Five people write while relays die, are cut off and return. Returns how many messages were confirmed.
+fn trial(seed: u64) -> usize {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let relays = random.u32(3..=6);
+    let mut world = running(relays, 1000.0, 0);
+    let people = ["ann", "bob", "cat", "dan", "eve"].map(|name| join(&mut world, "speaker", name));
+    world.run(2500);
+    let mut sent: BTreeMap<usize, usize> = BTreeMap::new();
+    for _ in 0..3 {
+        let (victim, is_killed) = (RelayId(random.u32(..relays)), random.bool());
+        let (fails_at, returns_at) = (random.u32(..100), random.u32(150..300));
+        for step in 0..400 {
+            match (step, is_killed) {
+                (_, true) if step == fails_at => world.kill(victim),
+                (_, false) if step == fails_at => world.isolated = Some(victim),
+                (_, true) if step == returns_at => {
+                    world.start(victim, &world.members.clone().into())
+                }
+                (_, false) if step == returns_at => world.isolated = None,
+                _ => {}
+            }
+            for node in people {
+                let count = sent.entry(node).or_default();
+                let is_eager =
+                    step + 3 >= fails_at && step <= fails_at + 1 || random.u32(..150) == 0;
+                if is_eager && *count == outcomes(&world, node).len() {
+                    say(&mut world, node, &format!("{node} {count}"), Readers::Everyone);
+                    *count += 1;
+                }
+            }
+            world.run(20);
+        }
+    }
+    world.run(12_000);
+    let mut confirmed = 0;
+    for (&sender, &count) in &sent {
+        let outcomes = outcomes(&world, sender);
+        assert_eq!(outcomes.len(), count, "seed {seed}: a sender was told nothing");
+        let due = Vec::from_iter((0..count).filter(|&nth| outcomes[nth] == "sent"));
+        confirmed += due.len();
+        for reader in people {
+            let texts = read(&world, reader);
+            let own = texts.iter().filter_map(|it| it.strip_prefix(&format!("{sender} ")));
+            let got = Vec::from_iter(own.map(|it| it.parse::<usize>().unwrap()));
+            assert!(got.is_sorted_by(|one, next| one < next), "seed {seed}: {got:?}");
+            assert!(due.iter().all(|it| got.contains(it)), "seed {seed}: {got:?} of {due:?}");
+            let may_come = |&nth: &usize| ["sent", "unconfirmed"].contains(&outcomes[nth]);
+            assert!(got.iter().all(may_come), "seed {seed}: {got:?} after {outcomes:?}");
+        }
+    }
+    confirmed
+}
+
+#[test]
+fn a_confirmed_message_reaches_everyone_once_and_in_order_whichever_relays_fail() {
+    let trials = std::env::var("TRIALS").map_or(20, |it| it.parse().unwrap());
+    for seed in 0..trials {
+        assert!(trial(seed) >= 25, "seed {seed}: few messages were confirmed");
+    }
+}
