@@ -27,6 +27,14 @@ The survey and the table of encoder options for each shape are gone, and so is t
 
 Only MP4 and Ogg are sorted by time on their way. Sorting holds a picture until its sound comes, where a crash would lose it, and a track that stops delays the other.
 
+## A frame more after a kill
+
+A `publish` that was killed while it recorded a pipe of Matroska or MP4 saved 61 frames for 60. The next process decoded the log as a live stream, since the log did not say that it was of a pipe.
+A live stream gets a still for any sound that outlasts its pictures, and AAC's padding always does. A pipe gets none for under 50 ms. Exports had since come to leave that still out, which hid the fault there, but the take kept it.
+The same cause dropped the sound from before the first picture, if the kill came before any frame was kept, and would have shortened a pipe's long gaps. The log now says `is_piped`, and its backlog is timed by a pipe's rules.
+
+**Wrong guess.** The first picture comes twice in fragmented MP4 with B-frames, and in Matroska with AAC at 60 frames/s. That has nothing to do with a kill: in those files the sound begins over a frame before the pictures, and it is kept.
+
 ## What is still not the same
 
 The log's times are whole milliseconds, so sound can lie up to 1 ms otherwise against its picture. It has 16 bits.

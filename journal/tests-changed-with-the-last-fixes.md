@@ -66,9 +66,12 @@ One new line refers to a document that the project does not have: [the check of 
 
 ## Afterwards
 
-These came after the reading above, and have had no second reader.
+These came after the reading above. Only the second has had a second reader.
 
 - Five runs of two fault tests [became expected failures](bugs/a-small-relay-freezes-after-its-camera-returns.md#it-came-back), which eases both.
 - The browsers' test of `serve` failed one run in six, since an export had another number of frames than was published. By reading, that is the still for the padding of the sound, which an export now leaves out.
   The test now allows that one frame, and asks that the sound span every published frame.
+  The second reader finds that right, and a little less strict. The old assertion was wrong: the test's last camera is killed at any moment, so whether its sound outlasts its pictures is chance, and the product is right to leave that still out.
+  The new one would also pass if an export dropped one real last picture and kept its sound. The test cannot tell the two apart, since it does not know what a killed camera had sent.
+  `an_export_shows_its_last_picture_once_although_the_last_packet_of_sound_is_padded` does know, and asks for the exact count. So the suite as a whole is as strict.
 - The promises that had gained conditions are marked as broken again, and the conditions have become known issues.

@@ -11,6 +11,7 @@ use super::clock::MAX_DRIFT;
 use super::decode::remux::Named;
 use super::decode::{Decoder, FOLLOW_PIDS, Pipe, Probe, Process, Pushed, is_live, stall_or};
 use super::demux::Container;
+use super::jitter_buffer::JitterBuffer;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
 use super::local::{Local, Supply, other_options, repeats};
 use super::playback::Playback;
@@ -145,6 +146,10 @@ impl Input {
         let cursor = log.replay(backlog.container, backlog.pieces());
         let part = Part { pictures_s: pictures_s.clone(), resumes_s: backlog.resumes_s };
         let mut sequel = Sequel::of_part(backlog.container, cursor, log, stream, part);
+        if backlog.setup.is_piped {
+            sequel.supply = Supply::LoggedPipe;
+            sequel.remainder.window.owed = (pictures_s.start <= 0.0).then_some(i64::MIN);
+        }
         let half_frame_s = after.map_or(0.0, |it| it.half_frame_s());
         sequel.remainder.handover = (pictures_s.end < f64::MAX).then_some(Handover {
             picture_s: pictures_s.end,
@@ -205,6 +210,7 @@ impl Sequel {
         let (longest_gap_s, Local { container, supply, bytes }) = (local.longest_gap_s(), local);
         let pieces =
             TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(longest_gap_s);
+        log.iter().for_each(|log| log.note_piped());
         let mut whole = Self::of_pieces(container, pieces, log);
         // A file's sound is played from its start, however late its pictures begin.
         whole.remainder.window.owed = (supply == Supply::File).then_some(i64::MIN);
@@ -219,6 +225,7 @@ impl Sequel {
         }
         // Its gaps and its first sound are kept, as they would be without a log.
         let pieces = TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(f64::MAX);
+        log.iter().for_each(|log| log.note_piped());
         let mut whole = Self::of_pieces(container, pieces, log);
         whole.remainder.window.owed = Some(i64::MIN);
         Self { supply: Supply::Pipe, ..whole }
@@ -390,6 +397,9 @@ impl Push {
         };
         (playback.timeout, playback.live_at) = (self.timeout, Some(self.began));
         playback.began = gathered;
+        if self.supply == Supply::LoggedPipe {
+            playback.jitter_buffer = Some(JitterBuffer::for_backlog(fps, Input::BACKLOG_FPS));
+        }
         playback.waited = (self.supply == Supply::Pipe).then(|| self.began.elapsed());
         let mut input = Input::new(playback, Picture::new(streams.size), streams.has_sound);
         (input.account, input.supply) = (self.account, self.supply);

@@ -250,7 +250,8 @@ impl Timeline {
     /// That of the first picture, but a file's sound may begin some frames before it.
     fn first_s(&self) -> Option<f64> {
         let (&(picture_s, _), fps) = (self.pictures.front()?, self.plan.fps);
-        let sound_s = self.sound.start_s().filter(|_| !self.plan.is_live).unwrap_or(picture_s);
+        let is_files_start = !self.plan.is_live && self.ledger.from_s.is_none();
+        let sound_s = self.sound.start_s().filter(|_| is_files_start).unwrap_or(picture_s);
         Some(picture_s - ((picture_s - sound_s).max(0.0) * fps).floor() / fps)
     }
 

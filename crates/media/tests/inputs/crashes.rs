@@ -2,9 +2,10 @@
 
 use std::io::{self, Cursor, Read, Write};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{
@@ -29,6 +30,7 @@ const SETUP: LogSetup = LogSetup {
     first_take: TakeId(7),
     max_width: 384,
     provenance: None,
+    is_piped: false,
 };
 
 /// A folder that stays as a crash would leave it.
@@ -114,6 +116,19 @@ impl Process {
         is_read.recv_timeout(TIMEOUT).map(|()| stream).unwrap()
     }
 
+    /// Reads a whole clip from a pipe.
+    fn read_pipe(&self, clip: &[u8]) -> Input {
+        let folder = TempDir::new().unwrap();
+        let pipe = folder.path().join("pipe");
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let (path, clip) = (pipe.clone(), clip.to_vec());
+        std::thread::spawn(move || std::fs::write(path, clip));
+        let (name, new_log) = (pipe.to_str().unwrap(), || Ok(self.log.clone()));
+        let input = Input::open_with_lenses(name, &[], None, None, TIMEOUT, Some(&new_log));
+        eventually(|| self.log.has_ended());
+        input.unwrap()
+    }
+
     /// A tiler, and the share that it has received.
     fn of_tiler((records, share): Link) -> (Self, Sequel) {
         let (process, (sender, is_read)) =
@@ -148,10 +163,13 @@ impl Process {
 fn first_take(stream: Sequel, frames: usize) -> (Recording, Vec<Claim>) {
     let push = Push::resume(stream).unwrap();
     let fps = push.found().fps;
-    let mut input = push.decode(fps).unwrap();
+    first_take_of(push.decode(fps).unwrap(), frames, || Time(0))
+}
+
+fn first_take_of(mut input: Input, frames: usize, clock: fn() -> Time) -> (Recording, Vec<Claim>) {
     input.hurry(240.0);
     let mut claims = Vec::new();
-    let (take, mut units) = recorded(encoder(input, 10, || Time(0)), |live, step, count| {
+    let (take, mut units) = recorded(encoder(input, 10, clock), |live, step, count| {
         if matches!(step, Step::Frame(_)) {
             claims.extend(live.take_ingredients().claim);
         }
@@ -161,6 +179,12 @@ fn first_take(stream: Sequel, frames: usize) -> (Recording, Vec<Claim>) {
     });
     units.truncate(frames);
     (vec![(take, units)], claims)
+}
+
+/// A clock that runs, which a pipe is paced by.
+fn now() -> Time {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Time(START.elapsed().as_micros() as i64)
 }
 
 fn eventually(is_so: impl Fn() -> bool) {
@@ -181,6 +205,25 @@ fn each_picture_is_exported_once_whether_or_not_the_log_had_heard_of_the_last_ke
         let (played, _) = Played::exported(&takes, 30);
         assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
         played.hears(1..12);
+    }
+}
+
+#[test]
+fn a_pipe_has_as_many_frames_whether_or_not_its_process_crashes() {
+    // The first clip's sound outlasts its pictures by its codec's padding. The second's begins before them.
+    for format in ["matroska", "mp4 -movflags frag_keyframe+empty_moov"] {
+        let sources = "-v error -f lavfi -i testsrc2=s=384x192:r=30 -f lavfi -i sine=r=48000";
+        let arguments = format!("{sources} -t 2 -c:v libx264 -bf 2 -g 30 -c:a aac -f {format} -");
+        let clip = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout;
+        let frames = |takes: &Recording| takes.iter().map(|it| it.1.len()).sum::<usize>();
+        let whole = frames(&first_take_of(Process::new().read_pipe(&clip), usize::MAX, now).0);
+        for kept in [0, 40] {
+            let process = Process::new();
+            let begun = Some(process.read_pipe(&clip)).filter(|_| kept > 0);
+            let (own, claims) = begun.map(|it| first_take_of(it, kept, now)).unwrap_or_default();
+            claims.into_iter().take(kept).for_each(Claim::release);
+            assert_eq!(frames(&own) + frames(&process.crash()), whole, "{format}, {kept} kept");
+        }
     }
 }
 

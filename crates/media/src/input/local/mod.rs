@@ -29,6 +29,8 @@ pub enum Supply {
     File,
     /// Its timestamps do, but it may be live, so a wait for it is made up for.
     Pipe,
+    /// Nothing does. It is what a crash has left of a pipe, whose timestamps are kept as they were before.
+    LoggedPipe,
 }
 
 /// The bytes of a file or a pipe.

@@ -46,6 +46,9 @@ pub struct LogSetup {
     pub max_width: usize,
     /// That of a stream which may move between tilers.
     pub provenance: Option<Provenance>,
+    /// Whether its timestamps set its pace, and not its sender.
+    #[serde(default)]
+    pub is_piped: bool,
 }
 
 /// What a log's `setup.json` holds. None if its stream had not begun.

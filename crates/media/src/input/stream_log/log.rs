@@ -228,6 +228,11 @@ impl StreamLog {
         });
     }
 
+    /// Notes, before its stream begins, that this [is piped](LogSetup::is_piped).
+    pub(in crate::input) fn note_piped(&self) {
+        self.0.lock().state.setup.is_piped = true;
+    }
+
     /// Notes that a kept frame carries the oldest of its voices that none did.
     pub fn release_voice(&self) {
         self.0.lock().write(Entry::VoiceKept);
