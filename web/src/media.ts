@@ -14,6 +14,9 @@ export const BASE = 0;
 /** The track of the sound that goes with each frame. */
 export const SOUND = 1;
 
+/** The track of the camera's own stream, which a relay may send in place of tiles. */
+export const ORIGINAL = 770;
+
 /** The track of one tile at one level. */
 export const trackOf = (tile: number, level: Level) => 2 + tile * 3 + level;
 
@@ -37,6 +40,8 @@ export interface Take {
   readonly levelRates: readonly [number, number, number];
   /** A WebCodecs codec string. The synthetic source has none. */
   readonly codec: string | null;
+  /** Pixels around the horizon, which no track exceeds. */
+  readonly width: number;
   readonly sound: boolean;
   /** The farthest that a unit may lie from its keyframe. */
   readonly maxChainFrames: number;
@@ -51,7 +56,7 @@ export interface Picture {
   readonly levels: readonly (Level | null)[];
 }
 
-/** What this device can use. The relay sends no more. In each, 0 means no limit. */
+/** What this device can use. The relay sends no more. In each but the last, 0 means no limit. */
 export interface Limits {
   /** Video decoders, the base's included. */
   readonly decoders: number;
@@ -59,4 +64,6 @@ export interface Limits {
   readonly levels: number;
   /** The most detail that the canvas can show. */
   readonly pixelsPerDeg: number;
+  /** 1 if it may be sent the camera's own stream in place of tiles, and 0 if not. */
+  readonly original: number;
 }

@@ -82,7 +82,7 @@ export class Viewer {
   /** What listeners were last told. */
   private toldStatus: Status | undefined;
   private readonly decoded: RenderQueue<LivePicture>;
-  private learned = { decoders: 0, levels: 0 };
+  private learned = { decoders: 0, levels: 0, original: 0 };
   private meter: TurnMeter | undefined;
   private speaker: Speaker | undefined;
   private headset: Headset | undefined;
@@ -133,6 +133,11 @@ export class Viewer {
   /** The level of each tile of the picture on the canvas. Elsewhere it shows the base. */
   get levels(): ReadonlyMap<number, Level> {
     return this.surface?.levels ?? new Map();
+  }
+
+  /** Whether the picture on the canvas is the camera's own, unchanged. Every tile then has the top level. */
+  get showsOriginal(): boolean {
+    return this.surface?.isOriginal ?? false;
   }
 
   /** What it tells its relay that this device and this canvas can use. */

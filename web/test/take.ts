@@ -16,6 +16,7 @@ export const TAKE: Take = {
   baseRate: 1e6,
   levelRates: [9.6e6, 22.4e6, 60e6],
   codec: "avc1.42c01f",
+  width: 7680,
   sound: true,
   maxChainFrames: 128,
 };

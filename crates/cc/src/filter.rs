@@ -32,9 +32,13 @@ impl Selection {
     /// Every track.
     pub const ALL: Self = Self { essentials: true, levels: [true; 3] };
 
-    /// Whether a track flows.
+    /// Whether a track may flow. The original does only beside all others, and while it is watched.
     pub fn includes(self, track: Track) -> bool {
-        track.tile().map_or(self.essentials, |(_, level)| self.levels[level.index()])
+        match track.tile() {
+            Some((_, level)) => self.levels[level.index()],
+            None if track == Track::ORIGINAL => self == Self::ALL,
+            None => self.essentials,
+        }
     }
 
     /// Its nominal bitrate, less the tracks that the camera leaves out. Each level counts as far as
@@ -49,7 +53,9 @@ impl Selection {
             let credible = declared.min(cache.credible_rate(Some(level)));
             (sum, doubtful) = (sum + credible, doubtful + declared - credible);
         }
-        sum + doubtful.min(benefit)
+        let original = cache.catalog().original.filter(|_| cache.originals().next().is_some());
+        let original = original.filter(|_| self == Self::ALL).map_or(Rate::ZERO, |it| it.bitrate);
+        sum + original.min(take.level_rates[Level::Top.index()]) + doubtful.min(benefit)
     }
 }
 
@@ -260,6 +266,9 @@ impl TrunkFilter {
             }
         }
         let priority = match (track.is_essential(), self.watched.contains(track)) {
+            (_, false) if track == Track::ORIGINAL => return,
+            // Its keyframes are large, and must not hold up the tiles of other viewers.
+            (_, true) if track == Track::ORIGINAL => Priority::Live,
             (true, _) => Priority::Essential,
             (false, true) => Priority::Watched,
             (false, false) => Priority::Live,

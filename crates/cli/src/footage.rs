@@ -119,6 +119,9 @@ struct Prepare {
     /// Add sensor noise with this standard deviation
     #[arg(long, default_value = "0")]
     noise: f64,
+    /// Play it only forwards. If it is FLV or MPEG-TS, viewers may then be sent the camera's own stream
+    #[arg(long = "loop", requires = "input")]
+    is_loop: bool,
     /// The codec, as for `publish`
     #[arg(long, default_value_t)]
     codec: Codec,
@@ -166,6 +169,7 @@ fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
         frames,
         turn_deg,
         noise,
+        is_loop,
         codec,
         grid: layout,
     } = args;
@@ -176,7 +180,7 @@ fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
             stop_s: stop_s.try_into().unwrap_or_default(),
         },
     };
-    let clip = Clip::load(&Recipe { origin, frames: frames.into(), turn_deg, noise })
+    let clip = Clip::load(&Recipe { origin, frames: frames.into(), turn_deg, noise, is_loop })
         .map_err(bad_input)?;
     let format = Format { layout, width: clip.size().width, fps: clip.fps, top_rate: None };
     format.check().map_err(bad_input)?;

@@ -48,6 +48,9 @@ pub struct Recipe {
     pub turn_deg: f64,
     /// The standard deviation of the Gaussian noise that is added to every sample.
     pub noise: f64,
+    /// Whether it is played only forwards, since it ends where it began. Its camera's own stream can then loop too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_loop: bool,
 }
 
 /// The frames of a clip.
@@ -81,15 +84,15 @@ impl Clip {
         self.pictures[0].size()
     }
 
-    /// After how many frames the play repeats: once forward and once back.
+    /// After how many frames the play repeats: once forward and, unless it is a loop, once back.
     pub fn period(&self) -> usize {
-        (2 * self.pictures.len() - 2).max(1)
+        if self.recipe.is_loop { self.pictures.len() } else { (2 * self.pictures.len() - 2).max(1) }
     }
 
     /// Which of its pictures a frame of the endless play shows.
     pub fn index(&self, frame: usize) -> usize {
         let phase = frame % self.period();
-        phase.min(self.period() - phase)
+        if self.recipe.is_loop { phase } else { phase.min(self.period() - phase) }
     }
 
     /// How many frames encoders get to settle.

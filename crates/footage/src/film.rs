@@ -75,7 +75,7 @@ fn scene_recipe(shot: &Shot) -> Recipe {
         }
         None => (Origin::Hall { width, stop_s: [0.0; 2] }, shot.frames),
     };
-    Recipe { origin, frames, turn_deg: 0.0, noise: 0.0 }
+    Recipe { origin, frames, turn_deg: 0.0, noise: 0.0, is_loop: false }
 }
 
 /// Where the camera is in one frame, and how it is turned.

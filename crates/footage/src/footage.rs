@@ -53,6 +53,9 @@ pub struct Manifest {
     pub loop_starts: Vec<Frame>,
     /// The CPU time that encoding took, over the time that the frames last.
     pub encoder_cores: f64,
+    /// The units of the camera's own stream for one period, each with where its bytes start among all payloads.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub originals: Vec<(Header, usize)>,
 }
 
 impl Manifest {
@@ -115,6 +118,7 @@ impl Footage {
         let Manifest { ref take, loop_frames, ref loop_starts, .. } = manifest;
         let is_whole = take.is_valid()
             && loop_frames > 0
+            && manifest.period > 0
             && loop_starts.len() == take.track_count()
             && loop_starts
                 .iter()
@@ -155,7 +159,8 @@ impl Footage {
     pub fn payloads(&self) -> Result<Payloads, Error> {
         let path = self.folder.join(PAYLOADS);
         let (bytes, units) = (files::read(&path)?, self.frames.iter().flat_map(|it| &it.units));
-        if units.flatten().map(|(header, _)| header.size as usize).sum::<usize>() != bytes.len() {
+        let units = units.flatten().chain(&self.manifest.originals);
+        if units.map(|(header, _)| header.size as usize).sum::<usize>() != bytes.len() {
             return Err(files::blame(&path, "it is not of this footage"));
         }
         Ok(Payloads(bytes.into()))
@@ -169,10 +174,18 @@ impl Footage {
 
     /// A track's unit in any frame of the endless play: hollow, unless `payloads` are given.
     pub fn unit(&self, track: Track, frame: Frame, payloads: Option<&Payloads>) -> Option<Unit> {
-        let stored = self.stored(track, frame).units[track.index()].as_ref()?;
+        let stored = match (track, &self.manifest.originals) {
+            (Track::ORIGINAL, originals) => originals.get(frame as usize % self.manifest.period)?,
+            _ => self.stored(track, frame).units[track.index()].as_ref()?,
+        };
         let parent = stored.0.parent.map(|parent| frame - (stored.0.frame - parent));
         let bytes = payloads.map(|payloads| payloads.of(stored)).unwrap_or_default();
         Some(Unit { header: Header { frame, parent, ..stored.0 }, bytes })
+    }
+
+    /// Whether its frames have a unit of the camera's own stream.
+    pub fn has_original(&self) -> bool {
+        !self.manifest.originals.is_empty()
     }
 
     /// All units of a frame, for a camera to send.
@@ -183,9 +196,9 @@ impl Footage {
         captured: Time,
         payloads: Option<&Payloads>,
     ) -> Vec<Unit> {
-        let units =
-            self.manifest.take.tracks().filter_map(|track| self.unit(track, frame, payloads));
-        units
+        let tracks = self.manifest.take.tracks().chain([Track::ORIGINAL]);
+        tracks
+            .filter_map(|track| self.unit(track, frame, payloads))
             .map(|unit| Unit { header: Header { take, captured, ..unit.header }, ..unit })
             .collect()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cpu_time::ProcessTime;
 use panorelay_media::sound::Sample;
 use panorelay_media::{
-    Advance, Codec, Decoder, Format, Input, Picture, Settings, Source, SphereEncoder,
+    Advance, Codec, Decoder, Format, Input, OriginalChain, Picture, Settings, Source, SphereEncoder,
 };
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
@@ -38,7 +38,8 @@ pub fn prepare(
     folder: &Path,
     mut progress: impl FnMut(Frame, Frame),
 ) -> Result<Footage, Error> {
-    let mut source = ClipSource { clip, layout: format.layout, frame: 0, bitrate: bitrate(clip)? };
+    let (bitrate, originals) = camera_stream(clip, format)?;
+    let mut source = ClipSource { clip, layout: format.layout, frame: 0, bitrate };
     let mut encoder = SphereEncoder::new(
         TakeId(1),
         format,
@@ -92,6 +93,11 @@ pub fn prepare(
     };
     let level_rate =
         |level| Rate(take.layout.tiles().map(|tile| rate(Track::of(tile, level)).0).sum());
+    let mut stored_originals = Vec::new();
+    for Unit { header, bytes } in originals {
+        stored_originals.push((header, payloads.len()));
+        payloads.extend_from_slice(&bytes);
+    }
     let manifest = Manifest {
         recipe: clip.recipe.clone(),
         width: clip.size().width,
@@ -102,6 +108,7 @@ pub fn prepare(
         take,
         loop_frames,
         loop_starts,
+        originals: stored_originals,
     };
     let footage = Footage::new(folder, manifest, frames)?;
     footage.store_payloads(&payloads)?;
@@ -109,18 +116,23 @@ pub fn prepare(
     Ok(footage)
 }
 
-/// The camera's bitrate that `publish` has found when it reaches the clip's last picture. None if the
-/// pictures are not the camera's own, since a filter or noise has changed them.
-fn bitrate(clip: &Clip) -> Result<Option<Rate>, Error> {
+/// The camera's bitrate that `publish` has found when it reaches the clip's last picture, and the units of its own
+/// stream if every frame of a loop has one. There is neither if a filter or noise has changed the pictures.
+fn camera_stream(clip: &Clip, format: &Format) -> Result<(Option<Rate>, Vec<Unit>), Error> {
     let Recipe { origin: Origin::File { path, filter: None }, noise: 0.0, .. } = &clip.recipe
     else {
-        return Ok(None);
+        return Ok((None, Vec::new()));
     };
     let mut input = Input::open(&path.to_string_lossy(), &[], None, INPUT_TIMEOUT)?;
-    for _ in &clip.pictures {
+    let (mut chain, mut units) = (OriginalChain::default(), Vec::new());
+    for frame in 0..clip.pictures.len() as Frame {
         input.advance()?;
+        let picture = input.original().filter(|it| it.suits(format)).cloned();
+        units.push(chain.next(picture, TakeId(1), frame, Time(0)));
     }
-    Ok(input.bitrate())
+    let can_loop = clip.recipe.is_loop && clip.recipe.turn_deg == 0.0;
+    let units: Option<Vec<_>> = units.into_iter().collect();
+    Ok((input.bitrate(), units.filter(|_| can_loop).unwrap_or_default()))
 }
 
 /// The mean of the tracks' longest intervals between keyframes so far, weighted by keyframes' sizes.

@@ -106,7 +106,7 @@ mod tests {
     #[test]
     fn psnr_is_linear_in_the_logarithm_of_the_rate_and_flat_beyond_the_rivals() {
         let origin = Origin::Hall { width: 256, stop_s: [0.0; 2] };
-        let recipe = Recipe { origin, frames: 1, turn_deg: 0.0, noise: 0.0 };
+        let recipe = Recipe { origin, frames: 1, turn_deg: 0.0, noise: 0.0, is_loop: false };
         let folder = tempfile::tempdir().unwrap();
         for (kind, mbps, db) in
             [(Kind::H264, 16.0, 36.0), (Kind::H264, 4.0, 30.0), (Kind::Av1, 8.0, 50.0)]

@@ -19,6 +19,7 @@ mod lineage;
 mod live;
 mod note;
 mod origin;
+mod original;
 mod picture;
 mod pre_encoded;
 mod remap;
@@ -37,13 +38,14 @@ pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
     Account, Backlog, Balance, Claim, Container, Fisheye, Input, InputTakes, Loan, LogFolder,
-    LogSetup, LogWatch, NewLog, Probe, Push, Receipt, Sequel, Share, StreamLog, Unconfirmed,
-    mpegts_loss_mark,
+    LogSetup, LogWatch, NewLog, Original, Probe, Push, Receipt, Sequel, Share, StreamLog,
+    Unconfirmed, mpegts_loss_mark,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::{Lineage, Provenance};
 pub use live::{Ingredients, LiveEncoder, Notice, Pace, Step};
 pub use origin::Origin;
+pub use original::OriginalChain;
 pub use picture::{Picture, Size};
 pub use pre_encoded::PreEncodedLoop;
 pub use scene::Scene;

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
 
-use panorelay_proto::unit::{TakeId, Unit};
+use panorelay_proto::unit::{Header, TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
 use crate::encode::Content;
 use crate::input::HURRY;
 use crate::{
-    Advance, Claim, Error, Fisheye, Format, Jump, JumpLog, Losses, Settings, Source, SphereEncoder,
-    VoiceInbox, VoiceQueue,
+    Advance, Claim, Error, Fisheye, Format, Jump, JumpLog, Losses, Original, OriginalChain,
+    Settings, Source, SphereEncoder, VoiceInbox, VoiceQueue,
 };
 
 /// The most frames that are encoded at once. With more, the oldest would be too late to show.
@@ -86,6 +86,8 @@ pub struct Ingredients {
     pub voices: usize,
     /// Its [time in its stream](Source::stream_time_s), if it has one of its own.
     pub stream_time_s: Option<f64>,
+    /// Its unit of the camera's own stream, which viewers may take in place of tiles.
+    pub original: Option<Unit>,
 }
 
 /// Something to tell the user.
@@ -170,7 +172,8 @@ pub struct LiveEncoder {
     /// None unless voices are recorded.
     voices: Option<VoiceQueue>,
     /// What has gone into each frame that is being encoded, oldest first.
-    pending: VecDeque<Ingredients>,
+    pending: VecDeque<(Ingredients, Option<Original>)>,
+    originals: OriginalChain,
     ingredients: Ingredients,
     /// How the source ended, once it has. The frames that are pending still go out.
     ending: Option<Result<(), Error>>,
@@ -210,6 +213,7 @@ impl LiveEncoder {
             fisheye: None,
             voices: None,
             pending: VecDeque::new(),
+            originals: OriginalChain::default(),
             ingredients: Ingredients::default(),
             ending: None,
             slip_check: clock() + SLIP_WINDOW,
@@ -266,8 +270,10 @@ impl LiveEncoder {
             let timeout = may_submit.then(|| Duration::from_secs_f64(until_due));
             if let Some(mut units) = self.encoder.finish(timeout)? {
                 let voices = self.voices.as_mut().map_or(0, |voices| voices.add_to(&mut units));
-                self.ingredients =
-                    Ingredients { voices, ..self.pending.pop_front().unwrap_or_default() };
+                let (ingredients, picture) = self.pending.pop_front().unwrap_or_default();
+                let Header { take, frame, captured, .. } = units[0].header;
+                let original = self.originals.next(picture, take, frame, captured);
+                self.ingredients = Ingredients { voices, original, ..ingredients };
                 return Ok(Step::Frame(units));
             }
             match &mut self.ending {
@@ -327,7 +333,7 @@ impl LiveEncoder {
     }
 
     fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
-        self.pending.push_back(Ingredients::default());
+        self.pending.push_back((Ingredients::default(), self.original()));
         self.captured = captured;
         self.encoder.submit(&*self.source, captured, Content::Still)
     }
@@ -359,12 +365,19 @@ impl LiveEncoder {
         self.encoder.submit(&*self.source, captured, Content::Picture)?;
         self.captured = captured;
         let stream_time_s = self.source.stream_time_s();
-        self.pending.push_back(Ingredients { claim: self.claim(), voices: 0, stream_time_s });
+        let ingredients = Ingredients { claim: self.claim(), stream_time_s, ..Default::default() };
+        self.pending.push_back((ingredients, self.original()));
         // A backlog keeps its size, however long it takes.
         if !self.is_overtaken {
             self.review(clock() - began);
         }
         Ok(())
+    }
+
+    /// The source's present picture as it was coded, unless that has more detail than the take may have.
+    fn original(&self) -> Option<Original> {
+        let (format, _) = self.setup;
+        self.source.original().filter(|it| it.suits(&format)).cloned()
     }
 
     /// The take's claim on the source's present frame, if that is logged.

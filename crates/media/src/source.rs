@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::units::Rate;
 
-use crate::{Error, Fisheye, Format, Origin, Picture};
+use crate::{Error, Fisheye, Format, Origin, Original, Picture};
 
 /// What came of waiting for a source's next frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +85,11 @@ pub trait Source: Send + Sync {
 
     /// The recent bitrate of the stream that its pictures are decoded from, if that is known.
     fn bitrate(&self) -> Option<Rate> {
+        None
+    }
+
+    /// The present frame's picture as its camera coded it, if viewers could be sent that.
+    fn original(&self) -> Option<&Original> {
         None
     }
 

@@ -25,6 +25,8 @@ const BASE_REACHES: Frame = 4;
 pub const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
 /// However large a camera's units, the cache holds no more than this much of its declared rate.
 const MAX_CONTENT: TimeDelta = TimeDelta::ms(20_000);
+/// It holds no more of the original than this much of the top level's declared rate, which also bounds its bitrate.
+const MAX_ORIGINALS: TimeDelta = TimeDelta::ms(3000);
 
 /// How many of the base's keyframes their mean size is averaged over.
 const KEYFRAMES_AVERAGED: u32 = 16;
@@ -95,6 +97,8 @@ pub struct Cache {
     take: Take,
     catalog: Arc<Catalog>,
     buffers: Vec<TrackBuffer>,
+    /// The units of [`Track::ORIGINAL`] within twice the reach, in order. Nobody is sent its chains.
+    originals: VecDeque<Arc<Unit>>,
     reach: Frame,
     newest: Option<Frame>,
     bytes: usize,
@@ -117,6 +121,7 @@ impl Cache {
             take,
             catalog,
             buffers,
+            originals: VecDeque::new(),
             reach,
             newest: None,
             bytes: 0,
@@ -165,11 +170,16 @@ impl Cache {
     /// Keeps a unit. False if it is held already, too old, over the limit or not of this take.
     pub fn insert(&mut self, unit: Arc<Unit>) -> bool {
         let Header { take, track, frame, size, parent, .. } = unit.header;
+        if take == self.take.id && track == Track::ORIGINAL {
+            return self.insert_original(unit);
+        }
         if take != self.take.id || track.index() >= self.buffers.len() || frame == Frame::MAX {
             return false;
         }
         if track == Track::BASE && self.newest.is_none_or(|newest| frame > newest) {
             self.newest = Some(frame);
+            let is_old = |it: &&Arc<Unit>| frame.saturating_sub(it.header.frame) > 2 * self.reach;
+            self.originals.drain(..self.originals.iter().take_while(is_old).count());
         }
         let reach = self.reach() * if track == Track::BASE { BASE_REACHES } else { 1 };
         let oldest_shown = self.newest.unwrap_or(0).saturating_sub(reach);
@@ -190,6 +200,26 @@ impl Cache {
             self.weigh_keyframes(frame, parent, size as f32);
         }
         true
+    }
+
+    /// Keeps a unit of the original that is near the newest frame, while all of them hold less than the top
+    /// level's declared rate does in [`MAX_ORIGINALS`].
+    fn insert_original(&mut self, unit: Arc<Unit>) -> bool {
+        let Header { frame, size, .. } = unit.header;
+        let held: usize = self.originals.iter().map(|it| it.header.size as usize).sum();
+        let limit = self.take.level_rates[Level::Top.index()].bytes_in(MAX_ORIGINALS);
+        let fits = frame.abs_diff(self.newest.unwrap_or(frame)) <= self.reach
+            && held + size as usize <= limit;
+        match self.originals.binary_search_by_key(&frame, |it| it.header.frame) {
+            Err(place) if fits => self.originals.insert(place, unit),
+            _ => return false,
+        }
+        true
+    }
+
+    /// The units held of [`Track::ORIGINAL`], oldest first.
+    pub fn originals(&self) -> impl DoubleEndedIterator<Item = &Arc<Unit>> {
+        self.originals.iter().filter(|unit| unit.header.frame >= self.visible_from.get())
     }
 
     /// Updates the mean size of the base's keyframes, if `unit` is one or is a frame that refines

@@ -32,6 +32,18 @@ pub struct Catalog {
     /// The base's mean squared error over each tile's area, by tile; empty if unknown.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub base_mse: Vec<f32>,
+    /// Present while the camera offers [`Track::ORIGINAL`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub original: Option<OriginalInfo>,
+}
+
+/// What the camera's own stream has lately cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginalInfo {
+    /// Its mean bitrate.
+    pub bitrate: Rate,
+    /// The size of its largest unit.
+    pub largest_bytes: u32,
 }
 
 /// One track's entry in a [`Catalog`].
@@ -100,7 +112,8 @@ impl Catalog {
             TrackInfo { frames, bitrate, mse: None, size: None }
         };
         let tracks = (0..take.track_count() as u16).map(Track).map(entry).collect();
-        Self { take: take.id, version: 0, uplink: Rate::ZERO, tracks, base_mse: Vec::new() }
+        let (version, uplink, base_mse, original) = Default::default();
+        Self { take: take.id, version, uplink, tracks, base_mse, original }
     }
 
     /// Whether the catalog fits `take`. Checked wherever one arrives from the network.
@@ -114,6 +127,7 @@ impl Catalog {
         };
         self.take == take.id
             && is_rate(self.uplink)
+            && self.original.is_none_or(|it| is_rate(it.bitrate))
             && self.tracks.len() == take.track_count()
             && self.tracks.iter().all(is_entry)
             && [0, take.layout.tile_count()].contains(&self.base_mse.len())
@@ -178,6 +192,9 @@ pub struct CatalogUpdate {
     /// The new [`Catalog::base_mse`], if it has changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base_mse: Option<Vec<f32>>,
+    /// The new [`Catalog::original`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub original: Option<OriginalInfo>,
 }
 
 impl CatalogUpdate {
@@ -187,6 +204,7 @@ impl CatalogUpdate {
     pub fn apply_to(self, old: &Catalog) -> Option<Catalog> {
         let mut new = old.clone();
         (new.take, new.version, new.uplink) = (self.take, self.version, self.uplink);
+        new.original = self.original;
         for (track, info) in self.tracks {
             *new.tracks.get_mut(track.index())? = info;
         }
@@ -219,6 +237,7 @@ impl CatalogSender {
             uplink: new.uplink,
             tracks: changed.map(|track| (track, new.track(track).clone())).collect(),
             base_mse: (new.base_mse != old.base_mse).then(|| new.base_mse.clone()),
+            original: new.original,
         })
     }
 }

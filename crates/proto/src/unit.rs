@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::sphere::Tile;
+use crate::sphere::{Layout, Tile};
 use crate::units::Time;
 
 /// A frame's number within its take, from 0. The camera alone numbers frames.
@@ -68,7 +68,7 @@ impl Level {
     }
 }
 
-/// The base, the sound, or one tile at one level.
+/// The base, the sound, one tile at one level, or the camera's own stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Track(pub u16);
 
@@ -77,6 +77,9 @@ impl Track {
     pub const BASE: Self = Self(0);
     /// The sound that goes with each frame. Every unit of it is a keyframe.
     pub const SOUND: Self = Self(1);
+    /// The camera's own H.264, unchanged, which some viewers take in place of tiles. Each unit but a keyframe is
+    /// predicted from the frame before. It is none of its take's tracks, and is never recorded.
+    pub const ORIGINAL: Self = Self(2 + 3 * Layout::MAX_TILES as u16);
 
     /// One tile at one level.
     #[inline]
@@ -84,10 +87,10 @@ impl Track {
         Self(2 + u16::from(tile.0) * 3 + level as u16)
     }
 
-    /// The tile and level, unless this is the base or the sound.
+    /// The tile and level, if this is a tile's track.
     #[inline]
     pub fn tile(self) -> Option<(Tile, Level)> {
-        let index = self.0.checked_sub(2)?;
+        let index = self.0.checked_sub(2).filter(|_| self != Self::ORIGINAL)?;
         Some((Tile((index / 3) as u8), Level::ALL[usize::from(index % 3)]))
     }
 
@@ -101,6 +104,13 @@ impl Track {
     #[inline]
     pub fn index(self) -> usize {
         self.0.into()
+    }
+
+    /// Its index in a table for a take's `track_count` tracks and then [`Self::ORIGINAL`], if it is one of those.
+    #[inline]
+    pub fn slot(self, track_count: usize) -> Option<usize> {
+        (self.index() < track_count || self == Self::ORIGINAL)
+            .then(|| self.index().min(track_count))
     }
 }
 

@@ -73,15 +73,15 @@ impl Inlet {
     }
 
     /// Gives it all units of one frame.
-    pub fn push(&self, units: Vec<Unit>, ingredients: Ingredients) -> Result<(), Stopped> {
+    pub fn push(&self, units: Vec<Unit>, mut ingredients: Ingredients) -> Result<(), Stopped> {
         _ = self.news.send(News::pushed(&units));
-        let claims = self.claims.clone();
+        let (claims, original) = (self.claims.clone(), ingredients.original.take());
         self.camera.act(move |now, camera, _| {
             if let Some((unit, time_s)) = units.first().zip(ingredients.stream_time_s) {
                 camera.note_stream_time(unit.header.take, TimeDelta::secs(time_s));
             }
             claims.lock().add_frame(&units, ingredients);
-            camera.push(now, units.into_iter().map(Arc::new));
+            camera.push(now, units.into_iter().chain(original).map(Arc::new));
         })
     }
 }

@@ -194,6 +194,8 @@ pub struct Limits {
     pub levels: f32,
     /// The most detail that the window can show.
     pub pixels_per_deg: f32,
+    /// 0 unless it can show the camera's own stream.
+    pub original: f32,
 }
 
 /// What the viewer has the browser do, or tells it. Some come with bytes.
@@ -354,6 +356,7 @@ pub struct TakeInfo<'a> {
     base_rate: Rate,
     level_rates: [Rate; 3],
     codec: Option<&'a str>,
+    width: u16,
     sound: bool,
     max_chain_frames: Frame,
 }
@@ -380,6 +383,7 @@ impl<'a> From<&'a Take> for TakeInfo<'a> {
             base_rate: take.base_rate,
             level_rates: take.level_rates,
             codec: take.coded_pictures().map(|pictures| pictures.codec.as_str()),
+            width: take.pictures.as_ref().map_or(0, |pictures| pictures.width),
             sound: take.sound,
             max_chain_frames: MAX_CHAIN_FRAMES,
         }

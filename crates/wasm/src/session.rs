@@ -173,6 +173,7 @@ impl Session {
         let limits = Limits {
             decoders: look.limits.decoders as u8,
             levels: look.limits.levels as u8,
+            takes_original: look.limits.original > 0.0,
             pixels_per_deg: look.limits.pixels_per_deg,
         };
         viewer.set_view(look.fov.map(|fov| fov.ceil().clamp(1.0, 179.0) as u8), limits);

@@ -207,7 +207,13 @@ mod tests {
 
     fn picture() -> Output {
         let take = sample::take().id;
-        Output::Picture(Picture { take, frame: 0, captured: Time(0), levels: Vec::new() })
+        Output::Picture(Picture {
+            take,
+            frame: 0,
+            captured: Time(0),
+            levels: Vec::new(),
+            is_original: false,
+        })
     }
 
     /// The status at `second`, after these outputs at second 0.

@@ -76,6 +76,11 @@ export class Decoder {
     return new Promise((finish) => this.begin(missing(chain, this.fed), true, finish));
   }
 
+  /** The same of units that follow those it has been fed, in a track that skips none. */
+  follow(units: readonly Unit[]): Promise<Image | undefined> {
+    return new Promise((finish) => this.begin(units, true, finish));
+  }
+
   /** Whether it has been fed this frame of a track, or a later one. */
   hasReached(track: number, frame: number): boolean {
     const last = this.fed.at(-1);

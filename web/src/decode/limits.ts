@@ -129,10 +129,12 @@ export function afterLoad(limit: SpeedLimit, sample: LoadSample): SpeedLimit {
 export interface Device {
   decoders: DecoderLimit;
   speed: SpeedLimit;
+  /** Present once it has failed on a camera's own stream: when it may try again, and after what wait. */
+  original?: { readonly retryAtMs: number; readonly waitMs: number };
 }
 
 /** What a relay is told of it. */
-export function limitsOf({ decoders, speed }: Device): Omit<Limits, "pixelsPerDeg"> {
+export function limitsOf({ decoders, speed }: Device): Pick<Limits, "levels" | "decoders"> {
   const step = STEPS[speed.step];
   return { levels: step?.levels ?? 0, decoders: Math.min(decoders.most, step?.decoders ?? 1) };
 }

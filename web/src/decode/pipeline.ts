@@ -12,6 +12,7 @@ import type { Decoder } from "./decoder";
 import { type Image, release } from "./image";
 import { afterLoad, type Device } from "./limits";
 import { LoadMeter } from "./load";
+import { isRepeat, OriginalDecoder } from "./original";
 import { Pool } from "./pool";
 import { type Choice, chooseTracks, type Entry, entriesOf, type Situation } from "./tracks";
 import { UnitBuffer } from "./units";
@@ -37,6 +38,8 @@ const MAX_UNDRAWN = 2;
 export interface Decoded {
   readonly frame: number;
   readonly base: Image;
+  /** Whether `base` is the camera's own picture, which needs no tiles. */
+  readonly isOriginal?: boolean;
   readonly tiles: ReadonlyMap<number, { readonly level: Level; readonly image: Image }>;
 }
 
@@ -62,6 +65,10 @@ export const imagesOf = ({ base, tiles }: Decoded) => [
 
 /** The picture with a late tile in it. The image that this replaces is released. */
 export function withTile(picture: LivePicture, late: LateTile): LivePicture {
+  if (picture.isOriginal) {
+    release(late.image);
+    return picture;
+  }
   release(picture.tiles.get(late.tile)?.image);
   return { ...picture, tiles: new Map(picture.tiles).set(late.tile, late) };
 }
@@ -74,6 +81,8 @@ interface Job {
   dueMs?: number;
   /** Null if it could not be decoded. */
   base?: Image | null;
+  /** The camera's own picture, if that has arrived. One that only repeats the last is not drawn again. */
+  original?: Image | "awaited" | "repeat" | "failed";
   readonly tiles: Map<number, { level: Level; image: Image }>;
   /** The tracks that have been given to decoders, and those of them that have not come back. */
   readonly begun: Set<number>;
@@ -86,6 +95,7 @@ interface Job {
 export class Pipeline {
   readonly units: UnitBuffer;
   readonly pool: Pool;
+  readonly original: OriginalDecoder;
   private meter: LoadMeter;
   /** The newest picture that is due, and the newest frame that has been begun. */
   private due: Due | undefined;
@@ -115,6 +125,7 @@ export class Pipeline {
   ) {
     this.units = new UnitBuffer(take.maxChainFrames);
     this.pool = new Pool(codec, device);
+    this.original = new OriginalDecoder(take, device);
     this.meter = new LoadMeter(1000 / take.fps, performance.now());
   }
 
@@ -160,6 +171,7 @@ export class Pipeline {
     this.entries.clear();
     this.showing.clear();
     this.pool.close();
+    this.original.close();
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now());
   }
 
@@ -176,6 +188,7 @@ export class Pipeline {
   private drop(job: Job): void {
     this.jobs = this.jobs.filter((other) => other !== job);
     release(job.base ?? undefined);
+    if (typeof job.original === "object") release(job.original);
     for (const { image } of job.tiles.values()) release(image);
   }
 
@@ -192,8 +205,15 @@ export class Pipeline {
   /** Delivers the pictures that are done, in order, and begins what there is room for. */
   private advance(): void {
     for (let job = this.jobs[0]; job?.dueMs !== undefined && this.isDone(job); job = this.jobs[0]) {
-      const { frame, dueMs, base, tiles } = job;
-      if (base) {
+      const { frame, dueMs, base, tiles, original } = job;
+      if (original) this.original.onDone(original !== "awaited");
+      if (typeof original === "object") {
+        job.original = undefined;
+        this.drop(job);
+        this.undrawn++;
+        this.showing.clear();
+        this.deliver({ frame, dueMs, base: original, isOriginal: true, tiles: new Map() });
+      } else if (base && original !== "repeat") {
         this.delivered = this.jobs.shift();
         this.undrawn++;
         if (this.isSoft(job)) this.meter.onSoft();
@@ -222,8 +242,9 @@ export class Pipeline {
     });
   }
 
-  private isDone({ base, tiles, awaited, isOverdue }: Job): boolean {
+  private isDone({ base, original, tiles, awaited, isOverdue }: Job): boolean {
     if (!base) return base === null;
+    if (original === "awaited" && !isOverdue) return false;
     const wouldFlicker = ({ tile }: Choice) => this.showing.has(tile) && !tiles.has(tile);
     return isOverdue || ![...awaited].some(wouldFlicker);
   }
@@ -248,7 +269,7 @@ export class Pipeline {
 
   /** A picture's patience with its tiles runs from when it is due and has its base. */
   private startWaiting(job: Job): void {
-    const leavesNow = job === this.jobs[0] && job.awaited.size === 0;
+    const leavesNow = job === this.jobs[0] && job.awaited.size === 0 && job.original !== "awaited";
     if (job.dueMs === undefined || !job.base || leavesNow) return;
     setTimeout(() => {
       job.isOverdue = true;
@@ -258,6 +279,8 @@ export class Pipeline {
 
   /** Begins each track that a picture should have by now, and that the undrawn one before it should. */
   private fill(job: Job): void {
+    if (this.jobs.includes(job)) this.beginOriginal(job);
+    if (job.original && job.original !== "failed") return;
     const situation: Situation = {
       frame: job.frame,
       units: this.units,
@@ -282,6 +305,19 @@ export class Pipeline {
       const ancestors = entry.ancestors.filter((unit) => unit.frame < (delivered ?? job).frame);
       if (decoder && ancestors.length > 0) this.entries.set(decoder, { ...entry, ancestors });
     }
+  }
+
+  private beginOriginal(job: Job): void {
+    const unit = job.original ? undefined : this.original.unitOf(job.frame);
+    if (!unit) return;
+    job.original = "awaited";
+    this.entries.clear();
+    this.startWaiting(job);
+    void this.original.decode(job.frame).then((image) => {
+      if (this.jobs.includes(job)) job.original = image ?? (isRepeat(unit) ? "repeat" : "failed");
+      else release(image);
+      this.advance();
+    });
   }
 
   /**

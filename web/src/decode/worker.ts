@@ -4,7 +4,7 @@
  */
 
 import { isHardwareWrong } from "../check/clip";
-import type { Take } from "../media";
+import { ORIGINAL, type Take } from "../media";
 import type { DecodeCommand, DecodeEvent } from "../messages";
 import { gaze, type Viewport } from "../sphere";
 import { recycle, transferable } from "./image";
@@ -27,7 +27,7 @@ let isHidden = false;
 let pipeline: Pipeline | undefined;
 
 function deliver(decoded: LivePicture): void {
-  const limits = limitsOf(device);
+  const limits = { ...limitsOf(device), original: Number(pipeline?.original.isWanted ?? 0) };
   const event: DecodeEvent = { type: "decoded", decoded, limits };
   postMessage(event, { transfer: imagesOf(decoded).map(transferable) });
 }
@@ -84,8 +84,10 @@ function onCommand({ data: command }: MessageEvent<DecodeCommand>): void {
       begin(command.take);
       break;
     case "media":
-      for (const unit of command.units) pipeline?.units.add(unit);
+      for (const unit of command.units)
+        (unit.track === ORIGINAL ? pipeline?.original : pipeline?.units)?.add(unit);
       if (command.picture) pipeline?.units.advance(command.picture.frame);
+      if (command.picture) pipeline?.original.advance(command.picture.frame);
       if (command.picture && !isHidden) pipeline?.offer(command.picture);
       else pipeline?.reconsider();
       break;

@@ -45,8 +45,10 @@ function shapesOf(layout: Layout) {
 export class Renderer {
   /** The picture's frame, once there is one. */
   frame: number | undefined;
-  /** The level of each tile that the picture has. */
+  /** The level of each tile that the picture has. The camera's own picture counts as the top everywhere. */
   levels: ReadonlyMap<number, Level> = new Map();
+  /** Whether it is that, and so has all its detail in the base's place. */
+  isOriginal = false;
   private readonly programs = new Map<string, Program>();
   private readonly base: Textures;
   private tiles: Tile[];
@@ -79,10 +81,13 @@ export class Renderer {
   }
 
   /** Replaces the whole picture at once. A tile that it lacks is not drawn from an older one. */
-  show({ frame, base, tiles }: Decoded): void {
+  show({ frame, base, tiles, isOriginal = false }: Decoded): void {
     this.base.upload(base);
     for (const [tile, { image }] of tiles) this.tiles[tile]?.textures.upload(image);
-    this.levels = new Map([...tiles].map(([tile, { level }]) => [tile, level]));
+    this.isOriginal = isOriginal;
+    this.levels = isOriginal
+      ? new Map(this.tiles.map((_, tile) => [tile, 2]))
+      : new Map([...tiles].map(([tile, { level }]) => [tile, level]));
     this.frame = frame;
   }
 
@@ -94,9 +99,10 @@ export class Renderer {
     const { gl } = this;
     const camera = view.flat();
     const seen = [...this.tiles.entries()].filter(([, { patch }]) => patch.mayShow(view));
+    const hasImage = (tile: number) => this.levels.has(tile) && !this.isOriginal;
     gl.disable(gl.BLEND);
     for (const [tile, { patch, textures, cell }] of seen) {
-      const [source, crop] = this.levels.has(tile) ? [textures, WHOLE] : [this.base, cell];
+      const [source, crop] = hasImage(tile) ? [textures, WHOLE] : [this.base, cell];
       this.use("opaque", source, camera, crop);
       patch.draw();
     }
@@ -104,7 +110,7 @@ export class Renderer {
     const isSeen = new Set(seen.map(([tile]) => tile));
     for (const [tile, parts] of seen) {
       const beside = parts.patch.neighbours.filter((other) => isSeen.has(other));
-      if (this.levels.has(tile)) this.blendSeams(tile, parts, beside, camera);
+      if (hasImage(tile)) this.blendSeams(tile, parts, beside, camera);
     }
     if (!grid) return;
     const program = this.use("outline", this.base, camera, WHOLE);

@@ -45,6 +45,11 @@ export class Surface {
     return this.renderer?.levels ?? new Map();
   }
 
+  /** Whether the picture is the camera's own. */
+  get isOriginal(): boolean {
+    return this.renderer?.isOriginal ?? false;
+  }
+
   /** The frame that the canvas shows of the present take, if any. */
   get frame(): number | undefined {
     return this.gl.isContextLost() ? undefined : this.renderer?.frame;

@@ -32,7 +32,8 @@ export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
     write("relay", describe(link.relay));
     write("standby", describe(link.standby));
     write("transport", link.transport && TRANSPORT_NAMES[link.transport]);
-    write("picture", `${levels.size} tiles, ${Math.round(shownAtMs.length / 2)} frames/s`);
+    const parts = viewer.showsOriginal ? "the camera's own" : `${levels.size} tiles`;
+    write("picture", `${parts}, ${Math.round(shownAtMs.length / 2)} frames/s`);
     write("uplink", link.uplink ? describeUplink(link.uplink) : "–");
     const speed = limits.levels ? `, ${limits.levels} of 3 levels` : "";
     write("device", `up to ${limits.decoders} decoders${speed}`);

@@ -27,7 +27,8 @@ export interface Settings {
   readonly composed: boolean;
 }
 
-type Shown = [at: number, take: number, frame: number, levels: readonly (number | null)[]];
+/** Its levels are null if it is the camera's own picture. */
+type Shown = [at: number, take: number, frame: number, levels: readonly (number | null)[] | null];
 
 /** What the network's thread has handed to the decoders'. Times are milliseconds since 1970. */
 interface Handed {
@@ -130,7 +131,7 @@ export async function play(Player: typeof Viewer, part: Assignment, settings: Se
     const { take, levels } = viewer;
     if (!take || frame === drawn.at(-1)?.[2]) return;
     const tiles = take.layout.tiles.map((_, tile) => levels.get(tile) ?? null);
-    drawn.push([ofRun(), take.id, frame, tiles]);
+    drawn.push([ofRun(), take.id, frame, viewer.showsOriginal ? null : tiles]);
   });
 
   await until(part.leave);

@@ -16,6 +16,7 @@ use panorelay_node::clock;
 use panorelay_node::runner::Runner;
 use panorelay_proto::call::CallName;
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::Limits;
 use sight::{Sight, State};
 
 use crate::failure::Outcome;
@@ -59,7 +60,8 @@ pub fn run(args: Args) -> Outcome {
     let (stop, started, cluster) = (Stop::listen()?, clock::now(), &args.cluster);
     let (entries, token) = (cluster.addresses()?, cluster.token.clone());
     let config = viewer::Config::new(entries, args.call.clone(), token, fastrand::u64(..));
-    let viewer = Viewer::new(started, viewer::Config { fov_deg: args.fov_deg, ..config });
+    let limits = Limits { takes_original: true, ..config.limits };
+    let viewer = Viewer::new(started, viewer::Config { fov_deg: args.fov_deg, limits, ..config });
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
     let runner = Runner::client(cluster.entries()?, cluster.trust()?, viewer)?;
     let viewer = runner.spawn("viewer", move |now, viewer, _| {

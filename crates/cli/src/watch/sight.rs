@@ -57,6 +57,8 @@ pub struct Summary {
     pub frames: u64,
     /// How many frames were shown with a tile, and not just the base, under the gaze.
     pub sharp_frames: u64,
+    /// How many frames were the camera's own picture. Every tile of those counts as the top level.
+    pub original_frames: u64,
     /// The longest time from one frame to the next, or to now.
     pub longest_gap_ms: f64,
     /// How often its media has moved to another relay.
@@ -134,6 +136,10 @@ impl Sight {
             }
             Output::Room(_) | Output::Replay(_) => {}
             Output::Unit(unit) => self.units.push_back((at, unit.bytes.len())),
+            Output::Picture(picture) if picture.is_original => {
+                summary.original_frames += 1;
+                self.show(at, picture.frame, vec![Some(Level::Top); picture.levels.len()]);
+            }
             Output::Picture(picture) => self.show(at, picture.frame, picture.levels),
         }
         Ok(())

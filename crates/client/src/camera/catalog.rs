@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use panorelay_proto::catalog::{Catalog, TrackInfo, UplinkSummary};
+use panorelay_proto::catalog::{Catalog, OriginalInfo, TrackInfo, UplinkSummary};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Track};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -104,12 +104,14 @@ impl CatalogWriter {
             self.published.version == 0 || now - self.figures_at >= self.figures_interval();
         let with_figures = may_have_figures && self.have_figures_moved();
         let mut pairs = self.current.tracks.iter().zip(&self.published.tracks);
-        if !with_figures && pairs.all(|(new, old)| new.frames == old.frames) {
+        let has_same_offer = self.current.original.is_some() == self.published.original.is_some();
+        if !with_figures && has_same_offer && pairs.all(|(new, old)| new.frames == old.frames) {
             return false;
         }
         self.current.version += 1;
         let published = Arc::make_mut(&mut self.published);
         (published.version, published.uplink) = (self.current.version, self.current.uplink);
+        published.original = self.current.original;
         // Only entries that change are sent, so figures wait for their own, rarer versions.
         for (old, new) in published.tracks.iter_mut().zip(&self.current.tracks) {
             if with_figures || new.frames != old.frames || new.size != old.size {
@@ -152,7 +154,12 @@ impl CatalogWriter {
                 || differs(new.bitrate.as_mbps(), old.bitrate.as_mbps())
                 || differs(new.mse.unwrap_or(0.0).into(), old.mse.unwrap_or(0.0).into())
         };
+        let original_has_moved = |(new, old): (OriginalInfo, OriginalInfo)| {
+            differs(new.bitrate.as_mbps(), old.bitrate.as_mbps())
+                || differs(new.largest_bytes.into(), old.largest_bytes.into())
+        };
         differs(new.uplink.as_mbps(), old.uplink.as_mbps())
+            || new.original.zip(old.original).is_some_and(original_has_moved)
             || new.tracks.iter().zip(&old.tracks).any(entry_has_moved)
             || new.base_mse.len() != old.base_mse.len()
             || new.base_mse.iter().zip(&old.base_mse).any(|(&a, &b)| differs(a.into(), b.into()))

@@ -17,6 +17,7 @@ mod home;
 mod homes;
 mod interface;
 mod lapses;
+mod original;
 pub mod params;
 mod predecessor;
 mod probe;
@@ -39,7 +40,7 @@ use panorelay_proto::catalog::{Budget, Catalog};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{RecordMode, StreamId};
-use panorelay_proto::unit::{TakeId, Tracks, Unit};
+use panorelay_proto::unit::{TakeId, Track, Tracks, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{
     Datagram, DuplicateFilter, Message, MissedVoice, Reason, Refusal, SwitchCause,
@@ -204,15 +205,17 @@ impl Camera {
     }
 
     /// Takes all the units of one frame. They leave at the next wake. A tile track that has no unit
-    /// among them is left out until it has one again, which must then be a keyframe.
+    /// among them is left out until it has one again, which must then be a keyframe. The last may be
+    /// of [`Track::ORIGINAL`].
     ///
     /// A frame of a take that is no longer live is only recorded.
     pub fn push(&mut self, now: Time, units: impl IntoIterator<Item = Arc<Unit>>) {
-        let mut units = units.into_iter().peekable();
-        let Some(take) = units.peek().map(|unit| unit.header.take) else { return };
+        let mut units = Vec::from_iter(units);
+        let original = units.pop_if(|unit| unit.header.track == Track::ORIGINAL);
+        let Some(take) = units.first().map(|unit| unit.header.take) else { return };
         if self.stage.is_over() || take != self.cache.take().id {
             if let Some(uploader) = self.uploaders_mut().find(|uploader| uploader.take() == take) {
-                units.for_each(|unit| uploader.push(now, &unit));
+                units.iter().for_each(|unit| uploader.push(now, unit));
                 uploader.decide_all();
             }
             return;
@@ -236,6 +239,10 @@ impl Camera {
             }
             self.tracks.catalog.measure(&unit.header);
             self.cache.insert(unit);
+        }
+        self.tracks.original.on_frame(original.as_ref().map(|unit| &unit.header));
+        if let Some(unit) = original.filter(|_| self.tracks.catalog.current.original.is_some()) {
+            self.homes.iter_mut().for_each(|home| home.offer(now, &unit));
         }
         if self.tracks.on_encoded(encoded, &self.cache) {
             self.select_tracks(now);

@@ -99,6 +99,8 @@ panorelay_proto::params! {
         efficiency_gain: f64 = 0.02,
         /// How long the encoder is asked not to make a track that had to be dropped.
         veto_for: TimeDelta = TimeDelta::ms(1000),
+        /// The camera's own stream is offered if that and all tracks take at most this share of the uplink.
+        original_load: f64 = 0.75,
         /// A track goes on for this long after it was last wanted, which outlasts a failover.
         unwanted_linger: TimeDelta = TimeDelta::ms(4000),
         /// The time constant with which a tile's popularity fades once viewers have turned away.

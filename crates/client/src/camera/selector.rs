@@ -11,6 +11,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use super::allocator::Allocator;
 use super::catalog::CatalogWriter;
 use super::demand::Demand;
+use super::original::OriginalOffer;
 use super::params::params;
 use super::uplink::{Bandwidth, Popularity};
 
@@ -28,6 +29,7 @@ pub(super) struct TrackSelector {
     pub catalog: CatalogWriter,
     pub popularity: Popularity,
     pub demand: Demand,
+    pub original: OriginalOffer,
     pub backpressure: Backpressure,
     /// The tile tracks that are not being sent, for whatever reason.
     pub left_out: Tracks,
@@ -48,6 +50,7 @@ impl TrackSelector {
             catalog: CatalogWriter::new(now, take),
             popularity: Popularity::new(now, take.layout),
             demand: Demand::new(now, take.track_count()),
+            original: OriginalOffer::new(now, take),
             backpressure: Backpressure::default(),
             left_out: Tracks::default(),
             keyframes_from: 0,
@@ -114,6 +117,8 @@ impl TrackSelector {
             reserve: bandwidth * self.reserved_share(),
         };
         let chosen = allocator.allocate();
+        let has_all = wanted == chosen.iter().copied().collect();
+        self.offer_original(now, if has_all { bandwidth } else { Rate::ZERO });
 
         // Each track starts with its chain, so they start a few at a time, as the queue allows.
         let (mut sent, mut room) = (Tracks::default(), params().start_queue - queue);
@@ -129,6 +134,18 @@ impl TrackSelector {
             self.vetoed_until[track.index()] = now + params().veto_for;
         }
         self.send_only(sent, cache);
+    }
+
+    /// Offers the camera's own stream, if `bandwidth` has room for it and nothing else is waiting.
+    fn offer_original(&mut self, now: Time, bandwidth: Rate) {
+        let catalog = &self.catalog.current;
+        let is_strained =
+            self.backpressure.has_backlog || self.bandwidth.lasting_queue() >= params().drop_queue;
+        let load =
+            if catalog.original.is_some() { params().keep_load } else { params().original_load };
+        let spare = bandwidth * load - catalog.sent_bitrate() - self.essentials_bitrate();
+        let offer = self.original.update(now, if is_strained { Rate::ZERO } else { spare });
+        self.catalog.current.original = offer;
     }
 
     /// Sends the tile tracks of `sent` from the next frame on, and leaves out the others.

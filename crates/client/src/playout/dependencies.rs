@@ -28,7 +28,7 @@ impl DependencyTracker {
 
     /// Whether this is a unit of the take that has not arrived.
     pub fn lacks(&self, id: UnitId) -> bool {
-        id.track.index() < self.tracks && !self.arrived.of(id.frame).contains(id.track)
+        id.track.slot(self.tracks).is_some() && !self.arrived.of(id.frame).contains(id.track)
     }
 
     pub fn has(&self, track: Track, frame: Frame) -> bool {

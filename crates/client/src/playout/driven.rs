@@ -17,6 +17,6 @@ impl Playout {
         let buffer = self.buffer.as_ref().filter(|it| it.dependencies.has(Track::BASE, frame))?;
         let levels = buffer.take.layout.tiles().map(buffer.dependencies.best(frame)).collect();
         let captured = Time(0) + buffer.take.frame_interval() * f64::from(frame);
-        Some(Picture { take: buffer.take.id, frame, captured, levels })
+        Some(Picture { take: buffer.take.id, frame, captured, levels, is_original: false })
     }
 }

@@ -24,13 +24,13 @@ pub(super) struct Tracks<'a>(&'a [u64]);
 
 impl Tracks<'_> {
     pub fn contains(self, track: Track) -> bool {
-        self.0.get(track.index() / 64).is_some_and(|word| word & bit(track) != 0)
+        self.0.get(place(track) / 64).is_some_and(|word| word & bit(track) != 0)
     }
 }
 
 impl Units {
     pub fn new(tracks: usize) -> Self {
-        let row_words = 1 + tracks.div_ceil(64);
+        let row_words = 1 + (tracks + 1).div_ceil(64);
         Self { rows: vec![0; row_words * MEMORY_FRAMES as usize], row_words, latest: 0 }
     }
 
@@ -48,16 +48,17 @@ impl Units {
         self.word(track, frame).into_iter().for_each(|word| *word &= !bit(track));
     }
 
-    /// The newest unit of each track, in order of age and then of track.
+    /// The newest unit of each track but the original, in order of age and then of track.
     pub fn newest(&self) -> Vec<UnitId> {
         let (mut ids, mut seen) = (Vec::new(), vec![0; self.row_words - 1]);
         for frame in (0..=self.latest).rev().take(MEMORY_FRAMES as usize) {
             let words = seen.iter_mut().zip(self.of(frame).0);
             for (first, (seen, word)) in (0..).step_by(64).zip(words) {
                 while word & !*seen != 0 {
-                    let track = Track(first + (word & !*seen).trailing_zeros() as u16);
-                    ids.push(UnitId { track, frame });
-                    *seen |= bit(track);
+                    let offset = (word & !*seen).trailing_zeros() as u16;
+                    let track = (first + offset).checked_sub(1).map(Track);
+                    ids.extend(track.map(|track| UnitId { track, frame }));
+                    *seen |= 1 << offset;
                 }
             }
         }
@@ -78,7 +79,7 @@ impl Units {
             row.fill(0);
             row[0] = u64::from(frame);
         }
-        (row[0] == u64::from(frame)).then(|| &mut row[1 + track.index() / 64])
+        (row[0] == u64::from(frame)).then(|| &mut row[1 + place(track) / 64])
     }
 
     fn start(&self, frame: Frame) -> usize {
@@ -86,8 +87,13 @@ impl Units {
     }
 }
 
+/// Which bit of a row is a track's. The original, whose number is far beyond the others', has the first.
+fn place(track: Track) -> usize {
+    if track == Track::ORIGINAL { 0 } else { track.index() + 1 }
+}
+
 fn bit(track: Track) -> u64 {
-    1 << (track.index() % 64)
+    1 << (place(track) % 64)
 }
 
 #[cfg(test)]

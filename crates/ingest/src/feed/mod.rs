@@ -212,6 +212,10 @@ impl Source for Feed {
         self.stream.input.bitrate()
     }
 
+    fn original(&self) -> Option<&panorelay_media::Original> {
+        self.stream.input.original()
+    }
+
     fn due(&self) -> Option<Instant> {
         self.stream.input.due()
     }

@@ -69,13 +69,15 @@ impl Assignment {
     }
 }
 
+type LevelNumbers = Vec<Option<usize>>;
+
 /// What happened to one viewer. Each list is in order of time.
 #[derive(Deserialize)]
 struct Seen {
     notes: Vec<(Time, Note)>,
     received: Vec<Received>,
-    /// Each picture, with the number of each tile's level.
-    shown: Vec<(Time, TakeId, Frame, Vec<Option<usize>>)>,
+    /// Each picture, with the number of each tile's level, unless it is the camera's own.
+    shown: Vec<(Time, TakeId, Frame, Option<LevelNumbers>)>,
     estimates: Vec<(Time, Rate)>,
 }
 
@@ -85,6 +87,10 @@ impl Seen {
         self.received.into_iter().for_each(|unit| log.add_received(unit));
         self.estimates.into_iter().for_each(|(at, rate)| log.estimated(at, rate));
         for (at, take, frame, levels) in self.shown {
+            let Some(levels) = levels else {
+                log.shown_original(at, take, frame);
+                continue;
+            };
             let levels: Vec<_> =
                 levels.into_iter().map(|it| Level::ALL.get(it?).copied()).collect();
             log.shown(at, take, frame, &levels);

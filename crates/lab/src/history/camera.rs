@@ -62,6 +62,9 @@ pub struct TakeLog {
     pub captured: Vec<Time>,
     /// Each frame's units, by frame number and then by track.
     pub units: Vec<Vec<Made>>,
+    /// The units of the camera's own stream, by frame number.
+    #[serde(default)]
+    pub originals: Vec<Made>,
 }
 
 /// A unit as it was made: frames back to its parent (0 for a keyframe), size and checksum.
@@ -178,9 +181,12 @@ impl CameraLog {
             take.captured.resize(frame + 1, captured);
             take.units.resize_with(frame + 1, || Vec::with_capacity(tracks));
         }
-        let units = &mut take.units[frame];
-        units.resize(units.len().max(header.track.index() + 1), Made::default());
-        units[header.track.index()] = Kept::of_header(header).3;
+        let (units, index) = match header.track {
+            Track::ORIGINAL => (&mut take.originals, frame),
+            track => (&mut take.units[frame], track.index()),
+        };
+        units.resize(units.len().max(index + 1), Made::default());
+        units[index] = Kept::of_header(header).3;
     }
 
     /// Logs a change of the camera's homes.
@@ -197,7 +203,10 @@ impl CameraLog {
 
     /// A unit as the camera made it, if it did.
     pub fn unit(&self, take: TakeId, UnitId { track, frame }: UnitId) -> Option<Made> {
-        let made = self.take(take)?.units.get(frame as usize)?.get(track.index())?;
+        let made = match track {
+            Track::ORIGINAL => self.take(take)?.originals.get(frame as usize)?,
+            _ => self.take(take)?.units.get(frame as usize)?.get(track.index())?,
+        };
         Some(*made).filter(|made| made.1 > 0)
     }
 

@@ -115,6 +115,12 @@ impl ViewerLog {
         self.push(now, Entry::Shown(frame, levels.iter().enumerate().filter_map(track).collect()));
     }
 
+    /// A frame was displayed: the camera's own picture, over its base.
+    pub fn shown_original(&mut self, now: Time, take: TakeId, frame: Frame) {
+        self.enter(now, take);
+        self.push(now, Entry::Shown(frame, [Track::ORIGINAL].into_iter().collect()));
+    }
+
     /// Logs that a packet of somebody's voice arrived.
     pub fn heard(&mut self, now: Time, voice: &Voice) {
         if now >= self.warm {

@@ -33,7 +33,7 @@ pub fn tally(scoring: &Scoring, stay: &Stay, warm: Time) -> ByteTally {
     let period = warm..stay.history.leave - UNDECIDED;
     for (key, unit) in units.iter().filter(|(_, unit)| period.contains(&unit.at)) {
         let bytes = u64::from(unit.size);
-        if unit.track.tile().is_none() {
+        if unit.track.is_essential() {
             tally.base += bytes;
         } else if let Some(&share) = seen.get(key) {
             let inside = ((bytes as f32 * share).round() as u64).min(bytes);
@@ -54,6 +54,11 @@ fn seen_shares(scoring: &Scoring, stay: &Stay) -> FxHashMap<UnitKey, f32> {
     for picture in &stay.pictures {
         let viewport = scoring.coverage.at(degrees(stay.gaze_on(picture)));
         let shares = scoring.footage.tiles_covered(viewport);
+        if picture.is_original {
+            let share = shares.iter().sum::<f32>() / shares.len() as f32;
+            seen.insert((picture.take, Track::ORIGINAL, picture.frame), share);
+            continue;
+        }
         for (tile, share) in stay.setting.camera.layout().tiles().zip(shares) {
             if let Some(level) = level(picture.grades[tile.index()])
                 && share > 0.0

@@ -1,7 +1,7 @@
 //! What a viewer's screen showed: whether each frame had its base, came from one source frame, was
 //! newer than the last and could be decoded.
 
-use panorelay_proto::unit::{Frame, TakeId, Track};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::chains::Chains;
@@ -29,6 +29,8 @@ pub struct Picture {
     pub frame: Frame,
     /// Each tile's grade. A unit that could not have been decoded earns none.
     pub grades: Vec<Grade>,
+    /// Whether it is the camera's own picture, which has no error. Each tile then has the top grade.
+    pub is_original: bool,
 }
 
 /// Checks each displayed frame against the promises, and gives those that moved the picture on.
@@ -47,9 +49,14 @@ pub fn review(
         violations.sphere += u64::from(base.is_none());
         violations.mixed += u64::from(units.iter().any(|&(_, part)| part != frame));
         let (mut grades, mut frames) = (vec![0; tiles], vec![base; tiles]);
+        let mut is_original = false;
         for &(track, part) in units {
             let sound = chains.get(take, track, part).ready <= at;
             violations.corrupt += u64::from(!sound);
+            if track == Track::ORIGINAL && sound {
+                is_original = true;
+                grades.fill(1 + Level::Top as Grade);
+            }
             if let Some((tile, level)) = track.tile().filter(|(tile, _)| tile.index() < tiles) {
                 frames[tile.index()] = Some(part);
                 grades[tile.index()] = if sound { 1 + level as Grade } else { 0 };
@@ -60,7 +67,15 @@ pub fn review(
             violations.order += u64::from(latest.replace((take, part)) >= Some((take, part)));
         }
         if pictures.last().is_none_or(|last| (last.take, last.frame) < (take, frame)) {
-            pictures.push(Picture { at, until: at, frozen: false, take, frame, grades });
+            pictures.push(Picture {
+                at,
+                until: at,
+                frozen: false,
+                take,
+                frame,
+                grades,
+                is_original,
+            });
         }
     }
     let frozen =

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::merge::Merge;
 use super::pictures::Grade;
 use super::scoring::{Scoring, degrees, level};
+use super::sharpness::ORIGINAL_DB;
 use super::stay::Stay;
 use crate::report::{Gain, PictureQuality};
 
@@ -29,6 +30,7 @@ pub struct Seen {
     pub link: Rate,
     pub fov_deg: [f32; 2],
     pub levels: Vec<Option<Level>>,
+    pub is_original: bool,
 }
 
 impl Seen {
@@ -63,6 +65,7 @@ pub fn frames_seen(stay: &Stay, warm: Time) -> Vec<Seen> {
                     link: stay.link(at).min(stay.setting.budget),
                     fov_deg,
                     levels,
+                    is_original: picture.is_original && later == 0,
                 });
             }
         }
@@ -102,6 +105,8 @@ pub struct PsnrTally {
     beyond_rivals: [u64; 3],
     /// The share of the viewport at each grade, in millionths, summed over frames.
     grades: [u64; 4],
+    /// The frames that showed the camera's own picture.
+    originals: u64,
     /// The bytes of units that came, and the time in which they did.
     bytes: u64,
     watched_us: u64,
@@ -118,6 +123,7 @@ impl Merge for PsnrTally {
         }
         self.beyond_rivals.merge(&other.beyond_rivals);
         self.grades.merge(&other.grades);
+        self.originals += other.originals;
         self.bytes += other.bytes;
         self.watched_us += other.watched_us;
         self.stills.extend_from_slice(&other.stills);
@@ -135,7 +141,11 @@ impl PsnrTally {
         self.watched_us += (stay.history.leave - from).0 as u64;
         for seen in frames {
             let (viewport, frame) = (scoring.viewports.at(seen.gaze), seen.frame as usize);
-            let ours = psnr_db(scoring.footage.error(viewport, seen.frame, &seen.levels));
+            let ours = match seen.is_original {
+                true => ORIGINAL_DB,
+                false => psnr_db(scoring.footage.error(viewport, seen.frame, &seen.levels)),
+            };
+            self.originals += u64::from(seen.is_original);
             let theirs =
                 scoring.rivals.each_ref().map(|rivals| rivals.psnr_db(seen.link, viewport, frame));
             for (beyond, rivals) in self.beyond_rivals.iter_mut().zip(scoring.rivals) {
@@ -153,6 +163,7 @@ impl PsnrTally {
             }
             if let Some(theirs) = theirs[Kind::H264 as usize]
                 && stored
+                && !seen.is_original
                 && seen.rival(scoring).is_some()
                 && frame % period == still_frame(period)
             {
@@ -180,6 +191,7 @@ impl PsnrTally {
                 gain_x264_medium_db: gain(medium),
             },
             viewport_levels: self.grades.map(|share| share as f64 / frames),
+            original_share: self.originals as f64 / self.ours.0.values().sum::<u64>() as f64,
             received_mbps: self.bytes as f64 * 8.0 / self.watched_us.max(1) as f64,
         })
     }

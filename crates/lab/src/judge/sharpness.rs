@@ -12,6 +12,8 @@ use super::stay::{Moment, Stay};
 pub const TURN_MARGIN_DB: f32 = 2.0;
 /// Nobody sees a smaller error than that of this PSNR, so it is sharp whatever the rival has.
 const ENOUGH_DB: f32 = 45.0;
+/// The camera's own picture has no error, and so no PSNR. It counts as an error of one step in every sample does.
+pub const ORIGINAL_DB: f32 = 48.13;
 
 /// What the focus must reach.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +65,9 @@ impl<'a> Stay<'a> {
 
     /// The PSNR of a picture's focus, if its tiles have these grades.
     pub fn score(&self, picture: &Picture, grades: &[Grade]) -> f32 {
+        if picture.is_original {
+            return ORIGINAL_DB;
+        }
         let levels: Vec<_> = grades.iter().copied().map(level).collect();
         psnr_db(self.scoring().footage.error(self.focus(picture), picture.frame, &levels))
     }

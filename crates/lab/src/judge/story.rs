@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Write};
 
+use panorelay_proto::unit::Track;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::cause;
@@ -154,6 +155,7 @@ fn tell_arrivals(text: &mut String, stay: &Stay, [from, to]: [Time; 2], shown: u
     for units in units.chunk_by(|a, b| a.track == b.track) {
         match units[0].track.tile() {
             Some((tile, level)) => write!(text, " {}{}", tile.0, GRADES[1 + level.index()])?,
+            None if units[0].track == Track::ORIGINAL => write!(text, " original")?,
             None => write!(text, " base")?,
         }
         for unit in units {

@@ -98,7 +98,7 @@ pub fn verify(folder: &Path, root: &Path, count: usize) -> io::Result<Vec<Compar
             &Stay::new(&prepared, &setting, &history),
             run.scenario.warm(),
         );
-        let Some(seen) = rng.choice(&frames) else { continue };
+        let Some(seen) = rng.choice(&frames).filter(|it| !it.is_original) else { continue };
         tracing::debug!("view {draw}: viewer {viewer} at {}", seen.at);
         let mut drawn_db = || {
             if !loaded.contains_key(name) {

@@ -17,6 +17,8 @@ pub struct PictureQuality {
     pub gain: Gain,
     /// The mean share of the viewport that showed the base, and each level, lowest first.
     pub viewport_levels: [f64; 4],
+    /// The share of frames that showed the camera's own picture. Those count as the top level, and as 48.13 dB.
+    pub original_share: f64,
     /// The mean rate at which a viewer received units.
     pub received_mbps: f64,
 }

@@ -268,13 +268,20 @@ fn picture(report: &Report) -> Table {
         "over AV1",
         "over x264 medium",
         "base/low/mid/top %",
+        "original %",
         "Mbit/s",
     ]);
     let cohorts = report.cohorts.iter().filter(|_| report.cohorts.len() > 1);
     let cohorts = cohorts.map(|cohort| (cohort.name.as_str(), cohort.picture));
     for (name, picture) in [("all", report.picture)].into_iter().chain(cohorts) {
-        let Some(PictureQuality { viewport_psnr_db, p5_db, gain, viewport_levels, received_mbps }) =
-            picture
+        let Some(PictureQuality {
+            viewport_psnr_db,
+            p5_db,
+            gain,
+            viewport_levels,
+            original_share,
+            received_mbps,
+        }) = picture
         else {
             continue;
         };
@@ -289,6 +296,7 @@ fn picture(report: &Report) -> Table {
                 &signed(gain.gain_av1_db),
                 &signed(gain.gain_x264_medium_db),
                 &viewport_levels.map(|share| format!("{:.0}", share * 100.0)).join("/"),
+                &format!("{:.0}", original_share * 100.0),
                 &format!("{received_mbps:.2}"),
             ],
             false,

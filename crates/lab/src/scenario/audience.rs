@@ -20,6 +20,8 @@ pub struct Cohort {
     /// Each viewer's budget. The lower holds if the call has one too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_mbps: Option<f64>,
+    /// Whether its devices can decode the camera's own stream.
+    pub original: bool,
     /// The playout delay that the page asks for.
     pub delay: Delay,
     /// What carries its connections.
@@ -38,6 +40,7 @@ impl Default for Cohort {
             gaze_hz: 60.0,
             decoders: None,
             max_mbps: None,
+            original: true,
             delay: Delay::Auto,
             transport: Transport::Quic,
             head: Head::default(),

@@ -27,7 +27,7 @@ mod timeline;
 
 pub use self::account::Account;
 pub use self::decode::{Fisheye, Probe};
-pub use self::demux::{Container, mpegts_loss_mark};
+pub use self::demux::{Container, Original, mpegts_loss_mark};
 pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::{NewLog, Push};
 pub use self::push::Balance;

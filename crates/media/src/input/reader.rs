@@ -66,6 +66,11 @@ impl Reader {
             Timing::Pumped(pump) => {
                 let packet = self.decoder.next(spare)?;
                 packet.iter().for_each(|packet| pump.see(Some(packet)));
+                if let Some(Packet::Picture(time_s, _)) = packet
+                    && !self.decoder.is_verbatim()
+                {
+                    pump.originals().note_conversion(undecoded(time_s));
+                }
                 timeline.has_sequel = packet.is_none() && pump.has_sequel();
                 for (time_s, jump) in pump.take_jumps() {
                     timeline.losses.damaged += u64::from(jump.damaged_pictures());

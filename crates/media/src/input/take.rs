@@ -19,7 +19,7 @@ use super::stream_log::StreamLog;
 use super::timeline::Frame;
 use crate::remap::Remap;
 use crate::sound::Sample;
-use crate::{Advance, Error, Format, Losses, Origin, Picture, Size, Source};
+use crate::{Advance, Error, Format, Losses, Origin, Original, Picture, Size, Source};
 
 /// An equirectangular picture from a file, a stream or a device, and its sound.
 pub struct Input {
@@ -31,6 +31,8 @@ pub struct Input {
     /// The present frame, whose picture has been taken out of it.
     frame: Frame,
     picture: Picture,
+    /// That picture as it was coded, if that can be passed on.
+    original: Option<Original>,
     due: Option<Instant>,
     /// Pictures before this time are those of an input that this one has overtaken.
     from_s: Option<f64>,
@@ -85,6 +87,7 @@ impl Input {
             has_sound,
             frame: Frame { origin: first.origin.clone(), ..Frame::default() },
             picture,
+            original: None,
             due: None,
             from_s: None,
             lag: LagWatch::new(playback.began.elapsed()),
@@ -168,6 +171,7 @@ impl Input {
             playback: self.playback.take(),
             frame: Frame::default(),
             picture: self.picture.clone(),
+            original: None,
             lag: LagWatch::default(),
             cut: Cut::Rectangles(Layout::DEFAULT),
             account: std::mem::take(&mut self.account),
@@ -282,6 +286,10 @@ impl Source for Input {
         }
     }
 
+    fn original(&self) -> Option<&Original> {
+        self.original.as_ref()
+    }
+
     fn due(&self) -> Option<Instant> {
         self.due
     }
@@ -340,6 +348,11 @@ impl Source for Input {
                 self.account.books.settle_decoded(undecoded(time_s), Fate::Published);
             }
             playback.recycle(std::mem::replace(&mut self.picture, picture));
+            // A browser's decoder may fail on a damaged picture that ffmpeg conceals.
+            let is_whole = self.frame.origin.jumps.iter().all(|it| it.damaged_pictures() == 0);
+            let original =
+                playback.pump.as_ref().and_then(|it| it.originals().take(undecoded(time_s)));
+            self.original = original.filter(|_| is_whole);
         }
         let played_s = self.frame.origin.earliest_s() + 0.5 / self.fps;
         self.account.log.iter().for_each(|log| log.note_played(played_s));

@@ -88,6 +88,10 @@ impl Source for InputTakes {
         self.input.bitrate()
     }
 
+    fn original(&self) -> Option<&crate::Original> {
+        self.input.original()
+    }
+
     fn due(&self) -> Option<Instant> {
         self.input.due()
     }

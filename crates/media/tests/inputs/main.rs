@@ -11,6 +11,7 @@ mod gaps;
 mod late_sound;
 mod moves;
 mod omissions;
+mod originals;
 mod pushed;
 mod slowing;
 mod timing;

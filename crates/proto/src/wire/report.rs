@@ -134,6 +134,8 @@ pub struct Limits {
     /// The most detail that its window can show, in pixels for each degree, averaged across the
     /// view. Sent to a hundredth.
     pub pixels_per_deg: f32,
+    /// Whether it can show [`Track::ORIGINAL`] in place of tiles.
+    pub takes_original: bool,
 }
 
 impl Limits {
@@ -154,10 +156,10 @@ impl Limits {
         put(out, ((self.pixels_per_deg * 100.0).round() as u16).into());
     }
 
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+    fn decode(takes_original: bool, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (decoders, levels) = (reader.byte()?, reader.byte()?);
         let pixels_per_deg = f32::from(reader.unsigned::<u16>()?) / 100.0;
-        Ok(Self { decoders, levels, pixels_per_deg })
+        Ok(Self { decoders, levels, pixels_per_deg, takes_original })
     }
 }
 
@@ -218,6 +220,7 @@ impl Report {
             partial.is_some(),
             has_shown,
             self.view.stop.is_some(),
+            self.view.limits.takes_original,
         ];
         out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         self.arrivals.encode(out);
@@ -261,7 +264,7 @@ impl Report {
             gaze: Gaze::new(yaw_deg, pitch_deg),
             velocity_deg_s: read_degrees(reader)?,
             fov_deg: [reader.byte()?, reader.byte()?],
-            limits: Limits::decode(reader)?,
+            limits: Limits::decode(flags & 64 != 0, reader)?,
             stop: (flags & 32 != 0).then(|| Stop::decode(arrivals.sent, reader)).transpose()?,
         };
         let due = (flags & 2 != 0)

@@ -163,8 +163,14 @@ fn a_catalog_of_absurd_bitrates_cuts_no_link_and_takes_no_room() {
     let bitrate = Rate::mbps(4e6);
     let info = TrackInfo { frames: TrackInfo::ALWAYS, bitrate, mse: None, size: None };
     let tracks = (0..8).map(|tile| (Track::of(Tile(tile), Level::Low), info.clone())).collect();
-    let catalog =
-        CatalogUpdate { take: TakeId(1), version: 1, uplink: Rate::ZERO, tracks, base_mse: None };
+    let catalog = CatalogUpdate {
+        take: TakeId(1),
+        version: 1,
+        uplink: Rate::ZERO,
+        tracks,
+        base_mse: None,
+        original: None,
+    };
     for conn in cameras {
         world.wires.send(conn, Message::Catalog(Box::new(catalog.clone())));
     }

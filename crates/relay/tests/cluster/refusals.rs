@@ -128,7 +128,14 @@ fn a_camera_whose_messages_reach_its_homes_all_at_once_dials_them_again() {
         let is_camera = |node: &Node| matches!(node, Node::Camera(..));
         let camera = world.nodes.iter().position(is_camera).unwrap();
         let (take, version, uplink) = (take(1).id, 0, Rate::mbps(100.0));
-        let old = CatalogUpdate { take, version, uplink, tracks: Vec::new(), base_mse: None };
+        let old = CatalogUpdate {
+            take,
+            version,
+            uplink,
+            tracks: Vec::new(),
+            base_mse: None,
+            original: None,
+        };
         let conns = world.wires.conns_of(camera);
         for &conn in &conns {
             (0..100).for_each(|_| world.wires.send(conn, Message::Catalog(Box::new(old.clone()))));

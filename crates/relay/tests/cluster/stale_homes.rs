@@ -131,7 +131,14 @@ fn declare_twice(layout: Layout) {
 
     relay.publish(4, layout);
     let (take, uplink) = (TakeId(1), Rate::ZERO);
-    let catalog = CatalogUpdate { take, version: 1, uplink, tracks: Vec::new(), base_mse: None };
+    let catalog = CatalogUpdate {
+        take,
+        version: 1,
+        uplink,
+        tracks: Vec::new(),
+        base_mse: None,
+        original: None,
+    };
     relay.give(ROUTER, 4, Event::Message(Message::Catalog(Box::new(catalog))));
     let id = UnitId { track: Track::BASE, frame: 0 };
     let unit = Unit::seal(take, id, None, Time(0), vec![1; 100].into());

@@ -85,6 +85,7 @@ mod tests {
         let (frames, bitrate) = (1 << 30..1 << 31, Rate::mbps(500.0));
         let info = TrackInfo { frames, bitrate, mse: Some(12_345.67), size: Some([16_384; 2]) };
         let catalog = CatalogUpdate {
+            original: None,
             take: TakeId(1 << 52),
             version: u32::MAX,
             uplink: Rate::UNLIMITED,

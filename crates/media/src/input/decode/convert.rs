@@ -37,6 +37,8 @@ impl fmt::Display for Fisheye {
 pub struct Converter {
     pub fisheye_fov_deg: Option<f32>,
     resembles_fisheye: bool,
+    /// Whether the last picture has left just as it was coded.
+    pub is_verbatim: bool,
     recolour: Option<(ColourTags, Recolour)>,
     geometry: Option<(Shape, Geometry)>,
     stitch: Option<(Size, Warp)>,
@@ -100,6 +102,12 @@ impl Converter {
         let is_unstated = said.shape.sphere.is_none() && matches!(geometry, Geometry::Keep);
         self.resembles_fisheye =
             is_unstated && fisheye::resembles(&picture).unwrap_or(self.resembles_fisheye);
+        self.is_verbatim = matches!(geometry, Geometry::Keep)
+            && !self.resembles_fisheye
+            && bytes_a_sample == Some(1)
+            && recolour.is_bt709()
+            && said.first_field.is_none()
+            && !(said.is_full_range || said.is_turned || said.has_orientation);
         let mut warped = |warp: &Warp| {
             let mut sphere = blank(warp.size());
             warp.apply(&picture, &mut sphere);

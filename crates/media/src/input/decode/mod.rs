@@ -261,6 +261,11 @@ impl Decoder {
         Ok(self.socket.set_read_timeout(None)?)
     }
 
+    /// Whether its last picture is just as that was coded, and so as any other decoder would show it.
+    pub fn is_verbatim(&self) -> bool {
+        self.converter.is_verbatim
+    }
+
     /// The next packet. A picture is put in one from `spare`, if that has its size. None at the end.
     pub fn next(
         &mut self,

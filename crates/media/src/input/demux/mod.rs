@@ -11,6 +11,7 @@ mod h264;
 mod keys;
 pub mod matroska;
 mod mpegts;
+mod originals;
 mod pes;
 mod piece;
 mod preface;
@@ -22,6 +23,7 @@ mod transport;
 
 pub use self::flv::coded_pictures;
 pub use self::h264::{CodedPicture, ColourStatement, Orientation};
+pub use self::originals::{Original, Originals};
 pub use self::piece::{Codec, Container, Demuxer, Kind, Piece, SECOND};
 pub use self::sequence::Sequence;
 pub use self::splice::Splicer;

@@ -55,7 +55,7 @@ impl Sequence {
 }
 
 /// The units in some bytes, each of which follows its length.
-fn units(mut bytes: &[u8], length_bytes: usize) -> impl Iterator<Item = &[u8]> {
+pub fn units(mut bytes: &[u8], length_bytes: usize) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let len = bytes.try_get_uint(length_bytes).ok()?;
         bytes.split_off(..len as usize)

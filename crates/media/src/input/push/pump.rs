@@ -17,7 +17,7 @@ use super::times::{decoded_s, undecoded};
 use super::window::Window;
 use crate::Jump;
 use crate::input::decode::Packet;
-use crate::input::demux::{Container, Kind, Piece, SECOND};
+use crate::input::demux::{Container, Kind, Originals, Piece, SECOND};
 use crate::input::ledger::{Handover, Ledger};
 use crate::input::stream_log::Tap;
 
@@ -63,6 +63,7 @@ pub struct Pump {
     is_offering: AtomicBool,
     has_offered: AtomicBool,
     notes: Mutex<Notes>,
+    originals: Mutex<Originals>,
 }
 
 /// What the threads of one decoder leave for each other.
@@ -97,6 +98,7 @@ impl Pump {
             is_offering: AtomicBool::default(),
             has_offered: AtomicBool::default(),
             notes: Mutex::new(Notes { tally, handover, ..Notes::default() }),
+            originals: Mutex::new(Originals::new(window.container)),
         }
     }
 
@@ -191,11 +193,17 @@ impl Pump {
         }
     }
 
+    /// The coded pictures that the decoder has been given, and that are in no frame yet.
+    pub fn originals(&self) -> MutexGuard<'_, Originals> {
+        self.originals.lock().expect("nothing panics with it")
+    }
+
     fn notes(&self) -> MutexGuard<'_, Notes> {
         self.notes.lock().expect("nothing panics with it")
     }
 
     fn expect(&self, piece: &Piece) {
+        self.originals().push(piece);
         if let Some(time) = piece.shown_at() {
             let mut notes = self.notes();
             notes.tally.expect(time);

@@ -113,7 +113,7 @@ impl Forwarder {
     ) -> Result<(), Refusal> {
         let (Some(homes), Some(cache)) = (&call.homes, &mut call.cache) else { return Ok(()) };
         let (header, newest) = (unit.header, cache.newest());
-        if header.track.index() >= cache.take().track_count() {
+        if header.track.slot(cache.take().track_count()).is_none() {
             return Err(misbehaved("a unit of a track that the take does not have"));
         }
         let is_new = if from_camera {

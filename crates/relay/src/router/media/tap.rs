@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::recording::CameraId;
-use panorelay_proto::unit::Unit;
+use panorelay_proto::unit::{Track, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use crate::context::Context;
@@ -45,6 +45,9 @@ impl Tap {
         (camera, unit): (Option<CameraId>, Arc<Unit>),
         cx: &mut Context<'_>,
     ) {
+        if unit.header.track == Track::ORIGINAL {
+            return;
+        }
         let (size, is_essential) = (unit.header.size, unit.header.track.is_essential());
         let declared = homes.map_or(USUAL_TAKE_RATE, |homes| homes.take.full_rate());
         let is_excess = !self.limit.allows(cx.now, (declared * EXCESS).time_for(size as usize));
