@@ -11,6 +11,12 @@ use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::{DiskState, RelayRecord, Roster};
 
+/// So many relays do the cluster's chores. The loss of one zone of two leaves at least two of them.
+const STEWARDS: usize = 5;
+
+/// What the keys begin with whose changes alter the [`Liveness`].
+pub const KEYS: [&str; 2] = [keys::EPOCH, keys::ROSTER];
+
 /// How the relays stood at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Liveness {
@@ -26,6 +32,8 @@ pub struct Liveness {
     pub gone: BTreeSet<RelayId>,
     /// How many of the others have disks.
     pub disks: usize,
+    /// A few running relays, of as many zones as can be, which keep an eye on the catalog for all.
+    pub stewards: BTreeSet<RelayId>,
 }
 
 /// Reads that again and again, at the cost of one comparison while no relay comes or goes.
@@ -69,6 +77,25 @@ impl LivenessReader {
             down: self.roster.those(|it| it.is_down && !is_gone(it)),
             gone: self.roster.those(is_gone),
             disks: self.roster.those(|it| it.disk.is_some() && !is_gone(it)).len(),
+            stewards: self.stewards(),
         }))
+    }
+
+    /// Takes one from each zone in turn, first those that rely on an archive, and then those with disks.
+    fn stewards(&self) -> BTreeSet<RelayId> {
+        let is_working = |it: &RelayRecord| !it.is_down && it.state == DiskState::Open;
+        let mut relays = Vec::from_iter(self.roster.iter().filter(|(_, it)| is_working(it)));
+        relays.sort_by_key(|&(relay, it)| {
+            (!it.has_archive || it.doubts_archive, it.disk.is_none(), relay)
+        });
+        let mut taken = BTreeMap::<_, usize>::new();
+        let mut ranked = Vec::new();
+        for (rank, (relay, record)) in relays.into_iter().enumerate() {
+            let before = taken.entry((&record.region, &record.zone)).or_default();
+            ranked.push((*before, rank, relay));
+            *before += 1;
+        }
+        ranked.sort_unstable();
+        ranked.into_iter().take(STEWARDS).map(|(.., relay)| relay).collect()
     }
 }

@@ -176,6 +176,12 @@ impl Args {
         let entered = runtime.enter();
         tokio::spawn(directory.clone().ask_entries(entries, trust.clone()));
         vital::task("relay list", directory.clone().learn_relays());
+        let (listed, secrets) = (directory.clone(), (directory.keys(), trust.clone()));
+        let reports =
+            panorelay_server::report_cameras(Arc::downgrade(ingest), secrets, move || {
+                listed.relays()
+            });
+        vital::task("camera reports", reports);
         vital::task("peers' calls", directory.clone().follow_relays(trust));
         vital::task("calls", directory.follow());
         let (link, (stop, stopped)) =

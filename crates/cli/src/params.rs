@@ -44,6 +44,7 @@ const POLICIES: &[Policy] = &[
     // Recording.
     panorelay_recorder::params::POLICY,
     panorelay_catalog::POLICY,
+    panorelay_server::EVENTS_POLICY,
 
     // Ingest.
     panorelay_ingest::params::POLICY,

@@ -13,6 +13,7 @@ pub mod room;
 mod rules;
 mod scope;
 pub mod usage;
+pub mod visit;
 
 pub use self::call::{Call, ClosedBy, Closure, Share};
 pub use self::calls::{Calls, Change};

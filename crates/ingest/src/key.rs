@@ -194,6 +194,13 @@ impl StreamKey {
         is_in_time.then_some(key).ok_or("the stream key has expired")
     }
 
+    /// The calls that a text may claim to be a key of, or the start of one, whether or not it is good.
+    pub(crate) fn claimed_calls(text: &str) -> impl Iterator<Item = CallName> {
+        let texts =
+            words(text).flat_map(|word| [word.to_owned(), format!("{word}-0000-0000-0000")]);
+        texts.flat_map(|text| Self::readings(&text)).map(|(key, _)| key.call)
+    }
+
     /// Like [`Self::verify`], but the key may have expired.
     fn genuine(text: &str, keys: &dyn Authority, terms: &TermsOf) -> Result<Self, &'static str> {
         let readings = Vec::from_iter(words(text).flat_map(Self::readings));

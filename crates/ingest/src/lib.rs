@@ -109,6 +109,11 @@ impl Ingest {
         self.registry.status()
     }
 
+    /// The cameras of the cluster's calls that it has refused or given up since this was last called.
+    pub fn take_refusals(&self) -> Vec<(CallName, panorelay_control::usage::Refusals)> {
+        self.registry.take_refusals()
+    }
+
     /// Takes in how the other ingests of its pool stand. Call it about once a second.
     pub fn set_peers(&self, peers: Vec<Peer>) {
         self.registry.set_peers(peers);

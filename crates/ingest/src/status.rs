@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use panorelay_control::events::event::ProblemKind;
 use panorelay_media::{Fisheye, Size, StreamLog};
 use panorelay_proto::call::CallName;
 use serde::{Serialize, Serializer};
@@ -63,6 +64,12 @@ pub struct CallStatus {
     pub jumps: Vec<String>,
     /// All that is wrong with it, for people, until that is put right.
     pub problem: Option<String>,
+    /// The parts of that for a running call, each with its kind.
+    #[serde(skip)]
+    pub problems: Vec<(ProblemKind, String)>,
+    /// Whether `problem` tells of pictures that were damaged on their way here.
+    #[serde(skip)]
+    pub is_damaged: bool,
 }
 
 /// What a camera sends at present. It is written as `3840x1920 at 30 frames/s`.
@@ -115,7 +122,7 @@ pub(crate) struct Troubles {
 
 impl Troubles {
     /// All that is wrong with a call, worst first.
-    pub fn problem(&self, call: &CallStatus) -> Option<String> {
+    pub fn problems(&self, call: &CallStatus) -> Vec<(ProblemKind, String)> {
         let outage = "no relay answers: viewers have no picture, and nothing is being saved";
         let wanted = call.input.map_or(0, |input| input.size.width).min(self.max_width);
         let narrowing = (1..wanted).contains(&call.width).then(|| {
@@ -134,17 +141,19 @@ impl Troubles {
                 100.0 * speed
             )
         });
+        let thin_if =
+            |is_thin, otherwise| if is_thin { ProblemKind::ThinUplink } else { otherwise };
         let problems = [
-            (self.is_carried == Some(false)).then(|| outage.into()),
-            call.problem.clone(),
-            self.warning.clone(),
-            loss,
-            notice,
-            slowness,
-            self.fisheye.map(|guess| guess.to_string()),
-            narrowing,
+            (ProblemKind::NoRelay, (self.is_carried == Some(false)).then(|| outage.into())),
+            (thin_if(call.is_damaged, ProblemKind::Stream), call.problem.clone()),
+            (ProblemKind::Recording, self.warning.clone()),
+            (thin_if(call.slowed_to.is_some(), ProblemKind::Connection), loss),
+            (ProblemKind::Connection, notice),
+            (ProblemKind::ThinUplink, slowness),
+            (ProblemKind::Stream, self.fisheye.map(|guess| guess.to_string())),
+            (ProblemKind::ShortTiler, narrowing),
         ];
-        problems.into_iter().flatten().reduce(|worse, next| format!("{worse}; {next}"))
+        problems.into_iter().filter_map(|(kind, words)| Some((kind, words?))).collect()
     }
 }
 

@@ -64,7 +64,8 @@ fn camera_reading(
     let captured = cache.and_then(|it| Some(it.units(Track::BASE).next_back()?.header.captured));
     let ended = homes.ended || router.keeper.decisions.is_ended();
     let is_heard = router.call.camera_heard_at().is_some_and(is_recent);
-    Some(CameraReading { call: call.clone(), homes, frame, captured, ended, is_heard })
+    let uplink = cache.and_then(|it| it.catalog().summary());
+    Some(CameraReading { call: call.clone(), homes, frame, captured, ended, is_heard, uplink })
 }
 
 impl Calls {

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use panorelay_control::usage::RefusalCounts;
 use panorelay_proto::access::{Secret, Ticket};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
@@ -59,6 +60,8 @@ pub(super) struct ShardState {
     pub refused_at: Option<Time>,
     /// The calls whose cameras it has refused, and when those will try again.
     pub refused_cameras: BTreeMap<CallName, Time>,
+    /// The newcomers that it has refused, for their calls' events.
+    pub refusals: RefusalCounts,
     /// Whether the recorder has no room for frames.
     pub is_disk_full: bool,
     /// When another relay last said that it has the CPU to look for a call.
@@ -124,6 +127,7 @@ impl ShardState {
             kept_newcomers: 0,
             refused_at: None,
             refused_cameras: BTreeMap::new(),
+            refusals: RefusalCounts::default(),
             is_disk_full: false,
             room_elsewhere_at: None,
             peers: Peers::default(),

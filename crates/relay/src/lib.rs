@@ -92,7 +92,7 @@ pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
 pub use meter::{CameraReading, Counts, MAX_CAMERA_WAIT_MS};
-pub use readings::Reading;
+pub use readings::{Reading, Refusals};
 pub use replay::{
     RecordingName, ReplayAnswer, ReplayReading, ReplayRequest, StoredTake, TrackUnits,
 };

@@ -1,18 +1,22 @@
 //! Counts what one session of a viewer uses, and how the call looks to it.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
 pub use panorelay_control::usage::{Counts, MAX_CAMERA_WAIT_MS};
 use panorelay_proto::call::CallName;
 use panorelay_proto::call::Homes;
-use panorelay_proto::unit::Frame;
+use panorelay_proto::catalog::UplinkSummary;
+use panorelay_proto::unit::{Frame, Level, Track};
 use panorelay_proto::units::{Time, TimeDelta};
 
 /// A turn that is sharp this soon is in time.
 const IN_TIME_MS: u16 = 150;
 /// Meters are read each second, so a shard that was not read for this long has been paused.
 const MIN_PAUSE: TimeDelta = TimeDelta::secs(3.0);
+/// A view's sharpness is that of its best tiles, since those around it are sent at lower levels on purpose.
+const CENTRAL_TILES: usize = 4;
 /// How long it then takes to read the packets that have waited.
 const CATCHING_UP: TimeDelta = TimeDelta::ms(500);
 
@@ -31,6 +35,8 @@ pub struct CameraReading {
     pub ended: bool,
     /// Whether the camera itself has just been heard here.
     pub is_heard: bool,
+    /// How much of the sphere its uplink carries, once that has been measured.
+    pub uplink: Option<UplinkSummary>,
 }
 
 /// Keeps the packets that have waited through a shard's pause from passing for signs of life.
@@ -64,6 +70,7 @@ pub(crate) struct Meter {
     pub id: u64,
     /// Since the last reading.
     pub counts: Counts,
+    pub sharpness: [u64; 2],
     /// Whether the viewer has said that it leaves, or has been put out.
     pub has_left: bool,
     /// The name that it gives.
@@ -82,6 +89,17 @@ impl Meter {
     pub fn on_turns(&mut self, sharp_ms: &[u16]) {
         self.counts.turns += sharp_ms.len() as u64;
         self.counts.turns_in_time += sharp_ms.iter().filter(|&&ms| ms <= IN_TIME_MS).count() as u64;
+    }
+
+    /// Notes the tracks that the viewer is being sent. The base alone counts as 0, and the levels from 1.
+    pub fn sample_sharpness(&mut self, tracks: impl Iterator<Item = Track>) {
+        let mut tiles = Vec::from_iter(tracks.filter_map(Track::tile));
+        tiles.sort_unstable_by_key(|&(tile, level)| (tile.0, Reverse(level)));
+        tiles.dedup_by_key(|it| it.0);
+        tiles.sort_unstable_by_key(|it| Reverse(it.1));
+        tiles.truncate(CENTRAL_TILES);
+        self.sharpness[0] += tiles.iter().map(|it| it.1.index() as u64 + 1).sum::<u64>();
+        self.sharpness[1] += (tiles.len().max(1) * Level::ALL.len()) as u64;
     }
 
     /// Notes whether the call is live, and says whether it has been lately. None if it never was.

@@ -1,5 +1,6 @@
 //! A shard's side of admission: it asks the router for assignments, and tells the viewer the answer.
 
+use panorelay_control::usage::Refused;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::{Decisions, Entry};
 use panorelay_proto::machine::ConnId;
@@ -28,6 +29,20 @@ pub(super) fn refuse_camera(conn: ConnId, call: CallName, lacks_disk: bool, cx: 
     let refusal = full(detail, cx);
     let until = cx.now + TimeDelta::ms(refusal.retry_ms.unwrap_or_default().into());
     cx.shard.refused_cameras.insert(call, until);
+    cx.refuse(conn, refusal);
+}
+
+/// Refuses a newcomer, and counts that for its call's events unless it is only to try another relay at once.
+fn refuse_viewer(conn: ConnId, call: &CallName, refusal: Refusal, cx: &mut Context<'_>) {
+    let reason = match refusal.reason {
+        Reason::Full if refusal == brief(&refusal.detail) => return cx.refuse(conn, refusal),
+        Reason::Full => "full",
+        Reason::Locked => "locked",
+        Reason::Removed => "removed",
+        Reason::Ended => "ended",
+        _ => "denied",
+    };
+    cx.shard.refusals.add(call, Refused::Viewer, reason, &refusal.detail);
     cx.refuse(conn, refusal);
 }
 
@@ -87,7 +102,7 @@ impl Viewers {
     ) {
         // Asking would renew its seat.
         if let Err(refusal) = credentials.check_link() {
-            return cx.refuse(conn, refusal);
+            return refuse_viewer(conn, &call, refusal, cx);
         }
         let key = (call.clone(), credentials.viewer);
         if self.last_join.contains_key(&key) {
@@ -102,9 +117,9 @@ impl Viewers {
 
     /// Refuses a newcomer to a call that the relay has no room for.
     pub fn on_no_room(&mut self, conn: ConnId, cx: &mut Context<'_>) {
-        if self.sessions.contains_key(&conn) {
+        if let Some(session) = self.sessions.get(&conn) {
             let refusal = no_room_for_call(cx);
-            cx.refuse(conn, refusal);
+            refuse_viewer(conn, &session.call, refusal, cx);
         }
     }
 
@@ -119,7 +134,7 @@ impl Viewers {
         if session.admitted {
             session.on_move_answered(conn, answer, cx);
         } else if let Err(refusal) = session.on_admission_answered(conn, answer, has_call, cx) {
-            cx.refuse(conn, refusal);
+            refuse_viewer(conn, &session.call, refusal, cx);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Reads the meters of a shard's viewers, for the cluster's usage records.
 
-pub use panorelay_control::usage::Reading;
+pub use panorelay_control::usage::{Reading, Refusals};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -17,6 +17,11 @@ impl Shard {
         let (mut readings, own) = (self.calls.take_cameras(now), self.state.id());
         readings.retain(|it| it.homes.ingest == own || it.homes.second == Some(own));
         readings
+    }
+
+    /// The newcomers that it has refused since this was last called.
+    pub fn take_refusals(&mut self) -> Vec<(CallName, Refusals)> {
+        self.state.refusals.take()
     }
 
     /// The readings that are due of those who only play recordings. Call it as often as [`Self::take_readings`].
@@ -56,6 +61,10 @@ impl Shard {
             let left = session.meter.has_left || is_over;
             let next_s = (is_here && has_call.is_some() && !left).then_some(interval_s);
             let interval = next_s.map(|seconds| TimeDelta::secs(seconds as f64));
+            let is_fed = next_s.is_some() && session.active_feed(now).is_some();
+            if let Some(feed) = session.feed.as_ref().filter(|_| is_fed) {
+                session.meter.sample_sharpness(feed.watched());
+            }
             session.meter.begin_reading(now, interval).then(|| {
                 let (packets, lost) =
                     session.feed.as_mut().map(|feed| feed.take_packet_counts()).unwrap_or_default();
@@ -72,6 +81,7 @@ impl Shard {
                     tcp: conn.is_some_and(|conn| net.stream(conn).is_some()),
                     next_s: next_s.unwrap_or(0),
                     left,
+                    sharpness: std::mem::take(&mut session.meter.sharpness),
                     counts: Counts { packets: packets.into(), lost_packets: lost.into(), ..counts },
                 };
                 (session.call.clone(), reading)

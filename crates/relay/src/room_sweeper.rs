@@ -1,7 +1,7 @@
 //! Ends the runs of calls that lie idle, and later deletes them from the catalog.
 //!
 //! No wall clock is trusted for that. A relay acts on a key only when it has itself seen it unchanged
-//! for long enough, and only if it is still unchanged then. Any relay may, so none has to be chosen.
+//! for long enough, and only if it is still unchanged then. Any relay may, and the cluster's few stewards do.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,8 @@ const SLACK: TimeDelta = TimeDelta::ms(1000);
 /// Watches the keys under one prefix.
 pub(super) struct Sweeper {
     pub prefix: &'static str,
+    /// Whether it lists them at all. The catalog's load would otherwise grow as relays times calls.
+    pub is_on_duty: bool,
     /// For how long a key must not change.
     patience: TimeDelta,
     /// By call, its key's revision and since when that has been seen: in the last listing, and in this.
@@ -37,14 +39,15 @@ impl Sweeper {
     pub fn both(now: Time) -> Vec<Self> {
         let new = |(prefix, patience): (_, TimeDelta)| {
             let (seen, listed, stale, current) = Default::default();
-            Self { prefix, patience, seen, listed, stale, current, list_at: now, heard_at: now }
+            let (is_on_duty, list_at, heard_at) = (true, now, now);
+            Self { prefix, is_on_duty, patience, seen, listed, stale, current, list_at, heard_at }
         };
         let idle_time = params().memory + params().save_interval;
         [(ACTIVE, idle_time), (IDLE, params().lasting_memory)].map(new).into()
     }
 
     pub fn tick(&mut self, now: Time, requests: &mut Requests) {
-        if now >= self.list_at {
+        if self.is_on_duty && now >= self.list_at {
             self.list_at = Time::NEVER;
             self.listed.clear();
             requests.ask(Asker::Sweeper(self.prefix), Op::List(List::under(self.prefix, MAX_LIST)));

@@ -37,7 +37,9 @@ impl Shard {
         &mut self,
         down: BTreeMap<RelayId, (String, String)>,
         gone: BTreeSet<RelayId>,
+        is_steward: bool,
     ) {
+        self.sweepers.iter_mut().for_each(|sweeper| sweeper.is_on_duty = is_steward);
         (self.state.relays_down, self.state.relays_gone) = (down, gone);
     }
 

@@ -137,7 +137,25 @@ impl Cluster {
         member: &Member,
         path: &str,
     ) -> io::Result<T> {
-        let answer = self.client(READ_TIMEOUT).get(http_address(member), path).await?;
+        self.get_within(READ_TIMEOUT, member, path).await
+    }
+
+    /// The same for a request that has the relay read the archive.
+    pub(crate) async fn get_large<T: serde::de::DeserializeOwned>(
+        &self,
+        member: &Member,
+        path: &str,
+    ) -> io::Result<T> {
+        self.get_within(2 * ORDER_TIMEOUT, member, path).await
+    }
+
+    async fn get_within<T: serde::de::DeserializeOwned>(
+        &self,
+        timeout: Duration,
+        member: &Member,
+        path: &str,
+    ) -> io::Result<T> {
+        let answer = self.client(timeout).get(http_address(member), path).await?;
         Ok(serde_json::from_str(&answer)?)
     }
 
@@ -167,7 +185,7 @@ impl Cluster {
     }
 }
 
-fn http_address(member: &Member) -> SocketAddr {
+pub(crate) fn http_address(member: &Member) -> SocketAddr {
     SocketAddr::new(member.host, member.web.as_ref().map_or(0, |web| web.http_port))
 }
 

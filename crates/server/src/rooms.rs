@@ -13,14 +13,19 @@ use panorelay_relay::{ACTIVE_ROOMS, room_key};
 use panorelay_store::Revision;
 
 use crate::directory::Directory;
+use crate::duty::Duty;
 use crate::stored;
 
-/// Brings the record of each room that changes into line, for ever.
-pub async fn follow(directory: Arc<Directory>) -> Infallible {
+/// Brings the record of each room that changes into line, for ever. The stewards do that for the whole cluster.
+pub async fn follow(directory: Arc<Directory>, duty: Duty) -> Infallible {
     let mut seen = (None, Revision::ABSENT);
     loop {
-        // The store's client logs its outages.
-        read_changed(&directory, &mut seen).await.ok();
+        if duty.is_steward() {
+            // The store's client logs its outages.
+            read_changed(&directory, &mut seen).await.ok();
+        } else {
+            directory.note_reading_of_rooms();
+        }
         tokio::time::sleep(2 * READ_EVERY).await;
     }
 }

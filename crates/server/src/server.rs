@@ -14,17 +14,19 @@ use panorelay_node::tls::{Identity, Trust, self_signed_pem};
 use panorelay_node::vital;
 use tokio::runtime::Runtime;
 
+use crate::camera_reports::report_cameras;
 use crate::cameras::{IngestAddress, IngestLink};
 use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::data::Folder;
 use crate::directory::Directory;
+use crate::duty::Duty;
 use crate::events::liveness;
 use crate::exports::Exports;
 use crate::front;
 use crate::origin::{host, origin};
 use crate::relays::Relays;
-use crate::site::{OWNER_RIGHTS, Site};
+use crate::site::{EventParts, OWNER_RIGHTS, Site};
 
 /// How long the owner's link works. Every start prints a fresh one.
 const OWNER_LINK_LIFE: Duration = Duration::from_secs(3650 * 86_400);
@@ -87,15 +89,17 @@ impl Server {
             relay: None,
             ingest: Some((ingest.clone(), address.clone())),
             keep_recordings: config.keep_recordings,
+            duty: Duty::always(),
+            event_parts: EventParts { webhook: config.webhook, ..EventParts::default() },
         });
         let (_entered, upstreams) = (runtime.enter(), relays.upstreams(config.listen));
         vital::task(
             "cameras",
             IngestLink::new(directory, &ingest, address).run(|| None, std::future::pending()),
         );
-        config
-            .webhook
-            .map(|webhook| vital::task("webhook", webhook.run(site.directory.store.clone())));
+        let Cluster { keys, trust, members, .. } = site.cluster.clone();
+        let reports = report_cameras(Arc::downgrade(&ingest), (keys, trust), move || members());
+        vital::task("camera reports", reports);
         vital::task("HTTPS", front::serve(listener.try_into()?, identity, site.clone(), upstreams));
         Ok(Self { runtime, site, ingest, relays, https_port, _folder: folder })
     }

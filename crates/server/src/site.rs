@@ -9,9 +9,11 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use panorelay_ingest::Ingest;
 use panorelay_node::keys::Keys;
+use panorelay_node::recording::Archive;
+use panorelay_node::relay::Control;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
-use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::member::RelayId;
 use panorelay_reader::{State, Visit};
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
@@ -19,9 +21,13 @@ use tokio::task::block_in_place;
 use crate::cameras::{self, IngestAddress};
 use crate::cluster::Cluster;
 use crate::directory::Directory;
-use crate::events::Listed;
+use crate::duty::Duty;
 use crate::events::keeper::{Calls, Keeper};
 use crate::events::liveness::{self, AskLiveness};
+use crate::events::objects::NodeObjects;
+use crate::events::reporter::Reporter;
+use crate::events::webhook::Webhook;
+use crate::events::{EventArchive, EventLog, Listed};
 use crate::exports::Exports;
 use crate::origin::{host, origin};
 use crate::recordings::{Recordings, listed};
@@ -45,16 +51,31 @@ pub struct Site {
     /// For the calls that set no time of their own.
     pub(crate) keep_recordings: Option<Duration>,
     pub(crate) exports: Exports,
+    pub(crate) duty: Duty,
+    pub(crate) event_parts: EventParts,
+}
+
+/// What a node has for the cluster's events.
+#[derive(Default)]
+pub struct EventParts {
+    /// A relay's.
+    pub reporter: Option<Arc<Reporter>>,
+    /// Where events are posted.
+    pub webhook: Option<Webhook>,
+    /// The relay's archive.
+    pub archive: Option<(Archive, Arc<Control>)>,
 }
 
 impl Site {
     /// A relay's. Links lead to `links_origin`, or else to the relay.
     pub fn of_relay(
-        member: &Member,
+        relay: Arc<Control>,
         (directory, cluster): (Arc<Directory>, Cluster),
         links_origin: Option<String>,
         exports: Option<PathBuf>,
+        event_parts: EventParts,
     ) -> io::Result<Self> {
+        let member = relay.member();
         let (name, port) =
             member.web.clone().map(|web| (web.name, web.http_port)).unwrap_or_default();
         let is_self_signed = name.is_none();
@@ -73,6 +94,8 @@ impl Site {
             relay: Some(member.id),
             ingest: None,
             keep_recordings: None,
+            duty: Duty(Arc::new(move || relay.is_steward())),
+            event_parts,
         })
     }
 
@@ -105,6 +128,17 @@ impl Site {
             last.expect_camera();
         }
         Ok(())
+    }
+
+    /// The cluster's events in the archive, as this node reaches them.
+    pub(crate) fn event_objects(&self) -> NodeObjects {
+        let others = Some((self.cluster.clone(), self.liveness.clone()));
+        NodeObjects { own: self.event_parts.archive.clone(), others }
+    }
+
+    pub(crate) fn events(&self) -> EventLog {
+        let archive = EventArchive::new(Arc::new(self.event_objects()));
+        EventLog { store: self.directory.store.clone(), liveness: self.liveness.clone(), archive }
     }
 
     /// What makes the cluster's events, whenever it is this node's turn.

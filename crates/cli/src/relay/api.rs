@@ -7,9 +7,8 @@ use std::sync::{Arc, OnceLock};
 use axum::Router;
 use panorelay_node::etcd::Uri;
 use panorelay_node::relay::{Control, Settings};
-use panorelay_node::vital;
 use panorelay_proto::member::Member;
-use panorelay_server::{Cluster, Directory, Reporter, Site, Webhook, grouping, routes};
+use panorelay_server::{Cluster, Directory, EventParts, Reporter, Site, Webhook, grouping, routes};
 
 use crate::failure::bad_input;
 use crate::options::Roots;
@@ -47,7 +46,7 @@ pub fn prepare(
     if webhook.is_some() && directory.is_none() {
         return Err(bad_input("--webhook needs --keys"));
     }
-    let store = settings.catalog.clone();
+    let (store, archive) = (settings.catalog.clone(), settings.archive.clone());
     let (keys, trust, mut trust_flags) =
         (settings.keys.clone(), settings.trust.clone(), Vec::new());
     trust_flags.extend(roots.server_name.iter().flat_map(|it| ["--server-name".into(), it.into()]));
@@ -57,19 +56,20 @@ pub fn prepare(
             return Ok(Router::new());
         };
         let new = || Arc::new(Reporter::new(relay.clone(), store.clone(), usage));
-        vital::task("usage", reporter.get_or_init(new).clone().run());
-        webhook.map(|webhook| vital::task("webhook", webhook.run(store)));
-        let (member, relay) = (relay.member(), relay.clone());
-        let listed = relay.clone();
+        let (reporter, archive) =
+            (Some(reporter.get_or_init(new).clone()), archive.zip(Some(relay.clone())));
+        let (listed, asking) = (relay.clone(), relay.clone());
         let knows_members = Arc::new(move || !listed.members().is_empty());
         let cluster = Cluster {
-            members: Arc::new(move || members(&relay)),
+            members: Arc::new(move || members(&asking)),
             knows_members,
             trust,
             trust_flags,
             keys,
         };
-        Ok(routes(Arc::new(Site::of_relay(&member, (directory, cluster), links_url, exports)?)))
+        let parts = EventParts { reporter, webhook, archive };
+        let site = Site::of_relay(relay.clone(), (directory, cluster), links_url, exports, parts)?;
+        Ok(routes(Arc::new(site)))
     })
 }
 

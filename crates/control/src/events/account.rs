@@ -4,18 +4,20 @@
 
 use std::collections::BTreeMap;
 
-use crate::usage::{Counts, MAX_CAMERA_WAIT_MS, Reading, ReplayReading};
+use crate::usage::{CameraSample, Counts, MAX_CAMERA_WAIT_MS, Reading, ReplayReading};
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
-use super::event::{Arrival, CallUsage, EventKind};
+use super::event::{Arrival, CallUsage, EventKind, ProblemKind};
 use super::hearing::Hearing;
 use super::news::News;
+use super::open_minute::OpenMinute;
 use super::past::Past;
 use super::reports::{GRACE_MS, PATIENCE_MS, Row};
 use super::run::Run;
 use super::spans::Spans;
 use super::stay::{Stay, span_of};
+use super::troubles::Troubles;
 
 /// For how long closed runs and stays are remembered.
 pub const MEMORY_MS: u64 = 2 * 3_600_000;
@@ -44,7 +46,9 @@ pub enum Format {
     Second,
     /// It gives up on a relay that has been down for two minutes.
     Third,
+    /// It makes no minutes.
     Fourth,
+    Fifth,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,12 +67,18 @@ pub struct Account {
     /// What has been said of the next run, while the last words on the stays of this one are awaited.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub held: Vec<(Row, Source)>,
+    /// The present minute of its run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub minute: Option<OpenMinute>,
+    #[serde(default, skip_serializing_if = "Troubles::is_empty")]
+    pub troubles: Troubles,
 }
 
 impl Account {
     /// Whether the passing of time can make an event.
     pub fn is_open(&self) -> bool {
-        self.run.is_some() || !self.stays.is_empty() || self.totals.0 > 0 || self.past.has_news()
+        let has_usage = !self.stays.is_empty() || self.totals.0 > 0 || self.past.has_news();
+        self.run.is_some() || has_usage || !self.troubles.is_empty()
     }
 
     /// Whether a run with this take may have yet to end.
@@ -96,6 +106,7 @@ impl Account {
         }
         self.past.drop_additions();
         self.held.clear();
+        (self.minute, self.troubles) = Default::default();
     }
 
     pub fn on_row(&mut self, row: Row, source: Source, news: &mut News) {
@@ -110,7 +121,14 @@ impl Account {
             // A home says so after a second without frames.
             Row::Silent => self.on_stop(source.relay, source.at_ms.saturating_sub(1000)),
             Row::Ended(take) => self.on_ended(take, source),
-            Row::Viewer(reading) => self.on_reading(reading, source, news),
+            Row::Camera(sample) => self.on_camera(sample, source, news),
+            Row::Refused(refusals) => {
+                self.troubles.on_refusals(refusals, (source.at_ms, source.date_ms));
+            }
+            Row::Viewer(reading) => {
+                self.minute_of(source).into_iter().for_each(|it| it.on_reading(&reading));
+                self.on_reading(reading, source, news);
+            }
             Row::Replay(ReplayReading { recording: TakeId(recording_id), viewer, bytes }) => {
                 news.tell(None, EventKind::Played { recording_id, viewer, bytes });
             }
@@ -119,6 +137,23 @@ impl Account {
                     news.tell(None, EventKind::Recorded { recording });
                 }
             }
+        }
+    }
+
+    /// The minute in which something was measured, if that is still open.
+    fn minute_of(&mut self, source: Source) -> Option<&mut OpenMinute> {
+        let run = self.run.as_ref().filter(|_| source.format >= Format::Fifth)?;
+        if self.minute.is_none() && !source.is_late {
+            self.minute = Some(OpenMinute::new(run, source.at_ms));
+        }
+        self.minute.as_mut().filter(|it| it.covers(source.at_ms))
+    }
+
+    fn on_camera(&mut self, sample: CameraSample, source: Source, news: &mut News) {
+        self.minute_of(source).into_iter().for_each(|it| it.on_camera(&sample));
+        let is_of_past_run = self.past.runs.last().is_some_and(|it| source.at_ms <= it.ends_ms());
+        for problem in sample.problems.into_iter().filter(|_| !is_of_past_run) {
+            self.troubles.on_problem(problem, (source.at_ms, source.date_ms), news);
         }
     }
 
@@ -137,12 +172,14 @@ impl Account {
                     && self.run.as_ref().is_some_and(is_too_soon)
                     && self.stays.values().any(|it| !it.has_left)
             }
-            Row::Live { .. } | Row::Ingest(_) | Row::Silent | Row::Ended(_) => is_holding,
+            Row::Live { .. } | Row::Ingest(_) | Row::Silent | Row::Ended(_) | Row::Camera(_) => {
+                is_holding
+            }
             Row::Viewer(reading) => {
                 let is_known = |it: &Stay| it.has_session((relay, reading.session));
                 is_holding && !self.stays.get(&reading.id.0).is_some_and(is_known)
             }
-            Row::Replay(_) | Row::Recorded { .. } => false,
+            Row::Replay(_) | Row::Recorded { .. } | Row::Refused(_) => false,
         }
     }
 
@@ -233,7 +270,7 @@ impl Account {
 
     fn drop_run(&mut self) {
         self.past.runs.extend(self.run.take());
-        self.totals = Default::default();
+        (self.totals, self.minute) = Default::default();
     }
 
     fn on_reading(&mut self, reading: Reading, source: Source, news: &mut News) {
@@ -326,6 +363,8 @@ impl Account {
 
     fn close_run(&mut self, news: &mut News) {
         let Some(run) = self.run.take() else { return };
+        self.minute.take().map(|minute| minute.close(run.heard_ms, news));
+        self.troubles.forget_problems();
         let (participants, watched_ms, counts) = std::mem::take(&mut self.totals);
         let usage = CallUsage {
             started_ms: run.started_ms,
@@ -341,9 +380,20 @@ impl Account {
         self.past.runs.push(Run { is_out_of_reach: false, ..run });
     }
 
+    fn advance_minute(&mut self, now_ms: u64, news: &mut News) {
+        let Some(mut minute) = self.minute.take() else { return };
+        if self.run.as_ref().is_some_and(|run| run.is_lost && !run.is_unheard) {
+            minute.note_problem(ProblemKind::Lost);
+        }
+        self.minute =
+            Some(if minute.is_over(now_ms) { minute.close(now_ms, news) } else { minute });
+    }
+
     /// Closes what is over by this time.
     pub fn advance(&mut self, now_ms: u64, hearing: &Hearing, format: Format, news: &mut News) {
         self.release(now_ms, news);
+        self.advance_minute(now_ms, news);
+        self.troubles.advance(now_ms, news);
         if self.run.as_ref().is_some_and(|run| run.is_out_of_sight(now_ms, hearing)) {
             self.unseen_until_ms = now_ms + PATIENCE_MS;
         }

@@ -1,6 +1,8 @@
 //! What a back end is told.
 
+use super::minute::Minute;
 use crate::usage::Counts;
+pub use crate::usage::ProblemKind;
 use panorelay_proto::call::CallName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -25,6 +27,11 @@ impl Event {
     pub fn id_of(number: u64) -> String {
         format!("{number:018}")
     }
+
+    /// Whether it is only kept for a visit's page, and is neither listed nor posted.
+    pub fn is_minute(&self) -> bool {
+        matches!(self.kind, EventKind::Minute(_))
+    }
 }
 
 /// The kinds of event.
@@ -46,6 +53,40 @@ pub enum EventKind {
     /// Its pictures are known to come again.
     #[serde(rename = "camera.returned")]
     CameraReturned,
+    /// Something has begun to be wrong with the camera's picture or its recording.
+    #[serde(rename = "camera.problem")]
+    CameraProblem {
+        /// What kind of thing.
+        problem: ProblemKind,
+        /// The same for people.
+        detail: String,
+    },
+    /// That is over. A call's end ends its problems without this.
+    #[serde(rename = "camera.problem_ended")]
+    CameraProblemEnded {
+        /// The kind that is over.
+        problem: ProblemKind,
+    },
+    /// An ingest has refused a camera, or given up its stream. Each reason is told at most once a minute.
+    #[serde(rename = "camera.refused")]
+    CameraRefused {
+        /// `key`, `busy`, `draining` or `stream`.
+        reason: String,
+        /// The first refusal's reason, for people.
+        detail: String,
+        /// How many tries were refused.
+        count: u64,
+    },
+    /// Relays have refused some who wanted to watch. Each reason is told at most once a minute.
+    #[serde(rename = "participants.refused")]
+    ViewersRefused {
+        /// `full`, `locked`, `removed`, `ended` or `denied`.
+        reason: String,
+        /// The first refusal's reason, for people.
+        detail: String,
+        /// How many tries were refused. One viewer may make many.
+        count: u64,
+    },
     /// Some have begun to watch.
     #[serde(rename = "participants.joined")]
     Joined {
@@ -92,6 +133,9 @@ pub enum EventKind {
         /// The pictures and sound that were sent, and that no earlier event has counted.
         bytes: u64,
     },
+    /// How the minute looked that began at `time_ms`.
+    #[serde(rename = "minute")]
+    Minute(Minute),
 }
 
 /// Someone who has begun to watch.

@@ -62,6 +62,11 @@ impl Ledger {
         self.timeline.progress()
     }
 
+    /// The number of the last event that it has made.
+    pub fn last_id(&self) -> u64 {
+        self.last_id
+    }
+
     /// Whether it has applied what the relays have sent.
     pub fn has_caught_up(&self) -> bool {
         self.timeline.has_caught_up()
@@ -130,6 +135,7 @@ impl Ledger {
         self.last_id = self.last_id.max(report.last_id);
         let (steps, until_ms) = self.timeline.tick(&report, self.is_at_rest());
         let format = match report.down {
+            Some(_) if report.makes_minutes => Format::Fifth,
             Some(_) if report.awaits_down => Format::Fourth,
             Some(_) => Format::Third,
             None => Format::Second,
@@ -215,7 +221,11 @@ impl Ledger {
                 (self.accounts.entry(name.clone()).or_default(), News::default());
             for row in rows {
                 match row {
-                    Row::Live { .. } | Row::Ingest(_) | Row::Silent | Row::Ended(_)
+                    Row::Live { .. }
+                    | Row::Ingest(_)
+                    | Row::Silent
+                    | Row::Ended(_)
+                    | Row::Camera(_)
                         if is_too_old => {}
                     Row::Viewer(reading) if is_too_old => account.past.add(reading, 0),
                     row => account.on_row(row, source, &mut news),

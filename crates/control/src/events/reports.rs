@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::event::FinishedRecording;
 use super::setting::ClockSetting;
-use crate::usage::{Reading, ReplayReading};
+use crate::usage::{CameraSample, Reading, Refusals, ReplayReading};
 
 /// The most rows of a report, and participants of an event.
 const BATCH: usize = 500;
@@ -59,6 +59,9 @@ pub struct Report {
     /// Whether open calls and stays wait for the relays that are `down`. Earlier keepers gave those two minutes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_down: bool,
+    /// Whether minutes are made. Earlier keepers made none, and so gave their ids to other events.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub makes_minutes: bool,
     /// Whether the keeper has seen reports in an earlier turn, in which it could not tick.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_delayed: bool,
@@ -116,6 +119,10 @@ pub enum Row {
     Silent,
     /// The camera has finished this take, and with it the call.
     Ended(TakeId),
+    /// How the camera stands.
+    Camera(CameraSample),
+    /// Some were refused.
+    Refused(Refusals),
     /// What a viewer has used.
     Viewer(Reading),
     /// What has been played of a recording.

@@ -99,6 +99,7 @@ impl FeedStatus {
         if new.is_empty() {
             let (_, old) = self.losses.take_if(|(at, _)| at.elapsed() > LOSS_NOTICE)?;
             registry.update(call, |status| {
+                status.is_damaged = false;
                 status.problem.take_if(|problem| problem.starts_with(&old.to_string()));
             });
             return None;
@@ -117,6 +118,7 @@ impl FeedStatus {
         registry.update(call, |status| {
             status.dropped += all.pictures() - counted;
             status.problem = Some(problem.clone());
+            status.is_damaged = all.damaged > 0;
         });
         Some(problem)
     }

@@ -57,7 +57,7 @@ pub fn admit_claiming(
     claim: Option<Claim>,
 ) -> Result<Writer, Refusal> {
     let writer = accept(registry, key, protocol, address, claim);
-    writer.inspect_err(|&refusal| registry.refuse(protocol, address, refusal))
+    writer.inspect_err(|&refusal| registry.refuse(key, protocol, address, refusal))
 }
 
 fn accept(
@@ -305,7 +305,7 @@ impl Route {
     fn give_up(&self, search: &Search) -> String {
         let busy = Refusal::Busy.to_string();
         let why = if search.is_unanswered { format!("{busy}, or {UNANSWERED}") } else { busy };
-        self.registry.refuse(self.protocol, self.address, Refusal::Busy);
+        self.registry.refuse(self.admission.text(), self.protocol, self.address, Refusal::Busy);
         self.registry.note_outcome(&self.admission.key.call, Some(why.clone()));
         if search.lost_at.is_none() && !search.is_unanswered && self.is_refused(Verdict::Busy) {
             self.log.discard();

@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use panorelay_control::usage::{RefusalCounts, Refusals, Refused};
 use panorelay_media::{Container, Fisheye, Size, StreamLog};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
@@ -28,7 +29,7 @@ pub use self::calls::{Refusal, Stop};
 use crate::capacity::Grant;
 use crate::config::Config;
 use crate::connection::{self, Closer, Connection, Content, Offer, Writer};
-use crate::key::{Admission, NEW_KEY_LAG};
+use crate::key::{Admission, NEW_KEY_LAG, StreamKey};
 use crate::peers::Peer;
 use crate::status::Incoming;
 pub use crate::status::LOSS_NOTICE;
@@ -81,6 +82,8 @@ struct State {
     unreported: Arc<()>,
     /// The calls that it has let go, and takes back if no other tiler has room.
     holds: Vec<Weak<CallName>>,
+    /// The cameras that it has refused, for their calls' events.
+    refusals: RefusalCounts,
 }
 
 /// A camera's connection whose stream is lent to tilers.
@@ -123,6 +126,7 @@ impl Registry {
             tiled: Vec::new(),
             unreported: Arc::default(),
             holds: Vec::new(),
+            refusals: RefusalCounts::default(),
         };
         Self { config, spawn, state: Mutex::new(state), changed: Condvar::new() }
     }
@@ -192,8 +196,8 @@ impl Registry {
         Ok(())
     }
 
-    /// Logs and counts a connection that is refused at its start.
-    pub fn refuse(&self, protocol: Protocol, peer: SocketAddr, refusal: Refusal) {
+    /// Logs and counts a connection that has shown `key`, and is refused at its start.
+    pub fn refuse(&self, key: &str, protocol: Protocol, peer: SocketAddr, refusal: Refusal) {
         tracing::info!(%peer, protocol = protocol.label(), why = %refusal, "camera refused");
         let cause = match refusal {
             Refusal::Key(_) => "key",
@@ -202,6 +206,16 @@ impl Registry {
             Refusal::Stale => "stream",
         };
         *self.calls().status.refusals.entry(cause).or_default() += 1;
+        // A stranger can claim any name, and only those of the cluster's calls get events.
+        let is_known = |call: &CallName| self.config.keys.calls().get(call).is_some();
+        if let Some(call) = StreamKey::claimed_calls(key).find(is_known) {
+            self.state.lock().refusals.add(&call, Refused::Camera, cause, &refusal.to_string());
+        }
+    }
+
+    /// The cameras that it has refused or given up since this was last called.
+    pub fn take_refusals(&self) -> Vec<(CallName, Refusals)> {
+        self.state.lock().refusals.take()
     }
 
     /// The oldest connection that the call has not taken, if it has one or gets one within `wait`.
@@ -277,6 +291,9 @@ impl Registry {
             tracing::warn!(%call, why, "stream given up");
             closer.close(why);
             self.update(call, |status| status.problem = Some(why.into()));
+            if cause != "passed_on" {
+                self.state.lock().refusals.add(call, Refused::Camera, cause, why);
+            }
             *self.calls().status.refusals.entry(cause).or_default() += 1;
         }
     }

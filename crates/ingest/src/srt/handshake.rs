@@ -108,7 +108,7 @@ impl Handshakes {
                     unlock()
                 };
                 unlock().or_else(later).map_err(|why| {
-                    self.registry.refuse(Protocol::Srt, address, Refusal::Key(why));
+                    self.registry.refuse(&stream_id, Protocol::Srt, address, Refusal::Key(why));
                     CoreRejectReason::BadSecret.into()
                 })
             }

@@ -108,8 +108,14 @@ impl Client {
 
     /// Every change under a prefix after a revision.
     pub async fn watch(&mut self, prefix: &str, after: i64) -> Result<Watch, EtcdError> {
-        let create = WatchRequest { create: Range::under(prefix, after + 1) };
-        let requests = stream::iter([create]).chain(stream::pending());
+        self.watch_all(&[prefix.into()], after + 1).await
+    }
+
+    /// Every change under any of the prefixes, from a revision on, or with 0 from now on.
+    pub async fn watch_all(&mut self, prefixes: &[String], from: i64) -> Result<Watch, EtcdError> {
+        let create = |prefix: &String| WatchRequest { create: Range::under(prefix, from) };
+        let requests = Vec::from_iter(prefixes.iter().map(create));
+        let requests = stream::iter(requests).chain(stream::pending());
         Ok(Watch(self.open("/etcdserverpb.Watch/Watch", requests).await?))
     }
 
@@ -154,6 +160,7 @@ impl Client {
 pub struct Watch(Streaming<Changes>);
 
 impl Watch {
+    /// The next changes. The first answers may have none.
     pub async fn next(&mut self) -> Result<Changes, EtcdError> {
         let changes = self.0.message().await.map_err(EtcdError::from_cause)?;
         changes.ok_or_else(|| EtcdError("the watch has ended".into()))

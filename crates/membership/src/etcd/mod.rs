@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use client::{Client, MAX_ANSWER_BYTES, TIMEOUT};
-pub use client::{EtcdError, Tls};
+pub use client::{EtcdError, Tls, Watch};
 use panorelay_proto::member::{Member, RelayId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};

@@ -43,6 +43,7 @@ pub struct Control {
     pub(super) is_too_slow: Arc<AtomicBool>,
     /// Whether it has asked the other members for the time, or has found that there are none.
     pub(super) has_polled_clocks: AtomicBool,
+    pub(super) is_steward: AtomicBool,
     pub(super) catalog: Option<StoreClient>,
     pub(super) identity: Identity,
     pub(super) trust: Trust,
@@ -55,6 +56,11 @@ impl Control {
     /// This relay, as it should be listed.
     pub fn member(&self) -> Member {
         self.member.borrow().clone()
+    }
+
+    /// Whether it is one of the few relays that do the cluster's chores in the catalog.
+    pub fn is_steward(&self) -> bool {
+        self.is_steward.load(Ordering::Relaxed)
     }
 
     /// The member list, as last given.

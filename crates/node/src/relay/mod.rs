@@ -176,6 +176,7 @@ impl Relay {
             tap: outputs.tap.clone(),
             is_too_slow: outputs.is_too_slow.clone(),
             has_polled_clocks: false.into(),
+            is_steward: true.into(),
             catalog: settings.catalog.clone(),
             identity,
             trust,

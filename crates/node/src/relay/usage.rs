@@ -1,7 +1,7 @@
 //! Collects what a relay knows of its calls and viewers, for the cluster's events.
 
 use panorelay_proto::call::CallName;
-use panorelay_relay::{CameraReading, Reading, ReplayReading};
+use panorelay_relay::{CameraReading, Reading, Refusals, ReplayReading};
 use tokio::sync::oneshot;
 
 use super::control::Control;
@@ -16,6 +16,8 @@ pub struct Usage {
     pub viewers: Vec<(CallName, Reading)>,
     /// What recordings' viewers have used.
     pub replays: Vec<(CallName, ReplayReading)>,
+    /// The newcomers that were refused.
+    pub refusals: Vec<(CallName, Refusals)>,
 }
 
 impl Control {
@@ -29,10 +31,18 @@ impl Control {
                 usage.cameras.extend(shard.take_cameras(now));
                 usage.viewers.extend(shard.take_readings(now, net, is_last));
                 usage.replays.extend(shard.take_replay_readings(now, is_last));
+                usage.refusals.extend(shard.take_refusals());
                 _ = answer.send(usage);
             })?;
             usage = answered.await.map_err(|_| Stopped)?;
         }
         Ok(usage)
+    }
+
+    /// Whether this relay relies on its archive in place of replicas, and has found it lately.
+    pub async fn relies_on_archive(&self) -> bool {
+        let (answer, answered) = oneshot::channel();
+        self.recorder.act(|_, recorder, _| _ = answer.send(recorder.status().finds_archive)).ok();
+        answered.await == Ok(Some(true))
     }
 }

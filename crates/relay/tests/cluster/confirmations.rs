@@ -289,7 +289,9 @@ fn an_order_waits_for_most_witnesses_although_the_list_has_forgotten_them_until_
     for (down, gone, is_pending) in [(&[7, 8, 9][..], &[][..], true), (&[7, 8], &[9], false)] {
         let down = BTreeMap::from_iter(down.iter().map(|&it| (RelayId(it), Default::default())));
         let gone = BTreeSet::from_iter(gone.iter().copied().map(RelayId));
-        world.each_shard(RelayId(0), |_, shard, _| shard.set_roster(down.clone(), gone.clone()));
+        world.each_shard(RelayId(0), |_, shard, _| {
+            shard.set_roster(down.clone(), gone.clone(), true)
+        });
         assert_eq!(order(&mut world, 0, Some(Order::Lock)).pending, is_pending);
     }
 }

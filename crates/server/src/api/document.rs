@@ -25,6 +25,12 @@ pub fn complete(mut document: utoipa::openapi::OpenApi) -> Value {
             response["description"] = status.and_then(|it| it.canonical_reason()).into();
         }
     }
+    // Minutes are stored as events are, and are never listed or posted.
+    let schemas = &mut document["components"]["schemas"];
+    if let Some(kinds) = schemas["EventKind"]["oneOf"].as_array_mut() {
+        kinds.retain(|kind| !kind.to_string().contains("#/components/schemas/Minute"));
+    }
+    schemas.as_object_mut().map(|all| all.remove("Minute"));
     document["webhooks"] = json!({ "events": { "post": webhook() } });
     document
 }

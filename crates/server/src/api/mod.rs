@@ -5,6 +5,7 @@ mod calls;
 mod description;
 mod document;
 mod events;
+mod history;
 mod links;
 mod messages;
 mod owner;
@@ -30,10 +31,14 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::answer::{Answer, Failure, Shared, not_found, unauthorized};
+use self::answer::{Answer, Failure, Shared, invalid, not_found, unauthorized};
 use self::document::Document;
+use crate::camera_reports::{CAMERA_REPORTS_PATH, CameraReport};
 use crate::directory::handshakes::HANDSHAKES_PATH;
 use crate::directory::peers::{CHANGES_PATH, ChangePage, Cursor};
+use crate::events::EventLog;
+use crate::events::archivist::Archivist;
+use crate::events::objects::OBJECTS_PATH;
 use crate::export_jobs::REPORTS_PATH;
 use crate::exports::Report;
 use crate::retention;
@@ -42,15 +47,18 @@ use crate::site::Site;
 /// Starts a site's background tasks on the current runtime, and returns what it serves.
 pub fn routes(site: Arc<Site>) -> Router {
     vital::task("calls", site.directory.clone().follow());
-    vital::task("rooms", crate::rooms::follow(site.directory.clone()));
+    vital::task("rooms", crate::rooms::follow(site.directory.clone(), site.duty.clone()));
     if site.relay.is_some() {
-        vital::task("relay list", site.directory.clone().list_relays(site.cluster.members.clone()));
+        vital::task(
+            "relay list",
+            site.directory.clone().list_relays(site.cluster.members.clone(), site.duty.clone()),
+        );
         vital::task(
             "peers' calls",
             site.directory.clone().follow_relays(site.cluster.trust.clone()),
         );
     }
-    vital::task("ledger", site.keeper().run());
+    start_events(&site);
     vital::task("retention", retention::run(site.clone()));
     let (mut router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(calls::routes())
@@ -58,6 +66,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .merge(links::routes())
         .merge(events::routes())
         .merge(messages::routes())
+        .merge(history::routes())
         .merge(participants::routes())
         .merge(recordings::routes())
         .merge(shares::routes())
@@ -75,9 +84,41 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route(CHANGES_PATH, get(changes))
         .route(&format!("{HANDSHAKES_PATH}/{{call}}/{{digest}}"), post(handshake))
         .route(REPORTS_PATH, get(reports))
+        .route(CAMERA_REPORTS_PATH, post(camera_report))
+        .route(&format!("{OBJECTS_PATH}/{{verb}}/{{*path}}"), get(event_object))
         .layer(middleware::from_fn(owner::identify_request))
         .layer(middleware::map_response(answer::finish))
         .with_state(site)
+}
+
+fn start_events(site: &Arc<Site>) {
+    let (EventLog { store, liveness, archive }, duty) = (site.events(), &site.duty);
+    vital::task("ledger", site.keeper().run(archive.clone(), duty.clone()));
+    if let Some(reporter) = site.event_parts.reporter.clone() {
+        vital::task("usage", reporter.run(archive.clone(), duty.clone()));
+    }
+    if let Some(webhook) = site.event_parts.webhook.clone() {
+        vital::task("webhook", webhook.run(store.clone(), archive.clone(), duty.clone()));
+    }
+    vital::task("events' archive", Archivist::new(store, liveness, archive).run(duty.clone()));
+}
+
+async fn camera_report(site: Shared, headers: HeaderMap, body: String) -> Answer<()> {
+    site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
+    let report: CameraReport =
+        serde_json::from_str(&body).map_err(|why| invalid(why.to_string()))?;
+    site.event_parts.reporter.as_ref().ok_or(not_found("this is no relay"))?.pass_on(report);
+    Ok(())
+}
+
+async fn event_object(
+    site: Shared,
+    headers: HeaderMap,
+    Path((verb, path)): Path<(String, String)>,
+) -> Answer<Json<serde_json::Value>> {
+    site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
+    // The archive's client escapes dots, so no path leads out of the cluster's folder of events.
+    Ok(Json(site.event_objects().answer(&verb, &path).await?))
 }
 
 /// Gives the metrics of the ingest of `serve`, to a token with the right `monitor`.

@@ -15,13 +15,15 @@ pub(super) struct Changes {
     pub names: Vec<(Instant, CallName)>,
     /// It has every change that the catalog had at this time.
     pub level_at: Option<Instant>,
+    /// When a watch last showed that it has had all since then too.
+    pub watched_at: Option<Instant>,
     pub relays: Vec<Member>,
 }
 
 impl Default for Changes {
     fn default() -> Self {
-        let (rooms, names, level_at, relays) = Default::default();
-        Self { rooms, start: fastrand::u64(1..), names, level_at, relays }
+        let (rooms, names, level_at, watched_at, relays) = Default::default();
+        Self { rooms, start: fastrand::u64(1..), names, level_at, watched_at, relays }
     }
 }
 

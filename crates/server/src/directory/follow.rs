@@ -21,21 +21,42 @@ use panorelay_control::Call;
 const TRIMMED: &str = "call-log/trimmed";
 /// How long a change stays in the log, at least. A node that is away for longer reads all calls again.
 const LOG_TIME: Duration = Duration::from_secs(30);
+/// A node that is told of each change still reads the log this often, so that it never has to read all calls.
+const CHECK_EVERY: Duration = Duration::from_secs(15);
 
 impl Directory {
     /// Follows the catalog for ever. While that is out of reach, the last known calls stand.
     pub async fn follow(self: Arc<Self>) -> Infallible {
         let (mut marked_at, mut marked) = (Instant::now(), Revision::ABSENT);
+        let (watch, mut read_at) = (self.store.watch(&[EPOCH_KEY, LOG]), None::<Instant>);
         loop {
-            // The store's client logs its outages.
-            if let Ok(head) = self.catch_up().await
-                && marked_at.elapsed() > LOG_TIME
-            {
-                self.trim(marked.min(head)).await.ok();
-                (marked_at, marked) = (Instant::now(), head);
+            let may_watch = read_at.is_some_and(|at| at.elapsed() < CHECK_EVERY);
+            if !watch.changes().is_some_and(|entries| may_watch && self.absorb_watched(entries)) {
+                self.changes.lock().watched_at = None;
+                // The store's client logs its outages.
+                let head = self.catch_up().await;
+                read_at = head.is_ok().then(Instant::now);
+                if let Ok(head) = head
+                    && marked_at.elapsed() > LOG_TIME
+                {
+                    self.trim(marked.min(head)).await.ok();
+                    (marked_at, marked) = (Instant::now(), head);
+                }
             }
             sleep(READ_EVERY).await;
         }
+    }
+
+    /// Takes in the changes that a watch has brought. Returns false if the catalog has to be read instead.
+    fn absorb_watched(&self, mut entries: Vec<Entry>) -> bool {
+        let is_new_epoch = entries.iter().any(|it| !it.key.starts_with(LOG));
+        if is_new_epoch || self.has_merged.load(Ordering::Relaxed) {
+            return false;
+        }
+        entries.retain(|it| !it.value.is_empty());
+        self.absorb_all(&entries);
+        self.changes.lock().watched_at = Some(Instant::now().into_std());
+        !self.has_merged.load(Ordering::Relaxed)
     }
 
     /// Takes in every change that has been made so far, and returns the revision of the last.

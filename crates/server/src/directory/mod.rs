@@ -91,6 +91,11 @@ pub struct Directory {
 }
 
 impl Directory {
+    /// The cluster's keys, which obey these calls.
+    pub fn keys(&self) -> Arc<Keys> {
+        self.keys.clone()
+    }
+
     /// Reads the calls that an earlier run has left in `file`, and has `keys` obey their rules.
     pub fn open(store: StoreClient, keys: Arc<Keys>, file: Option<PathBuf>) -> io::Result<Self> {
         keys.calls().set_whole(file.as_deref().is_some_and(Path::exists));

@@ -23,6 +23,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Directory;
+use crate::duty::Duty;
 use crate::stored;
 use panorelay_control::Call;
 
@@ -76,6 +77,7 @@ impl Directory {
     pub(crate) async fn list_relays(
         self: Arc<Self>,
         members: Arc<dyn Fn() -> Vec<Member> + Send + Sync>,
+        duty: Duty,
     ) -> Infallible {
         let mut written = None;
         loop {
@@ -84,7 +86,8 @@ impl Directory {
             relays.truncate(RELAYS_LISTED);
             let is_due =
                 |(list, at): &(Vec<Member>, Instant)| *list != relays || at.elapsed() > LIST_EVERY;
-            if written.as_ref().is_none_or(is_due)
+            if duty.is_steward()
+                && written.as_ref().is_none_or(is_due)
                 && stored::write(&self.store, stored::put(RELAYS, &relays)).await.is_ok()
             {
                 written = Some((relays, Instant::now()));
@@ -132,7 +135,12 @@ impl Directory {
             sleep(READ_EVERY).await;
             self.changes.lock().relays.iter().for_each(|it| trust.learn_of(it.id, it.web.as_ref()));
             let behind = self.changes.lock().level_at.map(|at| at.elapsed());
-            if behind.is_some_and(|it| it < STALE_AFTER) {
+            let is_watching = self
+                .changes
+                .lock()
+                .watched_at
+                .is_some_and(|at| at.elapsed() < READ_EVERY + READ_EVERY / 2);
+            if is_watching || behind.is_some_and(|it| it < STALE_AFTER) {
                 continue;
             }
             let mut relays = self.changes.lock().relays.clone();

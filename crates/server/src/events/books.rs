@@ -1,71 +1,79 @@
 //! What the holder of the keeper's lease knows, and how that is stored.
 //!
-//! The ledger is in memory. A snapshot of it goes to the catalog once the reports since the last take more room
-//! than that did, and those are then removed. A successor reads the snapshot and the reports that follow.
+//! The ledger is in memory. A snapshot of it is stored once the reports since the last take more room than that did,
+//! and those are then removed. A successor reads the snapshot and the reports that follow.
 
 use std::io;
+use std::time::Duration;
 
 use panorelay_catalog::ended;
 use panorelay_node::store::StoreClient;
-use panorelay_store::{MAX_OPS, MAX_REQUEST_BYTES, Op};
-use serde::{Deserialize, Serialize};
+use panorelay_store::{MAX_OPS, Op};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
-use super::host;
+use super::archive::EventArchive;
+use super::archivist::Archived;
+use super::host::{self, blocking};
 use super::lease::Lease;
 use super::log::Span;
+use super::packing::unpack;
 use super::reports::{self};
-use crate::stored;
+use super::snapshot::{Packed, Snapshot};
 use panorelay_control::events::event::Event;
 use panorelay_control::events::ledger::Ledger;
 use panorelay_control::events::reports::Loss;
 use panorelay_control::events::upgrade::{self, Upgrade};
 
-pub const SNAPSHOT: &str = "ledger/snapshot";
-
-/// Says which of two sets of keys has the latest snapshot.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Snapshot {
-    is_second: bool,
-    parts: usize,
-    /// The key of the last report that it includes.
-    pub through: String,
-}
-
-impl Snapshot {
-    /// The keys of its parts, in order.
-    pub fn keys(&self) -> impl Iterator<Item = String> {
-        (0..self.parts).map(|part| format!("{SNAPSHOT}/{}/{part}", u8::from(self.is_second)))
-    }
-}
+/// However large the ledger is, the catalog keeps about this much of reports at most.
+const MAX_REPORT_BYTES: usize = 16 << 20;
+/// A snapshot that takes longer to make is stored at a later turn, and events go on meanwhile.
+const PACKING_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Books {
     pub ledger: Ledger,
     pub span: Span,
+    archive: EventArchive,
     snapshot: Snapshot,
     snapshot_bytes: usize,
-    /// The reports that have been read and not removed, and their size.
+    /// The reports that have been read and not removed, and the size of those that no snapshot includes.
     read: Vec<String>,
     read_bytes: usize,
+    /// The next snapshot while it is being made, and how many of those reports it includes.
+    packing: Option<(JoinHandle<io::Result<Packed>>, usize)>,
+    /// Whether events may have expired since they were last looked at.
+    may_expire: bool,
 }
 
 impl Books {
     /// Reads the snapshot. No keeper has folded the reports from the key `own` on.
-    pub async fn open(store: &StoreClient, lease: &mut Lease, own: &str) -> io::Result<Self> {
-        let snapshot: Snapshot =
-            stored::value(stored::get(store, SNAPSHOT).await?.as_ref())?.unwrap_or_default();
-        let mut json = Vec::new();
-        for key in Vec::from_iter(snapshot.keys()) {
-            json.extend(stored::get(store, &key).await?.map(|it| it.value).unwrap_or_default());
-            lease.hold_on(store).await?;
-        }
-        let span = Span::read(store).await?;
-        let mut books = Self { span, snapshot, snapshot_bytes: json.len(), ..Self::default() };
-        if let Some(ledger) = upgrade::read_second_or_later(&json) {
-            return Ok(Self { ledger, ..books });
-        }
+    ///
+    /// If the archive has lost the snapshot, it fails while it `may_wait` for a relay to bring a copy.
+    pub async fn open(
+        (store, archive): (&StoreClient, &EventArchive),
+        lease: &mut Lease,
+        own: &str,
+        may_wait: bool,
+    ) -> io::Result<Self> {
+        let snapshot = Snapshot::read(store).await?;
+        let packed = match lease.hold_during(store, snapshot.bytes(store, archive)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !may_wait => Vec::new(),
+            other => other?,
+        };
+        let (span, archive) = (Span::read(store).await?, archive.clone());
+        let snapshot_bytes = packed.len();
+        let mut books = Self { span, archive, snapshot, snapshot_bytes, ..Self::default() };
+        let decode = move || {
+            let json = unpack(&packed);
+            Ok(upgrade::read_second_or_later(&json).ok_or_else(|| json.to_vec()))
+        };
+        let json = match lease.hold_during(store, blocking(decode)).await? {
+            Ok(ledger) => return Ok(Self { ledger, ..books }),
+            Err(json) => json,
+        };
         let last_id = books.span.last.parse().unwrap_or(0);
-        match Upgrade::new((books.snapshot.parts > 0).then_some(&json), last_id) {
+        match Upgrade::new(books.snapshot.exists().then_some(&json), last_id) {
             Ok(mut upgrade) => {
                 books.catch_up(store, lease, &mut upgrade, own).await?;
                 books.ledger = upgrade.finish();
@@ -79,7 +87,7 @@ impl Books {
             }
         }
         // A successor must begin from the same ledger, to give the same ids.
-        books.write_snapshot(store, lease).await?;
+        books.save(store, lease).await?;
         Ok(books)
     }
 
@@ -123,7 +131,7 @@ impl Books {
             let mut events = Vec::new();
             for entry in entries {
                 if entry.key > self.snapshot.through {
-                    events.extend(self.ledger.apply_stored(&entry.key, &entry.value));
+                    events.extend(self.ledger.apply_stored(&entry.key, &unpack(&entry.value)));
                 }
                 self.read_bytes += entry.value.len();
                 self.read.push(entry.key);
@@ -142,46 +150,70 @@ impl Books {
     /// the catalog had marks.
     async fn mark_recorded(&mut self, store: &StoreClient, lease: &mut Lease) -> io::Result<()> {
         let takes = std::mem::take(&mut self.ledger.recorded).into_iter();
-        write_all(store, lease, takes.map(|(call, take)| ended::mark(call, take)).collect()).await
+        lease.write_all(store, takes.map(|(call, take)| ended::mark(call, take)).collect()).await
     }
 
-    /// Whether the reports since the last snapshot take more room than that.
-    pub fn is_long(&self) -> bool {
-        self.read_bytes > self.snapshot_bytes && self.read.len() > MAX_OPS / 2
-    }
-
-    /// Writes a snapshot, and removes the reports that it includes.
+    /// Writes a snapshot now, and removes the reports that it includes.
     pub async fn save(&mut self, store: &StoreClient, lease: &mut Lease) -> io::Result<()> {
-        let last = self.read.last().cloned().unwrap_or_default();
-        self.snapshot.through = last.max(self.snapshot.through.clone());
-        self.write_snapshot(store, lease).await?;
-        let kept = usize::from(!self.ledger.is_idle());
-        let needless = self.read.drain(..self.read.len().saturating_sub(kept));
-        let removals = needless.map(Op::Delete).collect();
-        self.read_bytes = 0;
-        write_all(store, lease, removals).await
+        self.save_to(Some(self.archive.clone()), store, lease).await
     }
 
-    async fn write_snapshot(&mut self, store: &StoreClient, lease: &mut Lease) -> io::Result<()> {
+    async fn save_to(
+        &mut self,
+        archive: Option<EventArchive>,
+        store: &StoreClient,
+        lease: &mut Lease,
+    ) -> io::Result<()> {
         self.mark_recorded(store, lease).await?;
-        let json = serde_json::to_vec(&self.ledger)?;
-        let parts = json.chunks(MAX_REQUEST_BYTES / 2);
-        let (is_second, through) = (!self.snapshot.is_second, self.snapshot.through.clone());
-        let snapshot = Snapshot { is_second, parts: parts.len(), through };
-        for (key, part) in Vec::from_iter(snapshot.keys()).into_iter().zip(parts) {
-            write_all(store, lease, vec![Op::Put(key, part.into())]).await?;
-        }
-        lease.write(store, vec![stored::put(SNAPSHOT, &snapshot)]).await?;
-        let old = std::mem::replace(&mut self.snapshot, snapshot);
-        self.snapshot_bytes = json.len();
-        write_all(store, lease, old.keys().map(Op::Delete).collect()).await
+        (self.packing, self.read_bytes) = (None, 0);
+        let packed = lease.hold_during(store, Packed::of(self.ledger.clone(), archive)).await?;
+        self.store_snapshot(store, lease, packed, self.read.len()).await
     }
-}
 
-async fn write_all(store: &StoreClient, lease: &mut Lease, ops: Vec<Op>) -> io::Result<()> {
-    for ops in ops.chunks(MAX_OPS / 2) {
-        lease.write(store, ops.into()).await?;
-        lease.hold_on(store).await?;
+    /// Works towards the next snapshot, if the reports since the last take more room than that.
+    pub async fn save_in_time(&mut self, store: &StoreClient, lease: &mut Lease) -> io::Result<()> {
+        if self.snapshot.is_wanted(store).await? {
+            return self.save_to(None, store, lease).await;
+        }
+        let is_long = self.read_bytes > self.snapshot_bytes.min(MAX_REPORT_BYTES)
+            && self.read.len() > MAX_OPS / 2;
+        if is_long && self.packing.is_none() {
+            let packing = Packed::of(self.ledger.clone(), Some(self.archive.clone()));
+            (self.packing, self.read_bytes) = (Some((tokio::spawn(packing), self.read.len())), 0);
+        }
+        let Some((mut packing, count)) = self.packing.take() else { return Ok(()) };
+        match timeout(PACKING_WAIT, &mut packing).await {
+            Ok(packed) => self.store_snapshot(store, lease, packed??, count).await?,
+            Err(_) => self.packing = Some((packing, count)),
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// Stores a snapshot that includes the first `count` of the reports, and removes those.
+    async fn store_snapshot(
+        &mut self,
+        store: &StoreClient,
+        lease: &mut Lease,
+        packed: Packed,
+        count: usize,
+    ) -> io::Result<()> {
+        let last = self.read[..count].last().cloned().unwrap_or_default();
+        let through = last.max(self.snapshot.through.clone());
+        self.snapshot.replace((store, &self.archive), lease, &packed, through).await?;
+        (self.snapshot_bytes, self.may_expire) = (packed.bytes.len(), true);
+        let kept = usize::from(!self.ledger.is_idle());
+        let needless = self.read.drain(..count.min(self.read.len().saturating_sub(kept)));
+        lease.write_all(store, needless.map(Op::Delete).collect()).await
+    }
+
+    /// Drops some of the events that the catalog is not to keep, or all if the keeper is about to rest.
+    pub async fn trim(&mut self, store: &StoreClient, lease: &mut Lease) -> io::Result<()> {
+        let mut is_due = self.may_expire || self.span.has_excess(&Archived::read(store).await?);
+        while is_due {
+            self.may_expire = !self.span.trim(store, lease, self.ledger.agreed_date_ms()).await?;
+            lease.hold_on(store).await?;
+            is_due = self.may_expire && self.read.is_empty();
+        }
+        Ok(())
+    }
 }

@@ -12,7 +12,7 @@ use panorelay_node::store::StoreClient;
 use panorelay_store::{Entry, MAX_LIST, Revision};
 use tokio::time::{Instant, sleep};
 
-use super::books::{SNAPSHOT, Snapshot};
+use super::archive::EventArchive;
 use super::copies::{COPIES, Copies, Holder, STALL};
 use super::copy_folder::{CopyFolder, Position};
 use super::host::blocking;
@@ -20,7 +20,9 @@ use super::lease::{Lease, PERIOD};
 use super::liveness::AskLiveness;
 use super::log::{self, DELIVERED, SPAN, Span};
 use super::reports::{self, KEEPER};
-use super::restore::give_back;
+use super::restore::{give_back, supply_snapshot};
+use super::snapshot::{SNAPSHOT, Snapshot};
+use crate::duty::{Duty, Pace};
 use crate::stored;
 
 /// Each relay's key under this has the last epoch to which it has given back its copy.
@@ -33,6 +35,7 @@ const PAGES_A_STEP: usize = 4;
 pub struct Copier {
     store: StoreClient,
     liveness: AskLiveness,
+    archive: EventArchive,
     relay: u32,
     zone: String,
     path: Option<PathBuf>,
@@ -61,6 +64,7 @@ impl Copier {
         Self {
             store,
             liveness,
+            archive: EventArchive::default(),
             relay,
             zone,
             path,
@@ -74,10 +78,16 @@ impl Copier {
     }
 
     /// Runs for ever.
-    pub async fn run(mut self) -> Infallible {
+    pub async fn run(mut self, archive: EventArchive, duty: Duty) -> Infallible {
+        let mut pace = Pace::new(&self.store, duty);
+        self.archive = archive;
         loop {
             // The store's client logs its outages.
-            let is_awaited = self.turn().await.unwrap_or(false);
+            let turn = if pace.is_due() { self.turn().await } else { Ok(false) };
+            if !matches!(turn, Ok(false)) {
+                pace.hurry();
+            }
+            let is_awaited = turn.unwrap_or(false);
             sleep(if is_awaited { PERIOD / 5 } else { PERIOD }).await;
         }
     }
@@ -142,7 +152,7 @@ impl Copier {
         if !is_available || !self.lease.renew(&self.store, Vec::new()).await? {
             return Ok(false);
         }
-        let given = give_back(&self.store, &mut self.lease, &folder).await;
+        let given = give_back((&self.store, &self.archive), &mut self.lease, &folder).await;
         let position =
             Position { epoch: Some(epoch), lease: self.lease.revision(), ..folder.position };
         self.lease.release(&self.store).await?;
@@ -189,6 +199,8 @@ impl Copier {
             published: copies.published.clone(),
             delivered: stored::value(entries[3].as_ref())?,
             removed: span.removed,
+            moved: span.moved,
+            thinned: span.thinned,
             lost: span.lost,
         };
         let (Some(folder), Some(own)) = (&self.folder, copies.holders.get(&self.relay)) else {
@@ -213,9 +225,29 @@ impl Copier {
             (last, pages) = (event.id.clone(), pages + 1);
             self.on_disk(move |folder| folder.add_events(&events)).await?;
         }
-        let snapshot = stored::value(entries[1].as_ref())?.unwrap_or_default();
+        let snapshot: Snapshot = stored::value(entries[1].as_ref())?.unwrap_or_default();
+        if snapshot.is_wanted(&self.store).await? {
+            self.supply_snapshot().await?;
+        }
         self.copy_ledger(snapshot, stored::revision(entries[1].as_ref()), lease).await?;
         Ok(Some(Holder { through: span.last, ..own.clone() }))
+    }
+
+    /// Gives the catalog the snapshot that someone cannot read in the archive, if that is the one in its folder.
+    async fn supply_snapshot(&mut self) -> io::Result<()> {
+        let Self { store, archive, lease, folder: Some(folder), .. } = self else { return Ok(()) };
+        let snapshot = Snapshot::read(store).await?;
+        let disk = folder.clone();
+        let own = blocking(move || disk.ledger()).await?.into_iter().next();
+        if own.is_some_and(|it| snapshot.has_bytes(&it))
+            && lease.is_available(store).await?
+            && lease.renew(store, Vec::new()).await?
+        {
+            let supplied = supply_snapshot((store, archive), lease, folder, None).await;
+            lease.release(store).await?;
+            supplied?;
+        }
+        Ok(())
     }
 
     /// Copies the snapshot of this revision if it is new, and the reports that this revision of the lease has sealed.
@@ -233,13 +265,7 @@ impl Copier {
             return Ok(());
         }
         if is_new {
-            let mut json = Vec::new();
-            for key in Vec::from_iter(snapshot.keys()) {
-                json.extend(
-                    stored::get(&self.store, &key).await?.into_iter().flat_map(|it| it.value),
-                );
-            }
-            values.push(json);
+            values.push(snapshot.bytes(&self.store, &self.archive).await?);
         }
         while after < sealed {
             let page = reports::page(&self.store, &after).await?;

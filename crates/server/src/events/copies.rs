@@ -6,17 +6,12 @@ use std::time::Duration;
 
 use panorelay_catalog::liveness::Liveness;
 use panorelay_node::store::StoreClient;
-use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 
-use super::lease::PERIOD;
-use super::liveness::AskLiveness;
-use super::log::{self, SPAN, Span};
+use super::log::{SPAN, Span};
 use crate::stored;
-use panorelay_control::events::event::Event;
 
 pub const COPIES: &str = "ledger/copies";
 /// An event is published once so many disks have it.
@@ -104,31 +99,4 @@ impl Copies {
     pub fn has_all_up_to(&self, id: &str) -> bool {
         self.holders.len() >= HOLDERS && self.holders.values().all(|it| *it.through >= *id)
     }
-}
-
-/// Up to `limit` of the published events that follow the id `after`, and whether those may lack any.
-pub async fn read_published(
-    store: &StoreClient,
-    liveness: &AskLiveness,
-    call: Option<&CallName>,
-    (after, limit): (&str, usize),
-) -> io::Result<(Vec<Event>, bool)> {
-    // That of a new cluster is whole by then.
-    let deadline = Instant::now() + 3 * PERIOD;
-    let published = loop {
-        let (liveness, (copies, ..)) = (liveness().await?, Copies::read(store).await?);
-        if copies.is_whole(&liveness) {
-            break copies.published;
-        }
-        if Instant::now() > deadline {
-            return Err(io::Error::other(
-                "the catalog is being rebuilt, and relays have yet to give it back its events: \
-                 `panorelay status` names those that it waits for",
-            ));
-        }
-        sleep(PERIOD / 5).await;
-    };
-    let mut events = log::read(store, call, after, limit).await?;
-    events.retain(|event| event.id <= published);
-    Ok((events, Span::read(store).await?.may_be_short(after)))
 }

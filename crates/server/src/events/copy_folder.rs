@@ -1,15 +1,18 @@
 //! One relay's copy of the events and of the ledger. Every method blocks.
 //!
 //! A file that is named for an event's id has that event and the next ones. `ledger` has a snapshot of the ledger
-//! and then the reports that follow it. Both have one JSON value a line, after its checksum.
+//! and then the reports that follow it. Both have one JSON value a line, after its checksum. A value that is
+//! packed is in base 64.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 
+use super::packing::is_packed;
 use crate::data;
 use panorelay_control::events::event::Event;
 
@@ -27,6 +30,10 @@ pub struct Position {
     pub lease: Revision,
     /// The ids that the log's span, the copies and the webhook had reached.
     pub removed: String,
+    #[serde(default)]
+    pub moved: String,
+    #[serde(default)]
+    pub thinned: String,
     pub lost: String,
     pub published: String,
     pub delivered: Option<String>,
@@ -110,20 +117,32 @@ impl CopyFolder {
         }
     }
 
-    /// Notes how the catalog stands, and removes the files whose events have all expired there.
-    pub fn set_position(&mut self, position: Position) -> io::Result<()> {
-        if position.removed != self.position.removed {
-            let names = self.files()?;
-            let ends = names.iter().skip(1).chain([&self.last]);
-            for (name, _) in names.iter().zip(ends).filter(|it| *it.1 <= position.removed) {
-                let file = self.path.join(name);
+    /// Notes how the catalog stands, and removes the files whose events have all expired or moved to the archive.
+    /// It also drops the minutes that the catalog has dropped.
+    pub fn set_position(&mut self, mut position: Position) -> io::Result<()> {
+        // A catalog that is being given back its events may not know yet what the archive has.
+        position.moved = position.moved.max(self.position.moved.clone());
+        if position == self.position {
+            return Ok(());
+        }
+        data::replace(&self.path.join(POSITION), &lines(&[serde_json::to_vec(&position)?]))?;
+        let before = std::mem::replace(&mut self.position, position);
+        let Position { removed, moved, thinned, .. } = &self.position;
+        if (removed, moved, thinned) == (&before.removed, &before.moved, &before.thinned) {
+            return Ok(());
+        }
+        let names = self.files()?;
+        for (name, end) in names.iter().zip(names.iter().skip(1).chain([&self.last])) {
+            let file = self.path.join(name);
+            if end <= removed.max(moved) {
                 self.open.take_if(|open| open.0 == file);
                 fs::remove_file(file)?;
+            } else if *end > before.thinned && end <= thinned && *end != self.last {
+                let events = self.events(name)?.into_iter().filter(|it| !it.is_minute());
+                let values =
+                    events.map(|it| serde_json::to_vec(&it)).collect::<Result<Vec<_>, _>>()?;
+                data::replace(&file, &lines(&values))?;
             }
-        }
-        if position != self.position {
-            data::replace(&self.path.join(POSITION), &lines(&[serde_json::to_vec(&position)?]))?;
-            self.position = position;
         }
         Ok(())
     }
@@ -149,7 +168,10 @@ fn checksum(value: &str) -> String {
 /// JSON has no line breaks. A value that does is damaged, and stays so.
 fn lines(values: &[Vec<u8>]) -> String {
     let line = |value: &Vec<u8>| {
-        let value = String::from_utf8_lossy(value).replace('\n', "\0");
+        let value = match is_packed(value) {
+            true => BASE64_STANDARD.encode(value),
+            false => String::from_utf8_lossy(value).replace('\n', "\0"),
+        };
         format!("{} {value}\n", checksum(&value))
     };
     values.iter().map(line).collect()
@@ -166,7 +188,8 @@ fn read_lines(file: &Path) -> io::Result<Vec<Option<Vec<u8>>>> {
         if value.is_none() {
             tracing::warn!(file = %file.display(), "a line of this copy of the events is damaged");
         }
-        value.map(|it| it.1.into())
+        let packed = |text| BASE64_STANDARD.decode(text).ok().filter(|it| is_packed(it));
+        value.map(|(_, text)| packed(text).unwrap_or_else(|| text.into()))
     };
     Ok(String::from_utf8_lossy(&bytes).lines().map(value).collect())
 }

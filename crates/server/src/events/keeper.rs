@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream};
@@ -12,14 +13,18 @@ use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_store::{List, MAX_LIST, Op, Outcome};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::archive::EventArchive;
 use super::books::Books;
 use super::copies::Copies;
+use super::host;
 use super::lease::{Lease, PERIOD};
 use super::liveness::AskLiveness;
+use super::log::Span;
+use super::reader::{Query, Reader};
 use super::reports::{self, KEEPER};
-use super::{host, log};
+use crate::duty::Duty;
 use crate::stored;
 use panorelay_control::events::event::{Event, EventKind};
 use panorelay_control::events::finished::{Finding, Listed, Marked, Schedule, keep_marked};
@@ -28,6 +33,8 @@ use panorelay_control::events::reports::{Report, Row};
 
 /// How far the date of a recording's end may be ahead of that of its event.
 const DATE_SLACK_MS: u64 = 60_000;
+/// If the archive has lost the ledger, relays are given this long to bring a copy.
+const COPY_WAIT: Duration = Duration::from_secs(120);
 
 /// What the keeper asks about calls, since no relay reports it.
 pub trait Calls: Send + Sync {
@@ -42,6 +49,9 @@ pub struct Keeper {
     store: StoreClient,
     lease: Lease,
     books: Option<Books>,
+    archive: EventArchive,
+    /// Since when it has tried to open the books.
+    opening_since: Option<Instant>,
     calls: Arc<dyn Calls>,
     liveness: AskLiveness,
     /// Whether its last turn may have left reports waiting.
@@ -57,6 +67,8 @@ impl Keeper {
             store,
             lease,
             books: None,
+            archive: EventArchive::default(),
+            opening_since: None,
             calls,
             liveness,
             is_delayed: true,
@@ -66,11 +78,15 @@ impl Keeper {
     }
 
     /// Runs for ever.
-    pub async fn run(mut self) -> Infallible {
+    pub async fn run(mut self, archive: EventArchive, duty: Duty) -> Infallible {
+        self.archive = archive;
         loop {
             let was_keeping = self.books.is_some();
-            if let Err(error) = self.turn().await
-                && was_keeping
+            if !was_keeping && !duty.is_steward() {
+                self.lease.rest();
+                self.is_delayed = true;
+            } else if let Err(error) = self.turn().await
+                && (was_keeping || self.opening_since.is_some())
             {
                 tracing::warn!(%error, "events are held up");
             }
@@ -90,6 +106,7 @@ impl Keeper {
             return Ok(());
         }
         if !self.lease.is_available(&self.store).await? {
+            self.opening_since = None;
             return Ok(());
         }
         let liveness = (self.liveness)().await?;
@@ -111,6 +128,7 @@ impl Keeper {
             down: Some(liveness.down.iter().map(|relay| relay.0).collect()),
             last_id: span.last.parse().unwrap_or(0),
             awaits_down: true,
+            makes_minutes: true,
             is_delayed,
             ..Report::default()
         };
@@ -122,13 +140,20 @@ impl Keeper {
         let (store, lease) = (&self.store, &mut self.lease);
         let mut books = match books {
             Some(books) => books,
-            None => Books::open(store, lease, &last).await?,
+            None => {
+                let may_wait =
+                    self.opening_since.get_or_insert_with(Instant::now).elapsed() < COPY_WAIT;
+                Books::open((store, &self.archive), lease, &last, may_wait).await?
+            }
         };
+        self.opening_since = None;
         books.fold(store, lease, &last).await?;
-        if books.is_long() || (books.ledger.is_idle() && !has_marks) {
+        if books.ledger.is_idle() && !has_marks {
             books.save(store, lease).await?;
-            books.span.trim(store, lease, books.ledger.agreed_date_ms()).await?;
+        } else {
+            books.save_in_time(store, lease).await?;
         }
+        books.trim(store, lease).await?;
         self.search = match search {
             Some(search) => Some(search),
             None => self.begin_search(&books.ledger).await?,
@@ -171,7 +196,9 @@ impl Keeper {
         let list = List { after, ..List::under(ended::PREFIX, MAX_LIST) };
         let page = stored::page(&self.store, list).await?;
         let due = self.schedule.due((page.entries, page.has_more), ledger);
-        let look = |(call, marks)| look(self.store.clone(), self.calls.clone(), call, marks);
+        let look = |(call, marks)| {
+            look((self.store.clone(), self.archive.clone()), self.calls.clone(), call, marks)
+        };
         let looks = Vec::from_iter(due.into_iter().map(look));
         let search = |looks| tokio::spawn(stream::iter(looks).filter_map(|look| look).collect());
         Ok((!looks.is_empty()).then(|| search(looks)))
@@ -180,7 +207,7 @@ impl Keeper {
 
 /// Lists a call's marked recordings, and finds what was last told of them.
 async fn look(
-    store: StoreClient,
+    (store, archive): (StoreClient, EventArchive),
     calls: Arc<dyn Calls>,
     call: CallName,
     mut marks: Vec<Marked>,
@@ -189,14 +216,16 @@ async fn look(
     keep_marked(&mut listed, &mut marks);
     // An event that says what is listed now has come after the recording's end.
     let end_ms = listed.iter().filter(|it| it.is_finished).map(|it| it.recording.end_ms).min();
-    let mut after = end_ms.map(|ms| Event::id_of(ms.saturating_sub(DATE_SLACK_MS) * 1000));
+    let after = end_ms.map(|ms| Event::id_of(ms.saturating_sub(DATE_SLACK_MS) * 1000));
     let mut told = BTreeMap::new();
-    while let Some(id) = after {
-        let events = log::read(&store, Some(&call), &id, MAX_LIST).await.ok()?;
-        after = events.last().map(|event| event.id.clone());
-        for event in events {
-            if let EventKind::Recorded { recording } = event.kind {
-                told.insert(recording.id, recording);
+    if let Some(after) = after {
+        let (query, span) = (Query::events(Some(call.clone())), Span::read(&store).await.ok()?);
+        let mut reader = Reader::new(&store, &archive, query, &after, span);
+        while let Some(events) = reader.next().await.ok()? {
+            for event in events {
+                if let EventKind::Recorded { recording } = event.kind {
+                    told.insert(recording.id, recording);
+                }
             }
         }
     }

@@ -3,11 +3,12 @@
 //! The holder keeps writing a key. No clocks are compared: the others only see whether its revision changes.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use panorelay_node::store::StoreClient;
-use panorelay_store::{Op, Revision};
-use tokio::time::Instant;
+use panorelay_store::{MAX_OPS, Op, Revision};
+use tokio::time::{Instant, timeout};
 
 use crate::stored;
 
@@ -26,7 +27,7 @@ pub struct Lease {
     value: &'static [u8],
     /// The key's revision, and since when it has been seen to have that while there was work.
     revision: Revision,
-    seen_at: Instant,
+    seen_at: Option<Instant>,
     renewed_at: Instant,
     pub is_held: bool,
 }
@@ -34,7 +35,7 @@ pub struct Lease {
 impl Lease {
     pub fn new(key: &'static str) -> Self {
         let (revision, now) = (Revision::ABSENT, Instant::now());
-        Self { key, value: HELD, revision, seen_at: now, renewed_at: now, is_held: false }
+        Self { key, value: HELD, revision, seen_at: None, renewed_at: now, is_held: false }
     }
 
     /// One that may be taken at once, unless its holder is urgent too.
@@ -48,7 +49,7 @@ impl Lease {
 
     /// Notes that there is no work, so that the holder has no cause to renew.
     pub fn rest(&mut self) {
-        self.seen_at = Instant::now();
+        self.seen_at = None;
     }
 
     /// Whether this node holds it, or may take it.
@@ -56,11 +57,12 @@ impl Lease {
         let entry = stored::get(store, self.key).await?;
         let revision = stored::revision(entry.as_ref());
         if revision != self.revision {
-            (self.revision, self.seen_at, self.is_held) = (revision, Instant::now(), false);
+            (self.revision, self.seen_at, self.is_held) = (revision, None, false);
         }
         let is_free =
             entry.is_none_or(|it| it.value == FREE || (self.value == URGENT && it.value != URGENT));
-        Ok(self.is_held || is_free || self.seen_at.elapsed() > LIFE)
+        let has_lapsed = self.seen_at.get_or_insert_with(Instant::now).elapsed() > LIFE;
+        Ok(self.is_held || is_free || has_lapsed)
     }
 
     /// Takes or renews it, and does `also` in the same step. False if another node came first.
@@ -76,6 +78,30 @@ impl Lease {
     pub async fn hold_on(&mut self, store: &StoreClient) -> io::Result<()> {
         if self.renewed_at.elapsed() > PERIOD {
             self.renew(store, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps it while waiting for something.
+    pub async fn hold_during<T>(
+        &mut self,
+        store: &StoreClient,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let mut work = pin!(work);
+        loop {
+            match timeout(PERIOD / 2, &mut work).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.hold_on(store).await?,
+            }
+        }
+    }
+
+    /// As [`Self::write`], for any number of operations, which need not take effect together.
+    pub async fn write_all(&mut self, store: &StoreClient, ops: Vec<Op>) -> io::Result<()> {
+        for ops in ops.chunks(MAX_OPS / 2) {
+            self.write(store, ops.into()).await?;
+            self.hold_on(store).await?;
         }
         Ok(())
     }

@@ -1,4 +1,6 @@
-//! The events in the catalog: `events/ID`, and an empty `call-events/CALL/ID` by which a call's are found.
+//! The events in the catalog: `events/ID`, and `call-events/CALL/ID` by which a call's are found.
+//!
+//! Where there is an archive, these are only the latest. Minutes are kept among them.
 
 use std::io;
 
@@ -9,15 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use super::lease::Lease;
 use crate::stored;
-use panorelay_control::events::event::Event;
+use panorelay_control::events::event::{Event, EventKind};
 
 const PREFIX: &str = "events/";
 pub(super) const SPAN: &str = "ledger/span";
 /// The id of the last event that the webhook has accepted. It is there only if a webhook has been tried.
 pub(super) const DELIVERED: &str = "webhook/delivered";
-/// Events are kept for 30 days and until the webhook has them, unless they take more room than this.
-const KEEP_MS: u64 = 30 * 86_400_000;
-const MAX_BYTES: usize = 256 << 20;
+/// So many of the largest events take a few megabytes.
+const FIRST_PAGE: usize = MAX_OPS / 8;
 
 /// Which events the log has.
 #[derive(Default, Serialize, Deserialize)]
@@ -28,7 +29,50 @@ pub struct Span {
     /// Events or usage from before this id were lost.
     #[serde(default)]
     pub lost: String,
-    bytes: usize,
+    /// Events up to this id are in the archive, and no longer here.
+    #[serde(default)]
+    pub moved: String,
+    /// The archive may drop those up to this id.
+    #[serde(default)]
+    pub expires: String,
+    /// Minutes up to this id have had to make room.
+    #[serde(default)]
+    pub thinned: String,
+    /// The room that the events here take, and that the minutes do.
+    pub(super) bytes: usize,
+    #[serde(default)]
+    pub(super) minute_bytes: usize,
+}
+
+/// What a call's index says of an event, so that a reader need not fetch those that it has no use for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// It starts or ends a run, or an earlier release has stored it.
+    Run,
+    Minute,
+    Other,
+}
+
+impl Class {
+    pub fn of(event: &Event) -> Self {
+        match event.kind {
+            EventKind::Started { .. } | EventKind::Ended { .. } => Self::Run,
+            EventKind::Minute(_) => Self::Minute,
+            _ => Self::Other,
+        }
+    }
+
+    fn value(self) -> &'static [u8] {
+        match self {
+            Self::Run => b"",
+            Self::Minute => b"minute",
+            Self::Other => b"other",
+        }
+    }
+
+    fn with_value(value: &[u8]) -> Self {
+        [Self::Minute, Self::Other].into_iter().find(|it| it.value() == value).unwrap_or(Self::Run)
+    }
 }
 
 impl Span {
@@ -39,6 +83,20 @@ impl Span {
     /// Whether the events that follow the one with this id may lack any.
     pub fn may_be_short(&self, after: &str) -> bool {
         *self.removed > *after || *self.lost > *after
+    }
+
+    pub fn all_bytes(&self) -> usize {
+        self.bytes + self.minute_bytes
+    }
+
+    /// The id up to which the catalog no longer has events.
+    pub fn start(&self) -> &str {
+        self.removed.as_str().max(&self.moved)
+    }
+
+    /// The count of bytes that an event is in.
+    pub(super) fn bytes_of(&mut self, event: &Event) -> &mut usize {
+        if event.is_minute() { &mut self.minute_bytes } else { &mut self.bytes }
     }
 
     /// Notes that something from before this id was lost.
@@ -66,7 +124,7 @@ impl Span {
         self.put(store, lease, events.iter().filter(|it| it.id > self.last).collect()).await
     }
 
-    /// Adds those of the events that it lacks and that have not expired. Returns how many they were.
+    /// Adds those of the events that it lacks and that have not gone on purpose. Returns how many they were.
     pub(super) async fn insert(
         &mut self,
         store: &StoreClient,
@@ -77,8 +135,10 @@ impl Span {
         for events in events.chunks(MAX_OPS - 1) {
             let indexes = events.iter().map(|event| index(&event.call) + &event.id).collect();
             let entries = events.iter().zip(stored::get_all(store, indexes).await?);
-            let lacking =
-                entries.filter(|(event, entry)| entry.is_none() && event.id > self.removed);
+            let is_thinned = |event: &Event| event.is_minute() && event.id <= self.thinned;
+            let lacking = entries.filter(|(event, entry)| {
+                entry.is_none() && *event.id > *self.start() && !is_thinned(event)
+            });
             let lacking = Vec::from_iter(lacking.map(|(event, _)| event));
             count += lacking.len();
             self.put(store, lease, lacking).await?;
@@ -87,21 +147,21 @@ impl Span {
         Ok(count)
     }
 
-    /// Whether the event with this id is in the log, or has expired.
+    /// Whether the event with this id is in the log or the archive, or has expired.
     pub(super) async fn has(&self, store: &StoreClient, id: &str) -> io::Result<bool> {
-        Ok(*id <= *self.removed || stored::get(store, &format!("{PREFIX}{id}")).await?.is_some())
+        Ok(id <= self.start() || stored::get(store, &format!("{PREFIX}{id}")).await?.is_some())
     }
 
-    /// Takes in up to which ids a catalog that was lost had removed events, and lost some.
+    /// Takes in up to which ids a catalog that was lost had removed events, moved them, and lost some.
     pub(super) async fn restore_bounds(
         &mut self,
         store: &StoreClient,
         lease: &Lease,
-        removed: &str,
-        lost: &str,
+        [removed, moved, lost]: [&str; 3],
     ) -> io::Result<()> {
         self.removed = removed.max(&self.removed).into();
-        self.last = removed.max(&self.last).into();
+        self.moved = moved.max(&self.moved).into();
+        self.last = self.start().max(&self.last).into();
         self.lost = lost.max(&self.lost).into();
         lease.write(store, vec![stored::put(SPAN, self)]).await
     }
@@ -114,64 +174,24 @@ impl Span {
     ) -> io::Result<()> {
         let mut events = all.into_iter().peekable();
         while events.peek().is_some() {
-            let (mut ops, before) = (Vec::new(), self.bytes);
+            let (mut ops, before) = (Vec::new(), self.all_bytes());
             while ops.len() + 4 < MAX_OPS
-                && self.bytes - before < MAX_REQUEST_BYTES / 4
+                && self.all_bytes() - before < MAX_REQUEST_BYTES / 4
                 && let Some(event) = events.next()
             {
                 let ([key, index], value) = (keys(event), serde_json::to_vec(event)?);
                 self.last = event.id.as_str().max(&self.last).into();
-                self.bytes += value.len();
-                ops.extend([Op::Put(key, value), Op::Put(index, Vec::new())]);
+                *self.bytes_of(event) += value.len();
+                ops.extend([Op::Put(key, value), Op::Put(index, Class::of(event).value().into())]);
             }
             ops.push(stored::put(SPAN, self));
             lease.write(store, ops).await?;
         }
         Ok(())
     }
-
-    /// Removes the events that are too many, or too old at a date that has surely come.
-    pub(super) async fn trim(
-        &mut self,
-        store: &StoreClient,
-        lease: &Lease,
-        date_ms: u64,
-    ) -> io::Result<()> {
-        let oldest_id = Event::id_of(date_ms.saturating_sub(KEEP_MS) * 1000);
-        let delivered: Option<String> =
-            stored::value(stored::get(store, DELIVERED).await?.as_ref())?;
-        loop {
-            let (mut ops, mut undelivered) = (Vec::new(), 0);
-            for entry in stored::page(store, List::under(PREFIX, MAX_OPS / 8)).await?.entries {
-                let event: Event = serde_json::from_slice(&entry.value)?;
-                let is_owed = delivered.as_ref().is_some_and(|it| event.id > *it);
-                if (event.id < oldest_id && !is_owed) || self.bytes > MAX_BYTES {
-                    ops.extend(keys(&event).map(Op::Delete));
-                    undelivered += usize::from(is_owed);
-                    self.removed = event.id.max(self.removed.clone());
-                    self.bytes = self.bytes.saturating_sub(entry.value.len());
-                }
-            }
-            if ops.is_empty() {
-                return Ok(());
-            }
-            ops.push(stored::put(SPAN, self));
-            lease.write(store, ops).await?;
-            let through = &self.removed;
-            if undelivered == 0 {
-                tracing::info!(through, "events expired");
-            } else {
-                tracing::error!(
-                    undelivered,
-                    through,
-                    "events expired before the webhook accepted them"
-                );
-            }
-        }
-    }
 }
 
-fn keys(event: &Event) -> [String; 2] {
+pub(super) fn keys(event: &Event) -> [String; 2] {
     [PREFIX.into(), index(&event.call)].map(|prefix: String| prefix + &event.id)
 }
 
@@ -179,7 +199,57 @@ fn index(call: &CallName) -> String {
     format!("call-events/{call}/")
 }
 
-/// Up to `limit` events that follow the one with the id `after`, of one call or of all. It stops early
+/// Some events, the room that they take, and the last id that was looked at.
+pub(super) struct Page {
+    pub events: Vec<Event>,
+    pub bytes: usize,
+    pub through: String,
+}
+
+/// Reads the log in pages, which grow while its events are small.
+pub(super) struct Pages {
+    size: usize,
+}
+
+impl Default for Pages {
+    fn default() -> Self {
+        Self { size: FIRST_PAGE }
+    }
+}
+
+impl Pages {
+    /// Looks at up to `limit` events that follow the id `after`, of one call or of all. None if there is none.
+    pub async fn next(
+        &mut self,
+        store: &StoreClient,
+        call: Option<&CallName>,
+        after: &str,
+        limit: usize,
+        is_wanted: impl Fn(Class) -> bool,
+    ) -> io::Result<Option<Page>> {
+        let prefix = call.map_or(PREFIX.into(), index);
+        let after = Some(format!("{prefix}{after}"));
+        let list = List { after, ..List::under(&prefix, limit.min(self.size)) };
+        let mut entries = stored::page(store, list).await?.entries;
+        let Some(through) = entries.last().map(|it| it.key.replacen(&prefix, "", 1)) else {
+            return Ok(None);
+        };
+        if call.is_some() {
+            let wanted = entries.iter().filter(|it| is_wanted(Class::with_value(&it.value)));
+            let keys = wanted.map(|it| it.key.replacen(&prefix, PREFIX, 1)).collect();
+            entries = stored::get_all(store, keys).await?.into_iter().flatten().collect();
+        }
+        let bytes = entries.iter().map(|it| it.value.len()).sum();
+        let is_small = bytes < MAX_REQUEST_BYTES / 2;
+        self.size = if is_small { 2 * self.size } else { self.size / 2 }.clamp(FIRST_PAGE, MAX_OPS);
+        let events = entries.iter().map(|it| serde_json::from_slice(&it.value));
+        let mut events = events.collect::<Result<Vec<Event>, _>>()?;
+        events.retain(|event| is_wanted(Class::of(event)));
+        Ok(Some(Page { events, bytes, through }))
+    }
+}
+
+/// Up to `limit` of the catalog's events and minutes that follow the id `after`, of one call or of all. It stops early
 /// at about a megabyte.
 pub(super) async fn read(
     store: &StoreClient,
@@ -187,25 +257,14 @@ pub(super) async fn read(
     after: &str,
     limit: usize,
 ) -> io::Result<Vec<Event>> {
-    let (prefix, mut events, mut bytes) =
-        (call.map_or(PREFIX.into(), index), Vec::<Event>::new(), 0);
-    loop {
-        let after = Some(format!("{prefix}{}", events.last().map_or(after, |last| &last.id)));
-        let list = List { after, ..List::under(&prefix, (limit - events.len()).min(MAX_OPS / 8)) };
-        let mut page = stored::page(store, list).await?;
-        if call.is_some() {
-            let keys = page.entries.iter().map(|it| it.key.replacen(&prefix, PREFIX, 1)).collect();
-            page.entries = stored::get_all(store, keys).await?.into_iter().flatten().collect();
-        }
-        for entry in page.entries {
-            bytes += entry.value.len();
-            if bytes > MAX_REQUEST_BYTES {
-                return Ok(events);
-            }
-            events.push(serde_json::from_slice(&entry.value)?);
-        }
-        if !page.has_more || events.len() == limit {
-            return Ok(events);
-        }
+    let (mut pages, mut after) = (Pages::default(), after.to_owned());
+    let (mut events, mut bytes) = (Vec::new(), 0);
+    while events.len() < limit
+        && bytes < MAX_REQUEST_BYTES
+        && let Some(page) = pages.next(store, call, &after, limit - events.len(), |_| true).await?
+    {
+        events.extend(page.events);
+        (bytes, after) = (bytes + page.bytes, page.through);
     }
+    Ok(events)
 }

@@ -17,11 +17,15 @@ use panorelay_relay::CameraReading;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
+use super::archive::EventArchive;
 use super::copier::Copier;
+use super::gauges::Gauges;
 use super::host::blocking;
 use super::lease::PERIOD;
 use super::liveness;
 use super::outbox::Outbox;
+use crate::camera_reports::CameraReport;
+use crate::duty::{Duty, Pace};
 use panorelay_control::events::reports::{LIVE_EVERY_S, Report, Row, batches};
 
 /// Reports one relay's usage.
@@ -48,7 +52,7 @@ impl Reporter {
     }
 
     /// Runs for ever. Neither the catalog nor the disk holds up the other, or the readings.
-    pub async fn run(self: Arc<Self>) -> Infallible {
+    pub(crate) async fn run(self: Arc<Self>, archive: EventArchive, duty: Duty) -> Infallible {
         // The wall clock may be stepped then, and until then the relay serves nobody.
         while !self.relay.has_polled_clocks() {
             sleep(PERIOD / 20).await;
@@ -65,9 +69,13 @@ impl Reporter {
             }
         };
         let sending = async {
+            let mut pace = Pace::new(&self.store, duty.clone());
             loop {
+                let is_due = pace.is_due() || !self.outbox.is_empty();
                 // The store's client logs its outages.
-                self.outbox.send(&self.store).await.ok();
+                if is_due && self.outbox.send(&self.store).await.is_err() {
+                    pace.hurry();
+                }
                 timeout(PERIOD, self.has_news.notified()).await.ok();
             }
         };
@@ -89,7 +97,18 @@ impl Reporter {
             never = reading => never,
             never = sending => never,
             never = keeping => never,
-            never = copier.run() => never,
+            never = copier.run(archive, duty.clone()) => never,
+        }
+    }
+
+    /// Passes on what an ingest has seen.
+    pub(crate) fn pass_on(&self, CameraReport { age_ms, mut rows }: CameraReport) {
+        rows.retain(|(_, row)| matches!(row, Row::Camera(_) | Row::Refused(_)));
+        let (own, time_ms) =
+            (self.relay.member().id.0, clock::wall_time().ms().saturating_sub(age_ms));
+        for rows in batches(rows) {
+            self.outbox.push(Report::of(own, time_ms, rows));
+            self.has_news.notify_one();
         }
     }
 
@@ -133,7 +152,10 @@ impl Reporter {
         let mut state = self.cameras.lock().await;
         let Some(cameras) = state.as_mut() else { return };
         let Ok(usage) = self.relay.take_usage(is_last).await else { return };
+        let samples = cameras.gauges.sample(clock::now(), cameras.own, &usage.cameras);
         let mut rows = cameras.review(usage.cameras);
+        rows.extend(samples.into_iter().map(|(call, it)| (call, Row::Camera(it))));
+        rows.extend(usage.refusals.into_iter().map(|(call, it)| (call, Row::Refused(it))));
         if is_last {
             rows.extend(cameras.review(Vec::new()));
             *state = None;
@@ -152,6 +174,7 @@ impl Reporter {
 struct Cameras {
     own: RelayId,
     calls: BTreeMap<CallName, Camera>,
+    gauges: Gauges,
 }
 
 #[derive(Default)]
@@ -166,7 +189,7 @@ struct Camera {
 impl Cameras {
     fn review(&mut self, readings: Vec<CameraReading>) -> Vec<(CallName, Row)> {
         let (mut earlier, mut rows) = (std::mem::take(&mut self.calls), Vec::new());
-        for CameraReading { call: name, homes, frame, captured, ended, is_heard } in readings {
+        for CameraReading { call: name, homes, frame, captured, ended, is_heard, .. } in readings {
             let (take, record, Some(frame)) = (homes.take.id, homes.record.is_on(), frame) else {
                 continue;
             };
@@ -223,6 +246,7 @@ mod tests {
             captured: Some(Time(frame.into())),
             ended: false,
             is_heard: true,
+            uplink: None,
         }]
     }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::copies::{COPIES, Copies};
 use super::host;
 use super::log::{SPAN, Span};
+use super::packing::pack;
 use crate::stored;
 use panorelay_control::events::setting::{ClockSetting, step_ms};
 
@@ -127,7 +128,10 @@ pub async fn append(
         marks.add(id, MAX_MARKS);
         // The revision of its marks keeps a relay's reports in order.
         let key = format!("{}{:020}-{relay}", part(unchanged[1].1), unchanged[0].1.0);
-        let then = vec![stored::put(&unchanged[0].0, &marks), stored::put(key, &report)];
+        let then = vec![
+            stored::put(&unchanged[0].0, &marks),
+            Op::Put(key, pack(serde_json::to_vec(&report)?)),
+        ];
         let op = Op::If { unchanged: unchanged.into(), then, otherwise: Vec::new() };
         let Applied { outcomes, .. } = stored::transact(store, vec![op]).await?;
         if matches!(outcomes[..], [Outcome::Then(_)]) {

@@ -20,7 +20,8 @@ use super::copier::Copier;
 use super::keeper::{Calls, Keeper};
 use super::liveness::AskLiveness;
 use super::reports::{self, KEEPER, Seen};
-use super::{Event, Listed, log};
+use super::{Event, EventArchive, Listed, log};
+use crate::duty::Duty;
 use crate::stored;
 use panorelay_control::events::ledger::Ledger;
 use panorelay_control::events::reports::{Report, ReportId, Row};
@@ -94,6 +95,12 @@ impl Story {
         }
         self
     }
+}
+
+/// What back ends are told of a log.
+fn without_minutes(mut events: Vec<Event>) -> Vec<Event> {
+    events.retain(|it| !it.is_minute());
+    events
 }
 
 fn types(events: &[Event]) -> Vec<Value> {

@@ -20,9 +20,12 @@ use reqwest::redirect::Policy;
 use reqwest::{Client, StatusCode, Url};
 use tokio::time::{sleep, timeout};
 
+use super::archive::EventArchive;
 use super::copies::Copies;
 use super::lease::{self, Lease, PERIOD};
-use super::log::{self, DELIVERED};
+use super::log::DELIVERED;
+use super::reader::{Query, Reader};
+use crate::duty::{Duty, Pace};
 use crate::stored;
 use panorelay_control::events::event::Event;
 
@@ -65,18 +68,28 @@ impl Webhook {
     }
 
     /// Runs for ever.
-    pub async fn run(self, store: StoreClient) -> Infallible {
-        let mut lease = Lease::new("webhook/sender");
+    pub(crate) async fn run(
+        self,
+        store: StoreClient,
+        archive: EventArchive,
+        duty: Duty,
+    ) -> Infallible {
+        let (mut lease, mut pace) = (Lease::new("webhook/sender"), Pace::new(&store, duty));
         loop {
+            let is_due = pace.is_due() || lease.is_held;
             // The store's client logs its outages.
-            if !self.send_next(&store, &mut lease).await.unwrap_or(false) {
+            if !is_due || !self.send_next((&store, &archive), &mut lease).await.unwrap_or(false) {
                 sleep(PERIOD).await;
             }
         }
     }
 
     /// Returns whether it has delivered any events.
-    async fn send_next(&self, store: &StoreClient, lease: &mut Lease) -> io::Result<bool> {
+    async fn send_next(
+        &self,
+        (store, archive): (&StoreClient, &EventArchive),
+        lease: &mut Lease,
+    ) -> io::Result<bool> {
         let is_available = lease.is_available(store).await?;
         let delivered: Option<String> =
             stored::value(stored::get(store, DELIVERED).await?.as_ref())?;
@@ -91,9 +104,15 @@ impl Webhook {
         if !is_available || !(lease.is_held || lease.renew(store, owed).await?) {
             return Ok(false);
         }
-        let may_be_short = span.may_be_short(delivered.as_deref().unwrap_or(&span.removed));
-        let mut events = log::read(store, None, after, EVENTS_A_REQUEST).await?;
-        events.retain(|event| event.id <= published);
+        let after = delivered.unwrap_or(span.removed.clone());
+        let mut reader =
+            Reader::new(store, archive, Query::events(None), &after, span).up_to(published);
+        let events = lease.hold_during(store, reader.page(EVENTS_A_REQUEST, || false)).await?;
+        let may_be_short = reader.may_be_short();
+        if !lease.is_held || events.is_empty() && may_be_short {
+            // The back end is told of a loss along with the next event.
+            return Ok(false);
+        }
         let mut delivery = pin!(self.deliver(&events, may_be_short));
         let accepted = loop {
             match timeout(PERIOD, &mut delivery).await {
@@ -108,8 +127,7 @@ impl Webhook {
             sleep(lease::LIFE + 4 * PERIOD).await;
             return Ok(false);
         }
-        let through = events.last().map_or(&published, |event| &event.id);
-        lease.renew(store, vec![stored::put(DELIVERED, through)]).await
+        lease.renew(store, vec![stored::put(DELIVERED, &reader.through)]).await
     }
 
     /// Returns how many the back end has accepted in this turn. If it finds a request too large, it gets

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use super::RUNTIME;
 use super::etcd::{EtcdStore, FULL};
 use super::local::LocalStore;
+use super::watch::Watch;
 use panorelay_membership::etcd::Config;
 
 /// How long a transaction waits for a gate that is shut.
@@ -119,6 +120,16 @@ impl StoreClient {
     /// As [`Self::transact`], for a thread that runs no asynchronous tasks.
     pub fn transact_blocking(&self, ops: Vec<Op>) -> Result<Applied, StoreError> {
         RUNTIME.block_on(self.transact(ops))
+    }
+
+    /// Follows the changes of the keys that begin with these prefixes, for as long as the process runs.
+    pub fn watch(&self, prefixes: &[&str]) -> Watch {
+        let prefixes = prefixes.iter().map(|it| it.to_string()).collect();
+        match &*self.backend {
+            Backend::Etcd(store) => store.watch(prefixes),
+            // A read of these costs no other machine anything.
+            Backend::Local(_) | Backend::Simulated(_) => Watch::new(prefixes, Arc::default()),
+        }
     }
 
     /// The addresses of the members of etcd that cannot serve a read within this time.

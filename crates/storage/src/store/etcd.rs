@@ -13,6 +13,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::etcd_pages::Pages;
+use super::etcd_watch::{self, Watches};
+use super::watch::{Watch, lock};
 use super::{RUNTIME, etcd_restore};
 use panorelay_membership::etcd::{Client, Config, EtcdError, TIMEOUT, Tls, Uri};
 
@@ -46,6 +48,7 @@ struct Session {
     /// What the keys of the catalog begin with.
     prefix: String,
     pages: Pages,
+    watches: Watches,
 }
 
 impl EtcdStore {
@@ -59,9 +62,11 @@ impl EtcdStore {
             answered_at,
             prefix: format!("{root}catalog/"),
             pages: Pages::default(),
+            watches: Watches::default(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn_on(session.clone().keep_connected(config.clone()), RUNTIME.handle());
+        tasks.spawn_on(session.clone().keep_watching(root.clone()), RUNTIME.handle());
         tasks.spawn_on(session.clone().keep_compacting(root), RUNTIME.handle());
         Self { session, config: config.clone(), _tasks: tasks }
     }
@@ -72,6 +77,10 @@ impl EtcdStore {
         let answers = self.config.urls.iter().zip(join_all(probes).await);
         let silent = answers.filter(|(_, answer)| !matches!(answer, Ok(Ok(_))));
         silent.filter_map(|(url, _)| Some(url.authority()?.to_string())).collect()
+    }
+
+    pub fn watch(&self, prefixes: Vec<String>) -> Watch {
+        self.session.watches.add(prefixes)
     }
 
     pub async fn transact(&self, ops: Vec<Op>) -> Result<Applied, String> {
@@ -111,6 +120,7 @@ impl Session {
         }
         let applied = self.pages.run(member, prefix, ops).await?;
         *answered_at() = Instant::now();
+        lock(&self.watches.freshness).on_transaction(applied.revision);
         Ok(applied)
     }
 
@@ -150,6 +160,13 @@ impl Session {
             }
             sleep(clock::duration(pauses.step() * (0.5 + fastrand::f64()))).await;
         }
+    }
+
+    async fn keep_watching(self: Arc<Self>, root: String) {
+        let (session, root) = (&*self, &*root);
+        let transact = |op| async move { session.transact(root, &[op]).await };
+        etcd_watch::run(&self.watches, self.member.subscribe(), (root, &self.prefix), transact)
+            .await;
     }
 
     /// Compacts as Kubernetes' API servers do: whoever finds a key unchanged for a whole period

@@ -7,12 +7,15 @@ mod etcd;
 mod etcd_pages;
 mod etcd_restore;
 mod etcd_txn;
+mod etcd_watch;
 mod link;
 mod local;
 mod server;
+mod watch;
 
 pub use client::{Gate, StoreClient};
 pub use server::{StoreServer, exists};
+pub use watch::Watch;
 
 use std::sync::LazyLock;
 

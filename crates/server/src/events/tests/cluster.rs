@@ -14,8 +14,10 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::*;
+use crate::events::archivist::Archivist;
 use crate::events::host::date_ms;
 use crate::events::outbox::Outbox;
+use crate::events::{EventLog, Query};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BYTES_A_SECOND: u64 = 100;
@@ -137,10 +139,15 @@ pub struct Cluster {
     /// When which relay has counted how many bytes.
     counted: Vec<(u64, usize, u64)>,
     disks: TempDir,
+    archive: EventArchive,
 }
 
 impl Cluster {
     pub fn new(seed: u64, relays: usize) -> Self {
+        Self::with(seed, relays, EventArchive::default())
+    }
+
+    pub fn with(seed: u64, relays: usize, archive: EventArchive) -> Self {
         fastrand::seed(seed);
         let liveness =
             Liveness { epoch: Some(0), is_ready: true, disks: relays, ..Liveness::default() };
@@ -156,9 +163,14 @@ impl Cluster {
             counted: Vec::new(),
             // Thousands of syncs would take minutes on a real disk.
             disks: TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap(),
+            archive,
         };
         cluster.start_all();
         cluster
+    }
+
+    pub fn size(&self) -> usize {
+        self.relays.len()
     }
 
     pub fn folder(&self, relay: usize) -> PathBuf {
@@ -190,6 +202,7 @@ impl Cluster {
         outbox.push(Report { is_first: true, ..report(relay as u32, date_ms(), &[]) });
         let own = (relay as u32, (relay % 2).to_string());
         let copier = Copier::new(store.clone(), liveness.clone(), own, Some(folder.join("events")));
+        let archivist = Archivist::new(store.clone(), liveness.clone(), self.archive.clone());
         let keeper = Keeper::new(store.clone(), Arc::new(Closed(false)), liveness);
         let sender = outbox.clone();
         let sending = async move {
@@ -200,9 +213,10 @@ impl Cluster {
             }
         };
         let mut tasks = JoinSet::new();
-        tasks.spawn(out_of_step(copier.run()));
-        tasks.spawn(out_of_step(keeper.run()));
+        tasks.spawn(out_of_step(copier.run(self.archive.clone(), Duty::always())));
+        tasks.spawn(out_of_step(keeper.run(self.archive.clone(), Duty::always())));
         tasks.spawn(out_of_step(sending));
+        tasks.spawn(async { match archivist.run(Duty::always()).await {} });
         Relay { outbox, _tasks: tasks }
     }
 
@@ -309,7 +323,9 @@ impl Cluster {
 
     async fn read(&self, after: &str) -> io::Result<(Vec<Event>, bool)> {
         let (store, liveness) = self.connect(None);
-        crate::events::read_published(&store, &liveness, None, (after, 1000)).await
+        let log = EventLog { store, liveness, archive: self.archive.clone() };
+        let mut reader = log.read(Query::events(None), after).await?;
+        Ok((reader.page(1000, || false).await?, reader.may_be_short()))
     }
 
     /// What the API gives a back end that begins now, and whether that may be short.

@@ -9,8 +9,12 @@ use super::*;
 const SEEDS: u64 = 100;
 
 /// Runs three calls of one name through the faults, and returns the cluster with all that was published.
-async fn film(seed: u64, relays: usize, draw: fn(&mut fastrand::Rng, usize) -> Fault) -> Cluster {
-    let (mut rng, mut cluster) = (fastrand::Rng::with_seed(seed), Cluster::new(seed, relays));
+pub async fn film(
+    mut cluster: Cluster,
+    seed: u64,
+    draw: fn(&mut fastrand::Rng, usize) -> Fault,
+) -> Cluster {
+    let (mut rng, relays) = (fastrand::Rng::with_seed(seed), cluster.size());
     let mut at_s = 5;
     for take in 1..=3 {
         let call = Call::draw(&mut rng, take, at_s, relays);
@@ -27,7 +31,7 @@ async fn film(seed: u64, relays: usize, draw: fn(&mut fastrand::Rng, usize) -> F
 }
 
 /// Any fault but the death of a relay, which loses what that had yet to count.
-fn of_catalog(rng: &mut fastrand::Rng, relays: usize) -> Fault {
+pub fn of_catalog(rng: &mut fastrand::Rng, relays: usize) -> Fault {
     match rng.u8(..6) {
         0 => Fault::Partition(rng.usize(..relays)),
         1 => Fault::Flaky,
@@ -37,7 +41,7 @@ fn of_catalog(rng: &mut fastrand::Rng, relays: usize) -> Fault {
     }
 }
 
-fn of_any_kind(rng: &mut fastrand::Rng, relays: usize) -> Fault {
+pub fn of_any_kind(rng: &mut fastrand::Rng, relays: usize) -> Fault {
     match rng.u8(..6) {
         0 => Fault::Crash(rng.usize(..relays)),
         1 => Fault::Wipe(rng.usize(..relays)),
@@ -69,25 +73,37 @@ fn mentions(events: &[Event], kind: &str) -> BTreeMap<u64, usize> {
     counts
 }
 
+pub async fn assert_exact(cluster: &Cluster, seed: u64) {
+    let (events, may_be_short) = cluster.read_all().await.unwrap();
+    let context = format!("seed {seed}, {:?}: {:?}", cluster.faults, types(&events));
+    assert_eq!(cluster.followed, events, "{context}");
+    let (bill, owed) = (bill(&events), cluster.owed());
+    assert_eq!(bill[2], owed[2], "{context}");
+    assert!((0..2).all(|it| (bill[it] - owed[it]).abs() < 0.1), "{bill:?} {owed:?} {context}");
+    assert!(!may_be_short, "{context}");
+    assert_eq!(mentions(&events, "participants.joined"), mentions(&events, "participants.left"));
+    assert!(mentions(&events, "participants.left").values().all(|it| *it == 1), "{context}");
+    assert_eq!(of_kind(&events, "camera.lost"), [Value::Null; 0], "{context}");
+    assert_eq!(of_kind(&events, "call.started").len(), of_kind(&events, "call.ended").len());
+}
+
+pub async fn assert_nothing_taken_back(cluster: &Cluster, seed: u64) {
+    let (events, _) = cluster.read_all().await.unwrap();
+    let context = format!("seed {seed}, {:?}: {:?}", cluster.faults, types(&events));
+    assert_eq!(cluster.followed, events, "{context}");
+    let (bill, owed) = (bill(&events), cluster.owed());
+    assert!((0..3).all(|it| bill[it] <= owed[it] + 0.1), "{bill:?} {owed:?} {context}");
+    assert!(bill[2] >= cluster.bytes_surely_kept(), "{bill:?} {owed:?} {context}");
+    assert_eq!(mentions(&events, "participants.joined"), mentions(&events, "participants.left"));
+    assert_eq!(of_kind(&events, "call.started").len(), of_kind(&events, "call.ended").len());
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_fault_of_the_catalog_changes_the_bill_or_takes_back_an_event() {
     let mut losses = 0;
     for seed in 0..SEEDS {
-        let cluster = film(seed, 1 + seed as usize % 5, of_catalog).await;
-        let (events, may_be_short) = cluster.read_all().await.unwrap();
-        let context = format!("seed {seed}, {:?}: {:?}", cluster.faults, types(&events));
-        assert_eq!(cluster.followed, events, "{context}");
-        let (bill, owed) = (bill(&events), cluster.owed());
-        assert_eq!(bill[2], owed[2], "{context}");
-        assert!((0..2).all(|it| (bill[it] - owed[it]).abs() < 0.1), "{bill:?} {owed:?} {context}");
-        assert!(!may_be_short, "{context}");
-        assert_eq!(
-            mentions(&events, "participants.joined"),
-            mentions(&events, "participants.left")
-        );
-        assert!(mentions(&events, "participants.left").values().all(|it| *it == 1), "{context}");
-        assert_eq!(of_kind(&events, "camera.lost"), [Value::Null; 0], "{context}");
-        assert_eq!(of_kind(&events, "call.started").len(), of_kind(&events, "call.ended").len());
+        let cluster = film(Cluster::new(seed, 1 + seed as usize % 5), seed, of_catalog).await;
+        assert_exact(&cluster, seed).await;
         losses += cluster.faults.iter().filter(|it| matches!(it.1, Fault::Lose(_))).count();
     }
     assert!(losses > 20, "the catalog was seldom lost");
@@ -96,18 +112,8 @@ async fn no_fault_of_the_catalog_changes_the_bill_or_takes_back_an_event() {
 #[tokio::test(start_paused = true)]
 async fn relays_that_die_with_the_catalog_take_back_no_event_and_only_their_last_counts() {
     for seed in 0..SEEDS {
-        let cluster = film(seed, 2 + seed as usize % 4, of_any_kind).await;
-        let (events, _) = cluster.read_all().await.unwrap();
-        let context = format!("seed {seed}, {:?}: {:?}", cluster.faults, types(&events));
-        assert_eq!(cluster.followed, events, "{context}");
-        let (bill, owed) = (bill(&events), cluster.owed());
-        assert!((0..3).all(|it| bill[it] <= owed[it] + 0.1), "{bill:?} {owed:?} {context}");
-        assert!(bill[2] >= cluster.bytes_surely_kept(), "{bill:?} {owed:?} {context}");
-        assert_eq!(
-            mentions(&events, "participants.joined"),
-            mentions(&events, "participants.left")
-        );
-        assert_eq!(of_kind(&events, "call.started").len(), of_kind(&events, "call.ended").len());
+        let cluster = film(Cluster::new(seed, 2 + seed as usize % 4), seed, of_any_kind).await;
+        assert_nothing_taken_back(&cluster, seed).await;
     }
 }
 

@@ -46,7 +46,10 @@ impl Site {
     }
 
     fn start(self) -> Self {
-        tokio::spawn(Keeper::new(self.store.clone(), self.listing.clone(), diskless()).run());
+        tokio::spawn(
+            Keeper::new(self.store.clone(), self.listing.clone(), diskless())
+                .run(EventArchive::default(), Duty::always()),
+        );
         self
     }
 
@@ -66,7 +69,7 @@ impl Site {
 
     async fn events_after(&self, seconds: u64) -> Vec<Event> {
         tokio::time::sleep(Duration::from_secs(seconds)).await;
-        log::read(&self.store, None, "", 100).await.unwrap()
+        without_minutes(log::read(&self.store, None, "", 100).await.unwrap())
     }
 
     /// The id and the seconds of each recording that has been told of a minute later.

@@ -51,7 +51,7 @@ impl Catalog {
         loop {
             let after = events.last().map_or("", |it| &it.id);
             match log::read(&self.store, None, after, 100).await.unwrap() {
-                page if page.is_empty() => return events,
+                page if page.is_empty() => return without_minutes(events),
                 page => events.extend(page),
             }
         }
@@ -65,7 +65,11 @@ impl Catalog {
         tokio::spawn(axum::serve(listener, back_end).into_future());
         let secret = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&secret, "A".repeat(32)).unwrap();
-        tokio::spawn(Webhook::new(&url, secret.path()).unwrap().run(self.store.clone()));
+        tokio::spawn(Webhook::new(&url, secret.path()).unwrap().run(
+            self.store.clone(),
+            EventArchive::default(),
+            Duty::always(),
+        ));
     }
 
     async fn may_be_short(&self) -> bool {

@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! identity                                    a random number, which tells this archive from others
+//! events/CLUSTER/                             a cluster's events, which `panorelay-server` describes
 //! relays/ID.apart, relays/ID.own-disk         who uses it, and whether it would be lost with them
 //! ```
 //!
@@ -18,6 +19,7 @@ mod check;
 mod check_tests;
 mod connect;
 mod erase;
+mod files;
 mod identity;
 mod layout;
 mod listing;

@@ -1,0 +1,88 @@
+//! What happened in a call, for its owner: who came, and how the picture was by the minute.
+//!
+//! A *visit* is a call's runs that are less than five minutes apart, whether or not they were recorded. All that is
+//! said of one is made of the call's events and minutes, and nothing more is stored for it.
+
+mod findings;
+mod page;
+#[cfg(test)]
+mod tests;
+
+use panorelay_catalog::MAX_PAUSE_MS;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+pub use self::findings::{Cause, Finding};
+pub use self::page::{MAX_MINUTES, PageBuilder, Selection, VisitPage};
+use crate::events::event::{Event, EventKind};
+
+/// One stretch in which a call was live.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, ToSchema)]
+pub struct Visit {
+    /// When its first pictures came, in milliseconds since 1970.
+    pub began_ms: u64,
+    /// When its last did. Null while it goes on.
+    pub end_ms: Option<u64>,
+    /// Whether any of it was recorded.
+    pub record: bool,
+    /// How many stays it has had, up to its last `call.ended`.
+    pub participants: u64,
+    /// For how long its camera was sending, likewise.
+    pub live_seconds: f64,
+    /// The id of its first event, and that of its last unless it goes on.
+    #[serde(skip)]
+    pub ids: (String, Option<String>),
+}
+
+/// A call's visits, oldest first.
+#[derive(Default)]
+pub struct Visits(pub Vec<Visit>);
+
+impl Visits {
+    /// Takes the call's next event.
+    pub fn add(&mut self, event: &Event) {
+        match &event.kind {
+            EventKind::Started { record } => {
+                let visit = self.reopen(event.time_ms, &event.id);
+                visit.record |= record;
+            }
+            EventKind::Ended { usage } => {
+                // Its start may have expired.
+                let is_open = self.0.last().is_some_and(|it| it.end_ms.is_none());
+                if !is_open {
+                    self.reopen(usage.started_ms, &Event::id_of(usage.started_ms * 1000));
+                }
+                let visit = self.0.last_mut().expect("one is open");
+                (visit.end_ms, visit.ids.1) = (Some(event.time_ms), Some(event.id.clone()));
+                visit.participants += usage.participants;
+                visit.live_seconds += usage.live_seconds;
+            }
+            _ => {}
+        }
+    }
+
+    /// The visit of a run that begins with this event.
+    fn reopen(&mut self, began_ms: u64, id: &str) -> &mut Visit {
+        if let Some(last) = self.0.last_mut().filter(|it| it.end_ms.is_none()) {
+            // The end of its run has been lost along with a catalog.
+            (last.end_ms, last.ids.1) = (Some(last.began_ms), Some(id.into()));
+        }
+        let goes_on =
+            |it: &Visit| it.end_ms.is_some_and(|end_ms| began_ms <= end_ms + MAX_PAUSE_MS);
+        if !self.0.last().is_some_and(goes_on) {
+            self.0.push(Visit { began_ms, ids: (id.into(), None), ..Visit::default() });
+        }
+        let visit = self.0.last_mut().expect("it has one");
+        (visit.end_ms, visit.ids.1) = (None, None);
+        visit
+    }
+
+    /// The one that a time is in, or else the nearest within a pause. A recording's clock is not the events'.
+    pub fn at(&self, time_ms: u64) -> Option<&Visit> {
+        let distance = |it: &Visit| {
+            let late_ms = time_ms.saturating_sub(it.end_ms.unwrap_or(u64::MAX));
+            it.began_ms.saturating_sub(time_ms).max(late_ms)
+        };
+        self.0.iter().filter(|it| distance(it) <= MAX_PAUSE_MS).min_by_key(|it| distance(it))
+    }
+}

@@ -1,0 +1,204 @@
+//! Visits as the real ledger tells them, from reports with faults at random times.
+
+use std::ops::Range;
+
+use panorelay_proto::room::ParticipantId;
+use panorelay_proto::unit::TakeId;
+
+use super::*;
+use crate::events::event::ProblemKind;
+use crate::events::ledger::Ledger;
+use crate::events::minute::MAX_ROWS;
+use crate::events::reports::{Report, Row, batches};
+use crate::usage::{CameraSample, Counts, Reading, Refusals, Refused};
+
+const START_MS: u64 = 1_800_000_000_000;
+
+/// One call, whose relay reports to a ledger.
+#[derive(Default)]
+struct Film {
+    ledger: Ledger,
+    now_s: u64,
+    events: Vec<Event>,
+}
+
+/// What is wrong at one moment.
+#[derive(Clone, Copy, Default)]
+struct Faults {
+    camera: Option<ProblemKind>,
+    lossy: Option<u64>,
+}
+
+impl Film {
+    fn second(&mut self, rows: Vec<Row>) {
+        let time_ms = START_MS + 1000 * self.now_s;
+        for rows in batches(rows) {
+            let rows = rows.into_iter().map(|row| ("hall".parse().unwrap(), row));
+            self.ledger.apply(Report::of(1, time_ms, rows));
+        }
+        let down = Some(Default::default());
+        let tick =
+            Report { time_ms, down, awaits_down: true, makes_minutes: true, ..Report::default() };
+        self.events.extend(self.ledger.apply(tick));
+        self.now_s += 1;
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        (0..seconds).for_each(|_| self.second(Vec::new()));
+    }
+
+    /// A run whose viewers are read every `every_s`. A camera's fault softens and freezes everyone's picture.
+    fn run(
+        &mut self,
+        seconds: u64,
+        (viewers, every_s): (u64, u64),
+        faults: impl Fn(u64) -> Faults,
+    ) {
+        let take = TakeId(self.now_s);
+        for at_s in 0..=seconds {
+            let (Faults { camera, lossy }, is_last) = (faults(at_s), at_s == seconds);
+            let mut rows = Vec::new();
+            if at_s % 5 == 0 {
+                let problems = camera.map(|it| (it, "words".into())).into_iter().collect();
+                let width = if camera == Some(ProblemKind::ShortTiler) { 1920 } else { 3840 };
+                rows.push(Row::Live { take, record: false });
+                rows.push(Row::Camera(CameraSample { width, lag_ms: Some(20), problems }));
+            }
+            for id in (1..=viewers).filter(|id| is_last || at_s % every_s == id % every_s) {
+                let watched_s = if at_s < every_s { 0 } else { every_s };
+                let counts = Counts {
+                    bytes: 500_000 * watched_s,
+                    packets: 400 * watched_s,
+                    lost_packets: if lossy == Some(id) { 120 * watched_s } else { 0 },
+                    freezes: u64::from(camera.is_some() || lossy == Some(id)),
+                    ..Counts::default()
+                };
+                rows.push(Row::Viewer(Reading {
+                    id: ParticipantId(id),
+                    name: format!("Guest {id}"),
+                    next_s: if is_last { 0 } else { every_s },
+                    left: is_last,
+                    watched_ms: 1000 * watched_s,
+                    sharpness: [if camera.is_some() { 1 } else { 3 } * watched_s, 3 * watched_s],
+                    counts,
+                    ..Reading::default()
+                }));
+            }
+            rows.extend(is_last.then_some(Row::Ended(take)));
+            self.second(rows);
+        }
+        self.wait(10);
+    }
+
+    fn visits(&self) -> Visits {
+        let mut visits = Visits::default();
+        self.events.iter().for_each(|event| visits.add(event));
+        visits
+    }
+
+    fn page(&self, selection: Selection) -> VisitPage {
+        let mut builder =
+            PageBuilder::new(self.visits().0.remove(0), Selection { limit: 50, ..selection });
+        self.events.iter().cloned().for_each(|event| builder.add(event));
+        builder.finish(false)
+    }
+}
+
+#[test]
+fn a_thin_uplink_a_short_tiler_and_one_bad_link_are_told_apart() {
+    for seed in 0..100 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (viewers, mut order) = (rng.u64(2..40), [0, 1, 2]);
+        rng.shuffle(&mut order);
+        let stretch = |nth: u64| {
+            let from_s = 300 * nth + rng.u64(70..130);
+            from_s..from_s + rng.u64(40..100)
+        };
+        let [thin, short, bad]: [Range<u64>; 3] = order.map(stretch);
+        let (victim, mut film) = (rng.u64(1..=viewers), Film::default());
+        film.run(900, (viewers, 5), |at_s| Faults {
+            camera: (thin.contains(&at_s).then_some(ProblemKind::ThinUplink))
+                .or(short.contains(&at_s).then_some(ProblemKind::ShortTiler)),
+            lossy: bad.contains(&at_s).then_some(victim),
+        });
+
+        let page = film.page(Selection::default());
+        assert_eq!(page.findings.len(), 3, "seed {seed}: {:?}", page.findings);
+        let expected = [
+            (&thin, (Cause::Camera, Some(ProblemKind::ThinUplink), None)),
+            (&short, (Cause::Camera, Some(ProblemKind::ShortTiler), None)),
+            (&bad, (Cause::ViewerLink, None, Some(victim))),
+        ];
+        for (during, subject) in expected {
+            let found = page.findings.iter().find(|it| it.subject() == subject);
+            let found = found.unwrap_or_else(|| panic!("seed {seed}: {subject:?}"));
+            let [from_s, to_s] = [found.from_ms, found.to_ms].map(|ms| (ms - START_MS) / 1000);
+            assert!(
+                from_s.abs_diff(during.start) <= 65 && to_s.abs_diff(during.end) <= 65,
+                "seed {seed}"
+            );
+            assert_eq!(found.name, subject.2.map(|id| format!("Guest {id}")));
+        }
+        let kinds = page.events.iter().map(|it| serde_json::json!(it)["type"].clone());
+        assert!(kinds.eq(["camera.problem", "camera.problem_ended"].repeat(2)), "seed {seed}");
+        assert!(page.minutes.iter().any(|it| it.width == Some(1920)));
+        assert!(
+            page.viewers.iter().all(|it| it.minutes[2].mbps == Some(4.0) && it.seconds > 890.0)
+        );
+    }
+}
+
+#[test]
+fn a_tour_has_small_minutes_and_pages_and_its_one_bad_link_is_found() {
+    let (viewers, victim, mut film) = (100_000, 77_777, Film::default());
+    film.run(180, (viewers, 60), |_| Faults { camera: None, lossy: Some(victim) });
+    for event in &film.events {
+        if let EventKind::Minute(minute) = &event.kind {
+            assert!(minute.viewers.len() <= MAX_ROWS);
+        }
+    }
+    let page = film.page(Selection::default());
+    assert!(serde_json::to_vec(&page).unwrap().len() < 100_000);
+    assert_eq!((page.stays, page.viewers.len(), page.next), (viewers, 50, Some(50)));
+    assert_eq!(page.findings.len(), 1);
+    assert_eq!(page.findings[0].name.as_deref(), Some("Guest 77777"));
+    let found = film.page(Selection { search: "GUEST 77777".into(), ..Selection::default() });
+    assert!(found.viewers.len() == 1 && found.viewers[0].minutes.iter().any(|it| it.loss > 0.29));
+    let last = film.page(Selection { after: Some(viewers - 50), ..Selection::default() });
+    assert_eq!((last.viewers.len(), last.next), (50, None));
+}
+
+#[test]
+fn runs_that_are_minutes_apart_are_one_visit_and_a_long_one_has_pages() {
+    let mut film = Film::default();
+    for (seconds, pause_s) in [(7 * 3600, 200), (60, 400), (60, 0)] {
+        film.run(seconds, (1, 5), |_| Faults::default());
+        film.wait(pause_s);
+    }
+    let visits = film.visits();
+    assert_eq!(Vec::from_iter(visits.0.iter().map(|it| it.participants)), [2, 1]);
+    assert_eq!(visits.at(START_MS - 2000), visits.0.first());
+    assert_eq!(visits.at(visits.0[1].began_ms - 2000), visits.0.last());
+    assert_eq!(visits.at(START_MS - 3_600_000), None);
+    let first = film.page(Selection::default());
+    let second =
+        film.page(Selection { from_ms: first.next_from_ms.unwrap(), ..Selection::default() });
+    assert_eq!(first.minutes.len(), 360);
+    assert_eq!(second.minutes[0].audience.time_ms, START_MS + 6 * 3_600_000);
+}
+
+#[test]
+fn refusals_are_told_at_once_and_then_each_minute_and_a_repeated_report_counts_once() {
+    let mut film = Film::default();
+    for nonce in 0..90 {
+        let (reason, detail) = ("key".into(), "the stream key is wrong".into());
+        let refusals =
+            Refusals { who: Refused::Camera, reason, detail, count: 1, nonce: Some(nonce) };
+        film.second(vec![Row::Refused(refusals); 2]);
+    }
+    film.wait(200);
+    let counts = film.events.iter().map(|it| serde_json::json!(it)["count"].as_u64().unwrap());
+    let counts = Vec::from_iter(counts);
+    assert!(counts.len() == 3 && counts[0] <= 2 && counts.iter().sum::<u64>() == 90, "{counts:?}");
+    assert!(film.ledger.is_idle());
+}

@@ -1,0 +1,123 @@
+//! The cluster's own folder of events in the archive, as any node reaches it.
+
+use std::io;
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use panorelay_node::recording::Archive;
+use panorelay_node::relay::Control;
+
+use super::liveness::AskLiveness;
+use crate::cluster::Cluster;
+
+/// Where a relay that has the archive reads it for a node that has none.
+pub(crate) const OBJECTS_PATH: &str = "/api/event-objects";
+/// How many relays such a node asks.
+const RELAYS_ASKED: usize = 8;
+
+pub type Reply<'a, T> = BoxFuture<'a, io::Result<T>>;
+
+/// Objects by their paths. Tests put some in memory in the archive's place.
+pub trait Objects: Send + Sync {
+    /// Whether this node can write them, to a place that outlasts any relay.
+    fn is_writable(&self) -> BoxFuture<'_, bool>;
+    /// None only if it surely is not there.
+    fn read(&self, path: String) -> Reply<'_, Option<Vec<u8>>>;
+    /// The names that are directly in a folder, in order.
+    fn list(&self, folder: String) -> Reply<'_, Vec<String>>;
+    fn write(&self, objects: Vec<(String, Vec<u8>)>) -> Reply<'_, ()>;
+    fn remove(&self, paths: Vec<String>) -> Reply<'_, ()>;
+}
+
+/// A node's own archive, or else that of the relays.
+#[derive(Clone, Default)]
+pub struct NodeObjects {
+    pub own: Option<(Archive, Arc<Control>)>,
+    pub others: Option<(Cluster, AskLiveness)>,
+}
+
+impl NodeObjects {
+    /// Its own archive, if it relies on that, and the path of the cluster's folder there.
+    async fn archive(&self) -> io::Result<(&Archive, String)> {
+        let none = || io::Error::other("this node has no archive that it relies on and can reach");
+        let (archive, relay) = self.own.as_ref().ok_or_else(none)?;
+        let cluster = relay.member().cluster.into_iter().min().ok_or_else(none)?;
+        relay
+            .relies_on_archive()
+            .await
+            .then(|| (archive, format!("events/{cluster}/")))
+            .ok_or_else(none)
+    }
+
+    async fn ask<T: serde::de::DeserializeOwned>(&self, verb: &str, path: &str) -> io::Result<T> {
+        let failure =
+            |why| io::Error::other(format!("no relay can read the archive's events: {why}"));
+        let (cluster, liveness) = self.others.as_ref().ok_or(failure("none is known".into()))?;
+        let (stewards, mut members) = (liveness().await?.stewards, (cluster.members)());
+        members.sort_by_key(|it| !stewards.contains(&it.id));
+        let (request, mut why) = (format!("{OBJECTS_PATH}/{verb}/{path}"), String::new());
+        for member in members.iter().take(RELAYS_ASKED) {
+            match cluster.get_large(member, &request).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => why = error.to_string(),
+            }
+        }
+        Err(failure(why))
+    }
+
+    /// Answers another node's request for an object, in base 64, or for a listing.
+    pub(crate) async fn answer(&self, verb: &str, path: &str) -> io::Result<serde_json::Value> {
+        let (archive, root) = self.archive().await?;
+        Ok(match verb {
+            "list" => archive.list_names(&(root + path)).await?.into(),
+            _ => archive
+                .read_plain(&(root + path))
+                .await?
+                .map(|it| BASE64_STANDARD.encode(it))
+                .into(),
+        })
+    }
+}
+
+impl Objects for NodeObjects {
+    fn is_writable(&self) -> BoxFuture<'_, bool> {
+        self.archive().map(|it| it.is_ok()).boxed()
+    }
+
+    fn read(&self, path: String) -> Reply<'_, Option<Vec<u8>>> {
+        Box::pin(async move {
+            if let Ok((archive, root)) = self.archive().await {
+                return archive.read_plain(&(root + &path)).await;
+            }
+            let text: Option<String> = self.ask("read", &path).await?;
+            text.map(|it| BASE64_STANDARD.decode(it)).transpose().map_err(io::Error::other)
+        })
+    }
+
+    fn list(&self, folder: String) -> Reply<'_, Vec<String>> {
+        Box::pin(async move {
+            match self.archive().await {
+                Ok((archive, root)) => archive.list_names(&(root + &folder)).await,
+                Err(_) => self.ask("list", &folder).await,
+            }
+        })
+    }
+
+    fn write(&self, mut objects: Vec<(String, Vec<u8>)>) -> Reply<'_, ()> {
+        Box::pin(async move {
+            let (archive, root) = self.archive().await?;
+            objects.iter_mut().for_each(|(path, _)| path.insert_str(0, &root));
+            archive.write_plain(objects).await
+        })
+    }
+
+    fn remove(&self, mut paths: Vec<String>) -> Reply<'_, ()> {
+        Box::pin(async move {
+            let (archive, root) = self.archive().await?;
+            paths.iter_mut().for_each(|path| path.insert_str(0, &root));
+            archive.remove_plain(paths).await
+        })
+    }
+}
