@@ -148,6 +148,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The tiler's CPU](tiler-cpu.md) | Vector scaling, and a faster loop in OpenH264 |
 | [Motion by gradients](motion-by-gradients.md) | Our own motion search in OpenH264, which codes only what is worth its bits |
 | [Our own H.264 encoder](own-h264-encoder.md) | Partitions, the 8x8 transform, and every choice by its bits. AV1 stays off |
+| [Counting errors as they are seen](errors-as-seen.md) | Moving tiles weigh an error by its frequency and its row |
 | [Encoding on demand](encoding-on-demand.md) | Levels that nobody wants rest |
 | [A faster export](faster-export.md) | What makes an MP4 sooner at the same picture |
 

@@ -1,15 +1,15 @@
-// The deblocking filter (H.264, 8.7), for a frame with one quantiser and one reference.
+// The deblocking filter (H.264, 8.7), for a frame with one reference.
 #pragma once
 
 #include "frame.h"
 #include "macroblock.h"
-#include "quality.h"
+#include "openh264.h"
 
 namespace panorelay {
 
 class Deblocker {
  public:
-  Deblocker(Frame& frame, const Quality& quality) : frame_(frame), luma_(quality.qp), chroma_(quality.chroma_qp) {}
+  explicit Deblocker(Frame& frame) : frame_(frame) {}
 
   void Filter(const Place& place, const Macroblock& own) {
     FilterEdges<false>(place, own, *place.left);
@@ -53,9 +53,21 @@ class Deblocker {
     const int edges = own.coded || own.shape || own.kind == Kind::kIntra ? 4 : 1;
     const int step = own.has_8x8_transform ? 2 : 1;
     for (int edge = other.IsPresent() ? 0 : step; edge < edges; edge += step) {
-      const uint32_t strengths = Strengths<kIsDown>(own, edge ? own : other, edge);
-      if (strengths) FilterEdge<kIsDown>(place, edge, strengths);
+      const Macroblock& beyond = edge ? own : other;
+      const uint32_t strengths = Strengths<kIsDown>(own, beyond, edge);
+      if (!strengths) continue;
+      if (own.qp != qps_[0] || beyond.qp != qps_[1]) SetThresholds(own.qp, beyond.qp);
+      FilterEdge<kIsDown>(place, edge, strengths);
     }
+  }
+
+  // For an edge between macroblocks with these quantisers.
+  void SetThresholds(int one, int other) {
+    const uint8_t* chroma = WelsCommon::g_kuiChromaQpTable;
+    qps_[0] = one;
+    qps_[1] = other;
+    luma_ = Thresholds((one + other + 1) / 2);
+    chroma_ = Thresholds((chroma[one] + chroma[other] + 1) / 2);
   }
 
   // A byte for each 4x4 block along an edge.
@@ -100,7 +112,8 @@ class Deblocker {
   }
 
   Frame& frame_;
-  const Thresholds luma_, chroma_;
+  int qps_[2] = {};
+  Thresholds luma_{0}, chroma_{0};
 };
 
 }  // namespace panorelay

@@ -1,4 +1,4 @@
-// An H.264 encoder for tiles: one slice, one reference and one quantiser in a frame, and dyadic temporal layers.
+// An H.264 encoder for tiles: one slice and one reference a frame, one quantiser a row, and dyadic temporal layers.
 // src/codec/own_h264.rs calls the functions at the end. journal/own-h264-encoder.md says what each part gains.
 #include "deblock.h"
 #include "headers.h"
@@ -13,29 +13,39 @@ class Encoder {
         columns_(stream.Columns()),
         rows_(stream.Rows()),
         headers_(stream),
-        motion_(columns_ * rows_, Vector{}) {}
+        motion_(columns_ * rows_, Vector{}),
+        weights_(rows_, 1),
+        qp_offsets_(rows_, 0) {}
+
+  // Says how much the error of each row of macroblocks counts. The worth of a bit doubles in 3 steps of the quantiser.
+  void WeighRows(const float* weights) {
+    weights_.assign(weights, weights + rows_);
+    for (int row = 0; row < rows_; row++) qp_offsets_[row] = -3 * log2f(weights[row]);
+  }
 
   // Returns the unit, which lasts until this thread's next. Sets `mse` unless that is null.
   const std::vector<uint8_t>& Encode(const uint8_t* samples, Position position, float qp, double* mse) {
     thread_local Workspace workspace;
     const Source source = {samples, stream_.width, stream_.height};
-    const Quality quality(qp, position.nth == 0, position.nth % stream_.period == 0);
+    const int slice_qp = QualityOf(position, qp, 0, Quality::kNoQp).qp;
     const bool is_reference = headers_.IsReference(position);
     Frame& frame = workspace.frame;
     frame.Resize(columns_, rows_);
     workspace.Prepare(columns_, rows_);
-    const size_t length = CodeSlice(source, position, quality, workspace);
+    const size_t length = CodeSlice(source, position, qp, slice_qp, workspace);
 
     std::vector<uint8_t>& unit = workspace.unit;
     unit.clear();
-    if (!position.nth) headers_.WriteParameterSets(std::min(quality.qp + 6, 51), unit);
-    headers_.BeginSlice(position, quality.qp, unit).Finish(workspace.data.data(), length);
+    if (!position.nth) headers_.WriteParameterSets(std::min(slice_qp + 6, 51), unit);
+    headers_.BeginSlice(position, slice_qp, unit).Finish(workspace.data.data(), length);
 
     if (is_reference || mse) {
-      Deblocker deblocker(frame, quality);
-      workspace.ForEach([&](const Place& place, Macroblock& own) { deblocker.Filter(place, own); });
+      Deblocker deblocker(frame);
+      for (int row = 0; row < rows_; row++) {
+        workspace.ForRow(row, [&](const Place& place, Macroblock& own) { deblocker.Filter(place, own); });
+      }
     }
-    if (mse) *mse = frame.MeanSquaredError(source);
+    if (mse) *mse = frame.MeanSquaredError(source, weights_.data());
     if (is_reference) {
       frame.FillMargin();
       std::swap(frame, Slot(position.nth));
@@ -61,11 +71,9 @@ class Encoder {
     }
 
     template <typename Visit>
-    void ForEach(Visit visit) {
-      for (int row = 0; row < rows; row++) {
-        Macroblock* own = &macroblocks[(row + 1) * (columns + 1) + 1];
-        for (int column = 0; column < columns; column++, own++) visit({column, row, own - 1, own - columns - 1}, *own);
-      }
+    void ForRow(int row, Visit visit) {
+      Macroblock* own = &macroblocks[(row + 1) * (columns + 1) + 1];
+      for (int column = 0; column < columns; column++, own++) visit({column, row, own - 1, own - columns - 1}, *own);
     }
   };
 
@@ -74,30 +82,42 @@ class Encoder {
     return nth || !stream_.is_long_term ? layers_[__builtin_ctz(nth | stream_.period)] : keyframe_;
   }
 
-  size_t CodeSlice(const Source& source, Position position, const Quality& quality, Workspace& workspace) {
+  Quality QualityOf(Position position, float qp, int row, int last_qp) const {
+    const float wanted_qp = std::clamp(qp + qp_offsets_[row], 1.0f, 51.0f);
+    Quality quality(wanted_qp, position.nth == 0, position.nth % stream_.period == 0, last_qp);
+    // A still tile pays for its detail only once.
+    quality.is_as_drawn = !stream_.is_long_term;
+    return quality;
+  }
+
+  size_t CodeSlice(const Source& source, Position position, float qp, int slice_qp, Workspace& workspace) {
     // A level has under 64 bins, a bin takes at most 6 bits, and a macroblock has 384 levels and little else.
     const size_t kMostMacroblockBytes = 32 << 10;
     std::vector<uint8_t>& data = workspace.data;
     data.resize(std::max(data.size(), kMostMacroblockBytes));
-    Syntax syntax(position.nth == 0, quality.qp, data.data());
+    Syntax syntax(position.nth == 0, slice_qp, data.data());
     const Frame* reference = position.nth ? &Slot(position.nth - position.distance) : nullptr;
     for (int at = 0; reference && at < 2 * columns_; at++) reference->Prefetch(at % columns_, at / columns_);
-    SliceCoder coder(syntax, quality, workspace.frame, reference, columns_, rows_);
     // Motion is remembered as that over the lowest temporal layer's interval.
     const int scale = stream_.period / Clamped(position.distance, 1, stream_.period);
     const auto hint = [shift = __builtin_ctz(scale)](Vector it) { return Vector(it.right >> shift, it.down >> shift); };
-    workspace.ForEach([&](const Place& place, Macroblock& own) {
-      if (syntax.cabac.Length() + kMostMacroblockBytes > data.size()) {
-        data.resize(2 * data.size());
-        syntax.cabac.MoveTo(data.data());
-      }
-      if (place.column || place.row) syntax.cabac.Continue();
-      if (!reference) return coder.CodeIntra(source, place, own);
-      Vector* motion = &motion_[place.row * columns_ + place.column];
-      const Vector hints[2] = {hint(*motion), hint(motion[place.row + 1 < rows_ ? columns_ : 0])};
-      const Vector found = coder.CodePredicted(source, place, hints, own);
-      *motion = {found.right * scale, found.down * scale};
-    });
+    for (int row = 0; row < rows_; row++) {
+      const Quality quality = QualityOf(position, qp, row, syntax.qp);
+      syntax.qp = quality.qp;
+      SliceCoder coder(syntax, quality, workspace.frame, reference, columns_, rows_);
+      workspace.ForRow(row, [&](const Place& place, Macroblock& own) {
+        if (syntax.cabac.Length() + kMostMacroblockBytes > data.size()) {
+          data.resize(2 * data.size());
+          syntax.cabac.MoveTo(data.data());
+        }
+        if (place.column || place.row) syntax.cabac.Continue();
+        if (!reference) return coder.CodeIntra(source, place, own);
+        Vector* motion = &motion_[place.row * columns_ + place.column];
+        const Vector hints[2] = {hint(*motion), hint(motion[place.row + 1 < rows_ ? columns_ : 0])};
+        const Vector found = coder.CodePredicted(source, place, hints, own);
+        *motion = {found.right * scale, found.down * scale};
+      });
+    }
     return syntax.cabac.Finish();
   }
 
@@ -106,6 +126,8 @@ class Encoder {
   Headers headers_;
   Frame layers_[5], keyframe_;
   std::vector<Vector> motion_;
+  // For each row of macroblocks.
+  std::vector<float> weights_, qp_offsets_;
 };
 
 }  // namespace panorelay
@@ -117,6 +139,8 @@ extern "C" {
 Encoder* panorelay_h264_new(const panorelay::Stream* stream) noexcept { return new Encoder(*stream); }
 
 void panorelay_h264_delete(Encoder* encoder) noexcept { delete encoder; }
+
+void panorelay_h264_weigh_rows(Encoder* encoder, const float* weights) noexcept { encoder->WeighRows(weights); }
 
 const uint8_t* panorelay_h264_encode(Encoder* encoder, const uint8_t* samples, uint32_t nth, uint32_t distance,
                                      float qp, double* mse, size_t* length) noexcept {

@@ -91,15 +91,17 @@ class Frame {
     FillMargin<kMargin / 2>(2);
   }
 
-  double MeanSquaredError(const Source& source) const {
-    uint64_t sum = 0;
+  // Each row of macroblocks counts by its weight.
+  double MeanSquaredError(const Source& source, const float* weights) const {
+    double sum = 0, rows = 0;
     for (int y = 0; y < source.height; y++) {
       const uint8_t *own = corners_[0] + y * Stride(0), *other = source.samples + y * source.width;
       uint32_t in_row = 0;
       for (int x = 0; x < source.width; x++) in_row += (own[x] - other[x]) * (own[x] - other[x]);
-      sum += in_row;
+      sum += double(weights[y / 16]) * in_row;
+      rows += weights[y / 16];
     }
-    return double(sum) / (source.width * source.height);
+    return sum / (source.width * rows);
   }
 
  private:

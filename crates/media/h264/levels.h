@@ -31,10 +31,11 @@ class LevelCoder {
 
   // Chooses the levels that save most error for their bits. `steps(at)` is a coefficient in steps of the quantiser,
   // and only the `candidates` may get a level. An error of one step is worth `step_bits`, and having any level costs
-  // `flag_bits`. Returns the places of the levels, and adds the bits that they gain to `gain_bits`.
+  // `flag_bits`. Only the share `seen[at]` of an error counts. Returns the places of the levels, and adds the bits that
+  // they gain to `gain_bits`.
   template <typename Steps>
-  uint64_t Choose(uint64_t candidates, Steps steps, float step_bits, float flag_bits, int16_t* values,
-                  float& gain_bits) {
+  uint64_t Choose(uint64_t candidates, Steps steps, const float* seen, float step_bits, float flag_bits,
+                  int16_t* values, float& gain_bits) {
     if (!candidates) return 0;
     if (blocks_until_pricing_ <= 0) Price();
     // Going backwards, as levels are coded: the gain of the best choice that has a last level so far, and its state.
@@ -47,9 +48,9 @@ class LevelCoder {
       candidates ^= bit;
       const float exact = steps(at), size = fabsf(exact);
       // The next lower level takes about two bits less, which moves the point of rounding.
-      const int level = std::max(int(size + 0.42f), 1);
+      const int level = std::max(int(size + 0.5f - 0.08f / seen[at]), 1);
       values[at] = exact < 0 ? -level : level;
-      const float worth = step_bits * level * (2 * size - level) - place_bits_[at];
+      const float worth = seen[at] * step_bits * level * (2 * size - level) - place_bits_[at];
       const float as_last = worth - LevelBits(0, level) - end_bits_[at], as_more = worth - LevelBits(state, level);
       const bool is_last = as_last > gain + std::max(as_more, 0.0f), is_kept = is_last | (as_more > 0);
       gain = std::max(as_last, gain + std::max(as_more, 0.0f));

@@ -63,6 +63,8 @@ struct Macroblock {
   uint8_t chroma_dc = 0, chroma_ac = 0;
   Kind kind = Kind::kAbsent;
   uint8_t shape = 0, chroma_mode = 0;
+  // Without a residual, that of the macroblock before it.
+  uint8_t qp = 0;
   bool has_8x8_transform = false;
 
   bool IsPresent() const { return kind != Kind::kAbsent; }

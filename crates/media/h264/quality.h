@@ -1,4 +1,4 @@
-// How finely a frame is coded, and how hard the encoder tries.
+// How finely a row of macroblocks is coded, and how hard the encoder tries.
 #pragma once
 
 #include "blocks.h"
@@ -29,16 +29,23 @@ constexpr Effort kLowestLayerEffort = {40, 24, 20, 640, 160, 50, 2, 16, 16, 40, 
 constexpr Effort kUpperLayerEffort = {34, 32, 70, 800, 1000, 80, 1.5, 80, 40, 28, 2.2, 30, 15};
 
 struct Quality {
+  static constexpr int kNoQp = -100;
+
   int qp, chroma_qp;
   // The squared error that a bit is worth, in luma and in chroma.
   float lambda, chroma_lambda;
   Effort effort;
+  // Whether luma's errors count as they are drawn, so that fine detail counts for less.
+  bool is_as_drawn = false;
 
   // The quantiser need not be whole: its fraction goes into the worth of a bit.
-  Quality(float wanted_qp, bool is_keyframe, bool is_lowest_layer)
+  // A change of the whole part takes bits, so it stays at `last_qp` if that is near enough.
+  Quality(float wanted_qp, bool is_keyframe, bool is_lowest_layer, int last_qp)
       : effort(is_lowest_layer ? kLowestLayerEffort : kUpperLayerEffort) {
     // Upper layers have few levels, which are better spent in larger steps.
-    qp = Clamped(lroundf(wanted_qp + (is_lowest_layer ? 0 : 1.5)), 1, 51);
+    const float best_qp = wanted_qp + (is_lowest_layer ? 0 : 1.5);
+    const bool stays = fabsf(best_qp - last_qp) < (is_lowest_layer ? 1 : 2);
+    qp = stays ? last_qp : Clamped(lroundf(best_qp), 1, 51);
     chroma_qp = WelsCommon::g_kuiChromaQpTable[qp];
     // Wiegand and Girod (2001) have 0.85, for levels that are rounded and not chosen.
     lambda = (is_keyframe ? 0.5 : 0.66) * exp2f((wanted_qp - 12) / 3);

@@ -11,14 +11,17 @@ namespace panorelay {
 template <int kSide>
 class Quantiser {
  public:
-  static const Quantiser& Of(int qp) {
+  static const Quantiser& Of(int qp, bool is_as_drawn) {
     static const std::vector<Quantiser> all = [] {
       std::vector<Quantiser> all;
-      for (int qp = 0; qp < 52; qp++) all.push_back(Quantiser(qp));
+      for (int nth = 0; nth < 2 * 52; nth++) all.push_back(Quantiser(nth / 2, nth % 2));
       return all;
     }();
-    return all[qp];
+    return all[2 * qp + is_as_drawn];
   }
+
+  // How much of each coefficient's squared error a viewer sees, in the order of coding.
+  float seen[64];
 
   // For each block of a pair, a bit for each coefficient that is large enough to be worth a level, in the order of
   // coding.
@@ -59,9 +62,9 @@ class Quantiser {
   int DcStep() const { return quadruple_steps_[0] / 4; }
 
  private:
-  explicit Quantiser(int qp) {
-    // A smaller coefficient saves too little to pay for its sign and place, which is dearer on each diagonal.
-    const float kLeastSteps = 0.58, kDiagonalSteps = 0.015 * 8 / kSide;
+  Quantiser(int qp, bool is_as_drawn) {
+    // A coefficient must exceed half a step by this much to pay for its sign and place, which grow dearer by diagonal.
+    const float kLeastSteps = 0.08, kDiagonalSteps = 0.015 * 8 / kSide;
     int nth = 0;
     for (int block = 0; block < 64 / (kSide * kSide); block++) {
       for (int diagonal = 0; diagonal < 2 * kSide - 1; diagonal++) {
@@ -73,12 +76,17 @@ class Quantiser {
           place_bits_[nth] = 1 << place / 16;
           quadruple_steps_[nth] = QuadrupleStep(qp % 6, across, down) << qp / 6;
           scales_[nth] = 256 / (Gain(across) * Gain(down) * quadruple_steps_[nth]);
-          thresholds_[place] = (kLeastSteps + kDiagonalSteps * diagonal) / scales_[nth];
+          seen[nth] = is_as_drawn ? Seen(across) * Seen(down) : 1;
+          thresholds_[place] = (0.5f + (kLeastSteps + kDiagonalSteps * diagonal) / seen[nth]) / scales_[nth];
           nth++;
         }
       }
     }
   }
+
+  // A player reads a picture between its samples, with bilinear interpolation. This is the share of a frequency's power
+  // that is left, as a mean over the places in between.
+  static float Seen(int frequency) { return (2 + cosf(float(M_PI) * frequency / kSide)) / 3; }
 
   // By how much the forward and inverse transforms together multiply a frequency.
   static float Gain(int frequency) {

@@ -16,9 +16,9 @@ class ResidualCoder {
   const Quantiser<8>& large;
 
   ResidualCoder(Syntax& syntax, const Quality& quality)
-      : small(Quantiser<4>::Of(quality.qp)),
-        large(Quantiser<8>::Of(quality.qp)),
-        chroma_(Quantiser<4>::Of(quality.chroma_qp)),
+      : small(Quantiser<4>::Of(quality.qp, quality.is_as_drawn)),
+        large(Quantiser<8>::Of(quality.qp, quality.is_as_drawn)),
+        chroma_(Quantiser<4>::Of(quality.chroma_qp, false)),
         syntax_(syntax),
         step_bits_(SquaredStep(small) / quality.lambda),
         chroma_step_bits_(SquaredStep(chroma_) / quality.chroma_lambda) {}
@@ -27,7 +27,7 @@ class ResidualCoder {
   float Choose8x8(const Coefficients& pair, int block, uint64_t candidates, float flag_bits, Levels& levels) {
     const auto steps = [&](int at) { return large.Steps(pair, block, at); };
     float gain = 0;
-    levels.present = syntax_.luma_8x8.Choose(candidates, steps, step_bits_, flag_bits, levels.values, gain);
+    levels.present = syntax_.luma_8x8.Choose(candidates, steps, large.seen, step_bits_, flag_bits, levels.values, gain);
     return gain;
   }
 
@@ -37,8 +37,8 @@ class ResidualCoder {
     const auto steps = [&](int at) { return small.Steps(pair, block, 16 * nth + at); };
     LevelCoder<kLuma4x4>& coder = syntax_.luma_4x4;
     float gain = 0;
-    present =
-        coder.Choose(candidates >> 16 * nth & 0xffff, steps, step_bits_, coder.FlagBits(neighbours), values, gain);
+    const float flag_bits = coder.FlagBits(neighbours);
+    present = coder.Choose(candidates >> 16 * nth & 0xffff, steps, small.seen, step_bits_, flag_bits, values, gain);
     return gain;
   }
 
@@ -166,7 +166,8 @@ class ResidualCoder {
     LevelCoder<kChromaDc>& coder = syntax_.chroma_dc;
     const float flag_bits = coder.FlagBits(Syntax::DcNeighbours(place, own, plane));
     float gain = 0;
-    levels.dc_present[plane] = coder.Choose(candidates, steps, chroma_step_bits_, flag_bits, levels.dc[plane], gain);
+    levels.dc_present[plane] =
+        coder.Choose(candidates, steps, chroma_.seen, chroma_step_bits_, flag_bits, levels.dc[plane], gain);
     own.chroma_dc |= (levels.dc_present[plane] != 0) << plane;
     return gain;
   }
@@ -182,8 +183,8 @@ class ResidualCoder {
       const int first = 16 * nth + 1;
       const auto steps = [&](int at) { return chroma_.Steps(pair, plane, first + at); };
       const float flag_bits = coder.FlagBits(Syntax::AcNeighbours(place, own, 4 * plane + nth));
-      const uint64_t present =
-          coder.Choose(candidates >> first & 0x7fff, steps, chroma_step_bits_, flag_bits, levels.values + first, gain);
+      const uint64_t present = coder.Choose(candidates >> first & 0x7fff, steps, chroma_.seen, chroma_step_bits_,
+                                            flag_bits, levels.values + first, gain);
       levels.present |= present << first;
       own.chroma_ac |= (present != 0) << (4 * plane + nth);
     }

@@ -1,4 +1,4 @@
-// Decides each macroblock of a frame by its error and its bits, writes it, and reconstructs it.
+// Decides macroblocks of one quality by their error and their bits, writes them, and reconstructs them.
 #pragma once
 
 #include "intra.h"
@@ -153,7 +153,7 @@ class SliceCoder {
     std::fill_n(own.vectors, 4, trial.vector);
     StoreLuma(place, trial.luma);
     StoreChroma(place, chroma);
-    syntax_.WriteSkip(place);
+    syntax_.WriteSkip(place, own);
   }
 
   void StoreLuma(const Place& place, const Luma& luma) {

@@ -33,11 +33,18 @@ class Syntax {
   LevelCoder<kChromaDc> chroma_dc{cabac};
   LevelCoder<kChromaAc> chroma_ac{cabac};
 
-  Syntax(bool is_keyframe, int qp, uint8_t* output) : cabac(is_keyframe, qp, output), is_keyframe_(is_keyframe) {}
+  // The quantiser of the residuals that are written from now on.
+  int qp;
 
-  void WriteSkip(const Place& place) { cabac.Put(SkipContext(place), true); }
+  Syntax(bool is_keyframe, int slice_qp, uint8_t* output)
+      : cabac(is_keyframe, slice_qp, output), qp(slice_qp), is_keyframe_(is_keyframe), written_qp_(slice_qp) {}
 
-  // Writes a macroblock that is not skipped, and notes the differences of its vectors in it.
+  void WriteSkip(const Place& place, Macroblock& own) {
+    cabac.Put(SkipContext(place), true);
+    KeepQuantiser(own);
+  }
+
+  // Writes a macroblock that is not skipped, and notes its quantiser and the differences of its vectors in it.
   void Write(const Place& place, Macroblock& own, const Levels* luma, const ChromaLevels& chroma) {
     const auto put = [&](int context, bool bin) { cabac.Put(context, bin); };
     Type(place, own.kind, own.shape, put);
@@ -53,10 +60,9 @@ class Syntax {
       put(PatternContext(place, own, quarter), own.luma_pattern >> quarter & 1);
     }
     ChromaPattern(place, own.chroma_pattern, put);
-    if (!own.luma_pattern && !own.chroma_pattern) return;
+    if (!own.luma_pattern && !own.chroma_pattern) return KeepQuantiser(own);
     if (own.kind == Kind::kInter && own.luma_pattern) put(TransformContext(place), own.has_8x8_transform);
-    // The quantiser does not change.
-    put(60, false);
+    WriteQuantiser(own);
     WriteLuma(place, own, luma);
     if (own.chroma_pattern) WriteChroma(place, own, chroma);
   }
@@ -141,6 +147,20 @@ class Syntax {
     if (pattern) put(81 + (left > 1) + 2 * (above > 1), pattern > 1);
   }
 
+  void KeepQuantiser(Macroblock& own) {
+    own.qp = written_qp_;
+    has_qp_changed_ = false;
+  }
+
+  // A change wraps around, so that it lies from -26 to 25 (7.4.5), and is coded in unary (table 9-3).
+  void WriteQuantiser(Macroblock& own) {
+    const int change = (qp - written_qp_ + 26 + 52) % 52 - 26, ones = change > 0 ? 2 * change - 1 : -2 * change;
+    cabac.Put(60 + has_qp_changed_, ones > 0);
+    for (int nth = 1; nth <= ones; nth++) cabac.Put(nth == 1 ? 62 : 63, nth < ones);
+    own.qp = written_qp_ = qp;
+    has_qp_changed_ = change;
+  }
+
   void WriteModes(const Place& place, const Macroblock& own) {
     for (int nth = 0; nth < 16; nth += own.has_8x8_transform ? 4 : 1) {
       const int x = BlockX(nth), y = BlockY(nth);
@@ -198,6 +218,9 @@ class Syntax {
   }
 
   const bool is_keyframe_;
+  int written_qp_;
+  // Whether the last macroblock changed the quantiser.
+  bool has_qp_changed_ = false;
 };
 
 }  // namespace panorelay

@@ -132,6 +132,38 @@ mod own {
     }
 
     #[test]
+    fn rows_that_count_more_get_less_error_and_decoders_follow_each_change_of_quantiser() {
+        let size = Size::from([96, 160]);
+        let pictures = Vec::from_iter((0..15).map(|nth| moving(size, nth, 1.7, 25)));
+        // The last two span all quantisers, so that a change wraps around.
+        for (qp, contrast) in [(12.0, 4.0), (30.0, 4.0), (44.0, 4.0), (26.0, 30.0), (26.0, 400.0)] {
+            let Some(mut encoder) = OwnH264::new(size, 30.0, Layers(3), false) else { return };
+            let weight = |row: usize| if row % 4 < 2 { contrast } else { 1.0 / contrast };
+            encoder.weigh_rows(&|height| weight((height * 10.0) as usize));
+            let (mut decoder, mut errors) = (Decoder::new(Codec::H264).unwrap(), [0.0; 10]);
+            let (mut units, mut samples) = (Vec::new(), Vec::new());
+            for (nth, picture) in (0..).zip(&pictures) {
+                let coded = encoder.encode(picture, nth, qp).unwrap();
+                let decoded = decoder.decode(&coded.bytes).unwrap();
+                errors = [0.0; 10];
+                let luma = decoded.planes()[0].iter().zip(picture.planes()[0]);
+                for (at, (&one, &other)) in luma.enumerate() {
+                    errors[at / (96 * 16)] +=
+                        f64::from(one.abs_diff(other)).powi(2) / (96.0 * 16.0);
+                }
+                let weighed: f64 = (0..10).map(|row| errors[row] * weight(row)).sum();
+                let mse = weighed / (0..10).map(weight).sum::<f64>();
+                let is_same = (coded.mse - mse).abs() <= 1e-5 * mse;
+                assert!(is_same || !LayerErrors::is_measured(nth), "{qp} {contrast} {nth}");
+                samples.extend_from_slice(decoded.bytes());
+                units.push(coded);
+            }
+            assert!(samples == by_ffmpeg(&units), "{qp} {contrast}");
+            assert!(2.0 * (errors[4] + errors[5]) < errors[6] + errors[7], "{qp}: {errors:?}");
+        }
+    }
+
+    #[test]
     fn it_takes_fewer_bytes_than_openh264_for_less_error() {
         let size = Size::from([160, 160]);
         let Some(mut own) = OwnH264::new(size, 30.0, Layers(1), false) else { return };

@@ -46,6 +46,10 @@ pub trait Encoder: Send {
     /// Has the next picture, which must be of layer 0, predicted straight from the keyframe. The encoder
     /// must keep that as a long-term reference, and have made one frame of layer 0 since.
     fn refresh(&mut self) -> Result<(), Error>;
+
+    /// Says how much an error counts at each height of the picture, from 0 at the top to 1. An encoder that can do so
+    /// then quantises rows accordingly, and weighs the error that it reports.
+    fn weigh_rows(&mut self, _weight_at: &dyn Fn(f64) -> f64) {}
 }
 
 /// The last error that was measured in each temporal layer, for an encoder that measures only some pictures.

@@ -14,6 +14,7 @@ use crate::{Error, Picture, Size};
 
 /// The most temporal layers for which the encoder keeps references.
 const MAX_LAYERS: Layers = Layers(4);
+const MACROBLOCK: usize = 16;
 
 /// As in `headers.h`.
 #[repr(C)]
@@ -28,6 +29,7 @@ struct Stream {
 unsafe extern "C" {
     fn panorelay_h264_new(stream: &Stream) -> *mut c_void;
     fn panorelay_h264_delete(instance: *mut c_void);
+    fn panorelay_h264_weigh_rows(instance: *mut c_void, weights: *const f32);
     fn panorelay_h264_encode(
         instance: *mut c_void,
         samples: *const u8,
@@ -126,6 +128,16 @@ impl Encoder for OwnH264 {
         }
         self.is_refreshing = true;
         Ok(())
+    }
+
+    fn weigh_rows(&mut self, weight_at: &dyn Fn(f64) -> f64) {
+        let height = self.size.height;
+        let middle = |top: usize| (top + height.min(top + MACROBLOCK)) as f64 / (2 * height) as f64;
+        let tops = (0..height).step_by(MACROBLOCK);
+        let weights = Vec::from_iter(tops.map(|top| weight_at(middle(top)) as f32));
+        assert!(weights.iter().all(|weight| weight.is_normal() && *weight > 0.0));
+        // SAFETY: there is a weight for each row of macroblocks, and it only reads them.
+        unsafe { panorelay_h264_weigh_rows(self.instance, weights.as_ptr()) }
     }
 }
 

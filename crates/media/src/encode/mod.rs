@@ -12,6 +12,7 @@ pub mod params;
 mod rate;
 mod refreshes;
 mod resolution;
+mod rows;
 mod stillness;
 #[cfg(test)]
 mod tests;
@@ -20,14 +21,13 @@ mod views;
 mod worker;
 
 use std::collections::VecDeque;
-use std::f64::consts::PI;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use panorelay_proto::catalog::{Catalog, TrackInfo};
-use panorelay_proto::sphere::{Layout, Projection, Tile};
+use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time};
@@ -36,6 +36,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::ladder::Ladder;
 use self::rate::{Mean, RateController};
+use self::rows::Rows;
 use self::track::Order;
 use self::views::Views;
 use self::worker::{Context, Done, Job, RawFrame, Worker};
@@ -152,7 +153,7 @@ impl SphereEncoder {
                 codec: settings.codec,
                 fps: format.fps,
                 is_base: tile.is_none(),
-                density: tile.map_or(1.0, |tile| density(take.layout, tile)),
+                rows: tile.map(|tile| Rows::of(take.layout, tile)).unwrap_or_default(),
                 phase: tile.map_or(0.0, |tile| ((tile.index() + 1) as f64 * GOLDEN_RATIO).fract()),
                 keyframe_interval: settings.keyframe_interval,
                 keeps_size: settings.stamped && tile.is_none(),
@@ -465,13 +466,4 @@ fn nominal(take: &Take) -> Ladder {
 
 fn frame_bytes(rate: Rate, take: &Take) -> f64 {
     rate.0 as f64 / 8.0 / take.fps
-}
-
-/// The solid angle of a tile's mean pixel, relative to that of a pixel on the horizon.
-fn density(layout: Layout, tile: Tile) -> f64 {
-    let [_, top, _, bottom] = layout.rect(tile);
-    match layout.projection {
-        Projection::Erp => ((top * PI).cos() - (bottom * PI).cos()) / ((bottom - top) * PI),
-        Projection::Eac => 1.0,
-    }
 }

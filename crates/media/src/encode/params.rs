@@ -36,6 +36,10 @@ panorelay_proto::params! {
         horizon_power: f64 = 0.5,
         /// The most that those two move a tile's quantiser from its level's.
         view_qp: f64 = 8.0,
+        /// Within a moving tile, an error counts by this power of its latitude's cosine. At 1 it counts by its area.
+        row_power: f64 = 3.0,
+        /// But no row counts for less than this share of the row that counts most.
+        least_row_weight: f64 = 0.125,
         /// How much finer a frame of a moving tile is quantised for each doubling of the frames that
         /// inherit it. x264 has 2, but its references are not sent again to each viewer who turns.
         inherited_qp: f64 = 1.3,

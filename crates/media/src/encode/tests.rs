@@ -1,3 +1,5 @@
+use panorelay_proto::sphere::{Layout, Projection};
+
 use super::*;
 use crate::Scene;
 
