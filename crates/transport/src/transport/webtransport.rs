@@ -3,7 +3,9 @@
 use bytes::Buf;
 use panorelay_proto::wire::Malformed;
 use quinn_proto::{Connection, Dir, Side, StreamId};
-use web_transport_proto::{ConnectError, ConnectRequest, ConnectResponse, Frame, Settings, VarInt};
+use web_transport_proto::{
+    ConnectError, ConnectRequest, ConnectResponse, Frame, Setting, Settings, VarInt,
+};
 
 use super::stream::{self, Stream};
 use crate::origin;
@@ -18,6 +20,26 @@ pub(super) const DATAGRAM_PREFIX: &[u8] = &[0];
 /// Several times what browsers send.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 
+/// The settings of draft 14 of WebTransport over HTTP/3, which Safari goes by. It opens no session without the first,
+/// and sends nothing beyond the others. QUIC's own limits bind before those do.
+const WT_MAX_SESSIONS: u32 = 0x14e9_cd29;
+const WT_INITIAL_MAX_DATA: u32 = 0x2b61;
+const WT_INITIAL_MAX_STREAMS_BIDI: u32 = 0x2b65;
+
+/// What HTTP/3 announces: one session, in the terms of each draft that browsers speak.
+fn settings() -> Settings {
+    let mut settings = Settings::default();
+    settings.enable_webtransport(1);
+    for (setting, value) in [
+        (WT_MAX_SESSIONS, VarInt::from_u32(1)),
+        (WT_INITIAL_MAX_DATA, VarInt::MAX),
+        (WT_INITIAL_MAX_STREAMS_BIDI, VarInt::from_u32(1)),
+    ] {
+        settings.insert(Setting(VarInt::from_u32(setting)), value);
+    }
+    settings
+}
+
 /// How far a browser has come.
 pub(super) enum Session {
     /// Its request is arriving.
@@ -31,9 +53,8 @@ pub(super) enum Session {
 impl Session {
     /// Announces WebTransport, which a browser waits for.
     pub fn start(quic: &mut Connection) -> Result<Self, Malformed> {
-        let (mut settings, mut bytes) = (Settings::default(), Vec::new());
-        settings.enable_webtransport(1);
-        settings.encode(&mut bytes);
+        let mut bytes = Vec::new();
+        settings().encode(&mut bytes);
         let control = quic.streams().open(Dir::Uni).ok_or(Malformed("limit on streams"))?;
         write_all(quic, control, &bytes)?;
         Ok(Self::Requesting(Vec::new()))
@@ -101,4 +122,20 @@ fn grant(quic: &mut Connection, request: StreamId) -> Result<(), Malformed> {
 fn write_all(quic: &mut Connection, id: StreamId, bytes: &[u8]) -> Result<(), Malformed> {
     let whole = quic.send_stream(id).write(bytes) == Ok(bytes.len());
     whole.then_some(()).ok_or(Malformed("flow control window"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn browsers_of_early_and_late_drafts_are_each_offered_a_session() {
+        let mut bytes = Vec::new();
+        settings().encode(&mut bytes);
+        let read = Settings::decode(&mut &bytes[..]).unwrap();
+        assert_eq!(read.supports_webtransport(), 1);
+        let late =
+            [0x14e9_cd29, 0x2b65].map(|it| read[&Setting(VarInt::from_u32(it))].into_inner());
+        assert_eq!(late, [1, 1]);
+    }
 }
