@@ -30,6 +30,9 @@ use crate::origin::{origin, redirect_to};
 const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The longest sleep between looks at the wall clock, which may jump, and at the authority's advice.
 const CHECK_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+const FIRST_PAUSE: Duration = Duration::from_secs(60);
+/// The longest pause between orders while there is no valid certificate.
+const LONGEST_PAUSE_AT_START: Duration = Duration::from_secs(30 * 60);
 const MAX_CLIENTS: usize = 256;
 const MAX_STAY: Duration = Duration::from_secs(10);
 
@@ -51,6 +54,8 @@ struct Client {
     acme: Acme,
     account_file: PathBuf,
     certificate_file: PathBuf,
+    /// How long it waits after one failed order.
+    first_pause: Duration,
     /// The key authorization of each token of the present order.
     answers: Arc<Mutex<HashMap<String, String>>>,
 }
@@ -81,6 +86,7 @@ impl Acme {
             acme: self.clone(),
             account_file: home.join("account.json"),
             certificate_file: home.join(format!("{}.pem", self.name)),
+            first_pause: FIRST_PAUSE,
             answers: Arc::default(),
         };
         client.answer_challenges(listen, origin(&self.name, https_port))?;
@@ -88,7 +94,7 @@ impl Acme {
         let file = client.certificate_file.clone();
         if validity(&file).is_none_or(|(_, end)| end <= SystemTime::now()) {
             tracing::info!(name = self.name, "ordering a certificate");
-            client.order_in_turn(CHECK_INTERVAL / 24, None).await.with_context(|| {
+            client.order_in_turn(LONGEST_PAUSE_AT_START, None).await.with_context(|| {
                 format!(
                     "cannot get a certificate. Does {} point here, with port 80 open?",
                     self.name
@@ -99,6 +105,11 @@ impl Acme {
         vital::task("renewals", client.renew(identity.clone()));
         Ok((file, identity))
     }
+}
+
+/// Each pause is ten times the last. Let's Encrypt allows a name only five failed validations an hour.
+fn pause_after(failures: u32, first: Duration) -> Duration {
+    first * failures.checked_sub(1).map_or(0, |more| 10_u32.saturating_pow(more))
 }
 
 impl Client {
@@ -160,7 +171,7 @@ impl Client {
         Ok(Advice { certificate, due: (start + (end - start) * place_in_window).into(), ask_again })
     }
 
-    /// Orders after a pause that doubles with each failure, up to `longest`. The failures are counted in a
+    /// Orders after a pause that grows with each failure, up to `longest`. The failures are counted in a
     /// file, since a server without a certificate exits, and may be started again at once.
     async fn order_in_turn(
         &self,
@@ -172,12 +183,13 @@ impl Client {
             fs::read_to_string(&file).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
         let since =
             fs::metadata(&file).and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
-        let pause = Duration::from_secs(2u64.saturating_pow(failures)).min(longest);
+        let pause = pause_after(failures, self.first_pause).min(longest);
         if let Some(wait) = since.and_then(|since| pause.checked_sub(since)) {
             tracing::info!(
                 failures,
-                "waiting {:.0} s before asking the authority again",
-                wait.as_secs_f64()
+                "waiting {:.0} s before asking the authority again. To ask at once, delete {} and restart",
+                wait.as_secs_f64(),
+                file.display()
             );
             sleep(wait).await;
         }
@@ -327,7 +339,13 @@ mod tests {
             http_port: 0,
         };
         let account_file = folder.join("account.json");
-        let client = Client { acme, account_file, certificate_file: file, answers: Arc::default() };
+        let client = Client {
+            acme,
+            account_file,
+            certificate_file: file,
+            first_pause: Duration::from_millis(500),
+            answers: Arc::default(),
+        };
         (client, identity, orders)
     }
 
@@ -354,7 +372,20 @@ mod tests {
             times.push(timeout(ORDER_TIMEOUT, orders.recv()).await.unwrap().unwrap());
         }
         assert!(
-            (times[1] - times[0]).as_secs_f64() > 1.9 && (times[2] - times[1]).as_secs_f64() > 3.9
+            (times[1] - times[0]).as_secs_f64() > 0.4 && (times[2] - times[1]).as_secs_f64() > 4.9
         );
+    }
+
+    #[test]
+    fn orders_that_keep_failing_stay_under_five_an_hour() {
+        let mut times = vec![Duration::ZERO];
+        for failures in 1..40 {
+            times.push(
+                times[times.len() - 1]
+                    + pause_after(failures, FIRST_PAUSE).min(LONGEST_PAUSE_AT_START),
+            );
+        }
+        assert_eq!((pause_after(0, FIRST_PAUSE), times[1].as_secs()), (Duration::ZERO, 60));
+        assert!(times.windows(5).all(|five| (five[4] - five[0]).as_secs() > 3600), "{times:?}");
     }
 }
