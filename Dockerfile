@@ -28,6 +28,16 @@ COPY scripts/need.sh scripts/pgo.sh scripts/pgo_rustc.sh scripts/
 COPY scenarios/training.toml scenarios/
 RUN scripts/pgo.sh
 
+# For deploy/compose.yml. It has the relay's user, who can read the certificates.
+FROM debian:bookworm-slim AS etcd
+RUN apt-get update \
+    && apt-get install -y --no-install-recommends etcd-server \
+    && rm -rf /var/lib/apt/lists/* \
+    && install -d -o 4433 -m 700 /var/lib/catalog
+USER 4433
+ENV ETCD_DATA_DIR=/var/lib/catalog
+CMD ["etcd"]
+
 FROM debian:bookworm-slim
 RUN apt-get update \
     && apt-get install -y --no-install-recommends ca-certificates ffmpeg \

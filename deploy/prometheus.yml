@@ -22,4 +22,4 @@ scrape_configs:
     authorization:
       credentials_file: panorelay-token
     static_configs:
-      - targets: [ingest1.example.com:8081, ingest2.example.com:8081]
+      - targets: [ingest11.example.com:8081, ingest12.example.com:8081, ingest13.example.com:8081, ingest14.example.com:8081]

@@ -63,14 +63,54 @@ fn metrics_count_viewers_turns_and_are_all_that_the_dashboard_and_alerts_name() 
     });
     assert!(metrics.contains("panorelay_turn_to_sharp_seconds_bucket{le=\"0.15\"} 1\n"));
 
-    metrics += &panorelay_ingest::Status::default().metrics();
+    let counts = std::collections::BTreeMap::from([("any", 1)]);
+    let (connections, refusals) = (counts.clone(), counts);
+    metrics += &panorelay_ingest::Status { connections, refusals, ..Default::default() }.metrics();
     let samples: Vec<_> = metrics.lines().filter(|line| !line.starts_with('#')).collect();
     let samples = samples.join("\n");
-    for file in ["alerts.yml", "dashboard.json", "../docs/guide/operations.md"] {
+    for file in
+        ["alerts.yml", "dashboard.json", "ingest-dashboard.json", "../docs/guide/operations.md"]
+    {
         let text = fs::read_to_string(format!("{DEPLOY}/{file}")).unwrap();
         let (named, served) = (metric_names(&text), metric_names(&samples));
         assert!(named.len() > 5 && named.is_subset(&served), "{file}: {:?}", &named - &served);
     }
+}
+
+/// Asserts that an ingest takes these arguments, and then stops at the first of the files that they name.
+fn assert_takes(arguments: &[&str]) {
+    let empty = tempfile::tempdir().unwrap();
+    let folder = empty.path().to_str().unwrap();
+    let arguments = arguments.iter().map(|it| it.replace("/etc/panorelay", folder));
+    let output = Command::new(PROGRAM).args(arguments).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains(folder) && said.contains("No such file"), "{said}");
+}
+
+#[test]
+fn the_shipped_flags_of_a_front_and_of_a_tiler_are_taken() {
+    for file in ["front.env", "ingest.env"] {
+        let script = format!(". {DEPLOY}/{file}; echo ingest $INGEST_FLAGS");
+        let output = Command::new("sh").args(["-c", &script]).output().unwrap();
+        let line = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(line.contains("--cores 0"), file == "front.env");
+        assert_takes(&Vec::from_iter(line.split_whitespace()));
+    }
+}
+
+#[test]
+fn the_compose_file_is_valid_and_its_ingests_flags_are_taken() {
+    let mut command = Command::new("docker-compose");
+    command.current_dir(DEPLOY).env("NUMBER", "13").args(["--profile", "tiler", "config"]);
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let config = String::from_utf8(output.stdout).unwrap();
+    let tiler = &config[config.find("\n  tiler:").unwrap()..];
+    let items = tiler.lines().filter_map(|line| line.trim().strip_prefix("- "));
+    let flags = items.filter(|item| item.starts_with("--"));
+    let arguments = Vec::from_iter(["ingest"].into_iter().chain(flags));
+    assert!(arguments.contains(&"--advertise=192.0.2.13"), "{config}");
+    assert_takes(&arguments);
 }
 
 #[test]
