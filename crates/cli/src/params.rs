@@ -25,6 +25,7 @@ const POLICIES: &[Policy] = &[
     // What a relay sends to a viewer.
     panorelay_relay::feed::planner_params::POLICY,
     panorelay_relay::feed::PRICES_POLICY,
+    panorelay_relay::feed::ORIGINAL_POLICY,
     panorelay_relay::feed::RECOVERY_POLICY,
 
     // The rest of a relay.

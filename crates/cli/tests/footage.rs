@@ -107,3 +107,56 @@ fn a_seed_films_the_same_clip_of_a_panorama_again_and_overwrites_nothing() {
     let [a, b, c] = ["a.ts", "b.ts", "c.ts"].map(|file| std::fs::read(folder.join(file)).unwrap());
     assert!(a == b && a != c);
 }
+
+/// Viewers of a thin camera: on ample links, on links that fall below its bitrate, without a decoder for it, and
+/// under a budget that is too small for it.
+const THIN_CAMERA: &str = r#"
+name = "thin"
+duration_s = 60
+warmup_s = 10
+cluster.relays = 4
+[[calls]]
+viewers = 16
+record = "fit"
+camera.footage = "thin"
+[[calls.audience]]
+link = { mbps = 6, loss = 0.005 }
+[[calls.audience]]
+link = { mbps = [0.2, 3], swing_s = [6, 9] }
+[[calls.audience]]
+link.mbps = 6
+original = false
+[[calls.audience]]
+link.mbps = 6
+max_mbps = 0.25
+[[events]]
+at_s = 22
+fault = { kind = "kill", relay = "busiest", for_s = 8 }
+[[events]]
+at_s = 40
+fault = { kind = "kill", relay = "ingest:0" }
+"#;
+
+#[test]
+fn viewers_who_can_take_a_thin_cameras_own_stream_get_it_for_its_bytes_and_keep_every_promise() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let source = "-f lavfi -i testsrc2=size=768x384:rate=30,noise=alls=12:allf=t -frames 60";
+    let encoding = "-threads 1 -bf 0 -g 30 -b:v 300k -maxrate 300k -bufsize 300k -c:v libx264";
+    succeed(folder, "ffmpeg", &format!("{source} {encoding} thin.flv"));
+    let camera_mbps = std::fs::metadata(folder.join("thin.flv")).unwrap().len() as f64 * 8e-6 / 2.0;
+    std::fs::write(folder.join("thin.toml"), THIN_CAMERA).unwrap();
+    succeed(folder, PANORELAY, "footage prepare thin thin.flv --loop");
+    succeed(folder, PANORELAY, "sim thin.toml --footage footage --out run");
+
+    let report = std::fs::read_to_string(folder.join("run/report.json")).unwrap();
+    let report: Value = serde_json::from_str(&report).unwrap();
+    let figure = |cohort: usize, name| report["cohorts"][cohort]["picture"][name].as_f64().unwrap();
+    let shares = [0, 1, 2, 3].map(|cohort| figure(cohort, "original_share"));
+    assert!(shares[0] > 0.7 && (0.05..shares[0]).contains(&shares[1]), "{shares:?}");
+    assert_eq!(shares[2..], [0.0; 2]);
+    // It has been on tiles after each failure, and they cost more than twice as much.
+    let [passed, tiled] = [0, 2].map(|cohort| figure(cohort, "received_mbps") / camera_mbps);
+    assert!(passed < 1.5 && tiled > 2.0, "{passed} {tiled}");
+    assert_eq!(report["cohorts"][3]["guards"]["budget"]["ok"], true);
+}

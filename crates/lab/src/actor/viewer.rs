@@ -45,7 +45,10 @@ impl ViewerActor {
         let call = call_name(population.viewers[viewer].call);
         let config = Config::new(entries(members, rng), call, String::new(), rng.u64(..));
         let decoders = population.cohort(viewer).decoders.unwrap_or(0) as u8;
-        let limits = Limits { decoders, ..Limits::default() };
+        let clip = population.spec(population.viewers[viewer].call).camera.clip.as_ref();
+        let takes_original = population.cohort(viewer).original
+            && clip.is_some_and(|clip| clip.footage.has_original());
+        let limits = Limits { decoders, takes_original, ..Limits::default() };
         Config {
             limits,
             max_kbps: population.budget(viewer).map(|rate| (rate.0 / 1000) as u32),
@@ -126,6 +129,9 @@ impl ViewerActor {
             }
             match output {
                 Output::Unit(unit) => self.log.received(now, &unit),
+                Output::Picture(shown) if shown.is_original => {
+                    self.log.shown_original(now, shown.take, shown.frame);
+                }
                 Output::Picture(mut shown) => {
                     if let Some(stale) = &mut self.stale {
                         shown

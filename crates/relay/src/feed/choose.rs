@@ -8,6 +8,7 @@ use panorelay_proto::wire::Due;
 
 use super::burst::Burst;
 use super::flow::Flow;
+use super::original::Conditions;
 use super::plan::Situation;
 use super::recovery::params;
 use super::schedule::Scheduler;
@@ -119,6 +120,10 @@ impl Feed {
             // seconds back.
             cache.get(id).inspect(|unit| burst.push(Run { unit: id, offset: 0, len: 1 }, unit));
         }
+        if due.is_some_and(|due| due.has_shown) {
+            self.review_original(now, flow, (cache, window), cap, &mut burst);
+        }
+        let tile_room = if flow.original.is_passing() { 0 } else { room };
         let is_roomy = self.is_roomy(base_rate, cap);
         let mut scheduler = Scheduler {
             cache,
@@ -142,8 +147,41 @@ impl Feed {
             && self.strategy == Strategy::Chain;
         let keyframes = if may_prefetch { &flow.plan.keyframes[..] } else { &[] };
         let is_out_of_room =
-            scheduler.fill(&flow.plan.requests, keyframes, room, essential_room.min(most));
+            scheduler.fill(&flow.plan.requests, keyframes, tile_room, essential_room.min(most));
+        if flow.original.is_passing() {
+            let lacks_base = flow.history.base_lacking(cache) > 0;
+            let is_out_of_room = lacks_base || flow.original.fill(cache, room, &mut burst);
+            return (burst, is_out_of_room);
+        }
         (burst, is_out_of_room)
+    }
+
+    /// Decides between the camera's own stream and tiles.
+    fn review_original<'c>(
+        &self,
+        now: Time,
+        flow: &mut Flow,
+        (cache, window): (&'c Cache, PlayoutWindow),
+        cap: Rate,
+        burst: &mut Burst<'c>,
+    ) {
+        let conditions = Conditions {
+            now,
+            cache,
+            window,
+            limits: self.predictor.view().limits,
+            link: self.sender.payload_rate(),
+            allowed: cap.min(self.budget.rate()),
+            burst_bytes: self.budget.room(),
+        };
+        let was_passing = flow.original.is_passing();
+        flow.original.review(&conditions, burst);
+        if let Some(info) = cache.catalog().original.filter(|_| flow.original.is_passing()) {
+            flow.demand = info.bitrate + cache.take().base_rate;
+        } else if was_passing {
+            // Its plan is of long ago.
+            flow.plan.requests.clear();
+        }
     }
 
     /// Whether the viewer has most of its link to itself, and may take several times the base of it.

@@ -7,6 +7,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Partial;
 
 use super::history::SendHistory;
+use super::original::Passthrough;
 use super::plan::Plan;
 use super::recovery::Recovery;
 use super::token_bucket::TokenBucket;
@@ -31,6 +32,7 @@ pub(super) struct Flow {
     pub trusted_rate: Rate,
     pub recovery: Option<Recovery>,
     pub plan: Plan,
+    pub original: Passthrough,
     /// Holds the tiles to the viewer's share of its relay's egress.
     pub capped: TokenBucket,
     /// About what the viewer would take if the relay had no limit.
@@ -68,6 +70,7 @@ impl Flow {
             trusted_rate: Rate::ZERO,
             recovery: None,
             plan: Plan::new(now, take),
+            original: Passthrough::new(),
             capped: TokenBucket::full(now),
             demand: take.base_rate,
             base_rate: take.base_rate,
