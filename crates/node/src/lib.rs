@@ -1,6 +1,6 @@
 //! Puts a cluster's processes together from transport, storage and membership, whose modules it passes on.
 //!
-//! A [`relay`] is one [`runner`] for each shard, a recorder and an [`http`] server.
+//! A [`relay`] is one [`runner`] for each shard, a recorder and a server made of [`http`].
 
 pub mod clock_poll;
 pub mod founding;

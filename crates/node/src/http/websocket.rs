@@ -1,40 +1,28 @@
-//! Opens a WebSocket, for a browser without WebTransport or a network without UDP, and hands it to its shard.
+//! Opens WebSockets, as far as the process has room for them.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use axum::Extension;
 use axum::body::Body;
-use axum::extract::{Query, Request, State};
+use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
 use panorelay_proto::wire::{Message, Reason, Refusal};
 use rustix::process::{Resource, getrlimit};
-use serde::Deserialize;
 use tokio::io::AsyncWriteExt;
-use tokio_util::either::Either;
 use tungstenite::handshake::server::create_response_with_body;
 use tungstenite::protocol::{Role, WebSocket};
 
 use super::listener::{Stream, upgraded};
-use super::room::Room;
-use crate::relay::Control;
+use super::room::{Permit, Room};
 use crate::transport::Tunnels;
-use crate::websocket::Pipe;
 
 /// How long a viewer that is refused gets to read that, and how long it should wait before it tries again.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_MS: u32 = 5000;
-
-#[derive(Deserialize)]
-pub(super) struct Target {
-    /// The address of one of this relay's shards, and its number if they share that.
-    shard: SocketAddr,
-    index: Option<usize>,
-}
 
 /// The limits on a process's WebSockets. Clones are the same.
 #[derive(Clone)]
@@ -61,7 +49,7 @@ impl WebSocketRoom {
         &self,
         peer: SocketAddr,
         mut request: Request,
-        carry: impl FnOnce(Stream, Bytes, super::Permit) -> F + Send + 'static,
+        carry: impl FnOnce(Stream, Bytes, Permit) -> F + Send + 'static,
     ) -> Result<Response, StatusCode> {
         let response = create_response_with_body(&request, Body::empty);
         let response = response.map_err(|_| StatusCode::BAD_REQUEST)?;
@@ -81,7 +69,7 @@ impl WebSocketRoom {
         Ok(response)
     }
 
-    fn count_refusal(&self, peer: SocketAddr) -> Result<super::Permit, StatusCode> {
+    fn count_refusal(&self, peer: SocketAddr) -> Result<Permit, StatusCode> {
         let refused = self.refused.fetch_add(1, Ordering::Relaxed) + 1;
         if refused.is_power_of_two() {
             tracing::warn!(%peer, refused, "no room for a WebSocket: raise the limit on open files");
@@ -101,26 +89,4 @@ async fn refuse(mut stream: Stream) -> std::io::Result<()> {
     stream.shutdown().await?;
     // Closing the socket with the viewer's frames unread would reset it, and lose ours.
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
-}
-
-pub(super) async fn upgrade(
-    State(control): State<Arc<Control>>,
-    Extension(room): Extension<WebSocketRoom>,
-    Extension(peer): Extension<SocketAddr>,
-    Query(target): Query<Target>,
-    request: Request,
-) -> Result<Response, StatusCode> {
-    let shard = control.shard_at(target.shard.port(), target.index).ok_or(StatusCode::NOT_FOUND)?;
-    room.accept(peer, request, async move |stream, unread, permit| {
-        let (tcp, tls) = match stream {
-            Either::Left(plain) => (plain, None),
-            Either::Right(secure) => {
-                let (tcp, tls) = secure.into_inner();
-                (tcp, Some(tls))
-            }
-        };
-        if let Ok(tcp) = tcp.into_inner().into_std() {
-            _ = shard.adopt(Pipe::new(tcp, tls, &unread), permit);
-        }
-    })
 }

@@ -8,6 +8,7 @@ mod memory;
 mod metrics;
 mod one_port;
 mod roster;
+mod routes;
 mod shard;
 mod status;
 mod usage;
@@ -34,7 +35,7 @@ use tokio::sync::watch;
 
 use self::decisions::DecisionFile;
 use self::event_log::EventLog;
-use crate::http::{self, Page};
+use crate::http::Page;
 use crate::keys::Keys;
 use crate::recording::{self, Archive, ClusterAccess, Grouping, ReplayService, Store};
 use crate::runner::{Handle, Running};
@@ -186,7 +187,7 @@ impl Relay {
         });
         let runtime = http_runtime(threads.len())?;
         let content = (settings.page, runtime.block_on(async { extend(&control) })?);
-        http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
+        routes::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("wall clock", control.keep_time());
         vital::task("roster", roster::follow(Arc::downgrade(&control)));

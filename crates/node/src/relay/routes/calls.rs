@@ -16,9 +16,9 @@ use panorelay_proto::room::{Order, ParticipantId, Ruling};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
-use super::bearer;
 use super::operator::Stopping;
-use crate::relay::Control;
+use crate::http::bearer;
+use crate::relay::control::Control;
 
 /// How long an answer waits for the relay to find the call, and for a decision to be confirmed.
 const PATIENCE: Duration = Duration::from_secs(2);

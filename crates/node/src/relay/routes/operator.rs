@@ -5,20 +5,18 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use panorelay_proto::access::Right;
 
+use crate::http::{OPEN_METRICS, bearer};
 use crate::recording::{SyncLogReply, read_sync_log};
-use crate::relay::Control;
+use crate::relay::control::Control;
 use crate::runner::Stopped;
-
-/// The content type of metrics.
-pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Asked = State<Arc<Control>>;
 
@@ -43,14 +41,6 @@ async fn testify(relay: Asked, path: Option<PathBuf>) -> Result<Json<SyncLogRepl
     let log = tokio::task::block_in_place(|| read_sync_log(&path));
     let log = log.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
     Ok(Json(SyncLogReply { relay: relay.member().id, asked, log }))
-}
-
-/// The token that a request bears, or an empty one.
-pub fn bearer(headers: &HeaderMap) -> &str {
-    let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let credentials = header.and_then(|value| value.split_once(' '));
-    let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    bearer.map_or("", |(_, token)| token.trim_start())
 }
 
 async fn guard(relay: Asked, request: Request, next: Next) -> Response {
