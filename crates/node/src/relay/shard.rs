@@ -28,7 +28,7 @@ use crate::runner::{Handle, Runner, Running, Stopped};
 use crate::socket::Socket;
 use crate::store::StoreClient;
 use crate::thread_stats::{LOAD_WINDOW, ThreadLoad};
-use crate::transport::{Config, Host, tag_for};
+use crate::transport::{Config, Host, Referrer, tag_for};
 
 /// Waking a thread costs as much as sealing a burst, so a shard wakes at most this often.
 const TICK: TimeDelta = TimeDelta::ms(2);
@@ -69,7 +69,7 @@ pub(super) fn spawn_all(
     (strategy, floor): (Strategy, Floor),
     outputs: &Outputs,
 ) -> io::Result<Vec<Running<Shard>>> {
-    let prepare = |(shard, socket): (usize, Socket)| {
+    let prepare = |(shard, (socket, referrer)): (usize, (Socket, Referrer))| {
         let tag = tag_for(Listener::Shard(shard as u16));
         let (member, authority) = (member.clone(), authority.clone());
         let config =
@@ -77,9 +77,12 @@ pub(super) fn spawn_all(
         let mut shard = Shard::new(clock::now(), config);
         shard.await_members();
         outputs.decisions.iter().for_each(|file| file.recall(clock::now(), &mut shard));
-        Runner::new(socket, Host::tagged(transport, tag, shard), TICK)
+        let mut host = Host::tagged(transport, tag, shard);
+        host.set_referrer(referrer);
+        Runner::new(socket, host, TICK)
     };
-    let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
+    let sockets = sockets.into_iter().zip(Referrer::for_ports(&member.ports));
+    let runners = sockets.enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
     let spawn = |(index, runner): (usize, Runner<Shard>)| {
         let mut after_poll =

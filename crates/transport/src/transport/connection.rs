@@ -59,6 +59,8 @@ pub(super) struct Connection {
     pub source: Option<IpAddr>,
     /// Whether it was dialled by a peer whose address has yet to count as an acquaintance.
     pub is_new: bool,
+    /// Whether this end has dialled as a newcomer, and has had no answer or referral yet.
+    pub is_referable: bool,
     pub path: Path,
     pub handle: ConnectionHandle,
     pub quic: Box<quinn_proto::Connection>,
@@ -94,6 +96,7 @@ impl Connection {
             unfinished: quic.side().is_server(),
             source: None,
             is_new: quic.side().is_server(),
+            is_referable: false,
             path,
             handle,
             quic: Box::new(quic),
@@ -110,6 +113,12 @@ impl Connection {
         connection
     }
 
+    /// Begins its handshake anew as another QUIC connection. Its messages still wait.
+    pub fn restart(&mut self, handle: ConnectionHandle, quic: quinn_proto::Connection, path: Path) {
+        (self.handle, *self.quic, self.path, self.is_referable) = (handle, quic, path, false);
+        self.follow_quinn();
+    }
+
     /// Asks the processor for the keys that open packets.
     pub fn prefetch_for_opening(&self) {
         self.path.fast.iter().for_each(|fast| fast.keys.prefetch_for_opening());
@@ -122,6 +131,7 @@ impl Connection {
 
     /// Gives quinn a packet: from the network, or one that this connection's fast path `decrypted`.
     pub fn on_packet(&mut self, event: ConnectionEvent, decrypted: bool) {
+        self.is_referable = false;
         match &self.path.fast {
             Some(fast) if decrypted => fast.hand_over(|| self.quic.handle_event(event)),
             _ => self.quic.handle_event(event),

@@ -8,8 +8,8 @@ use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use quinn_proto::{
-    ClientConfig, ConnectError, ConnectionHandle, DatagramEvent, EndpointConfig, Incoming,
-    ServerConfig, Transmit,
+    ClientConfig, ConnectError, ConnectionHandle, DatagramEvent, EndpointConfig, EndpointEvent,
+    Incoming, ServerConfig, Transmit,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -110,19 +110,54 @@ impl Endpoint {
         greeting: Option<Greeting>,
     ) -> Result<usize, ConnectError> {
         self.reserve_slot().ok_or(ConnectError::CidsExhausted)?;
+        let made = self.connect(now, address, greeting)?;
+        let slot = self.insert(now, made);
+        let connection = self.get(slot).expect("the slot is in use");
+        connection.is_referable = matches!(greeting, Some(Greeting::Newcomer));
+        Ok(slot)
+    }
+
+    fn connect(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        greeting: Option<Greeting>,
+    ) -> Result<(ConnectionHandle, quinn_proto::Connection), ConnectError> {
         let (mut config, name) = (self.client.clone(), address.ip().to_string());
         if let Some(greeting) = greeting {
             config.initial_dst_cid_provider(Arc::new(move || ids::first_id(greeting)));
         }
-        let made = self.quic.connect(clock::instant(now), config, address, &name)?;
-        Ok(self.insert(now, made))
+        self.quic.connect(clock::instant(now), config, address, &name)
+    }
+
+    /// Has the connection with this `id` dial another `port` of the host that it has dialled, if the referral is
+    /// `from` there. Returns its slot.
+    pub fn follow_referral(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        (id, port): (&[u8; ID_BYTES], u16),
+    ) -> Option<usize> {
+        let slot = ids::slot_in(id);
+        let is_waiting = |it: &&Connection| it.is_referable && it.phase == Phase::Opening;
+        let old = self.peek(slot).filter(|it| is_waiting(it) && it.path.peer == from)?.handle;
+        self.is_id_of(now, slot, id).then_some(())?;
+        self.ids.issue_for(slot);
+        let address = SocketAddr::new(from.ip(), port);
+        let (handle, quic) = self.connect(now, address, Some(Greeting::Referred)).ok()?;
+        self.quic.handle_event(old, EndpointEvent::drained());
+        self.slot_by_handle.remove(&old);
+        self.slot_by_handle.insert(handle, slot);
+        let path = Path::new(&quic, self.packet_path, self.padded_bytes);
+        self.get(slot)?.restart(handle, quic, path);
+        Some(slot)
     }
 
     /// Whether a packet would begin a client's connection. It needs no keys.
     pub fn is_from_new_client(&mut self, now: Time, packet: Packet<'_>) -> bool {
         let Some(id) = ids::initial_id(packet.bytes) else { return false };
         let is_under_way = <&[u8; ID_BYTES]>::try_from(id)
-            .is_ok_and(|id| self.is_id_of(now, u16::from_be_bytes([id[4], id[5]]).into(), id));
+            .is_ok_and(|id| self.is_id_of(now, ids::slot_in(id), id));
         self.limiter.is_some() && !is_under_way && !self.is_relay(packet.from)
     }
 

@@ -13,6 +13,10 @@ use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 pub(super) const ID_BYTES: usize = 10;
 /// How a newcomer's first connection ID ends.
 const NEWCOMER_MARK: [u8; 8] = *b"newcomer";
+/// What comes before that once it has followed a referral. It follows no other.
+const REFERRED_MARK: [u8; 4] = *b"sent";
+/// The length of our clients' first connection IDs.
+const FIRST_ID_BYTES: usize = 20;
 /// The slot in the identifier that a Retry gives a newcomer in place of that. No connection has it.
 const NEWCOMER_SLOT: u16 = u16::MAX;
 
@@ -23,6 +27,8 @@ pub(super) enum Greeting {
     To(Listener),
     /// It is a viewer that has yet to be admitted.
     Newcomer,
+    /// It is such a viewer, and another shard has sent it here.
+    Referred,
 }
 
 /// The tag of the host that a packet from a relay is for. It needs no keys.
@@ -42,13 +48,30 @@ pub const fn tag_for(listener: Listener) -> u32 {
 
 /// What a client sends its first packet to. Like any other client's, it has eight bytes or more at random.
 pub(super) fn first_id(greeting: Greeting) -> ConnectionId {
-    let mut id = [0; 20];
+    let mut id = [0; FIRST_ID_BYTES];
     aws_lc_rs::rand::fill(&mut id).expect("the system has randomness");
     match greeting {
         Greeting::To(listener) => id[..4].copy_from_slice(&tag_for(listener).to_be_bytes()),
         Greeting::Newcomer => *id.last_chunk_mut().expect("it is long enough") = NEWCOMER_MARK,
+        Greeting::Referred => {
+            id[8..].copy_from_slice(&[&REFERRED_MARK[..], &NEWCOMER_MARK].concat())
+        }
     }
     ConnectionId::new(&id)
+}
+
+/// If a packet is from a newcomer who would follow a referral: a random number that is the same in all its first
+/// packets, and its own connection ID.
+pub(super) fn referable(packet: &[u8]) -> Option<(u32, &[u8; ID_BYTES])> {
+    let id = initial_id(packet).filter(|id| id.len() == FIRST_ID_BYTES)?;
+    let is_first_try = !id.strip_suffix(&NEWCOMER_MARK)?.ends_with(&REFERRED_MARK);
+    let own = packet[6 + FIRST_ID_BYTES..].strip_prefix(&[ID_BYTES as u8])?.first_chunk()?;
+    is_first_try.then_some((u32::from_be_bytes(*id.first_chunk()?), own))
+}
+
+/// The slot that one of a host's own identifiers is for.
+pub(super) fn slot_in(id: &[u8; ID_BYTES]) -> usize {
+    u16::from_be_bytes([id[4], id[5]]).into()
 }
 
 /// Whether a packet begins the connection of a viewer that says that it has yet to be admitted.

@@ -19,6 +19,7 @@ mod open_window;
 mod pace;
 pub mod params;
 mod path;
+mod referral;
 mod standing;
 mod stream;
 mod tick;
@@ -38,6 +39,7 @@ pub use ids::{tag_for, tag_of};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
+pub use referral::Referrer;
 use tick::Tick;
 pub use tunnel::Tunnels;
 
@@ -52,6 +54,7 @@ pub struct Host<M> {
     unaccepted: AcceptQueue,
     /// Those who say that they have yet to be admitted wait apart, behind all others.
     newcomers: AcceptQueue,
+    referrer: Option<Box<Referrer>>,
 }
 
 impl<M: Machine> Host<M> {
@@ -62,8 +65,8 @@ impl<M: Machine> Host<M> {
 
     /// A host that shares its socket or its port: [`tag_of`] gives `tag` for every packet meant for it.
     pub fn tagged(config: &Config, tag: u32, machine: M) -> Self {
-        let (unaccepted, newcomers) = Default::default();
-        Self { machine, endpoint: Endpoint::new(config, tag), unaccepted, newcomers }
+        let (unaccepted, newcomers, referrer) = Default::default();
+        Self { machine, endpoint: Endpoint::new(config, tag), unaccepted, newcomers, referrer }
     }
 
     /// The machine.
@@ -90,6 +93,11 @@ impl<M: Machine> Host<M> {
     /// Has the machine dial these in place of the entries that it began with, whenever it needs one.
     pub fn set_entries(&mut self, entries: Entries) {
         self.endpoint.entries = Some(entries);
+    }
+
+    /// Lets it send a rush of newcomers on to the other shards of its relay.
+    pub fn set_referrer(&mut self, referrer: Referrer) {
+        self.referrer = Some(Box::new(referrer));
     }
 
     /// Takes in one packet.
@@ -126,10 +134,15 @@ impl<M: Machine> Host<M> {
         for packet in packets {
             if !net.endpoint.is_from_new_client(now, packet) {
                 net.receive(packet, &mut self.machine);
-            } else if ids::is_from_newcomer(packet.bytes) {
-                self.newcomers.push(now, packet);
-            } else {
+            } else if !ids::is_from_newcomer(packet.bytes) {
                 self.unaccepted.push(now, packet);
+            } else if let Some(bytes) =
+                self.referrer.as_mut().and_then(|it| it.refer(now, packet.bytes))
+            {
+                let Packet { from: to, local_ip, .. } = packet;
+                (net.sink)(Burst { to, local_ip, bytes: &bytes, packet_bytes: bytes.len() });
+            } else {
+                self.newcomers.push(now, packet);
             }
         }
         net.finish(&mut self.machine);

@@ -15,6 +15,7 @@ use super::endpoint::Endpoint;
 use super::fastpath::{Opened, StreamRun, short_packet_start};
 use super::ids::{self, Greeting};
 use super::path::Draft;
+use super::referral;
 use crate::clock;
 use crate::packet::{Burst, Packet, Sink};
 use crate::socket::entries::Entries;
@@ -41,7 +42,7 @@ pub(super) struct Tick<'a> {
     /// Whether viewers' reports are dropped, but for those that ask for a new start.
     pub drops_reports: bool,
     now: Time,
-    sink: Sink<'a>,
+    pub sink: Sink<'a>,
     scratch: Box<Scratch>,
     /// The slot whose burst is being drafted.
     drafting: Option<usize>,
@@ -64,6 +65,10 @@ impl<'a> Tick<'a> {
 
     /// Takes in a UDP payload: any packets of the handshake, then at most one other.
     pub fn receive(&mut self, packet: Packet<'_>, machine: &mut impl Machine) {
+        if let Some(referral) = referral::parse(packet.bytes) {
+            let slot = self.endpoint.follow_referral(self.now, packet.from, referral);
+            return slot.into_iter().for_each(|slot| self.touch(slot));
+        }
         let start = match self.endpoint.packet_path {
             PacketPath::Fast => short_packet_start(packet.bytes),
             PacketPath::Quinn => None,

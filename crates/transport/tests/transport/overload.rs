@@ -1,11 +1,14 @@
 //! What a host does first when its thread is short of time.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use panorelay_transport::tls::Trust;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Datagram, Message, Refusal, Report, Start};
 
 use super::PATH;
-use crate::world::{CLIENT, ONE_WAY, SECOND, SERVER, World};
+use crate::world::{CLIENT, ONE_WAY, SECOND, SERVER, World, message_of};
 
 #[test]
 fn with_no_time_for_new_clients_a_host_still_serves_its_connections_and_other_relays() {
@@ -62,6 +65,57 @@ fn newcomers_for_whom_a_host_with_room_finds_no_time_are_refused_in_the_end() {
     assert_eq!(world.probe(newcomer).messages, []);
     world.run(SECOND * 0.3);
     assert_eq!(world.probe(newcomer).messages, [Message::Refused(Refusal::of_handshake())]);
+}
+
+/// How many of 240 newcomers each of three shards gets, if they dial these in turn at this interval.
+fn spread(dialled: &[usize], interval: TimeDelta) -> [usize; 3] {
+    let mut world = World::with_shards(PATH, 3);
+    let mut crowd = Vec::new();
+    for &shard in dialled.iter().cycle().take(240) {
+        let (client, conn) = world.dial_as_newcomer_at(shard);
+        world.act(client, |net| net.send(conn, message_of(10)));
+        crowd.push((client, conn));
+        world.run(interval);
+    }
+    world.run(SECOND);
+    for (client, conn) in crowd {
+        assert_eq!(world.probe(client).opened, [conn]);
+        assert_eq!((world.probe(client).closed.len(), world.peers[client].host.connections()), (0, 1));
+    }
+    [0, 1, 2].map(|shard| world.probe(shard).messages.len())
+}
+
+#[test]
+fn a_rush_at_one_port_is_spread_over_all_and_neither_a_trickle_nor_an_even_rush_is_sent_on() {
+    let counts = spread(&[0], TimeDelta::ms(5));
+    assert_eq!(counts.iter().sum::<usize>(), 240);
+    assert!(counts.iter().all(|count| (35..140).contains(count)), "{counts:?}");
+    assert_eq!(spread(&[0], TimeDelta::ms(50)), [240, 0, 0]);
+    assert_eq!(spread(&[0, 1, 2], TimeDelta::ms(3)), [80; 3]);
+}
+
+#[test]
+fn a_referral_is_followed_only_by_a_newcomer_only_once_and_only_from_the_port_that_it_dialled() {
+    for (is_newcomer, from_port, opens_at) in [(true, 10, 1), (true, 12, 0), (false, 10, 0)] {
+        let mut world = World::with_shards(PATH, 3);
+        let ids = Rc::new(RefCell::new(Vec::new()));
+        let seen = ids.clone();
+        world.loses = Box::new(move |_, packet| {
+            let own_id = packet.get(7 + usize::from(packet[5])..).and_then(|it| it.get(..10));
+            seen.borrow_mut().extend(own_id.map(<[u8]>::to_vec));
+            true
+        });
+        let client = if is_newcomer { world.dial_as_newcomer() } else { world.dial(Trust::loopback()).0 };
+        for (from_port, to_port) in [(from_port, 11), (11, 12)] {
+            let id = ids.borrow().last().unwrap().clone();
+            let referral = [&[0xc0, 0x7a, 0x6a, 0x5a, 0x4a, 10], &id[..], &[0, to_port]].concat();
+            world.inject_from(([127, 0, 0, 1], from_port).into(), client, &referral);
+            world.run(ONE_WAY * 2.0);
+        }
+        world.loses = Box::new(|_, _| false);
+        world.run(SECOND * 3.0);
+        assert_eq!((0..3).position(|shard| !world.probe(shard).opened.is_empty()), Some(opens_at));
+    }
 }
 
 #[test]

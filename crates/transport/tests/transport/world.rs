@@ -7,7 +7,9 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Media, Message, Reason, Refusal};
 use panorelay_transport::tls::{Identity, Trust};
-use panorelay_transport::transport::{Burst, Config, Host, Packet, PacketPath, Sink, tag_of};
+use panorelay_transport::transport::{
+    Burst, Config, Host, Packet, PacketPath, Referrer, Sink, tag_of,
+};
 
 pub const SERVER: usize = 0;
 pub const CLIENT: usize = 1;
@@ -72,6 +74,7 @@ pub struct World {
     pub path: PacketPath,
     /// All that has been sent to each machine, whether or not it was lost.
     pub bytes_to: BTreeMap<IpAddr, usize>,
+    shards: usize,
     flying: VecDeque<(Time, SocketAddr, SocketAddr, Vec<u8>)>,
 }
 
@@ -93,6 +96,7 @@ impl World {
             is_behind: false,
             path,
             bytes_to: BTreeMap::new(),
+            shards: 1,
             flying,
         };
         world.add(&path.server(identity, trust), address);
@@ -123,10 +127,31 @@ impl World {
     }
 
     pub fn dial_as_newcomer(&mut self) -> usize {
+        self.dial_as_newcomer_at(SERVER).0
+    }
+
+    pub fn dial_as_newcomer_at(&mut self, shard: usize) -> (usize, ConnId) {
         let client = self.add(&self.path.client(Trust::loopback()), "127.0.0.1:2");
-        let server = self.peers[SERVER].address;
-        self.act(client, |net| net.dial_as_newcomer(server));
-        client
+        let address = self.peers[shard].address;
+        (client, self.act(client, |net| net.dial_as_newcomer(address)))
+    }
+
+    /// A server with so many shards, which are the first peers.
+    pub fn with_shards(path: PacketPath, shards: u16) -> Self {
+        let ports = Vec::from_iter(10..10 + shards);
+        let identity = Identity::self_signed();
+        let mut world = Self::new(path, identity.clone(), "127.0.0.1:10");
+        for port in &ports[1..] {
+            world.add(
+                &path.server(identity.clone(), Trust::loopback()),
+                &format!("127.0.0.1:{port}"),
+            );
+        }
+        for (peer, referrer) in world.peers.iter_mut().zip(Referrer::for_ports(&ports)) {
+            peer.host.set_referrer(referrer);
+        }
+        world.shards = shards.into();
+        world
     }
 
     /// Adds a second relay that dials the server.
@@ -180,8 +205,8 @@ impl World {
             while let Some((_, from, to, bytes)) =
                 self.flying.pop_front_if(|next| next.0 <= self.now)
             {
-                let for_server = to == self.peers[SERVER].address;
-                let peer = if for_server { SERVER } else { tag_of(&bytes).unwrap() as usize };
+                let shard = self.peers[..self.shards].iter().position(|it| it.address == to);
+                let peer = shard.unwrap_or_else(|| tag_of(&bytes).unwrap() as usize);
                 if self.peers.get(peer).is_some_and(|peer| peer.address == to) {
                     let mut joined = vec![bytes];
                     while self.joins_packets
@@ -199,7 +224,10 @@ impl World {
                     });
                 }
             }
-            (0..self.accepts).all(|_| self.with(SERVER, |now, host, sink| host.accept(now, sink)));
+            for shard in 0..self.shards {
+                (0..self.accepts)
+                    .all(|_| self.with(shard, |now, host, sink| host.accept(now, sink)));
+            }
             while self.with(SERVER, |now, host, sink| host.refuse_newcomer(now, sink)) {}
             for peer in 0..self.peers.len() {
                 if self.peers[peer].host.deadline() <= self.now {
