@@ -7,7 +7,7 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Limits, Stop};
+use panorelay_proto::wire::{Limits, Message, Stop};
 
 use super::participant::{Participant, stop_of_look_here};
 use super::{Clock, call_name, entries};
@@ -155,8 +155,8 @@ impl ViewerActor {
                 Output::Room(RoomEvent::Voice(voice)) => self.log.heard(now, &voice),
                 Output::Refused(_) => self.log.note(now, Note::Refused),
                 Output::Dropped(_) => self.log.note(now, Note::Dropped),
+                Output::Standby(relay) => self.log.note(now, Note::Standby(relay.0 as usize)),
                 Output::Room(_)
-                | Output::Standby(_)
                 | Output::Waiting
                 | Output::Ended
                 | Output::Take(_)
@@ -173,6 +173,9 @@ impl ViewerActor {
 impl Machine for ViewerActor {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         if now < self.leave {
+            if let (Event::Message(Message::Welcome { relay }), Some(_)) = (&event, self.edge) {
+                self.log.note(now, Note::Welcome(relay.0 as usize));
+            }
             self.viewer.handle(self.clock.local(now), conn, event, net);
             self.record(now);
         }

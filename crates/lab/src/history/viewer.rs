@@ -68,6 +68,10 @@ impl ViewerHistory {
 pub enum Note {
     /// From now on the viewer asks to join at this relay, or has it as its edge.
     Relay(usize),
+    /// From now on it has this relay as its standby, or is dialling it for that.
+    Standby(usize),
+    /// This relay has accepted its ticket.
+    Welcome(usize),
     /// A relay admitted the viewer.
     Admitted,
     /// A relay refused the viewer. After an admission, that is an eviction.

@@ -20,6 +20,7 @@ mod setting;
 mod shares;
 mod sharpness;
 mod sight;
+mod standby;
 mod stay;
 mod stored;
 mod story;

@@ -167,6 +167,8 @@ merged! {
     FaultTally {
         longest_gap: Most<TimeDelta>,
         sharp_again: Histogram,
+        /// The longest wait of those whose edge or standby it struck.
+        new_standby: Most<TimeDelta>,
         /// The worst of all viewers, touched or not.
         stall: Most<TimeDelta>,
     }

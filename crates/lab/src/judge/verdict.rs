@@ -177,6 +177,7 @@ fn faults(run: &Run, tally: &Tally) -> Vec<report::Fault> {
         viewers: cost.sharp_again.count(),
         longest_freeze_ms: whole_ms(cost.longest_gap.0),
         stall_ms: whole_ms(cost.stall.0),
+        new_standby_ms: whole_ms(cost.new_standby.0),
         sharp_again_p50_ms: took_ms(&cost.sharp_again, 50),
         sharp_again_p99_ms: took_ms(&cost.sharp_again, 99),
     });

@@ -10,6 +10,7 @@ use super::merge::{Examples, Merge, Most};
 use super::pictures::Picture;
 use super::room::may_refuse_viewer;
 use super::setting::{AFTER_FAULT, OWED_PERCENT, PreparedRun, follows};
+use super::standby::wait_for_standby;
 use super::stay::{Moment, Stay};
 use super::tally::{CohortTally, Share, SharedTally, Tally};
 use super::turns::{self, Turn};
@@ -313,6 +314,7 @@ impl ViewerCheck<'_> {
             let period = [fault.at, fault.at + STALL_AFTER_FAULT];
             let stalls = stay.pictures.iter().map(|picture| eye::stall(stay, picture, period).0);
             cost.stall.see(TimeDelta(stalls.sum()));
+            cost.new_standby.see(wait_for_standby(stay.history, fault).unwrap_or_default());
         }
         for &index in &stay.faults {
             let (fault, cost) = (&self.prepared.run.faults[index], &mut tally.faults[index]);

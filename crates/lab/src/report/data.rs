@@ -191,6 +191,8 @@ pub struct Fault {
     pub longest_freeze_ms: u64,
     /// The worst stall of any viewer in the 3 s from then.
     pub stall_ms: u64,
+    /// The longest that a viewer whose edge or standby it struck was without a second relay.
+    pub new_standby_ms: u64,
     /// From the fault until the focus was sharp again, for the median viewer.
     pub sharp_again_p50_ms: u64,
     /// From the fault until the focus was sharp again, at p99.

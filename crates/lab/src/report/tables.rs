@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::data::{Eye, Links, Report};
+use super::data::{Eye, Fault, Links, Report};
 use super::picture::{ByteUse, PictureQuality};
 use super::{Figures, Limit};
 
@@ -194,6 +194,7 @@ fn faults(report: &Report) -> Table {
         "viewers",
         "longest freeze ms",
         "stall ms",
+        "new standby ms",
         "sharp again p50 ms",
         "p99 ms",
     ]);
@@ -201,8 +202,9 @@ fn faults(report: &Report) -> Table {
         let name = format!("{:?} relay {}", fault.kind, fault.relay).to_lowercase();
         let at = format!("{:.1}", fault.at_s);
         let (p50, p99) = (fault.sharp_again_p50_ms, fault.sharp_again_p99_ms);
+        let Fault { viewers, longest_freeze_ms, stall_ms, new_standby_ms, .. } = fault;
         table.push(
-            &[&name, &at, &fault.viewers, &fault.longest_freeze_ms, &fault.stall_ms, &p50, &p99],
+            &[&name, &at, viewers, longest_freeze_ms, stall_ms, new_standby_ms, &p50, &p99],
             false,
         );
     }

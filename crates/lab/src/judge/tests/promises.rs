@@ -21,6 +21,19 @@ fn over_half_a_second_without_a_frame_is_a_freeze_even_after_a_fault() {
 }
 
 #[test]
+fn a_viewer_lacks_a_standby_from_a_fault_at_either_of_its_relays_until_a_third_has_welcomed_it() {
+    for (relay, until_ms, expected_ms) in
+        [(2, None, 1300), (1, None, 1300), (1, Some(5400), 400), (3, None, 0)]
+    {
+        let mut world = World::new();
+        let notes = [(50, Note::Standby(1)), (6200, Note::Standby(0)), (6300, Note::Welcome(0))];
+        world.viewer.notes.extend(notes.map(|(at_ms, note)| (ms(at_ms), note)));
+        world.strike(FaultKind::Kill, relay, 5000, until_ms);
+        assert_eq!(world.report().faults[0].new_standby_ms, expected_ms);
+    }
+}
+
+#[test]
 fn a_freeze_counts_only_while_both_links_had_twice_the_base() {
     let mut world = World::new();
     world.skip(5040..6000);
