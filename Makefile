@@ -85,7 +85,7 @@ measure-latency: plain
 
 ## Micro-benchmarks of the planner and of both packet paths.
 microbench: tools
-	cargo bench --locked -p panorelay-relay -p panorelay-transport --bench planner --bench packets
+	cargo bench --locked -p panorelay-relay -p panorelay-transport --bench planner --bench packets --bench home
 
 ## What browsers get while relays (STORY=relays) or ingests (STORY=ingests) fail under load: see journal/outside-check.md. Linux only.
 audit-browsers: STORY ?= relays

@@ -63,6 +63,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A fleet](a-fleet.md) | What hundreds of relays cost, idle and restarting |
 | [Three thousand recorded calls](many-calls.md) | What a call costs, and a run on many machines |
 | [One call of 100,000](an-event-of-100000.md) | Pace the requests for new standbys after a zone dies |
+| [A million seats](a-million-seats.md) | Standbys from partners, a ledger that works in steps, and why it stays at the homes |
 | [Events and usage](events-and-usage.md) | One node folds a log of relays' reports |
 
 ## Recording

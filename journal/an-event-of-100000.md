@@ -48,6 +48,8 @@ The fourth run removed the second cause, and the call recovered after 7 s. The f
 
 ## The fix
 
+[Partners](a-million-seats.md#standbys) have since replaced this.
+
 `router/standbys.rs` does both for calls of over about 10,000 viewers, and nothing for smaller ones. A relay estimates the call's size from its own seats. It queues requests for standbys, and passes them on at its share of 10,000 a second.
 Here that is 72 a second for each relay, where the fifth run had 75. The homes get 5 s to answer. Requests for an edge are not held back.
 

@@ -82,7 +82,12 @@ impl Member {
 
     /// Whether both are in one region.
     pub fn shares_region_with(&self, other: &Self) -> bool {
-        self.region.bytes().eq(other.region.bytes())
+        self.is_in(&other.region)
+    }
+
+    /// Whether it is in a region. Compared bytewise: the library takes long over two empty names.
+    pub fn is_in(&self, region: &str) -> bool {
+        self.region.bytes().eq(region.bytes())
     }
 
     /// The most shards in one relay.

@@ -233,6 +233,12 @@ impl ShardState {
         self.seeks_calls() || self.searches.allows(now, cpu_params().search_interval)
     }
 
+    /// Whether one more of its viewers may be found a new relay now. If so, that is counted.
+    pub fn allows_move(&mut self, now: Time) -> bool {
+        let slowing = if self.gaps.steady > TimeDelta::ZERO { 2.0 } else { 1.0 };
+        self.moves.allows(now, params().move_interval * slowing)
+    }
+
     /// Whether cameras and viewers should wait for it. Those of a relay that drains should leave instead.
     pub fn overloaded(&self, now: Time) -> Overloaded {
         if self.is_draining() {

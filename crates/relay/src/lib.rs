@@ -51,6 +51,8 @@ mod shard_usage;
 mod shares;
 mod signals;
 mod snapshot;
+mod standby_requests;
+mod standbys;
 mod status;
 mod subscribers;
 mod throttle;
@@ -547,6 +549,9 @@ impl Shard {
                 if self.viewers.sessions.contains_key(&conn) {
                     cx.net.send(conn, Message::SeatPage(page));
                 }
+            }
+            ShardMessage::Partners(call, partners) => {
+                by_call.entry(call).and_modify(|it| it.standbys.on_partners(now, partners));
             }
             ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),
             ShardMessage::Units(call, units) => {

@@ -1,7 +1,7 @@
 //! A shard's side of admission: it asks the router for assignments, and tells the viewer the answer.
 
 use panorelay_control::usage::Refused;
-use panorelay_proto::call::CallName;
+use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::decisions::{Decisions, Entry};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
@@ -156,12 +156,23 @@ impl ViewerSession {
             }
             return;
         }
+        self.send_assignment(conn, endpoints, (answer.homes.as_deref(), &answer.decisions), cx);
+    }
+
+    /// Tells a viewer that is admitted already of further relays.
+    pub fn send_assignment(
+        &mut self,
+        conn: ConnId,
+        endpoints: Vec<Endpoint>,
+        (homes, decisions): (Option<&Homes>, &Decisions),
+        cx: &mut Context<'_>,
+    ) {
         // The new ticket is of the present run, so the old one must not be of an earlier.
-        if let Err(refusal) = self.credentials.check_run(&self.call, answer.decisions.run(), cx) {
+        if let Err(refusal) = self.credentials.check_run(&self.call, decisions.run(), cx) {
             return cx.refuse(conn, refusal);
         }
-        let ticket = self.credentials.ticket(&self.call, &answer.decisions);
-        let take = answer.homes.map(|homes| homes.take.clone());
+        let ticket = self.credentials.ticket(&self.call, decisions);
+        let take = homes.map(|homes| homes.take.clone());
         cx.net.send(conn, Message::Assignment { endpoints, ticket, take, here: None });
     }
 

@@ -73,7 +73,7 @@ impl Decided {
     pub fn on_census(&mut self, census: &Census, hears_catalog: bool) {
         self.hears_catalog = hears_catalog;
         let held = census.held.clone().or(self.census.held.take());
-        self.census = Census { held, knocking: census.knocking.clone(), places: None, ..*census };
+        self.census = Census { held, knocking: census.knocking.clone(), ..*census };
     }
 
     /// Takes in decisions that have been made or found here, and tells the router.

@@ -2,7 +2,6 @@
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::unit::Frame;
-use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Constraints, Message, Reason, Refusal, misbehaved};
 
 use super::context::Context;
@@ -78,11 +77,6 @@ impl ViewerSession {
         };
         match message {
             Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
-                let cost = if cx.shard.gaps.steady > TimeDelta::ZERO {
-                    params().move_interval * 2.0
-                } else {
-                    params().move_interval
-                };
                 // An edge is reserved for each request that asks for one, whether or not it is used.
                 let reserved = admission_params().assignment_timeout;
                 let own_cost = if constraints.edge.is_some() {
@@ -92,7 +86,12 @@ impl ViewerSession {
                 };
                 let limit = subscribers.moves.entry(self.credentials.viewer);
                 let limit = limit.or_insert_with(|| RateLimit::new(cx.now, reserved * 2.0));
-                if limit.allows(cx.now, own_cost) && cx.shard.moves.allows(cx.now, cost) {
+                if !limit.allows(cx.now, own_cost) {
+                    return Ok(());
+                }
+                if subscribers.standbys.can_answer(&constraints, cx) {
+                    self.await_standby(conn, constraints.avoid, subscribers, cx);
+                } else if cx.shard.allows_move(cx.now) {
                     self.ask(conn, Constraints { only_near: None, ..constraints }, cx);
                 }
             }

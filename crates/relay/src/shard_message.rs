@@ -12,7 +12,8 @@ use panorelay_proto::room::{ParticipantId, Presence, RoomState, Turn};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{
-    Census, Constraints, Migration, Newcomer, SeatChange, SeatPage, SeatQuery, Signal, Verdict,
+    Census, Constraints, Migration, Newcomer, Partner, SeatChange, SeatPage, SeatQuery, Signal,
+    Verdict,
 };
 
 use super::board::{Encoded, Submission};
@@ -60,6 +61,8 @@ pub(super) enum ShardMessage {
     Find(CallName, (usize, u64), SeatQuery),
     /// From a router: the answer to a `Find`.
     Found(ConnId, Box<SeatPage>),
+    /// From a router to each shard with subscribers: the relays among which to find standbys.
+    Partners(CallName, Arc<[Partner]>),
     /// From a router to one shard with subscribers: one of its viewers should migrate.
     Migrate(CallName, Migration),
     /// To a call's router: decisions that a guide has made at a shard, or that a ticket has brought.

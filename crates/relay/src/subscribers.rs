@@ -23,6 +23,7 @@ use super::room::Room;
 use super::seats::leases::Leases;
 use super::shard_message::Interest;
 use super::snapshot::SnapshotQueue;
+use super::standbys::Standbys;
 use super::work::CallWork;
 use crate::feed::CommonTarget;
 use crate::params::session::params;
@@ -53,6 +54,7 @@ pub(super) struct Subscribers {
     /// Limits each viewer's requests to move, however many connections it makes.
     pub moves: BTreeMap<ViewerId, RateLimit>,
     pub leases: Leases,
+    pub standbys: Standbys,
     pub fallbacks: Fallbacks,
     pub snapshots: SnapshotQueue,
     pub work: CallWork,
@@ -96,6 +98,7 @@ impl Subscribers {
             early: BTreeSet::new(),
             moves: BTreeMap::new(),
             leases: Leases::default(),
+            standbys: Standbys::default(),
             fallbacks: Fallbacks::default(),
             snapshots: SnapshotQueue::new(now),
             work: CallWork::new(now),

@@ -46,6 +46,7 @@ impl Viewers {
         if capacity::is_overfull(cx.shard) {
             self.hold_to_capacity(cx);
         }
+        self.serve_standbys(cx);
         let Tally { mut usage, demands, .. } = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard];
         let egress = cx.shard.pacer.set_budget(cx.now, egress);

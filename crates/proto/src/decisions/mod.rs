@@ -143,6 +143,11 @@ impl Decisions {
         !self.named.is_empty()
     }
 
+    /// Whether any of those is a [large](SeatSet::is_large) set.
+    pub fn has_many_seats(&self) -> bool {
+        self.named.values().any(|named| named.seats().is_large())
+    }
+
     /// Whether the call has been ended, and not opened again.
     pub fn is_ended(&self) -> bool {
         self.standing(Subject::End).is_some()

@@ -16,8 +16,8 @@ const OUTLINE_CHOICES: usize = 1 << 14;
 /// How many seats a word of the bitmap stands for, and how many digits it has as text.
 const WORD_SEATS: u64 = 64;
 const WORD_DIGITS: usize = 16;
-/// A set of fewer spans than this is written as ranges alone.
-const LEAST_BITMAP_SPANS: usize = 256;
+/// A set of so many spans is large.
+const LARGE_SPANS: usize = 256;
 
 /// A set of seats. As text it is the lengths of its gaps and its ranges in turn, in hexadecimal. In a large set
 /// with many short ranges, an `x` and whole words of the bitmap may take the place of a range.
@@ -108,6 +108,11 @@ impl SeatSet {
         self.0.partition_point(|span| span.end <= seat.0 / WORD_SEATS)
     }
 
+    /// Whether writing it out takes so long that it should not be done many times in a row.
+    pub fn is_large(&self) -> bool {
+        self.0.len() >= LARGE_SPANS
+    }
+
     /// Whether it has a seat.
     pub fn contains(&self, seat: ParticipantId) -> bool {
         let word = Span::of_seat(seat);
@@ -174,17 +179,21 @@ impl FromIterator<ParticipantId> for SeatSet {
 }
 
 impl From<SeatSet> for String {
-    fn from(SeatSet(spans): SeatSet) -> Self {
+    fn from(set: SeatSet) -> Self {
         let is_short = |span: &Span| span.end - span.start <= 2;
         let is_row = |a: &Span, b: &Span| a.end == b.start && is_short(a) && is_short(b);
-        let is_large = spans.len() >= LEAST_BITMAP_SPANS;
+        let (is_large, SeatSet(spans)) = (set.is_large(), set);
         let (mut text, mut last) = (String::new(), 0);
         for row in spans.chunk_by(|a, b| !is_large || is_row(a, b)) {
             // Writing to a string cannot fail.
             if is_large && row.len() > 2 {
                 _ = write!(text, "{:x}-x", row[0].start * WORD_SEATS - last);
                 for bits in row.iter().flat_map(|span| (span.start..span.end).map(|_| span.bits)) {
-                    _ = write!(text, "{bits:0WORD_DIGITS$x}");
+                    // Formatting with a width takes five times as long.
+                    let digit = |place| {
+                        char::from(b"0123456789abcdef"[(bits >> (4 * place)) as usize & 15])
+                    };
+                    text.extend((0..WORD_DIGITS).rev().map(digit));
                 }
                 text.push('-');
                 last = row[row.len() - 1].end * WORD_SEATS;

@@ -110,6 +110,13 @@ impl Decisions {
         parts
     }
 
+    /// All but the seats that locks name, and those seats alone.
+    pub fn split_seats(&self) -> [Self; 2] {
+        let mut rest = self.clone();
+        let named = std::mem::take(&mut rest.named);
+        [rest, Self { named, ..Self::default() }]
+    }
+
     /// The run and the decisions that stand or say which do, and apart from those the lock's seats.
     pub fn essence(&self) -> [Self; 2] {
         let guides: std::collections::BTreeSet<_> = self.guides().collect();

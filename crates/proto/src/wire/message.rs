@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use super::bytes::{Malformed, VERSION};
 use super::{
-    Block, Census, MigrationCause, Newcomer, Piece, Pull, Refusal, Route, SeatChange, SeatPage,
-    SeatQuery, SwitchCause, Verdict,
+    Block, Census, MigrationCause, Newcomer, Partner, Piece, Pull, Refusal, Route, SeatChange,
+    SeatPage, SeatQuery, SwitchCause, Verdict,
 };
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
-use crate::decisions::Decisions;
+use crate::decisions::{Decisions, SeatSet};
 use crate::hosts::Hosts;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
@@ -319,27 +319,43 @@ pub enum Message {
         /// Each replaces the last about that seat and shard.
         changes: Vec<SeatChange>,
     },
+    /// To a home, if a relay's first `Seats` were not all that it has, and again once they have all been sent.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    MoreSeats {
+        /// Whether some are still to come.
+        has_more: bool,
+    },
     /// From a home: what it makes of `Seats`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Verdicts {
         /// Each with its shard and its seat.
         verdicts: Vec<(usize, ParticipantId, Verdict)>,
-        /// Those that are [`Verdict::Excess`], which not every relay of this version can read.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        excess: Vec<(usize, ParticipantId, Verdict)>,
     },
     /// From a guide's relay to a home. Answered by `Census`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     AskCensus {
         /// Whether to include the seats that are held.
         with_seats: bool,
-        /// From the other home of a call with a limit: how many places it counts as taken.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        taken: Option<u32>,
     },
     /// From a home: the answer to `AskCensus`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Census(Box<Census>),
+    /// From one home of a call with a limit to the other. Answered by `Places`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    AskPlaces {
+        /// How many places the sender counts as taken.
+        taken: u32,
+    },
+    /// From a home: a part of the answer to `AskPlaces`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Places {
+        /// Some of the seats that it sees in use.
+        seats: SeatSet,
+        /// The last `taken` that it has been told, unless it knows of no limit.
+        noted: Option<u32>,
+        /// Whether further parts follow.
+        has_more: bool,
+    },
     /// From a guide's relay to a home: a guide's `FindSeats`. Answered by `Found`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Find {
@@ -488,6 +504,12 @@ pub enum Message {
         blocks: Vec<Block>,
         /// Whether newcomers are being refused for lack of room.
         is_full: bool,
+    },
+    /// From the ingest of a large call to each edge, every few seconds: where to find standbys without asking.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Partners {
+        /// They replace the last.
+        partners: Vec<Partner>,
     },
 
     /// To or from a viewer that plays a recording.

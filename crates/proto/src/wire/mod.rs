@@ -24,7 +24,9 @@ pub use message::{
 };
 pub use refusal::{IN_USE, Reason, Refusal, misbehaved};
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
-pub use seats::{Block, Census, Newcomer, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
+pub use seats::{
+    Block, Census, Newcomer, Partner, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict,
+};
 pub use signal::{DuplicateFilter, MissedVoice, Signal, SignalBody};
 pub use tree::{Pull, Route, Want};
 pub use whole::Piece;

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::decisions::{LockId, SeatSet};
-use crate::member::Endpoint;
+use crate::member::{Endpoint, RelayId};
 use crate::room::{ParticipantId, Seat, is_default};
 
 /// A viewer who asks to be admitted.
@@ -33,6 +33,17 @@ pub struct Block {
     pub count: u32,
 }
 
+/// A relay that an edge of a large call may give its viewers as a standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partner {
+    /// The relay.
+    pub relay: RelayId,
+    /// How many of its shards the call uses, counted from that of its router.
+    pub shards: u16,
+    /// How often it is to be drawn, in proportion to the others.
+    pub weight: u32,
+}
+
 /// How a shard has a seat. A seat with several connections there has the greatest of theirs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -58,9 +69,9 @@ pub enum SeatUse {
     Fed,
 }
 
-/// A change in how one shard has one seat.
+/// A change in how one shard has one seat. A new home reads two for each viewer, so it is written without names.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(from = "PackedChange", into = "PackedChange")]
 pub struct SeatChange {
     /// The seat.
     pub seat: ParticipantId,
@@ -69,17 +80,31 @@ pub struct SeatChange {
     /// How that has it now.
     pub usage: SeatUse,
     /// Whether the shard takes it to have a lease on the cluster's capacity.
-    #[serde(skip_serializing_if = "is_default")]
     pub has_lease: bool,
     /// As in [`Newcomer`].
-    #[serde(skip_serializing_if = "is_default")]
     pub passes_lock: bool,
     /// Whether its viewer is a guide, whom no limit keeps out.
-    #[serde(default, skip_serializing_if = "crate::room::is_default")]
     pub is_guide: bool,
     /// The name that its viewer has given.
-    #[serde(skip_serializing_if = "is_default")]
     pub name: String,
+}
+
+/// The same fields in the same order, with the three flags as bits from the lowest on.
+type PackedChange = (ParticipantId, usize, SeatUse, u8, String);
+
+impl From<SeatChange> for PackedChange {
+    fn from(change: SeatChange) -> Self {
+        let SeatChange { seat, shard, usage, has_lease, passes_lock, is_guide, name } = change;
+        let flags = u8::from(has_lease) | u8::from(passes_lock) << 1 | u8::from(is_guide) << 2;
+        (seat, shard, usage, flags, name)
+    }
+}
+
+impl From<PackedChange> for SeatChange {
+    fn from((seat, shard, usage, flags, name): PackedChange) -> Self {
+        let [has_lease, passes_lock, is_guide] = [1, 2, 4].map(|bit| flags & bit != 0);
+        Self { seat, shard, usage, has_lease, passes_lock, is_guide, name }
+    }
 }
 
 /// What a home tells a shard about one of its seats.
@@ -121,12 +146,9 @@ pub struct Census {
     pub knocking: Vec<Seat>,
     /// How many knock.
     pub knocks: u32,
-    /// The seats that it sees in use, if the call has a limit and the other home asks.
+    /// Whether it has yet to be told of some seats that are held.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub places: Option<SeatSet>,
-    /// With `places`: how many the other home has last said to be taken.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub noted: Option<u32>,
+    pub is_partial: bool,
 }
 
 /// Which seats a guide looks for.
@@ -157,4 +179,22 @@ pub struct SeatPage {
 impl SeatPage {
     /// The most seats on a page, and the most knocks that a guide is shown without asking.
     pub const SIZE: usize = 50;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_keeps_each_of_its_flags_on_the_wire() {
+        for flags in 0..8 {
+            let [has_lease, passes_lock, is_guide] = [0, 1, 2].map(|bit| flags >> bit & 1 == 1);
+            let (seat, usage, name) = (ParticipantId(7), SeatUse::Fed, "Ann".to_owned());
+            let change =
+                SeatChange { seat, shard: 2, usage, has_lease, passes_lock, is_guide, name };
+            let text = serde_json::to_string(&change).unwrap();
+            assert_eq!(text, format!(r#"[7,2,"fed",{flags},"Ann"]"#));
+            assert_eq!(serde_json::from_str::<SeatChange>(&text).unwrap(), change);
+        }
+    }
 }

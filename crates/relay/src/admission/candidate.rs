@@ -12,6 +12,7 @@ use panorelay_proto::placement::router_shard;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::Partner;
 
 use crate::admission::params::params;
 use crate::cpu::{USUAL_TAKE_RATE, ingesting_cost, viewer_cost};
@@ -117,10 +118,8 @@ impl Candidate {
         &self.load.member.region
     }
 
-    /// Whether it is in a region. Compared bytewise: the library's comparison of two empty names was
-    /// most of the cost of an assignment.
     pub fn is_in(&self, region: &str) -> bool {
-        self.region().bytes().eq(region.bytes())
+        self.load.member.is_in(region)
     }
 
     /// Whether it has every track of the call already, and will go on needing them.
@@ -225,6 +224,19 @@ impl Candidate {
         self.count_standbys(now, 1);
         let shard = random.choice(self.shards(call, self.viewers.max(viewers)));
         self.load.member.endpoint(shard.unwrap_or(0))
+    }
+
+    /// It as a partner of an edge with so many `viewers`, unless it could not take over any.
+    pub fn as_partner(&self, context: AdmissionContext<'_>, viewers: u32) -> Option<Partner> {
+        let strain = self.strain_as_standby(context.reservation);
+        if strain > 1 || self.seems_unreachable() {
+            return None;
+        }
+        let free_share = params().takeover_share - self.exposure(context.reservation);
+        let room = self.load.member.capacity * free_share / context.reservation;
+        let weight = if strain == 0 { room } else { room * params().strained_partner_share };
+        let shards = self.shards(context.call, self.viewers.max(viewers)).len() as u16;
+        Some(Partner { relay: self.id(), shards, weight: weight.ceil() as u32 })
     }
 
     pub fn count_standbys(&mut self, now: Time, count: u32) {

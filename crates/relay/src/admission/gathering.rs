@@ -4,6 +4,7 @@
 //! move to the edges that the call should have, and then a small call's standbys to its second home.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use fastrand::Rng;
 use panorelay_proto::backoff::Backoff;
@@ -76,7 +77,7 @@ impl Gathering {
 
 /// A call's edges in one region.
 struct Edges {
-    kept: Vec<RelayId>,
+    kept: BTreeSet<RelayId>,
     /// Those that it could do without, the smallest first.
     spare: Vec<RelayId>,
 }
@@ -101,6 +102,7 @@ impl LoadTable {
     ) -> Migrations {
         let (take, reservation) = (&context.homes.take, context.reservation);
         let mut migrations = Vec::new();
+        let most = params().max_migrations.min(self.searches_a_step() as u32);
         for &from in &edges.spare {
             let spare = &self.relays[&from];
             let viewers = spare.assigned();
@@ -112,7 +114,7 @@ impl LoadTable {
                     && it.fullness(reservation) < params().gather_share
                     && (saves_cpu || it.has_room(context))
             };
-            for _ in 0..viewers.min(params().max_migrations - migrations.len() as u32) {
+            for _ in 0..viewers.min(most - migrations.len() as u32) {
                 let Some(to) = self.relays.values_mut().filter(is_fit).min_by(by_usage(take))
                 else {
                     break;

@@ -18,6 +18,9 @@ use crate::params::peers::params as peer_params;
 /// let one relay's load cancel the room of a whole cluster.
 const MAX_FULLNESS: f64 = 2.0;
 
+/// How many relays one kind of search looks at in a step, which takes about a millisecond.
+const MAX_COMPARISONS: usize = 40_000;
+
 /// One viewer's need of assignments.
 #[derive(Clone, Debug, Default)]
 pub struct Applicant {
@@ -70,12 +73,24 @@ impl LoadTable {
 
     /// The regions in which the call has viewers.
     pub fn regions(&self) -> BTreeSet<&str> {
-        self.relays.values().filter(|relay| relay.viewers > 0).map(Candidate::region).collect()
+        let mut edges = Vec::from_iter(self.relays.values().filter(|relay| relay.viewers > 0));
+        edges.dedup_by(|next, last| next.is_in(last.region()));
+        edges.into_iter().map(Candidate::region).collect()
     }
 
     /// The call's viewers, with the promised assignments counted in.
     pub fn viewers(&self) -> u32 {
         self.relays.values().map(|relay| relay.viewers).sum()
+    }
+
+    /// How many times all relays may be searched in one step, as for the lightest in a round of migration.
+    pub fn searches_a_step(&self) -> usize {
+        MAX_COMPARISONS / self.relays.len().max(1)
+    }
+
+    /// Whether the call has so many viewers that its edges choose their standbys.
+    pub fn is_dense(&self) -> bool {
+        self.viewers() > params().dense_above
     }
 
     /// The egress that its relays have committed, to any call, and cannot take back.

@@ -39,22 +39,26 @@ impl LoadTable {
         let large = self.regions().into_iter().filter(|region| self.spread(region) > 1);
         let large: Vec<_> = large.map(str::to_owned).collect();
         let mut migrations = Vec::new();
-        for from in self.ids_where(Candidate::is_overfull) {
+        for from in self.quotas(Candidate::is_overfull) {
             migrations.extend(self.relieve(now, context, from));
         }
         for region in large {
             migrations.extend(self.rebalance(now, context, &region));
         }
         for from in
-            self.ids_where(|relay| relay.exposure(context.reservation) > params().overfull_share)
+            self.quotas(|relay| relay.exposure(context.reservation) > params().overfull_share)
         {
             migrations.extend(self.spread_standbys(now, context, from, random));
         }
         migrations
     }
 
-    fn ids_where(&self, test: impl Fn(&Candidate) -> bool) -> Vec<RelayId> {
-        self.relays.values().filter(|relay| test(relay)).map(Candidate::id).collect()
+    /// The relays that pass a test, each with the most viewers that it may shed in this round.
+    fn quotas(&self, test: impl Fn(&Candidate) -> bool) -> Vec<(RelayId, u32)> {
+        let relays = self.relays.values().filter(|relay| test(relay)).take(self.searches_a_step());
+        let relays = Vec::from_iter(relays.map(Candidate::id));
+        let each = self.searches_a_step() / relays.len().max(1);
+        relays.into_iter().map(|relay| (relay, params().max_migrations.min(each as u32))).collect()
     }
 
     /// The relay in a region that has the least `load`, of those that are fit.
@@ -72,11 +76,16 @@ impl LoadTable {
     }
 
     /// Moves a few viewers, of any call, off a relay that is too full of bases, as after a takeover.
-    fn relieve(&mut self, now: Time, context: AdmissionContext<'_>, from: RelayId) -> Migrations {
+    fn relieve(
+        &mut self,
+        now: Time,
+        context: AdmissionContext<'_>,
+        (from, most): (RelayId, u32),
+    ) -> Migrations {
         let (reservation, full) = (context.reservation, &self.relays[&from]);
         let (viewers, region) = (full.assigned(), full.region().to_owned());
         let mut migrations = Vec::new();
-        for _ in 0..viewers.div_ceil(params().relief_rounds).min(params().max_migrations) {
+        for _ in 0..viewers.div_ceil(params().relief_rounds).min(most) {
             let to = self.lightest(
                 context,
                 &region,
@@ -102,7 +111,7 @@ impl LoadTable {
         &mut self,
         now: Time,
         context: AdmissionContext<'_>,
-        from: RelayId,
+        (from, most): (RelayId, u32),
         random: &mut Rng,
     ) -> Migrations {
         let (reservation, exposed) = (context.reservation, &self.relays[&from]);
@@ -120,7 +129,7 @@ impl LoadTable {
             let would_join_edge = was_apart && edge.shares_zone_with(&it.load.member);
             ![from, beside].contains(&it.id()) && !it.is_overfull() && !would_join_edge
         };
-        for _ in 0..viewers.div_ceil(params().standby_rounds).min(params().max_migrations) {
+        for _ in 0..viewers.div_ceil(params().standby_rounds).min(most) {
             let Some(to) = self.lightest(context, &region, is_third, |it| it.exposure(reservation))
             else {
                 break;

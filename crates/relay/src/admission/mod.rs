@@ -8,6 +8,7 @@ mod gathering;
 mod load_table;
 mod migration;
 pub mod params;
+mod partners;
 mod reserve;
 mod stock;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::Rate;
+pub(crate) use partners::draw_standby;
 pub(crate) use reserve::worst_failure;
 pub use reserve::{surviving_share, threshold};
 use serde::{Deserialize, Serialize};

@@ -53,8 +53,14 @@ panorelay_proto::params! {
         /// A call gains an edge for each so many viewers.
         viewers_per_edge: u32 = 64,
         /// Beyond so many viewers, a call's edges grow only with the square root of its viewers, so
-        /// that pulling it takes an ever smaller part of their work.
+        /// that pulling it takes an ever smaller part of their work. They then choose standbys themselves.
         dense_above: u32 = 2000,
+        /// Among how many relays of each zone such an edge chooses them.
+        partners: usize = 8,
+        /// How often the ingest names those again.
+        partner_interval: TimeDelta = TimeDelta::ms(2000),
+        /// A partner that could take over viewers only at a pinch is drawn this much less often.
+        strained_partner_share: f64 = 0.1,
         /// The most edges that a call uses in a region unless they are crowded, and the most relays there
         /// whose loads a home keeps track of.
         max_edges: usize = 200,

@@ -19,7 +19,7 @@ pub fn surviving_share(members: &[Member], region: &str, dead: &[RelayId]) -> f6
     let living = members.iter().filter(|it| !it.draining && !dead.contains(&it.id));
     let mut zones = BTreeMap::<&str, Rate>::new();
     if living.clone().any(|it| !it.zone.is_empty()) {
-        for member in living.clone().filter(|it| it.region == region) {
+        for member in living.clone().filter(|it| it.is_in(region)) {
             *zones.entry(&member.zone).or_default() += member.capacity;
         }
     }

@@ -8,13 +8,13 @@ use panorelay_proto::wire::{Message, Refusal, misbehaved};
 use super::CallRouter;
 use crate::context::Context;
 use crate::excess::{Stake, base_stake};
-use crate::shard_message::ShardMessage;
 
 impl CallRouter {
     /// Does admission's slow, regular work.
     pub(super) fn tend_admissions(&mut self, cx: &mut Context<'_>) {
         self.tend_seats(cx);
         self.rebalance(cx);
+        self.name_partners(cx);
     }
 
     /// The relays to have dialled for admission. Everyone reports to the homes, and a home hears from
@@ -55,18 +55,15 @@ impl CallRouter {
             }
             Message::Migrate(migration) => self.on_migration(migration, cx),
             Message::Seats { changes } => self.on_seats(conn, &changes, cx),
-            Message::Verdicts { verdicts, excess } => {
-                self.on_verdicts([verdicts, excess].concat(), cx)
+            Message::MoreSeats { has_more } => self.seats.on_more_seats(conn, has_more),
+            Message::Verdicts { verdicts } => self.on_verdicts(verdicts, cx),
+            Message::AskPlaces { taken } => self.on_ask_places(conn, taken, cx),
+            Message::Places { seats, noted, has_more } => {
+                self.on_places(conn, &seats, (noted, has_more), cx)
             }
-            Message::Find { asker, query } => {
-                let page = self.with_ledger(cx.now, |ledger, setting| ledger.find(query, setting));
-                cx.net.send(conn, Message::Found { asker, page: Box::new(page) });
-            }
-            Message::Found { asker: (shard, guide), page } => {
-                if self.call.shards.contains_key(&shard) {
-                    cx.shard.post(shard, ShardMessage::Found(ConnId(guide), page));
-                }
-            }
+            Message::Partners { partners } => self.on_partners(partners, cx),
+            Message::Find { asker, query } => self.begin_search(Some(conn), asker, query, cx),
+            Message::Found { asker, page } => self.on_found(asker, page, cx),
             _ => return Err(misbehaved("a relay may not send that")),
         }
         Ok(())
@@ -78,13 +75,14 @@ impl CallRouter {
             cx.shard.room_elsewhere_at = Some(cx.now);
         }
         self.call.links.meet(&load.member);
+        let is_briefed = self.call.links.dialled(load.member.id).is_none_or(|link| link.is_briefed);
         if self.call.links.is_sought(load.member.id)
             || self.admissions.load_table.has_use_for(&load)
         {
             self.admissions.load_table.update(cx.now, load);
             self.nudge_admissions(cx.now);
         }
-        if self.keeper.clock.is_none() {
+        if self.keeper.clock.is_none() || !is_briefed {
             self.tend_briefings(cx);
         }
     }
@@ -119,11 +117,10 @@ impl CallRouter {
 
     pub(super) fn send_loads(&mut self, cx: &mut Context<'_>) {
         let load = self.load(cx);
-        self.call
-            .links
-            .open
-            .iter_mut()
-            .for_each(|(&conn, link)| link.send_heartbeat(conn, &load, cx));
+        // A first load says that the briefing is complete.
+        for (&conn, link) in self.call.links.open.iter_mut().filter(|(_, link)| link.is_briefed) {
+            link.send_heartbeat(conn, &load, cx);
+        }
         let (me, links) = (cx.shard.id(), &self.call.links);
         self.admissions.load_table.update(cx.now, load);
         self.admissions

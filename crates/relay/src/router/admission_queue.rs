@@ -28,6 +28,8 @@ pub(super) struct AdmissionQueue {
     pub asked_at: Option<Time>,
     /// When assignments are next evened out.
     pub migrate_at: Time,
+    /// Which edges were last told their partners.
+    pub partner_turn: u64,
     pub review_at: Option<Time>,
     /// A width that was needed to find room, and when.
     pub widened: Option<(usize, Time)>,

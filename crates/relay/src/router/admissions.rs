@@ -28,12 +28,6 @@ const MAX_WAITING: usize = 1 << 16;
 impl CallRouter {
     /// Takes a request from a viewer at this relay.
     pub(crate) fn on_assign_request(&mut self, request: AssignRequest, cx: &mut Context<'_>) {
-        if let Some(request) = self.standbys.offer(request) {
-            self.begin_assignment(request, cx);
-        }
-    }
-
-    pub(super) fn begin_assignment(&mut self, request: AssignRequest, cx: &mut Context<'_>) {
         let AssignRequest { shard, conn, newcomer, presence, constraints } = request;
         let near = (cx.shard.id(), cx.shard.config.member.region.clone());
         let request =
@@ -122,8 +116,8 @@ impl CallRouter {
 
     /// Answers a request, passes it on, or leaves it waiting.
     fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
-        let timeout = self.standbys.answer_timeout(&request.applicant.constraints);
-        let is_overdue = cx.now - request.since >= timeout + self.travel_time(&request, cx.now);
+        let timeout = params().answer_timeout + self.travel_time(&request, cx.now);
+        let is_overdue = cx.now - request.since >= timeout;
         if let Some(outcome) = self.bar(&request) {
             // A briefing may yet lift the bar, and a new lock may yet name the seat.
             // A router without clients has had no links, so what it once heard may be out of date.
@@ -218,9 +212,8 @@ impl CallRouter {
         // partitioned soon will be, unless the camera finds none better.
         let is_trusted = !cx.shard.summary.partitioned || age >= params().answer_timeout;
         let is_sure = self.is_sure(cx) && (self.call.is_ingest(cx) || (is_settled && is_trusted));
-        let timeout = self.standbys.answer_timeout(&request.applicant.constraints);
         (self.call.is_home(cx) && !defers && (is_sure || is_mover))
-            || (request.is_local() && is_mover && age >= timeout)
+            || (request.is_local() && is_mover && age >= params().answer_timeout)
     }
 
     /// Whether it has been a home for long enough to hear from the edges, which may know more of the room.

@@ -75,23 +75,25 @@ impl CallRouter {
     fn reserve(&mut self, applicant: &Applicant, count: u32, cx: &mut Context<'_>) -> Vec<Block> {
         let (call, table) = (self.call.name.clone(), &self.admissions.load_table);
         let is_large = table.viewers() >= params().viewers_per_edge && table.choices() > 1;
-        let is_ready =
-            is_large && !self.counts_apart(cx) && !self.awaits_choices(&applicant.region, cx);
+        let cap = cx.shard.config.authority.max_viewers(&call);
+        let knows_count = cap.is_none() || !(self.counts_apart(cx) || self.may_miss_viewers(cx));
+        let is_ready = is_large && knows_count && !self.awaits_choices(&applicant.region, cx);
         let Some(homes) = self.call.homes.clone().filter(|_| is_ready) else { return Vec::new() };
         let taken = self.seats.ledger.count() as u32;
-        let cap = cx.shard.config.authority.max_viewers(&call);
         let most =
             |cap: u32| (cap.saturating_sub(taken) / 2).min(self.share(cap as usize, cx) as u32);
         let mut left = cap.map_or(count, |cap| count.min(most(cap)));
         let context = self.context(&call, &homes, &applicant.region, cx);
         let (table, random) = (&mut self.admissions.load_table, &mut cx.shard.random);
+        // A block takes about four searches.
+        let most_blocks = (table.searches_a_step() / 4).clamp(1, MAX_WIDTH);
         let next = || {
             let block =
                 (left > 0).then(|| table.reserve(cx.now, context, (applicant, left), random))??;
             left -= block.count;
             Some(block)
         };
-        std::iter::from_fn(next).take(MAX_WIDTH).collect()
+        std::iter::from_fn(next).take(most_blocks).collect()
     }
 
     /// Whether a newcomer has just been refused for lack of room, and this one would be too.

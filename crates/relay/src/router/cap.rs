@@ -6,6 +6,7 @@
 //! until the other has acknowledged its count.
 
 use panorelay_proto::decisions::SeatSet;
+use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::wire::Message;
@@ -51,7 +52,7 @@ impl CallRouter {
         let has_moved = self.call.homes.as_ref().is_some_and(|it| it.epoch > FIRST_HOMES_EPOCH);
         let has_others =
             || self.admissions.load_table.viewers() as usize > self.seats.ledger.count();
-        !self.is_settled(cx.now) && (has_moved || has_others())
+        self.seats.is_partial() || (!self.is_settled(cx.now) && (has_moved || has_others()))
     }
 
     /// Whether a newcomer would be one more than the call's owner allows.
@@ -104,10 +105,13 @@ impl CallRouter {
         count.taken.max(ledger.taken() - given)
     }
 
-    /// Counts the seats of new blocks against this home's share.
+    /// Counts the seats of new blocks against this home's share. The other's answer lists all that it sees, so
+    /// it is asked only once half of the share is used.
     pub(super) fn note_reserved(&mut self, seats: u32, cx: &mut Context<'_>) {
-        if seats > 0 && self.counts_with(cx).is_some() {
-            self.seats.count.unacknowledged += seats as usize;
+        let Some(cap) = self.cap(cx).filter(|_| self.counts_with(cx).is_some()) else { return };
+        self.seats.count.unacknowledged += seats as usize;
+        let Count { unacknowledged, awaited_since, .. } = self.seats.count;
+        if self.share(cap, cx) < unacknowledged && awaited_since.is_none() {
             self.tell_count(cx);
         }
     }
@@ -133,41 +137,60 @@ impl CallRouter {
 
     fn tell_count(&mut self, cx: &mut Context<'_>) {
         if let Some(conn) = self.counts_with(cx).and_then(|other| self.call.links.to(other)) {
-            let taken = Some(self.seats.ledger.taken() as u32);
-            cx.net.send(conn, Message::AskCensus { with_seats: false, taken });
+            cx.net.send(conn, Message::AskPlaces { taken: self.seats.ledger.taken() as u32 });
             self.seats.count.awaited_since.get_or_insert(cx.now);
         }
     }
 
-    /// If this relay counts with the one that `asks`, it notes how many places that one says are `taken`. It
-    /// returns the places that it sees in use itself, and the number that it has noted last.
-    pub(super) fn places_for(
-        &mut self,
-        asks: RelayId,
-        taken: Option<u32>,
-        cx: &Context<'_>,
-    ) -> Option<(SeatSet, u32)> {
-        self.counts_with(cx).filter(|&other| other == asks)?;
-        self.seats.count.theirs = taken.unwrap_or(self.seats.count.theirs);
-        let places = self.with_ledger(cx.now, |ledger, setting| ledger.places_in_use(setting));
-        Some((places, self.seats.count.theirs))
+    fn is_other_home(&self, conn: ConnId, cx: &Context<'_>) -> bool {
+        self.call.links.open.get(&conn).is_some_and(|it| self.counts_with(cx) == Some(it.relay))
     }
 
-    /// Takes a relay's answer, if it is the other home. One that has `noted` nothing does not know of the limit
+    /// Notes how many places the other home says are `taken`, and begins to answer unless it is doing so already.
+    pub(super) fn on_ask_places(&mut self, conn: ConnId, taken: u32, cx: &mut Context<'_>) {
+        if !self.is_other_home(conn, cx) {
+            let seats = SeatSet::default();
+            return cx.net.send(conn, Message::Places { seats, noted: None, has_more: false });
+        }
+        let count = &mut self.seats.count;
+        count.theirs = taken;
+        count.answer = count.answer.filter(|it| it.0 == conn).or(Some((conn, ParticipantId(0))));
+        self.review_seats(cx);
+    }
+
+    /// Sends the next part of that answer. Returns whether more is to follow.
+    pub(super) fn step_places(&mut self, cx: &mut Context<'_>) -> bool {
+        let answer = self.seats.count.answer.take();
+        let Some((conn, first)) = answer.filter(|it| self.call.links.open.contains_key(&it.0))
+        else {
+            return false;
+        };
+        let (seats, next) =
+            self.with_ledger(cx.now, |ledger, setting| ledger.places_in_use(first, setting));
+        self.seats.count.answer = next.map(|next| (conn, next));
+        let (noted, has_more) = (Some(self.seats.count.theirs), next.is_some());
+        cx.net.send(conn, Message::Places { seats, noted, has_more });
+        has_more
+    }
+
+    /// Takes a part of the other home's answer. One that has `noted` nothing does not know of the limit
     /// yet, and is not waited for.
     pub(super) fn on_places(
         &mut self,
-        relay: RelayId,
-        places: Option<SeatSet>,
-        noted: Option<u32>,
+        conn: ConnId,
+        seats: &SeatSet,
+        (noted, has_more): (Option<u32>, bool),
         cx: &Context<'_>,
     ) {
-        if self.counts_with(cx) != Some(relay) {
+        if !self.is_other_home(conn, cx) {
             return;
         }
         // That outlasts the loss of one answer.
-        let (places, until) = (places.unwrap_or_default(), cx.now + self.seats_interval() * 3.0);
-        self.with_ledger(cx.now, |ledger, setting| ledger.vouch_for(&places, until, setting));
+        let until = cx.now + self.seats_interval() * 3.0;
+        self.with_ledger(cx.now, |ledger, setting| ledger.vouch_for(seats, until, setting));
+        if has_more {
+            return;
+        }
         let (taken, count) = (self.seats.ledger.taken(), &mut self.seats.count);
         count.acknowledged = noted.map_or(taken, |it| it as usize);
         count.unacknowledged = taken.saturating_sub(count.acknowledged);

@@ -20,14 +20,14 @@ use crate::params::room::params;
 use crate::params::session::params as session_params;
 use crate::shard_message::ShardMessage;
 
-/// A larger call's seats are asked for less often, since listing 100,000 takes a home 6 ms.
+/// A larger call's seats are asked for less often, so that listing them takes no greater share of a home's time.
 const SEATS_PER_INTERVAL: u32 = 20_000;
 
 impl CallRouter {
     /// What this relay knows itself.
     pub(super) fn own_census(&mut self, with_seats: bool, cx: &Context<'_>) -> Census {
         let (held, (knocking, knocks)) = self.with_ledger(cx.now, |ledger, setting| {
-            (with_seats.then(|| ledger.held(cx.now)), ledger.knocks(setting))
+            (with_seats.then(|| ledger.held()), ledger.knocks(setting))
         });
         let has_camera = self.call.has_heard_camera_since(cx.now - params().absent_after, cx);
         let has_put_out_camera = self.keeper.has_put_out_camera;
@@ -41,16 +41,14 @@ impl CallRouter {
             held,
             knocking,
             knocks,
-            places: None,
-            noted: None,
+            is_partial: self.seats.is_partial(),
         }
     }
 
     pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {
-        self.on_places(relay, census.places.take(), census.noted, cx);
         let latest = &mut self.censuses.latest;
         if let Some((last, _)) = latest.remove(&relay).filter(|_| census.held.is_none()) {
-            (census.lock, census.held) = (last.lock, last.held);
+            (census.lock, census.held, census.is_partial) = (last.lock, last.held, last.is_partial);
         }
         // Beyond a cut, a relay without the camera knows less than the homes did.
         if census.has_camera {
@@ -76,7 +74,8 @@ impl CallRouter {
 
     /// How often another relay is asked for all its seats.
     pub(super) fn seats_interval(&self) -> TimeDelta {
-        params().census_interval * (1 + self.room.everyone.audience / SEATS_PER_INTERVAL).into()
+        let seats = self.room.everyone.audience.max(self.seats.ledger.count() as u32);
+        params().census_interval * (1 + seats / SEATS_PER_INTERVAL).into()
     }
 
     /// Keeps the guides here up to date.
@@ -116,13 +115,13 @@ impl CallRouter {
             (self.censuses.asked_at, self.censuses.seats_asked_at) = (Some(cx.now), Some(cx.now));
         }
         for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.call.links.to(it)) {
-            cx.net.send(conn, Message::AskCensus { with_seats, taken: None });
+            cx.net.send(conn, Message::AskCensus { with_seats });
         }
     }
 
     /// All the seats that are known to be held, unless this relay has never known the whole call's.
-    fn held_seats(&mut self, cx: &Context<'_>) -> Option<SeatSet> {
-        let own = self.with_ledger(cx.now, |ledger, _| ledger.held(cx.now));
+    fn held_seats(&self, cx: &Context<'_>) -> Option<SeatSet> {
+        let own = self.seats.ledger.held();
         let mut others =
             self.censuses.latest.values().filter_map(|(it, _)| it.held.as_ref()).peekable();
         let knows_call =
@@ -153,7 +152,16 @@ impl CallRouter {
             let is_keeper = self.call.is_home(cx) || self.call.homes.is_none();
             is_keeper && cx.now - since >= params().census_interval + params().catch_up
         };
+        // A new home takes seconds to learn all seats of a large call, so the lock needs one that has.
+        let is_partial = |relay: &RelayId| match self.censuses.latest.get(relay) {
+            _ if *relay == cx.shard.id() => self.seats.is_partial(),
+            latest => latest.is_some_and(|(census, _)| census.is_partial),
+        };
+        let awaits_seats = keepers.iter().any(is_partial)
+            && !keepers.iter().any(|relay| has_answered(relay) && !is_partial(relay))
+            && cx.now - since < session_params().seat_time;
         if is_time
+            && !awaits_seats
             && let Some(held) = self.held_seats(cx)
             && !may_lack_seats(&held, cx.now - since)
         {

@@ -2,7 +2,7 @@
 
 use panorelay_proto::access::Right;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::wire::{Census, Message, Refusal};
+use panorelay_proto::wire::{Message, Refusal};
 
 use super::CallRouter;
 use super::links::Distance;
@@ -91,10 +91,8 @@ impl CallRouter {
                 self.with_keeper(cx, |keeper, call, cx| keeper.on_hosts(call, relay, &hosts, cx));
             }
             Message::Refused(_) => cx.close(conn),
-            Message::AskCensus { with_seats, taken } => {
-                let asks = link.relay;
-                let (places, noted) = self.places_for(asks, taken, cx).unzip();
-                let census = Census { places, noted, ..self.own_census(with_seats, cx) };
+            Message::AskCensus { with_seats } => {
+                let census = self.own_census(with_seats, cx);
                 cx.net.send(conn, Message::Census(Box::new(census)));
             }
             Message::Census(census) => {

@@ -23,14 +23,15 @@ mod links;
 mod media;
 mod migration;
 mod orders;
+mod partners;
 mod post_state;
 mod posts;
 mod reach;
 mod room;
+mod searches;
 mod seat_state;
 mod seats;
 mod source;
-mod standbys;
 mod tree;
 mod upkeep;
 mod usage;
@@ -59,7 +60,6 @@ pub(super) use self::room::Origin;
 use self::room::RoomRouter;
 use self::seat_state::Seats;
 pub(super) use self::source::candidates;
-use self::standbys::StandbyQueue;
 use self::tree::{Tree, quiet};
 use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
@@ -87,7 +87,6 @@ pub(super) struct CallRouter {
     posts: Posts,
     censuses: Censuses,
     admissions: AdmissionQueue,
-    standbys: StandbyQueue,
     seats: Seats,
     /// Whether it last reported that the call gives way to others.
     was_curbed: bool,
@@ -107,7 +106,6 @@ impl CallRouter {
             posts: Posts::new(now),
             censuses: Censuses::default(),
             admissions: AdmissionQueue::default(),
-            standbys: StandbyQueue::new(now),
             seats: Seats::default(),
             was_curbed: false,
         }
@@ -220,6 +218,9 @@ impl CallRouter {
             self.reconcile(cx);
         }
         self.review(cx);
+        if self.seats.step_at.is_some_and(|at| at <= cx.now) {
+            self.review_seats(cx);
+        }
         self.call.sources.iter_mut().for_each(|(&conn, it)| it.receiver.wake(cx.now, conn, cx.net));
         if tree::send_on_trunks(&mut self.call, cx) {
             self.reach.partition.on_sent(cx.now);
@@ -234,7 +235,7 @@ impl CallRouter {
             .deadline()
             .min(self.call.links.deadline())
             .min(self.reach.partition.deadline());
-        sources.chain(self.forwarder.flush_at).fold(soonest, Time::min)
+        sources.chain(self.forwarder.flush_at).chain(self.seats.step_at).fold(soonest, Time::min)
     }
 
     pub fn drain(&mut self, cx: &mut Context<'_>) {

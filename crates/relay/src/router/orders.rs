@@ -58,6 +58,14 @@ impl CallRouter {
     ) {
         self.keeper.on_decisions(&mut self.call, None, decisions, cx);
         self.begin_naming(is_own, cx);
+        self.hasten_seats(cx);
+    }
+
+    /// Has the many seats of a lock sent without waiting for the tick, if any link awaits them.
+    fn hasten_seats(&mut self, cx: &Context<'_>) {
+        if self.keeper.decisions.has_many_seats() {
+            self.seats.step_at.get_or_insert(cx.now);
+        }
     }
 
     pub(super) fn tend_briefings(&mut self, cx: &mut Context<'_>) {
@@ -73,6 +81,7 @@ impl CallRouter {
         let clock = self.keeper.clock;
         act(&mut self.keeper, &mut self.call, cx);
         self.begin_naming(false, cx);
+        self.hasten_seats(cx);
         let is_cleared = self.keeper.tend_hosts(&self.call, cx);
         let was_cleared = std::mem::replace(&mut self.call.is_cleared, is_cleared);
         let has_frames = self.call.cache.as_ref().is_some_and(|it| it.newest().is_some());

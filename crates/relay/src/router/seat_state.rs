@@ -1,6 +1,6 @@
 //! What a router keeps about the call's seats.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use panorelay_proto::decisions::LockId;
 use panorelay_proto::machine::ConnId;
@@ -9,10 +9,8 @@ use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{SeatChange, SeatUse};
 
-use crate::seats::ledger::Ledger;
-
-/// A seat, and the shard that has it.
-pub(super) type SeatKey = (ParticipantId, usize);
+use crate::seats::ledger::{Ledger, Reporter, Search};
+use crate::seats::unsent::{SeatKey, Unsent};
 
 /// How a home of a call with a limit stands with the other.
 #[derive(Default)]
@@ -33,6 +31,16 @@ pub(super) struct Count {
     pub unacknowledged: usize,
     /// Whether this home was the ingest at the last answer. If so, it has the odd one of the free places.
     pub was_ingest: Option<bool>,
+    /// The link on which this home is answering the other, and the first seat that it has yet to look at.
+    pub answer: Option<(ConnId, ParticipantId)>,
+}
+
+/// A guide's search that is under way.
+pub(super) struct Inquiry {
+    /// The link by which it came, and the guide's shard and connection at that relay.
+    pub from: Reporter,
+    pub asker: (usize, u64),
+    pub search: Search,
 }
 
 /// The seats of this relay and, at a home, of the whole call.
@@ -43,7 +51,12 @@ pub(super) struct Seats {
     /// What the shards of this relay last said.
     pub own: BTreeMap<SeatKey, SeatChange>,
     /// For each link on which those are reported, the ones that it has yet to be told of.
-    pub unsent: BTreeMap<ConnId, BTreeSet<SeatKey>>,
+    pub unsent: BTreeMap<ConnId, Unsent>,
+    /// The links on which the first report of a relay's seats has begun, and is not complete.
+    pub partial: BTreeSet<ConnId>,
+    pub inquiries: VecDeque<Inquiry>,
+    /// When the next step of any long work on the ledger is due.
+    pub step_at: Option<Time>,
     /// When each newcomer who waits or knocks here last asked.
     pub newcomers: BTreeMap<ParticipantId, Time>,
     /// The seats that it has given from blocks, and has yet to tell the homes of.
@@ -63,12 +76,22 @@ impl Seats {
         let has_arrived = is_fed(&change) && !self.own.get(&key).is_some_and(is_fed);
         self.arrivals = self.arrivals.wrapping_add(has_arrived.into());
         self.ledger.on_change(now, None, &change);
-        self.unsent.values_mut().for_each(|unsent| _ = unsent.insert(key));
+        let is_urgent = has_arrived || change.usage == SeatUse::Asking;
+        self.unsent.values_mut().for_each(|unsent| unsent.insert(key, is_urgent));
         if change.usage == SeatUse::Gone {
             self.own.remove(&key);
         } else {
             self.own.insert(key, change);
         }
+    }
+
+    pub fn on_more_seats(&mut self, conn: ConnId, has_more: bool) {
+        _ = if has_more { self.partial.insert(conn) } else { self.partial.remove(&conn) };
+    }
+
+    /// Whether it is known that the ledger lacks seats.
+    pub fn is_partial(&self) -> bool {
+        !self.partial.is_empty()
     }
 
     pub fn has_newcomers(&self) -> bool {

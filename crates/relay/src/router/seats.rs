@@ -6,22 +6,30 @@ use std::collections::BTreeMap;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::room::ParticipantId;
-use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Message, Newcomer, SeatChange, SeatQuery, SeatUse, Verdict};
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::{Message, Newcomer, SeatChange, SeatUse, Verdict};
 
 use super::CallRouter;
 use super::admission_queue::Request;
-use super::seat_state::{SeatKey, Seats};
+use super::seat_state::Seats;
 use crate::admission::params::params as admission_params;
+use crate::config::TICK;
 use crate::context::Context;
 use crate::params::room::params;
+use crate::params::session::params as session_params;
 use crate::seats::ledger::{Ledger, Reporter, Setting};
+use crate::seats::unsent::{SeatKey, Unsent};
 use crate::shard_message::ShardMessage;
 
 /// What stands for the shard of a newcomer who waits or knocks, whose seat the router itself reports.
 pub(super) const NO_SHARD: usize = Member::MAX_SHARDS;
-/// The most changes in one message. A new home gets a large call's seats over several ticks.
+/// The most changes in one message, and the fewest that a relay may send however large the call is.
 const MAX_CHANGES: usize = 512;
+const LEAST_CHANGES: usize = 16;
+/// The time from one step of long work on the ledger to the next, in which the thread turns to the media.
+/// It is that much longer for each so many seats, since work that lasts must leave more of the thread.
+const STEP_INTERVAL: TimeDelta = TimeDelta::ms(1);
+const SEATS_PER_INTERVAL: usize = 400_000;
 
 impl CallRouter {
     /// The seat of a newcomer. A router numbers them from a random start, so two never give the same.
@@ -99,28 +107,6 @@ impl CallRouter {
         }
     }
 
-    /// Has a home look for seats, for the guide on a shard's connection. The ingest has more to do than
-    /// the second home, so it is asked last.
-    pub(crate) fn find_seats(
-        &mut self,
-        asker: (usize, u64),
-        query: SeatQuery,
-        cx: &mut Context<'_>,
-    ) {
-        let me = cx.shard.id();
-        let mut keepers = self.ledger_keepers(cx);
-        if self.call.hears_home(cx) {
-            keepers.reverse();
-        }
-        let keeper =
-            keepers.into_iter().find(|&it| it == me || self.call.links.is_alive(cx.now, it));
-        if let Some(conn) = keeper.and_then(|keeper| self.call.links.to(keeper)) {
-            return cx.net.send(conn, Message::Find { asker, query });
-        }
-        let page = self.with_ledger(cx.now, |ledger, setting| ledger.find(query, setting));
-        cx.shard.post(asker.0, ShardMessage::Found(ConnId(asker.1), Box::new(page)));
-    }
-
     pub(super) fn tend_seats(&mut self, cx: &mut Context<'_>) {
         let is_over = |_: &_, at: &mut Time| cx.now - *at >= params().refresh_interval * 3.0;
         for (seat, _) in self.seats.newcomers.extract_if(.., is_over).collect::<Vec<_>>() {
@@ -128,6 +114,7 @@ impl CallRouter {
         }
         self.report_issued_seats(cx);
         self.seats.ledger.expire_reporters(cx.now, |conn| self.call.links.open.contains_key(&conn));
+        self.seats.partial.retain(|conn| self.call.links.open.contains_key(conn));
         self.tend_cap(cx);
         self.report_seats(cx);
         self.review_seats(cx);
@@ -171,42 +158,69 @@ impl CallRouter {
         }
     }
 
+    /// How many changes this relay may send a home in a tick: its share of the call's.
+    fn most_changes(&self, cx: &Context<'_>) -> usize {
+        // Each viewer has its seat at two relays.
+        let share =
+            self.seats.own.len() as f64 / (2.0 * f64::from(self.room.everyone.audience.max(1)));
+        let share = share.max(1.0 / cx.shard.members.len() as f64);
+        let of_call = session_params().seat_changes_per_second * TICK.as_secs();
+        ((of_call * share) as usize).clamp(LEAST_CHANGES, MAX_CHANGES)
+    }
+
     fn report_seats(&mut self, cx: &mut Context<'_>) {
         let keepers = if self.seats.own.is_empty() { Vec::new() } else { self.ledger_keepers(cx) };
+        let most = self.most_changes(cx);
         let Seats { own, unsent, .. } = &mut self.seats;
         unsent.retain(|conn, _| self.call.links.open.contains_key(conn));
         let heard = keepers.into_iter().filter(|&keeper| self.call.links.is_alive(cx.now, keeper));
         for conn in heard.filter_map(|keeper| self.call.links.to(keeper)) {
-            unsent.entry(conn).or_insert_with(|| own.keys().copied().collect());
+            unsent.entry(conn).or_insert_with(|| Unsent::new(own.keys().copied()));
         }
         let describe = |key @ (seat, shard): SeatKey| {
             own.get(&key).cloned().unwrap_or(SeatChange { seat, shard, ..SeatChange::default() })
         };
-        for (&conn, unsent) in unsent.iter_mut().filter(|(_, unsent)| !unsent.is_empty()) {
-            let keys = std::iter::from_fn(|| unsent.pop_first()).take(MAX_CHANGES);
-            cx.net.send(conn, Message::Seats { changes: keys.map(describe).collect() });
+        for (&conn, unsent) in unsent {
+            let changes = Vec::from_iter(unsent.take(most).into_iter().map(describe));
+            if !changes.is_empty() {
+                cx.net.send(conn, Message::Seats { changes });
+            }
+            let has_more = unsent.is_partial();
+            if std::mem::replace(&mut unsent.is_announced, has_more) != has_more {
+                cx.net.send(conn, Message::MoreSeats { has_more });
+            }
         }
     }
 
-    /// Reviews the ledger, and sends its verdicts. Ledgers differ for a moment, so only the ingest's
-    /// gives or takes anything but the word that a seat is held.
-    fn review_seats(&mut self, cx: &mut Context<'_>) {
+    /// Reviews the ledger, takes a step of its long work if one is due, and sends its verdicts.
+    pub(super) fn review_seats(&mut self, cx: &mut Context<'_>) {
         let limit = || cx.shard.config.authority.max_viewers(&self.call.name);
         self.seats.ledger.limit = self.is_settled(cx.now).then(limit).flatten();
         let state @ (_, is_ingest) = (self.keeper.decisions.lock(), self.call.is_ingest(cx));
         if std::mem::replace(&mut self.seats.reviewed, state) != state {
-            self.with_ledger(cx.now, Ledger::reconsider);
+            self.seats.ledger.reconsider();
         }
-        self.with_ledger(cx.now, Ledger::review_due);
+        if self.seats.step_at.is_none_or(|at| at <= cx.now) {
+            let are_left = [
+                self.with_ledger(cx.now, Ledger::step),
+                self.step_search(cx),
+                self.step_places(cx),
+                self.keeper.send_seats(&mut self.call, cx),
+            ];
+            let intervals = 1 + self.seats.ledger.count() / SEATS_PER_INTERVAL;
+            let next = cx.now + STEP_INTERVAL * intervals as f64;
+            self.seats.step_at = are_left.contains(&true).then_some(next);
+        } else {
+            self.with_ledger(cx.now, Ledger::review_changes);
+        }
         for (reporter, mut verdicts) in std::mem::take(&mut self.seats.ledger.verdicts) {
+            // Ledgers differ for a moment, so only the ingest's gives or takes anything.
             verdicts.retain(|&(.., verdict)| is_ingest || verdict == Verdict::Held);
             match reporter {
                 None => self.on_verdicts(verdicts, cx),
                 Some(conn) if self.call.links.open.contains_key(&conn) => {
                     for part in verdicts.chunks(MAX_CHANGES) {
-                        let (excess, verdicts) =
-                            part.iter().partition(|it| it.2 == Verdict::Excess);
-                        cx.net.send(conn, Message::Verdicts { verdicts, excess });
+                        cx.net.send(conn, Message::Verdicts { verdicts: part.to_vec() });
                     }
                 }
                 Some(_) => {}

@@ -46,10 +46,6 @@ impl CallRouter {
         self.tree.tick(&mut self.call, cx);
         self.room.tick(&mut self.call, &self.tree.parents, &self.keeper.decisions, cx);
         self.tend_posts(cx);
-        self.standbys.resize(self.seats.own.len(), cx.shard.members.len());
-        while let Some(request) = self.standbys.pop(cx.now) {
-            self.begin_assignment(request, cx);
-        }
         self.tend_admissions(cx);
         self.keeper.note_use(&self.call, self.is_unused(cx.now), cx);
         self.tend_decisions(cx);

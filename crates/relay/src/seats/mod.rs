@@ -11,3 +11,4 @@
 pub(super) mod capacity;
 pub(super) mod leases;
 pub(super) mod ledger;
+pub(super) mod unsent;

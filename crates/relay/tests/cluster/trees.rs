@@ -6,7 +6,7 @@ use panorelay_proto::access::{Pass, Terms, Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::room::{Presence, Role};
-use panorelay_proto::wire::{Constraints, Message};
+use panorelay_proto::wire::Message;
 use panorelay_relay::{Counters, EventKind};
 
 use crate::calls::ingest;
@@ -272,33 +272,4 @@ fn a_home_learns_of_the_death_of_relays_that_send_it_no_heartbeats() {
             .extend(events.filter(|it| it.kind == EventKind::PeerSilent).filter_map(|it| it.peer));
     });
     assert_eq!(silent, dead);
-}
-
-#[test]
-fn an_edge_of_a_huge_call_asks_for_standbys_at_its_share_of_the_pace_and_waits_for_slow_homes() {
-    let mut tour = Tour::new(100, 1, 3);
-    let edge = *tour.paths().keys().next().unwrap();
-    let homes = tour.paths()[&edge].iter().map(|path| path[0]).collect::<Vec<_>>();
-    let crowd: Vec<_> =
-        (0..400).map(|_| tour.add_viewer(edge, LINK, Presence::default())).collect();
-    let mut askers = crowd.chunks(20);
-    let mut run = |tour: &mut Tour, tenths: usize, asks: bool| {
-        for _ in 0..tenths {
-            for viewer in asks.then(|| askers.next()).flatten().unwrap_or_default() {
-                let constraints = Constraints { edge: Some(edge), ..Constraints::default() };
-                tour.world.wires.send(viewer.conn, Message::Move(constraints));
-            }
-            crowd.iter().for_each(|viewer| viewer.report(&mut tour.world));
-            tour.run(100);
-        }
-        crowd.iter().filter(|viewer| viewer.is_assigned(&tour.world)).count()
-    };
-    run(&mut tour, 10, false);
-    let in_two_seconds = run(&mut tour, 15, true).max(run(&mut tour, 5, false));
-    assert!((190..=230).contains(&in_two_seconds), "{in_two_seconds}");
-    assert_eq!(run(&mut tour, 15, false), 300);
-
-    tour.world.is_cut = Box::new(move |from, to| from == edge && homes.contains(&to));
-    assert_eq!(run(&mut tour, 40, true), 300);
-    assert_eq!(run(&mut tour, 25, false), 400);
 }

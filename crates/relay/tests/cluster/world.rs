@@ -118,6 +118,8 @@ pub struct Wires {
     egress: BTreeMap<usize, (EgressBucket, u64)>,
     /// By node, how many messages it has sent and been sent.
     pub messages: BTreeMap<usize, usize>,
+    /// The size of the longest list of places that one home has sent the other.
+    pub longest_places: usize,
     /// By puppet, the signals that it got, and when.
     pub signals: BTreeMap<usize, Vec<(Time, Signal)>>,
     /// By puppet, the oldest frame of which it has been sent any byte in a datagram.
@@ -189,6 +191,9 @@ impl Net for Wires {
     fn send(&mut self, conn: ConnId, message: Message) {
         for node in [conn.0, conn.0 ^ 1].into_iter().filter_map(|end| self.owners[end as usize]) {
             *self.messages.entry(node).or_default() += 1;
+        }
+        if let Message::Places { seats, .. } = &message {
+            self.longest_places = self.longest_places.max(String::from(seats.clone()).len());
         }
         self.post(conn, Packet::Message(Box::new(message)));
     }

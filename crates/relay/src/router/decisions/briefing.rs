@@ -65,16 +65,31 @@ impl DecisionKeeper {
         call.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
         // The seats that a lock names may take a megabyte, and come by the trees too.
         let is_large = news.has_seats();
+        let rest = news.has_many_seats().then(|| news.split_seats()).map(|[rest, _]| rest);
         for (&conn, link) in call.links.open.iter_mut().filter(|(conn, _)| Some(**conn) != from) {
             if link.is_quiet() && is_large && (from.is_some() || !link.dialled) {
                 link.owes_briefing = true;
             } else if link.is_briefed {
-                brief(conn, &news, None, cx);
+                link.owes_seats |= rest.is_some();
+                brief(conn, rest.as_ref().unwrap_or(&news), None, cx);
             }
         }
         call.post(|name| ShardMessage::Briefing(name, news.clone(), None), cx);
         self.has_put_out_camera &= self.decisions.is_ended();
         self.dismiss_cameras(call, cx);
+    }
+
+    /// Sends the many seats of a lock on one of the links that wait for them. Returns whether there was one.
+    pub fn send_seats(&self, call: &mut Call, cx: &mut Context<'_>) -> bool {
+        if !self.decisions.has_many_seats() {
+            return false;
+        }
+        let owed = call.links.open.iter_mut().find(|(_, it)| it.owes_seats && it.heard.is_some());
+        let Some((&conn, link)) = owed else { return false };
+        link.owes_seats = false;
+        let [_, seats] = self.decisions.split_seats();
+        brief(conn, &seats, None, cx);
+        true
     }
 
     /// Puts out the cameras whose take has been ended. A camera hangs up when it is told so, which shows that it
@@ -139,7 +154,11 @@ impl DecisionKeeper {
     /// nobody may just be cut off from the call, so it gives up on the silent only if it is a home.
     pub fn tend_briefings(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         self.recall_kept(call, cx);
-        for (&conn, link) in &mut call.links.open {
+        // After a zone's loss many relays are dialled that will never answer.
+        let is_dear = self.decisions.has_many_seats();
+        for (&conn, link) in
+            call.links.open.iter_mut().filter(|it| !is_dear || it.1.heard.is_some())
+        {
             if !std::mem::replace(&mut link.is_briefed, true) {
                 self.brief_link(conn, cx);
             }

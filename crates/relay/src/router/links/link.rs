@@ -94,6 +94,8 @@ pub(crate) struct Link {
     pub quiet_load: Option<Box<Load>>,
     /// Whether decisions have been left to the tree that the far end may lack.
     pub owes_briefing: bool,
+    /// Whether it waits for its turn to be sent the many seats of a lock.
+    pub owes_seats: bool,
     /// The last pull, whichever end sent it.
     pub pull: Pull,
     /// The last watched tracks, likewise.
@@ -154,6 +156,7 @@ impl Link {
             has_been_quiet: false,
             quiet_load: None,
             owes_briefing: false,
+            owes_seats: false,
             pull: Default::default(),
             watched: Watched::default(),
             holds: None,

@@ -2,106 +2,54 @@
 //!
 //! It is soft state: each relay tells a new home all its seats. The word of a relay that has fallen
 //! silent stands for as long as a lease lasts, so its viewers take their leases to other relays.
+//!
+//! It shares a thread with the call's media, so whatever concerns all seats is done in steps of [`STEP`].
+//! A small call's first step is its last.
+
+mod record;
+mod search;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use panorelay_proto::decisions::{Decisions, Entry, SeatSet};
+use panorelay_proto::decisions::{Entry, SeatSet};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Member;
-use panorelay_proto::room::{ParticipantId, Seat, SeatState};
+use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
-use smallvec::SmallVec;
+use panorelay_proto::wire::{SeatChange, SeatUse, Verdict};
 
+use self::record::{Holder, PRESENT, Record, verdicts};
+pub(crate) use self::record::{Reporter, Setting};
+pub(crate) use self::search::Search;
 use crate::admission::params::params as admission_params;
 use crate::params::session::params;
 
-/// The most seats of a lock that a search looks at: ten times the largest call.
-const MAX_SEARCHED: usize = 1 << 20;
-/// The uses of a seat whose viewer is in the call.
-const PRESENT: [SeatUse; 3] = [SeatUse::Connected, SeatUse::Paused, SeatUse::Fed];
+/// How many seats are dealt with in one step, which then takes about half a millisecond.
+pub(crate) const STEP: usize = 1024;
 
-/// The link on which a relay reports its seats. None for this relay itself.
-pub(crate) type Reporter = Option<ConnId>;
-
-/// What one shard says of a seat.
-#[derive(Clone, Copy)]
-struct Holder {
-    reporter: Reporter,
-    shard: usize,
-    usage: SeatUse,
-    has_lease: bool,
-}
-
-struct Record {
-    holders: SmallVec<[Holder; 2]>,
-    /// Until when a lock would name it, and until when it has a lease. Never, while that is not running out.
-    held_until: Time,
-    leased_until: Time,
-    /// Until when it has a place on the other home's word alone.
-    vouched_until: Time,
-    /// Until when its viewer may be on the way to its first edge.
-    arrives_until: Time,
-    /// When a shard last stopped feeding it.
-    fed_until: Option<Time>,
-    /// Whether its viewer was seen to watch and then to leave for good.
-    has_left: bool,
-    /// Since when two shards that are heard have both been feeding it.
-    doubled_since: Option<Time>,
-    passes_lock: bool,
-    /// Whether its viewer has been let in, and does not just wait for the camera.
-    is_admitted: bool,
-    is_guide: bool,
-    name: Box<str>,
-}
-
-impl Record {
-    fn new(now: Time) -> Self {
-        let (holders, name) = Default::default();
-        let (held_until, leased_until) = (now, now);
-        Self {
-            holders,
-            held_until,
-            leased_until,
-            vouched_until: now,
-            arrives_until: now,
-            fed_until: None,
-            has_left: false,
-            doubled_since: None,
-            passes_lock: false,
-            is_admitted: false,
-            is_guide: false,
-            name,
-        }
-    }
-
-    fn has(&self, usages: &[SeatUse]) -> bool {
-        self.holders.iter().any(|holder| usages.contains(&holder.usage))
-    }
-
-    fn is_present(&self) -> bool {
-        self.has(&PRESENT)
-    }
-
-    /// Whether a relay that is heard has its viewer.
-    fn is_seen(&self, setting: &Setting<'_>) -> bool {
-        self.holders.iter().any(|it| PRESENT.contains(&it.usage) && (setting.is_heard)(it.reporter))
-    }
-}
-
-/// What the review of a seat depends on.
-pub(crate) struct Setting<'a> {
-    pub now: Time,
-    pub decisions: &'a Decisions,
-    pub is_heard: &'a dyn Fn(Reporter) -> bool,
+/// What is done to every seat in turn.
+#[derive(Default)]
+struct Sweep {
+    next: ParticipantId,
+    /// The links whose word is forgotten.
+    expired: BTreeSet<ConnId>,
+    /// Whether the seats that those had no part in are reviewed too.
+    reviews_all: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Ledger {
     records: BTreeMap<ParticipantId, Record>,
     knocking: BTreeSet<ParticipantId>,
-    /// The seats that have changed, or whose time will have run out.
+    /// The seats that a lock would have to name, as of their last reviews.
+    held: SeatSet,
+    /// The seats that have changed since their last reviews.
+    changed: BTreeSet<ParticipantId>,
+    /// The seats whose time will have run out.
     due: BTreeSet<(Time, ParticipantId)>,
+    /// The sweep that is under way, and the one that has been needed since that began.
+    sweep: Option<Sweep>,
+    next_sweep: Option<Sweep>,
     /// Each link that has reported seats, and when it closed.
     reporters: BTreeMap<ConnId, Option<Time>>,
     /// For each link, until when each seat of its blocks may yet be reported as given.
@@ -125,6 +73,7 @@ impl Ledger {
         record.leased_until = record.leased_until.max(times[1]);
         (record.arrives_until, record.fed_until, record.has_left) = (times[1], None, false);
         (record.passes_lock, record.is_admitted) = (passes_lock, true);
+        self.held.set(id, !passes_lock);
         self.places.insert(id);
         self.due.extend(times.map(|at| (at, id)));
     }
@@ -142,7 +91,7 @@ impl Ledger {
 
     pub fn on_change(&mut self, now: Time, reporter: Reporter, change: &SeatChange) {
         let SeatChange { seat: id, shard, usage, has_lease, passes_lock, .. } = *change;
-        self.due.insert((now, id));
+        self.changed.insert(id);
         if usage == SeatUse::Issued {
             reporter.and_then(|conn| self.blocks.get_mut(&conn)?.pop_front());
             return self.issue(now, id, passes_lock);
@@ -183,31 +132,56 @@ impl Ledger {
             !is_open(conn) && now - *closed.get_or_insert(now) >= params().seat_time
         };
         for (conn, _) in self.reporters.extract_if(.., has_expired) {
-            for (&id, record) in &mut self.records {
-                let count = record.holders.len();
-                record.holders.retain(|holder| holder.reporter != Some(conn));
-                if record.holders.len() < count {
-                    // Its viewer's time away began when the link closed.
-                    record.held_until =
-                        if record.held_until == Time::NEVER { now } else { record.held_until };
-                    self.due.insert((now, id));
-                }
-            }
+            self.next_sweep.get_or_insert_default().expired.insert(conn);
         }
     }
 
     /// Has every seat reviewed, as when another lock stands or this relay has become the ingest.
-    pub fn reconsider(&mut self, setting: &Setting<'_>) {
-        let all: Vec<_> = self.records.keys().copied().collect();
-        all.into_iter().for_each(|id| self.review(id, setting));
+    pub fn reconsider(&mut self) {
+        self.next_sweep.get_or_insert_default().reviews_all = true;
     }
 
-    /// Reviews the seats that are due.
-    pub fn review_due(&mut self, setting: &Setting<'_>) {
-        while let Some(&(at, id)) = self.due.first().filter(|&&(at, _)| at <= setting.now) {
-            self.due.remove(&(at, id));
+    /// Reviews the seats that have changed.
+    pub fn review_changes(&mut self, setting: &Setting<'_>) {
+        while let Some(id) = self.changed.pop_first() {
             self.review(id, setting);
         }
+    }
+
+    /// Takes one step of the sweep, and of the reviews that are due. Returns whether more is left of either.
+    pub fn step(&mut self, setting: &Setting<'_>) -> bool {
+        let sweep = self.sweep.take().or_else(|| self.next_sweep.take());
+        self.sweep = sweep.and_then(|sweep| self.step_sweep(sweep, setting));
+        let is_due = |&&(at, _): &&(Time, _)| at <= setting.now;
+        for _ in 0..STEP {
+            let Some(&(at, id)) = self.due.first().filter(is_due) else { break };
+            self.due.remove(&(at, id));
+            self.changed.insert(id);
+        }
+        self.review_changes(setting);
+        self.sweep.is_some()
+            || self.next_sweep.is_some()
+            || self.due.first().filter(is_due).is_some()
+    }
+
+    /// Returns what is left of the sweep.
+    fn step_sweep(&mut self, sweep: Sweep, setting: &Setting<'_>) -> Option<Sweep> {
+        let mut records = self.records.range_mut(sweep.next..);
+        for (&id, record) in records.by_ref().take(STEP) {
+            let count = record.holders.len();
+            record
+                .holders
+                .retain(|it| it.reporter.is_none_or(|conn| !sweep.expired.contains(&conn)));
+            let has_lost_holder = record.holders.len() < count;
+            if has_lost_holder && record.held_until == Time::NEVER {
+                // Its viewer's time away began when the link closed.
+                record.held_until = setting.now;
+            }
+            if has_lost_holder || sweep.reviews_all {
+                self.changed.insert(id);
+            }
+        }
+        records.next().map(|(&next, _)| Sweep { next, ..sweep })
     }
 
     fn review(&mut self, id: ParticipantId, setting: &Setting<'_>) {
@@ -252,6 +226,7 @@ impl Ledger {
         for (holder, verdict) in verdicts(record, has_lease, setting).chain(excess) {
             self.verdicts.entry(holder.reporter).or_default().push((holder.shard, id, verdict));
         }
+        self.held.set(id, now < record.held_until && !record.passes_lock);
         if record.has(&[SeatUse::Knocking]) {
             self.knocking.insert(id);
         } else {
@@ -284,18 +259,23 @@ impl Ledger {
         !self.has_place(seat) && self.records.get(&seat).is_some_and(|it| it.has_left)
     }
 
-    /// The seats with a place whose viewers are at relays that it hears, or on their way.
-    pub fn places_in_use(&self, setting: &Setting<'_>) -> SeatSet {
-        let seen = self
-            .records
-            .iter()
-            .filter(|(_, it)| it.is_seen(setting) || setting.now < it.arrives_until);
-        seen.map(|(&id, _)| id).filter(|&id| self.has_place(id)).collect()
+    /// One step's worth of the seats with a place whose viewers are at relays that it hears, or on their way.
+    /// It begins at `first`, and returns where the next would begin.
+    pub fn places_in_use(
+        &self,
+        first: ParticipantId,
+        setting: &Setting<'_>,
+    ) -> (SeatSet, Option<ParticipantId>) {
+        let is_in_use = |it: &Record| it.is_seen(setting) || setting.now < it.arrives_until;
+        let mut places = self.places.range(first..).copied();
+        let step = places.by_ref().take(STEP);
+        let in_use = step.filter(|id| self.records.get(id).is_some_and(is_in_use)).collect();
+        (in_use, places.next())
     }
 
     /// Counts these seats `until` then, although their relays may not reach this one.
     pub fn vouch_for(&mut self, seats: &SeatSet, until: Time, setting: &Setting<'_>) {
-        for id in seats.iter().take(MAX_SEARCHED) {
+        for id in seats.iter().take(STEP) {
             let record = self.records.entry(id).or_insert_with(|| Record::new(setting.now));
             if !record.is_seen(setting) {
                 record.vouched_until = until;
@@ -308,101 +288,7 @@ impl Ledger {
     }
 
     /// The seats that a lock would have to name now.
-    pub fn held(&self, now: Time) -> SeatSet {
-        let held = self.records.iter().filter(|(_, it)| now < it.held_until && !it.passes_lock);
-        held.map(|(&id, _)| id).collect()
+    pub fn held(&self) -> SeatSet {
+        self.held.clone()
     }
-
-    /// The first of those who knock, and how many do.
-    pub fn knocks(&self, setting: &Setting<'_>) -> (Vec<Seat>, u32) {
-        let knocks = |&&id: &&ParticipantId| self.state(id, setting) == Some(SeatState::Knocking);
-        let mut all = self.knocking.iter().filter(knocks);
-        let first = all.by_ref().take(SeatPage::SIZE);
-        let first: Vec<_> = first.map(|&id| self.seat(id, SeatState::Knocking, setting)).collect();
-        let count = first.len() + all.count();
-        (first, count as u32)
-    }
-
-    /// One page of all seats that are held, that the lock names, that knock, or that have been removed.
-    pub fn find(&self, SeatQuery { query, after }: SeatQuery, setting: &Setting<'_>) -> SeatPage {
-        let named = setting.decisions.named_seats().into_iter().flat_map(SeatSet::iter);
-        let others = named.take(MAX_SEARCHED).chain(setting.decisions.ruled_on());
-        let mut all: Vec<_> = self.records.keys().copied().chain(others).collect();
-        all.sort();
-        all.dedup();
-        let text = query.trim().to_lowercase();
-        let matches = |id: &ParticipantId| {
-            text.is_empty()
-                || self.records.get(id).is_some_and(|it| it.name.to_lowercase().contains(&text))
-                || ends_with(id.0, &text)
-        };
-        let mut page = SeatPage { query, after, total: 0, seats: Vec::new(), more: false };
-        for id in all.into_iter().filter(matches) {
-            let Some(state) = self.state(id, setting) else { continue };
-            page.total += 1;
-            if Some(id) > after && page.seats.len() < SeatPage::SIZE {
-                page.seats.push(self.seat(id, state, setting));
-            } else {
-                page.more |= Some(id) > after;
-            }
-        }
-        page
-    }
-
-    /// Where a seat's viewer is, unless it is out of the call and of no concern to a guide.
-    fn state(&self, id: ParticipantId, setting: &Setting<'_>) -> Option<SeatState> {
-        let record = self.records.get(&id);
-        let is_used = |usages: &[SeatUse]| {
-            let mut holders = record.iter().flat_map(|record| &record.holders);
-            holders.any(|it| usages.contains(&it.usage) && (setting.is_heard)(it.reporter))
-        };
-        let is_held = record.is_some_and(|it| setting.now < it.held_until);
-        match setting.decisions.entry(id, record.is_some_and(|it| it.passes_lock)) {
-            Entry::Removed => Some(SeatState::Removed),
-            Entry::Locked | Entry::Undecided | Entry::Named if is_used(&[SeatUse::Knocking]) => {
-                Some(SeatState::Knocking)
-            }
-            Entry::Locked | Entry::Ended => None,
-            _ if is_used(&PRESENT) => Some(SeatState::Here),
-            Entry::Named => Some(SeatState::Away),
-            _ => (is_held || setting.decisions.is_ruled_on(id)).then_some(SeatState::Away),
-        }
-    }
-
-    fn seat(&self, id: ParticipantId, state: SeatState, setting: &Setting<'_>) -> Seat {
-        let name = self.records.get(&id).map(|it| it.name.to_string()).unwrap_or_default();
-        Seat { id, name, state, muted: setting.decisions.may_speak(id) == Some(false) }
-    }
-}
-
-/// What each shard that has a seat should be told.
-fn verdicts(
-    record: &Record,
-    has_lease: bool,
-    setting: &Setting<'_>,
-) -> impl Iterator<Item = (Holder, Verdict)> {
-    // Holders are in the order of their reports, so this is the one that feeds it, or did so last.
-    let heard = record.holders.iter().filter(|it| (setting.is_heard)(it.reporter));
-    let edge = heard.max_by_key(|it| it.usage).map(|it| (it.reporter, it.shard));
-    let is_held = setting.now < record.held_until;
-    record.holders.iter().filter_map(move |&holder| {
-        let verdict = match holder.usage {
-            SeatUse::Gone | SeatUse::Unused | SeatUse::Knocking => return None,
-            SeatUse::Asking if is_held => Verdict::Held,
-            SeatUse::Asking => Verdict::Lapsed,
-            SeatUse::Absent | SeatUse::Paused if edge != Some((holder.reporter, holder.shard)) => {
-                Verdict::Moved
-            }
-            _ if holder.has_lease == has_lease => return None,
-            _ if has_lease => Verdict::Lease,
-            _ => Verdict::NoLease,
-        };
-        Some((holder, verdict))
-    })
-}
-
-/// Whether the last decimal digits of a number are these.
-fn ends_with(number: u64, digits: &str) -> bool {
-    let modulus = 10_u64.checked_pow(digits.len() as u32);
-    digits.parse().ok().zip(modulus).is_some_and(|(end, modulus): (u64, _)| number % modulus == end)
 }

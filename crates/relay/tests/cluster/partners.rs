@@ -1,0 +1,115 @@
+//! The edges of a large call find new standbys without asking a home.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Presence;
+use panorelay_proto::wire::{Constraints, Message};
+
+use crate::calls::ingest;
+use crate::tickets::{LINK, Puppet};
+use crate::trees::Tour;
+
+const RELAYS: u32 = 30;
+
+/// A call of over 2,000 viewers, each with its edge.
+struct Crowd {
+    tour: Tour,
+    viewers: Vec<(RelayId, Puppet)>,
+    zones: u32,
+}
+
+impl Crowd {
+    fn new(zones: u32) -> Self {
+        let mut crowd = Self { tour: Tour::new(RELAYS, 1, zones), viewers: Vec::new(), zones };
+        (0..RELAYS).for_each(|relay| crowd.add(RelayId(relay), 70));
+        crowd.run(3000);
+        crowd
+    }
+
+    fn add(&mut self, relay: RelayId, count: usize) {
+        for _ in 0..count {
+            self.viewers.push((relay, self.tour.add_viewer(relay, LINK, Presence::default())));
+        }
+    }
+
+    fn run(&mut self, ms: i64) {
+        for _ in 0..ms / 100 {
+            self.viewers.iter().for_each(|(_, viewer)| viewer.report(&mut self.tour.world));
+            self.tour.run(100);
+        }
+    }
+
+    /// Has every viewer ask for a standby at once, and avoid so many relays of a zone. Returns its edge and
+    /// the relay that it is given within so long.
+    fn ask(&mut self, (zone, failures): (u32, u32), within_ms: i64) -> Vec<[RelayId; 2]> {
+        let mut told = Vec::new();
+        for (nth, &(edge, viewer)) in (0..).zip(&self.viewers) {
+            let avoid = (nth..nth + failures).map(|it| RelayId((it * self.zones + zone) % RELAYS));
+            let constraints =
+                Constraints { edge: Some(edge), avoid: avoid.collect(), only_near: None };
+            self.tour.world.wires.send(viewer.conn, Message::Move(constraints));
+            told.push(viewer.messages(&self.tour.world).len());
+        }
+        self.run(within_ms);
+        let answer = |(&(edge, viewer), told): (&(RelayId, Puppet), usize)| {
+            let standby =
+                viewer.messages(&self.tour.world)[told..].iter().find_map(|it| match it {
+                    Message::Assignment { endpoints, .. } => Some(endpoints[0].relay),
+                    _ => None,
+                });
+            [edge, standby.expect("it is answered in time")]
+        };
+        self.viewers.iter().zip(told).map(answer).collect()
+    }
+
+    fn lose_zone(&mut self, zone: u32) {
+        (zone..RELAYS).step_by(self.zones as usize).for_each(|it| self.tour.kill(RelayId(it)));
+        self.viewers.retain(|(edge, _)| edge.0 % self.zones != zone);
+    }
+}
+
+#[test]
+fn when_the_ingests_zone_dies_all_get_standbys_in_the_third_zone_at_once_and_evenly() {
+    let mut crowd = Crowd::new(3);
+    let lost = ingest(&crowd.tour.world).0 % 3;
+    crowd.lose_zone(lost);
+    crowd.tour.world.is_cut = Box::new(|_, _| true);
+    let mut counts = BTreeMap::<_, usize>::new();
+    for [edge, standby] in crowd.ask((lost, 1), 300) {
+        assert_eq!(standby.0 % 3, 3 - lost - edge.0 % 3);
+        *counts.entry(standby).or_default() += 1;
+    }
+    assert!(counts.len() == 20 && counts.values().all(|it| (45..100).contains(it)), "{counts:?}");
+}
+
+#[test]
+fn a_shard_answers_all_who_ask_at_once_at_the_pace_that_handshakes_allow() {
+    let mut crowd = Crowd::new(3);
+    crowd.add(RelayId(0), 200);
+    crowd.run(1000);
+    crowd.viewers.retain(|&(edge, _)| edge == RelayId(0));
+    assert_eq!(crowd.ask((1, 1), 1100).len(), 270);
+}
+
+#[test]
+fn of_two_zones_the_edges_own_is_used_once_two_relays_of_the_other_have_failed() {
+    let mut crowd = Crowd::new(2);
+    crowd.viewers.retain(|(edge, _)| edge.0 % 2 == 0);
+    for (failures, zone) in [(1, 1), (2, 0)] {
+        let pairs = crowd.ask((1, failures), 400);
+        assert!(pairs.iter().all(|[edge, standby]| standby.0 % 2 == zone && standby != edge));
+    }
+}
+
+#[test]
+fn a_dead_relay_is_soon_nobodys_partner() {
+    let mut crowd = Crowd::new(3);
+    let dead = *crowd.tour.paths().keys().next().unwrap();
+    crowd.tour.kill(dead);
+    crowd.viewers.retain(|&(edge, _)| edge != dead);
+    crowd.run(3500);
+    crowd.tour.world.is_cut = Box::new(|_, _| true);
+    assert!(crowd.ask((0, 0), 300).iter().all(|&[_, standby]| standby != dead));
+}
