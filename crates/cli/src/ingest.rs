@@ -1,4 +1,4 @@
-//! `panorelay ingest`: takes cameras' RTMP and SRT, and publishes each stream as a call.
+//! `panorelay ingest`: takes cameras' RTMP, SRT and WHIP, and publishes each stream as a call.
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -29,7 +29,7 @@ use crate::signals::{ASK_EVERY, Stop};
 /// How long a drain waits for cameras that have gone or fallen silent.
 const SILENT_DRAIN: TimeDelta = TimeDelta::secs(20.0);
 
-/// Take RTMP, RTMPS and SRT from cameras, and publish each stream as a call. SIGTERM drains it
+/// Take RTMP, RTMPS, SRT and WHIP from cameras, and publish each stream as a call. SIGTERM drains it
 #[derive(clap::Args)]
 pub struct Args {
     /// The address to listen on
@@ -47,7 +47,7 @@ pub struct Args {
     /// The cluster's keys, which check stream keys. Edits take effect at once
     #[arg(long, value_name = "FILE", env = "PANORELAY_KEYS")]
     keys: PathBuf,
-    /// The certificate chain for RTMPS, as PEM. A renewal takes effect at once [default: a
+    /// The certificate chain for RTMPS and WHIP, as PEM. A renewal takes effect at once [default: a
     /// self-signed one]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
@@ -81,13 +81,13 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cameras")]
 pub struct Cameras {
-    /// The TCP port for RTMP. 0: any
+    /// The TCP port for RTMP, and for WHIP by HTTP. 0: any
     #[arg(long, value_name = "PORT", default_value_t = 1935)]
     rtmp_port: u16,
-    /// The TCP port for RTMPS. 0: any
+    /// The TCP port for RTMPS, and for WHIP by HTTPS. 0: any
     #[arg(long, value_name = "PORT", default_value_t = 1936)]
     rtmps_port: u16,
-    /// The UDP port for SRT. 0: any
+    /// The UDP port for SRT, and for WHIP's media. 0: any
     #[arg(long, value_name = "PORT", default_value_t = 9000)]
     srt_port: u16,
     /// How many cores all calls together may keep busy. With 0, an ingest only passes cameras on to its pool [default: all]
@@ -157,6 +157,10 @@ impl Args {
         self.advertise.unwrap_or(self.listen)
     }
 
+    fn host(&self) -> String {
+        self.name.clone().unwrap_or_else(|| host(self.address()))
+    }
+
     /// Has the ingest take part in the API, until what this returns is called.
     fn join_api(
         &self,
@@ -166,8 +170,8 @@ impl Args {
         (entries, trust): (Entries, panorelay_node::tls::Trust),
     ) -> std::io::Result<impl FnOnce() + use<>> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let name = self.name.clone().unwrap_or_else(|| host(self.address()));
-        let link = IngestLink::new(directory.clone(), ingest, IngestAddress::new(name, ingest));
+        let public = IngestAddress::new(self.host(), ingest);
+        let link = IngestLink::new(directory.clone(), ingest, public);
         let address = ingest.ports().http.map(|port| SocketAddr::new(self.address(), port));
         let status = move || {
             Some(StatusAddress { address: address?, pin: identity.fingerprint().to_string() })
@@ -214,6 +218,7 @@ pub fn run(args: Args) -> Outcome {
     clock_poll::follow_entries(args.address(), entries.clone(), keys.clone(), trust.clone())?;
     let ingest = Arc::new(Ingest::start(Config {
         listen: args.listen,
+        host: args.host(),
         ports: args.cameras.ports(Some(args.http_port)),
         identity: identity.clone(),
         keys: keys.clone(),

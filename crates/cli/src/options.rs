@@ -10,6 +10,13 @@ use panorelay_proto::units::{Rate, TimeDelta};
 
 use crate::failure::bad_input;
 
+/// What pictures are whose stream does not say.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum InputProjection {
+    /// Whole spheres, whatever their proportions
+    Equirectangular,
+}
+
 /// How to reach a cluster.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]

@@ -15,6 +15,8 @@ use crate::key::TermsOf;
 pub struct Config {
     /// The address that its ports are bound to.
     pub listen: IpAddr,
+    /// The name or the address that cameras are given. WHIP has its senders send their media there.
+    pub host: String,
     /// Its ports. 0 stands for any that is free.
     pub ports: Ports,
     /// Its certificate, for RTMPS and HTTPS.
@@ -36,11 +38,11 @@ pub struct Config {
 /// Where an ingest listens.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Ports {
-    /// RTMP, on TCP.
+    /// RTMP, and WHIP's HTTP, on TCP.
     pub rtmp: u16,
-    /// RTMP inside TLS, on TCP.
+    /// The same inside TLS.
     pub rtmps: u16,
-    /// SRT, on UDP.
+    /// SRT, and WHIP's media, on UDP.
     pub srt: u16,
     /// Status and metrics, on TCP.
     pub http: Option<u16>,

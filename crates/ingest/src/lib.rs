@@ -2,7 +2,7 @@
 //!
 //! A stream passes through, in order:
 //!
-//! - [`rtmp`] or `srt`, on a task for each connection, which learns the [`StreamKey`];
+//! - [`rtmp`], `srt` or [`whip`], on a task for each connection, which learns the [`StreamKey`];
 //! - `pool`, which keeps it in a log until it is saved, and chooses the ingest that tiles it;
 //! - `registry`, which admits it and shares out the cores (`capacity`);
 //! - `connection`, a bounded queue of its bytes;
@@ -15,6 +15,7 @@ mod closer;
 mod config;
 mod connection;
 mod feed;
+mod flv;
 mod http;
 mod key;
 pub mod params;
@@ -28,6 +29,8 @@ mod stall;
 mod status;
 #[cfg(test)]
 mod testing;
+mod udp;
+pub mod whip;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
@@ -56,6 +59,7 @@ const HANG_MARGIN: Duration = Duration::from_secs(60);
 pub struct Ingest {
     registry: Arc<Registry>,
     handshakes: Arc<srt::Handshakes>,
+    whip: Arc<whip::Whip>,
     ports: Ports,
     resuming: resume::Work,
     _runtime: Runtime,
@@ -83,20 +87,31 @@ impl Ingest {
         let tls = rtmp::tls_acceptor(config.identity.clone());
         let (registry, room) =
             (Arc::new(Registry::new(config, call::spawn)), || Room::new(MAX_UNAUTHENTICATED));
-        vital::task("RTMP", rtmp::listen(rtmp.try_into()?, None, registry.clone(), room()));
-        vital::task("RTMPS", rtmp::listen(rtmps.try_into()?, Some(tls), registry.clone(), room()));
+        let udp = Arc::new(udp::prepare(srt)?);
+        let whip = Arc::new(whip::Whip::new(registry.clone(), udp.clone(), ports.srt));
+        for (name, listener, tls) in [("RTMP", rtmp, None), ("RTMPS", rtmps, Some(tls))] {
+            let (listener, routes) = (listener.try_into()?, whip.clone().routes());
+            vital::task(name, rtmp::listen(listener, tls, registry.clone(), routes, room()));
+        }
         let handshakes = Arc::new(srt::Handshakes::new(registry.clone()));
-        vital::task("SRT", srt::listen(srt::prepare(srt)?, handshakes.clone(), room()));
+        let of_whip = whip.clone();
+        let other = move |packet, path| of_whip.deliver(packet, path);
+        vital::task("SRT", srt::listen(udp, handshakes.clone(), room(), other));
         if let Some(listener) = http {
             vital::task("HTTP", http::serve(listener.try_into()?, registry.clone()));
         }
         let resuming = resume::spawn(Arc::downgrade(&registry))?;
-        Ok(Self { registry, handshakes, ports, resuming, _runtime: runtime })
+        Ok(Self { registry, handshakes, whip, ports, resuming, _runtime: runtime })
     }
 
     /// The ports that it has bound.
     pub fn ports(&self) -> Ports {
         self.ports
+    }
+
+    /// WHIP's endpoint at `/whip`, for an HTTPS server of the caller's. Its own RTMP ports serve that too.
+    pub fn whip_routes(&self) -> axum::Router {
+        self.whip.clone().routes()
     }
 
     /// Where its recorded frames wait.

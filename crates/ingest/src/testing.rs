@@ -19,6 +19,7 @@ pub fn registry() -> (Arc<Registry>, String) {
     let key = StreamKey::new("site".parse().unwrap(), false, expiry).sign(&*keys);
     let config = Config {
         listen: Ipv4Addr::LOCALHOST.into(),
+        host: "127.0.0.1".into(),
         ports: Ports { rtmp: 0, rtmps: 0, srt: 0, http: None },
         identity: Identity::self_signed(),
         keys,

@@ -15,7 +15,8 @@ pub enum Error {
     /// The input is not a whole sphere.
     #[error(
         "the input is {0}, but a 360-degree picture is twice as wide as it is high: \
-         set the camera to stitched, equirectangular output, or have the stream state a 2:1 aspect"
+         set the camera to stitched, equirectangular output. If this is a whole sphere, set the \
+         call's projection, or --input-projection, to equirectangular"
     )]
     NotEquirectangular(crate::Size),
     /// The input gave no picture for too long.

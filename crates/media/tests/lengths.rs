@@ -47,7 +47,8 @@ fn play(name: &str, options: &str) -> (usize, Result<(), Error>) {
 fn play_logged(name: &str, options: &str, log: Option<NewLog>) -> (usize, Result<(), Error>) {
     let options = Vec::from_iter(options.split_whitespace().map(String::from));
     let timeout = Duration::from_secs(120);
-    let mut input = Input::open_with_lenses(name, &options, None, None, timeout, log).unwrap();
+    let mut input =
+        Input::open_with_optics(name, &options, None, Default::default(), timeout, log).unwrap();
     let mut frames = 0;
     loop {
         match input.advance() {
@@ -158,7 +159,8 @@ fn a_file_on_a_web_server_is_recorded_from_one_request_and_needs_no_log() {
     let new_log = || Err(std::io::Error::other("a log was begun"));
     let timeout = Duration::from_secs(120);
     let mut input =
-        Input::open_with_lenses(&url, &[], None, None, timeout, Some(&new_log)).unwrap();
+        Input::open_with_optics(&url, &[], None, Default::default(), timeout, Some(&new_log))
+            .unwrap();
     assert_eq!(input.advance().unwrap(), Advance::Frame);
 }
 

@@ -1,4 +1,4 @@
-//! The one HTTPS port: the owner's API, and a reverse proxy to the relays for everything else.
+//! The one HTTPS port: the owner's API, WHIP, and a reverse proxy to the relays for everything else.
 //!
 //! So viewers need accept only one certificate, and WebSockets pass firewalls that
 //! allow only port 443.
@@ -65,7 +65,9 @@ pub async fn serve(
 ) {
     let exposed = redirect_to(site.origin());
     let proxy = Proxy::new(upstreams);
-    let private = Router::new().fallback(forward).with_state(proxy).merge(api::routes(site));
+    let whip = site.ingest.as_ref().map(|(ingest, _)| ingest.whip_routes()).unwrap_or_default();
+    let private =
+        Router::new().fallback(forward).with_state(proxy).merge(whip).merge(api::routes(site));
     http::serve(listener, identity, Routers { private, exposed }, Room::new(MAX_CLIENTS), MAX_STAY)
         .await;
 }

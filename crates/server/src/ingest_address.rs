@@ -39,8 +39,8 @@ impl IngestAddress {
         stored::value(stored::get(&directory.store, INGEST).await?.as_ref())
     }
 
-    /// The URLs for RTMP, RTMPS and SRT.
-    pub(crate) fn urls(&self, stream_key: &str) -> [String; 3] {
+    /// The URLs for RTMP, RTMPS, SRT and WHIP.
+    pub(crate) fn urls(&self, stream_key: &str) -> [String; 4] {
         let Self { host, rtmp, rtmps, srt } = self;
         let (stream_id, passphrase) = panorelay_ingest::StreamKey::split(stream_key);
         let rtmp_port = if *rtmp == 1935 { String::new() } else { format!(":{rtmp}") };
@@ -48,6 +48,7 @@ impl IngestAddress {
             format!("rtmp://{host}{rtmp_port}/live"),
             format!("rtmps://{host}:{rtmps}/live"),
             format!("srt://{host}:{srt}?streamid={stream_id}&passphrase={passphrase}"),
+            format!("https://{host}:{rtmps}{}", panorelay_ingest::whip::PATH),
         ]
     }
 }

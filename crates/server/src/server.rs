@@ -76,7 +76,7 @@ impl Server {
         let directory = open_directory(&folder, keys.clone())?;
         let ingest = start_ingest(&config, &identity, (directory.clone(), &cluster), &relays)?;
 
-        let host = config.acme.as_ref().map_or_else(|| host(config.address), |it| it.name.clone());
+        let host = public_host(&config);
         let address = IngestAddress::new(host.clone(), &ingest);
         let site = Arc::new(Site {
             origin: origin(&host, https_port),
@@ -141,6 +141,10 @@ impl Server {
     }
 }
 
+fn public_host(config: &Config) -> String {
+    config.acme.as_ref().map_or_else(|| host(config.address), |it| it.name.clone())
+}
+
 fn open_directory(folder: &Folder, keys: Arc<Keys>) -> std::io::Result<Arc<Directory>> {
     let store = StoreClient::local(&folder.path("catalog"), || ())?;
     let directory = Directory::open(store, keys, Some(folder.path("calls.jsonl")))?;
@@ -159,6 +163,7 @@ fn start_ingest(
     let known = directory.clone();
     let ingest = Ingest::start(panorelay_ingest::Config {
         listen: config.listen,
+        host: public_host(config),
         ports: config.ingest_ports,
         identity: identity.clone(),
         keys: cluster.keys.clone(),

@@ -19,6 +19,8 @@ export interface CallSummary {
 export interface Limits {
   readonly max_mbps: number | null;
   readonly width: number | null;
+  /** What a picture is that does not say. With null, only one of 2:1 is a sphere. */
+  readonly projection: "equirectangular" | null;
 }
 
 export interface Call extends CallSummary, Limits {
@@ -32,6 +34,7 @@ export interface Call extends CallSummary, Limits {
   readonly rtmp_url: string | null;
   readonly rtmps_url: string | null;
   readonly srt_url: string | null;
+  readonly whip_url: string | null;
   readonly viewer_link: string;
   readonly guide_link: string;
   readonly talk_link: string;

@@ -1,9 +1,11 @@
 /** One call's card: its state, what to enter in the camera, and its links. */
 
 import { copyOnClick, find, instantiate, setText, type View } from "../dom";
+import type { GoLive } from "../live/go-live";
 import { type Call, type Limits, sentence } from "./api";
+import { refreshAll } from "./refresh";
 
-type Protocol = "rtmp" | "rtmps" | "srt";
+type Protocol = "rtmp" | "rtmps" | "srt" | "whip";
 
 const STATES = {
   starting: "Camera connecting",
@@ -18,7 +20,13 @@ const PROTOCOLS: Record<Protocol, string> = {
   rtmp: "Every camera has RTMP, but it is not encrypted. If the app has only one field, add a slash and the key to the URL.",
   rtmps: "Encrypted. If the app has only one field, add a slash and the key to the URL.",
   srt: "Encrypted, best on a poor link, and carries HEVC. The URL is enough, unless the app asks for the other two.",
+  whip: "For OBS and other WebRTC senders. Encrypted, with the least delay. The key is its bearer token.",
 };
+
+/** The server's words for a picture that it refuses for its proportions alone. */
+const NOT_A_SPHERE = "twice as wide as it is high";
+
+const NOT_LOADED = "That part of the page has not loaded. Reload the page, and try again.";
 
 /** What a card's buttons do. */
 export interface Actions {
@@ -34,6 +42,7 @@ export class CallCard implements View<Call> {
   private protocol: Protocol = "rtmp";
   /** The links whose QR codes are on show. */
   private coded = "";
+  private live: GoLive | undefined;
 
   constructor(
     private call: Call,
@@ -61,6 +70,10 @@ export class CallCard implements View<Call> {
         if (input.reportValidity()) actions.owner?.limit({ [input.name]: value });
       };
     }
+    const projection = find<HTMLInputElement>(element, ".projection");
+    projection.onchange = () => this.declareSphere(projection.checked);
+    find(element, ".sphere").onclick = () => this.declareSphere(true);
+    find(element, ".send").onclick = () => this.goLive().catch(() => alert(NOT_LOADED));
     find(element, ".limits").hidden = !actions.owner;
     find(element, ".talk").hidden = Boolean(actions.owner);
     find(element, ".replace").onclick = actions.replaceLink;
@@ -78,11 +91,34 @@ export class CallCard implements View<Call> {
       const isBeingTyped = input === document.activeElement;
       if (!isBeingTyped) input.value = String(call[input.name as keyof Limits] ?? "");
     }
+    find<HTMLInputElement>(this.element, ".projection").checked = Boolean(call.projection);
+    find(this.element, ".send").hidden = !call.whip_url || this.live?.element.hidden === false;
+    this.live?.show(call);
     if (isCurrent) this.renewCodes();
   }
 
+  private declareSphere(isSphere: boolean): void {
+    this.actions.owner?.limit({ projection: isSphere ? "equirectangular" : null });
+  }
+
+  private async goLive(): Promise<void> {
+    const button = find(this.element, ".send");
+    const { GoLive } = await import("../live/go-live");
+    this.live ??= new GoLive(this.call, {
+      declareSphere: this.actions.owner && (() => this.declareSphere(true)),
+      refresh: refreshAll,
+      onClose: () => {
+        button.hidden = false;
+        button.focus();
+      },
+    });
+    find(this.element, ".columns").before(this.live.element);
+    this.live.open();
+    button.hidden = true;
+  }
+
   private limitFields(): Iterable<HTMLInputElement> {
-    return this.element.querySelectorAll<HTMLInputElement>(".limits input");
+    return this.element.querySelectorAll<HTMLInputElement>(".limits [type=number]");
   }
 
   /** Shows all that changes without this page's doing. Without `current`, none of it is known. */
@@ -100,6 +136,9 @@ export class CallCard implements View<Call> {
     find(element, ".record").hidden = isRecording;
     find(element, ".locked").hidden = !locked;
     setText(element, ".problem", camera?.problem && !closed_by ? sentence(camera.problem) : "");
+    const isMisfit = !closed_by && !call.projection && camera?.problem?.includes(NOT_A_SPHERE);
+    find(element, ".sphere").hidden =
+      !isMisfit || !this.actions.owner || call.projection === undefined;
     const closed = `The ${closed_by} has ended this call. No camera is let in until ${mayOpen ? "you open" : "the owner opens"} it again.`;
     const lock = "This call is locked. Newcomers must be let in by the guide.";
     setText(element, ".note", closed_by ? closed : locked ? lock : "");
@@ -123,7 +162,7 @@ export class CallCard implements View<Call> {
     setText(element, ".key code", srt.get("streamid") ?? call.stream_key);
     setText(element, ".passphrase code", srt.get("passphrase") ?? "");
     find(element, ".passphrase").hidden = !srt.has("passphrase");
-    const distrusted = protocol === "rtmps" && call.self_signed;
+    const distrusted = ["rtmps", "whip"].includes(protocol) && call.self_signed;
     const warning = distrusted ? " A camera may refuse this server's self-signed certificate." : "";
     setText(element, ".protocol", PROTOCOLS[protocol] + warning);
     find<HTMLAnchorElement>(element, ".talk").href = call.talk_link;

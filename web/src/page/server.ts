@@ -5,6 +5,7 @@
 
 import { instantiate } from "../dom";
 import type { Notices, ViewerElement } from "../index";
+import { announceTalking } from "../live/talking";
 import {
   Api,
   type Call,
@@ -17,6 +18,8 @@ import {
 
 /** How often the guide asks how the camera stands, or who may open a closed call. */
 const GUIDE_REFRESH_MS = 2000;
+/** How often its microphone is looked at. Nobody speaks sooner after turning that on. */
+const MICROPHONE_LOOK_MS = 100;
 const RECORDED = "You are in. The call begins when the camera starts, and it will be recorded.";
 const deleted = { title: "This call has been deleted", text: "Its links no longer work." };
 const WHEN_DELETED: Notices = {
@@ -87,4 +90,6 @@ function informGuide(player: ViewerElement, api: Api, hasServer: () => boolean):
   button.onclick = () =>
     api.request("POST", "guide/open").then(refresh, (error: Error) => alert(error.message));
   setInterval(refresh, GUIDE_REFRESH_MS);
+  const announce = announceTalking(player.getAttribute("call") ?? "");
+  setInterval(() => announce(player.viewer?.room.presence.microphone ?? false), MICROPHONE_LOOK_MS);
 }

@@ -55,6 +55,12 @@ export class Program {
     return this.output;
   }
 
+  /** Waits until it has ended well. */
+  async ended(): Promise<void> {
+    if (this.running) await once(this.child, "close");
+    if (this.child.exitCode !== 0) throw new Error(`panorelay failed, after this:\n${this.output}`);
+  }
+
   signal(name: NodeJS.Signals): void {
     this.child.kill(name);
   }

@@ -8,6 +8,7 @@ import { randomBytes } from "node:crypto";
 import type { Writable } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { linkOf, Site } from "./site";
+import { longestGap, percentile, readSquares, SQUARE_DEG } from "./squares";
 
 const WIDTH = Number(process.env.WIDTH ?? 1920);
 const PROTOCOLS = (process.env.PROTOCOLS ?? "RTMP RTMPS SRT").split(" ");
@@ -22,13 +23,6 @@ const SETTLE_MS = Number(process.env.SETTLE_S ?? 50) * 1000;
 const MEASURE_MS = 15_000;
 /** The picture is painted at one pixel for every 2 degrees, and ffmpeg enlarges it. */
 const PAINTED = { width: 180, height: 90 };
-/** The clock is 16 bits of milliseconds: 4 by 4 squares of this size, straight ahead. */
-const SQUARE_DEG = 8;
-
-declare global {
-  /** For each new frame: when it was drawn, and how old its clock was. */
-  var ages: [number, number][];
-}
 
 const SOURCE = [
   `-probesize 32 -f rawvideo -pix_fmt gray -s ${PAINTED.width}x${PAINTED.height} -r ${FPS} -i pipe:3`,
@@ -70,28 +64,6 @@ async function film(camera: ChildProcess): Promise<void> {
   }
 }
 
-/** Runs in the page, whose view is straight ahead. */
-function readClock(squareDeg: number): void {
-  const gl = viewer.canvas.getContext("webgl2") as WebGL2RenderingContext;
-  const tan = (degrees: number) => Math.tan((degrees * Math.PI) / 180);
-  let last = -1;
-  globalThis.ages = [];
-  viewer.on("draw", ({ frame }) => {
-    if (frame === last) return;
-    last = frame;
-    const [{ width, height }, { fov }] = [viewer.canvas, viewer.eye];
-    const pixels = new Uint8Array(width * height * 4);
-    gl.readPixels(0, 0, width, height, gl.RGBA, gl.UNSIGNED_BYTE, pixels);
-    let clock = 0;
-    for (let bit = 0; bit < 16; bit++) {
-      const x = (tan(((bit % 4) - 1.5) * squareDeg) / tan(fov[0] / 2) + 1) * (width / 2);
-      const y = (tan((1.5 - (bit >> 2)) * squareDeg) / tan(fov[1] / 2) + 1) * (height / 2);
-      if ((pixels[(Math.round(y) * width + Math.round(x)) * 4] ?? 0) > 128) clock |= 1 << bit;
-    }
-    ages.push([Date.now(), (Date.now() - clock) % 65_536]);
-  });
-}
-
 console.log(
   "| Protocol | Frames drawn | Median, ms | 95th percentile, ms | Longest gap, ms |\n|---|---|---|---|---|",
 );
@@ -107,12 +79,12 @@ for (const protocol of PROTOCOLS) {
     const page = await site.open(link.replace("#", `&${SETTINGS}#`), { width: 400, height: 300 });
     await page.waitForFunction(() => viewer.status === "live");
     await sleep(SETTLE_MS);
-    await page.evaluate(readClock, SQUARE_DEG);
+    const drawings = await readSquares(page);
     await sleep(MEASURE_MS);
-    const drawn = await page.evaluate(() => ages);
-    const sorted = drawn.map(([, ageMs]) => ageMs).sort((a, b) => a - b);
-    const at = (share: number) => sorted[Math.floor(sorted.length * share)];
-    const gap = Math.max(...drawn.map(([atMs], index) => atMs - (drawn[index - 1]?.[0] ?? atMs)));
+    const drawn = await drawings();
+    // The squares show the lowest 16 bits of the time in milliseconds.
+    const ages = drawn.map(({ atMs, number }) => (atMs - number) % 65_536);
+    const [at, gap] = [(share: number) => percentile(ages, share), longestGap(drawn)];
     console.log(`| ${protocol} | ${drawn.length} | ${at(0.5)} | ${at(0.95)} | ${gap} |`);
   } finally {
     await site.stop();

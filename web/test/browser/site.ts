@@ -31,25 +31,33 @@ class Host {
     return ["nsenter", "-t", String(this.holder.pid), "-U", "-n", "--preserve-credentials"];
   }
 
+  /** Starts a browser here, by a script that it puts in `folder`. */
+  launch(folder: string, flags: string[] = []): Promise<Browser> {
+    const path = join(folder, `chromium-${this.holder.pid}`);
+    const wrap = (chromium: string) => {
+      writeFileSync(path, `#!/bin/sh\nexec ${this.enter.join(" ")} ${chromium} "$@"\n`, {
+        mode: 0o755,
+      });
+      return path;
+    };
+    return launch(wrap, [...FAKE_MICROPHONE, ...flags]);
+  }
+
   run(script: string): void {
     execFileSync("nsenter", [...this.enter.slice(1), "sh", "-ec", script]);
   }
 }
 
-export class Site {
-  server: Program;
-  private readonly cameras: ChildProcess[] = [];
-
-  private constructor(
-    private readonly hosts: { server: Host; client: Host },
+/** Two linked hosts, with a browser on the second. */
+export class Lan {
+  protected constructor(
+    readonly hosts: { server: Host; client: Host },
     readonly folder: string,
     readonly browser: Browser,
-    private readonly args: readonly string[],
-  ) {
-    this.server = this.startServer();
-  }
+  ) {}
 
-  static async start(...args: string[]): Promise<Site> {
+  /** Starts one whose browser has these flags too. */
+  static async connect(flags: string[] = []): Promise<Lan> {
     const server = await Host.create();
     const client = await Host.create(server);
     server.run(`ip link add lan type veth peer name lan netns ${client.holder.pid}`);
@@ -60,30 +68,54 @@ export class Site {
     client.run("until ip link show lan | grep -q 'state UP'; do sleep 0.1; done");
 
     const folder = mkdtempSync(join(tmpdir(), "panorelay-site-"));
-    const browser = await launch((chromium) => {
-      const script = `#!/bin/sh\nexec ${client.enter.join(" ")} ${chromium} "$@"\n`;
-      writeFileSync(join(folder, "chromium"), script, { mode: 0o755 });
-      return join(folder, "chromium");
-    }, FAKE_MICROPHONE);
-    return new Site({ server, client }, folder, browser, args);
+    return new Lan({ server, client }, folder, await client.launch(folder, flags));
   }
 
-  /** Starts the server, with what it has stored if it has run before. */
-  startServer(): Program {
+  /** Starts `panorelay` on one of the hosts. */
+  run(host: "server" | "client", args: string[], env?: Record<string, string>): Program {
     const runner = Program.runner;
-    Program.runner = this.hosts.server.enter;
-    this.server = new Program(["serve", "--data", join(this.folder, "data"), ...this.args]);
+    Program.runner = this.hosts[host].enter;
+    const program = new Program(args, env);
     Program.runner = runner;
-    return this.server;
-  }
-
-  async ownerLink(): Promise<string> {
-    return String((await this.server.printed(/Ctrl-C/)).match(/https:\S+/));
+    return program;
   }
 
   /** Opens a link, as someone does who has accepted the self-signed certificate. */
   open(link: string, viewport?: { width: number; height: number }): Promise<Page> {
     return openPage(this.browser, link, { ignoreHTTPSErrors: true, viewport });
+  }
+
+  async stop(): Promise<void> {
+    await this.browser.close();
+    for (const host of Object.values(this.hosts)) host.holder.kill();
+    rmSync(this.folder, { recursive: true });
+  }
+}
+
+export class Site extends Lan {
+  server: Program;
+  private readonly cameras: ChildProcess[] = [];
+
+  constructor(
+    { hosts, folder, browser }: Lan,
+    private readonly args: readonly string[],
+  ) {
+    super(hosts, folder, browser);
+    this.server = this.startServer();
+  }
+
+  static async start(...args: string[]): Promise<Site> {
+    return new Site(await Lan.connect(), args);
+  }
+
+  /** Starts the server, with what it has stored if it has run before. */
+  startServer(): Program {
+    this.server = this.run("server", ["serve", "--data", join(this.folder, "data"), ...this.args]);
+    return this.server;
+  }
+
+  async ownerLink(): Promise<string> {
+    return String((await this.server.printed(/Ctrl-C/)).match(/https:\S+/));
   }
 
   /** Opens the link that the server printed, and makes a recorded call there. */
@@ -106,11 +138,10 @@ export class Site {
     return camera;
   }
 
-  async stop(): Promise<void> {
+  override async stop(): Promise<void> {
     for (const camera of this.cameras) camera.kill("SIGKILL");
-    await Promise.all([this.browser.close(), this.server.stop()]);
-    for (const host of Object.values(this.hosts)) host.holder.kill();
-    rmSync(this.folder, { recursive: true });
+    await this.server.stop();
+    await super.stop();
   }
 }
 

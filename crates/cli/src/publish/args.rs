@@ -89,6 +89,10 @@ pub struct Args {
     /// Stitch pictures that look like dual fisheye: each lens sees this much [default: warn of them]
     #[arg(long, value_name = "DEGREES", requires = "input", value_parser = options::lens_fov)]
     pub fisheye_fov: Option<f32>,
+    /// What pictures are that do not say, such as a Theta's of 16:9 [default: spheres if they are 2:1,
+    /// and otherwise refused]
+    #[arg(long, value_name = "PROJECTION", requires = "input")]
+    pub input_projection: Option<options::InputProjection>,
     /// Give up when the input has given no picture for so long
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = options::seconds)]
     pub input_timeout_s: TimeDelta,

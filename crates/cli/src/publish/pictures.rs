@@ -55,6 +55,7 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     let setup = LogSetup {
         stream: Some(stream),
         fisheye_fov_deg: args.fisheye_fov,
+        is_equirectangular: args.input_projection.is_some(),
         first_take: new_take_id(),
         max_width,
         ..LogSetup::default()
@@ -62,12 +63,11 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     let (call, destination) = (&args.call, &destination);
     let new_log = spool.map(|it| move || it.log_stream(call, destination.clone(), setup, None));
     let new_log = new_log.as_ref().map(|it| it as NewLog);
-    let input =
-        Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, new_log)
-            .map_err(|error| match error {
-                Error::Stalled(_) | Error::Io(_) => error.into(),
-                _ => bad_input(error),
-            })?;
+    let input = Input::open_with_optics(name, &options, args.fps, setup.optics(), timeout, new_log)
+        .map_err(|error| match error {
+            Error::Stalled(_) | Error::Io(_) => error.into(),
+            _ => bad_input(error),
+        })?;
     let log = input.account().recorded_log().cloned();
     let (closing, closed) = mpsc::channel();
     let demand_all = |input: &Input| {
@@ -88,7 +88,7 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
             say!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
             let width = size.width.min(max_width);
             let stream = log.as_ref().and_then(|it| it.setup().stream).unwrap_or(stream);
-            let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
+            let (source, successor) = InputTakes::new(input, args.fps, setup.optics(), timeout);
             let format = format(args, width, source.fps())?;
             next = match (take(args, format, Box::new(source), stream, publisher), &log) {
                 (Err(error), Some(log))

@@ -41,12 +41,13 @@ pub enum Protocol {
     Rtmp,
     Rtmps,
     Srt,
+    Whip,
 }
 
 impl Protocol {
     pub fn container(self) -> Container {
         match self {
-            Self::Rtmp | Self::Rtmps => Container::Flv,
+            Self::Rtmp | Self::Rtmps | Self::Whip => Container::Flv,
             Self::Srt => Container::MpegTs,
         }
     }
@@ -56,6 +57,7 @@ impl Protocol {
             Self::Rtmp => "rtmp",
             Self::Rtmps => "rtmps",
             Self::Srt => "srt",
+            Self::Whip => "whip",
         }
     }
 }

@@ -1,19 +1,20 @@
-//! RTMP and RTMPS: a task for each connection, around a [`Session`].
+//! RTMP and RTMPS: a task for each connection, around a [`Session`]. A client that speaks HTTP instead is left to WHIP.
 
 mod session;
 #[cfg(test)]
 mod tests;
 
 use std::io;
-use std::net::{Shutdown, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use panorelay_node::http::{Permit, Room};
 use panorelay_node::socket::proxy_header;
 use panorelay_node::tls::Identity;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -23,6 +24,7 @@ pub use self::session::{Event, Session};
 use crate::connection::Writer;
 use crate::pool::route;
 use crate::registry::{Protocol, Registry};
+use crate::whip;
 
 /// How long a client may take over TLS, over showing its stream key, or over reading an answer.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,6 +52,7 @@ pub(crate) async fn listen(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     registry: Arc<Registry>,
+    whip: Router,
     room: Room,
 ) {
     loop {
@@ -58,7 +61,8 @@ pub(crate) async fn listen(
             continue;
         };
         let Some(permit) = room.enter(peer.ip()) else { continue };
-        let (client, tls) = (Client { registry: registry.clone(), peer, permit }, tls.clone());
+        let client = Client { registry: registry.clone(), whip: whip.clone(), peer, permit };
+        let tls = tls.clone();
         tokio::spawn(async move {
             if let Err(error) = client.serve(stream, tls).await {
                 tracing::debug!(%peer, %error, "RTMP connection failed");
@@ -69,6 +73,8 @@ pub(crate) async fn listen(
 
 struct Client {
     registry: Arc<Registry>,
+    /// What a client that speaks HTTP is served.
+    whip: Router,
     peer: SocketAddr,
     /// Its share of the limit on unauthenticated connections.
     permit: Permit,
@@ -78,12 +84,30 @@ impl Client {
     async fn serve(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         stream.set_nodelay(true)?;
         timeout(TIMEOUT, proxy_header::first_byte(&stream, "RTMP")).await??;
+        let dialled = stream.local_addr()?.ip();
         match tls {
             Some(tls) => {
                 let stream = timeout(TIMEOUT, tls.accept(stream)).await??;
-                self.receive(stream, |it| it.get_ref().0, Protocol::Rtmps).await
+                self.sort(stream, |it| it.get_ref().get_ref().0, Protocol::Rtmps, dialled).await
             }
-            None => self.receive(stream, |it| it, Protocol::Rtmp).await,
+            None => self.sort(stream, |it| it.get_ref(), Protocol::Rtmp, dialled).await,
+        }
+    }
+
+    /// RTMP begins with its version, which is no printable character (RTMP 5.2.2), and HTTP with a capital.
+    async fn sort<S: AsyncRead + AsyncWrite + Unpin>(
+        self,
+        stream: S,
+        socket: fn(&BufReader<S>) -> &TcpStream,
+        protocol: Protocol,
+        dialled: IpAddr,
+    ) -> io::Result<()> {
+        let mut stream = BufReader::with_capacity(1, stream);
+        match timeout(TIMEOUT, stream.fill_buf()).await?? {
+            [b'A'..=b'Z'] => {
+                timeout(TIMEOUT, whip::serve(self.whip, stream, self.peer, dialled)).await?
+            }
+            _ => self.receive(stream, socket, protocol).await,
         }
     }
 

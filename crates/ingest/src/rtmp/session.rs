@@ -17,6 +17,8 @@ use rtmp_rs::protocol::{
     ChunkDecoder, ChunkEncoder, ConnectResponseBuilder, Handshake, HandshakeRole, RtmpMessage,
 };
 
+use crate::flv;
+
 /// What a client may send before it is accepted, and so the largest message that it may announce.
 const MAX_UNAUTHENTICATED_BYTES: usize = 64 << 10;
 /// The decoder keeps a partial message for each chunk stream. Encoders use a handful.
@@ -28,8 +30,6 @@ const MAX_ANNOUNCED_BYTES: u64 = 32 << 20;
 const WINDOW_BYTES: u32 = i32::MAX as u32;
 /// The one message stream that a client is given.
 const STREAM_ID: u32 = 1;
-/// An FLV file's header, for sound and video.
-const FLV_HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
 
 /// What a client has done.
 #[derive(Debug, PartialEq, Eq)]
@@ -136,7 +136,7 @@ impl Session {
         self.send(0, RtmpMessage::UserControl(UserControlEvent::StreamBegin(STREAM_ID)));
         let status = Command::on_status(STREAM_ID, "status", "NetStream.Publish.Start", "Live");
         self.send(STREAM_ID, RtmpMessage::Command(status));
-        Bytes::from_static(FLV_HEADER)
+        Bytes::from_static(flv::HEADER)
     }
 
     /// Tells the client why it may not publish, or not any longer.
@@ -195,7 +195,7 @@ impl Session {
             // After a zero, these too are AMF0, until a value asks for more.
             MSG_COMMAND_AMF3 => return Ok(payload.get(1..).and_then(|it| self.command(it))),
             kind @ (MSG_AUDIO | MSG_VIDEO) if self.is_accepted => {
-                return Ok(Some(Event::Flv(flv_tag(kind, message.timestamp, payload))));
+                return Ok(Some(Event::Flv(flv::tag(kind, message.timestamp, payload))));
             }
             MSG_AGGREGATE if self.is_accepted => {
                 let tags = unbundle(message.timestamp, payload)
@@ -276,18 +276,6 @@ fn amf_string<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     bytes.split_off(..usize::from(len))
 }
 
-/// An RTMP message as an FLV tag (FLV 10.1, E.4.1), with the tag's size after it.
-fn flv_tag(kind: u8, timestamp_ms: u32, body: &[u8]) -> Bytes {
-    let mut tag = BytesMut::with_capacity(body.len() + 15);
-    tag.put_u8(kind);
-    tag.put_uint(body.len() as u64, 3);
-    tag.put_u32(timestamp_ms.rotate_left(8));
-    tag.put_uint(0, 3);
-    tag.put_slice(body);
-    tag.put_u32(tag.len() as u32);
-    tag.freeze()
-}
-
 /// The tags in an aggregate message (RTMP 7.1.6), whose timestamp is that of the first.
 fn unbundle(timestamp_ms: u32, mut payload: &[u8]) -> Option<Bytes> {
     let (mut tags, mut offset_ms) = (BytesMut::new(), None);
@@ -296,7 +284,7 @@ fn unbundle(timestamp_ms: u32, mut payload: &[u8]) -> Option<Bytes> {
             (payload.try_get_uint(3).ok()? as usize, payload.try_get_u32().ok()?.rotate_right(8));
         let offset_ms = *offset_ms.get_or_insert(timestamp_ms.wrapping_sub(own_ms));
         // The stream's ID comes before the body, and the tag's size after it.
-        tags.put(flv_tag(kind, own_ms.wrapping_add(offset_ms), payload.get(3..3 + len)?));
+        tags.put(flv::tag(kind, own_ms.wrapping_add(offset_ms), payload.get(3..3 + len)?));
         payload = payload.get(3 + len + 4..).unwrap_or_default();
     }
     Some(tags.freeze())
@@ -357,7 +345,7 @@ mod tests {
     #[test]
     fn an_aggregate_message_gives_its_tags_from_its_own_time_on() {
         let tags = |ms| {
-            [flv_tag(MSG_VIDEO, ms, b"picture"), flv_tag(MSG_AUDIO, ms + 20, b"sound")].concat()
+            [flv::tag(MSG_VIDEO, ms, b"picture"), flv::tag(MSG_AUDIO, ms + 20, b"sound")].concat()
         };
         let header = [6, 0, 1, 0, 0, 0, tags(7).len() as u8, MSG_AGGREGATE, 1, 0, 0, 0];
         assert_eq!(flv_of(&[&header[..], &tags(7)].concat()), tags(256));
@@ -370,7 +358,7 @@ mod tests {
             let message = [&header[..], &[9; 128], &[0xc6], repeated, &[9; 72]].concat();
             assert_eq!(
                 flv_of(&message.repeat(2)),
-                flv_tag(MSG_VIDEO, 0x100_0005, &[9; 200]).repeat(2)
+                flv::tag(MSG_VIDEO, 0x100_0005, &[9; 200]).repeat(2)
             );
         }
     }

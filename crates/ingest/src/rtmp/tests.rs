@@ -27,7 +27,7 @@ impl Camera {
         let mut socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (stream, peer) = listener.accept().await.unwrap();
         let permit = Room::new(1).enter(peer.ip()).unwrap();
-        let client = Client { registry: registry.clone(), peer, permit };
+        let client = Client { registry: registry.clone(), whip: Router::new(), peer, permit };
         let task = tokio::spawn(client.serve(stream, None));
         let publish =
             [b"\x02\0\x07publish", &[0; 9][..], &[5, 2, 0, key.len() as u8], key.as_bytes()];

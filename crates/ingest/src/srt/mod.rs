@@ -12,7 +12,6 @@ mod losses;
 mod path_tests;
 mod receiver;
 mod reorder;
-mod socket;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -33,17 +32,21 @@ use self::encryption::Opened;
 use self::handshake::Admitted;
 pub use self::handshake::{ClaimHandshake, Handshakes};
 use self::losses::Losses;
-pub use self::socket::prepare;
-use self::socket::{Inbox, Path, Socket};
+use crate::udp::{Inbox, Path, Socket};
 
 /// Packets that may wait for one peer's task: a large keyframe. SRT retransmits what is dropped.
 const MAX_QUEUED_PACKETS: usize = 2048;
 /// How long packets are still taken from a camera that a drain has cut off: it sends until it knows.
 const LINGER: Duration = Duration::from_secs(1);
 
-pub async fn listen(socket: Socket, handshakes: Arc<Handshakes>, room: Room) {
-    let (socket, mut inbox, cookies) =
-        (Arc::new(socket), Inbox::default(), Cookies::new(Instant::now()));
+/// Serves for ever. Whatever belongs to no connection of SRT is given to `other`.
+pub async fn listen(
+    socket: Arc<Socket>,
+    handshakes: Arc<Handshakes>,
+    room: Room,
+    other: impl Fn(Bytes, Path),
+) {
+    let (mut inbox, cookies) = (Inbox::default(), Cookies::new(Instant::now()));
     let (mut peers, mut tasks) = (HashMap::<_, mpsc::Sender<Bytes>>::new(), JoinSet::new());
     loop {
         let (datagram, path) = tokio::select! {
@@ -70,6 +73,8 @@ pub async fn listen(socket: Socket, handshakes: Arc<Handshakes>, room: Room) {
             let peer = Peer { socket: socket.clone(), path, id, packets };
             tasks.spawn(peer.serve(datagram, handshakes.clone(), permit));
             peers.insert((address, id), sender);
+        } else {
+            other(datagram, path);
         }
     }
 }

@@ -37,9 +37,9 @@ impl Listener {
         let socket = std::net::UdpSocket::bind("0.0.0.0:0").unwrap();
         let host = if cfg!(target_os = "linux") { 2 } else { 1 };
         let address = ([127, 0, 0, host], socket.local_addr().unwrap().port()).into();
-        let socket = runtime.block_on(async { prepare(socket) }).unwrap();
+        let socket = runtime.block_on(async { crate::udp::prepare(socket) }).unwrap();
         let handshakes = Arc::new(Handshakes::new(registry.clone()));
-        runtime.spawn(listen(socket, handshakes.clone(), Room::new(1)));
+        runtime.spawn(listen(socket.into(), handshakes.clone(), Room::new(1), |_, _| ()));
         Self { address, registry, handshakes, key, runtime: Some(runtime) }
     }
 

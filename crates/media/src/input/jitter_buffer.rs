@@ -22,7 +22,7 @@ const SLEW: f64 = 0.02;
 /// How much faster they play while the delay is too long by more than can be measured.
 const CATCH_UP: f64 = 0.1;
 /// An encoder that is further behind than this does not catch up at once: the delay grows instead.
-const MAX_LAG: Duration = Duration::from_millis(100);
+pub const MAX_LAG: Duration = Duration::from_millis(100);
 
 /// The longest delay that is kept.
 pub const MAX_DELAY: Duration = Duration::from_millis(1500);
@@ -47,17 +47,21 @@ pub struct JitterBuffer {
     debt: Option<Debt>,
     /// Since when there has been a backlog.
     standing: Option<Instant>,
+    /// Whether it is [one for a backlog](Self::for_backlog).
+    pub is_hurried: bool,
 }
 
 impl JitterBuffer {
     /// A buffer for frames whose timestamps are `interval` apart.
     pub fn new(interval: Duration) -> Self {
-        Self { interval, next: None, slacks: VecDeque::new(), debt: None, standing: None }
+        let (next, slacks, debt, standing, is_hurried) = Default::default();
+        Self { interval, next, slacks, debt, standing, is_hurried }
     }
 
     /// One for a backlog that was made at `fps`, and is to play at `min_fps` or more.
     pub fn for_backlog(fps: f64, min_fps: f64) -> Self {
-        Self::new(Duration::from_secs_f64(1.0 / (f64::from(HURRY) * fps).max(min_fps)))
+        let interval = Duration::from_secs_f64(1.0 / (f64::from(HURRY) * fps).max(min_fps));
+        Self { is_hurried: true, ..Self::new(interval) }
     }
 
     /// Has the next frames make up for so much time.

@@ -6,6 +6,7 @@
 //! decoders it is in its `stream_log`. Its `account` says what has become of each picture.
 
 mod account;
+mod catch_up;
 mod clock;
 mod decode;
 mod demux;
@@ -26,7 +27,7 @@ mod takes;
 mod timeline;
 
 pub use self::account::Account;
-pub use self::decode::{Fisheye, Probe};
+pub use self::decode::{Fisheye, Optics, Probe};
 pub use self::demux::{Container, Original, mpegts_loss_mark};
 pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::{NewLog, Push};

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::account::Account;
+use super::catch_up::CatchUp;
 use super::clock::MAX_DRIFT;
 use super::decode::remux::Named;
-use super::decode::{Decoder, FOLLOW_PIDS, Pipe, Probe, Process, Pushed, is_live, stall_or};
+use super::decode::{
+    Decoder, FOLLOW_PIDS, Optics, Pipe, Probe, Process, Pushed, is_live, stall_or,
+};
 use super::demux::Container;
 use super::jitter_buffer::JitterBuffer;
 use super::ledger::{Handover, Ledger, ROUNDING_S};
@@ -42,16 +45,16 @@ impl Input {
         fps: Option<f64>,
         timeout: Duration,
     ) -> Result<Self, Error> {
-        Self::open_with_lenses(name, options, fps, None, timeout, None)
+        Self::open_with_optics(name, options, fps, Optics::default(), timeout, None)
     }
 
-    /// Like `open`. With the field of view of each lens, pictures that look like dual fisheye are stitched.
+    /// Like `open`, for pictures of which more is known than they say.
     /// With a way to begin a log, an input that could not be read again is kept in one until takes have it.
-    pub fn open_with_lenses(
+    pub fn open_with_optics(
         name: &str,
         options: &[String],
         fps: Option<f64>,
-        fisheye_fov_deg: Option<f32>,
+        optics: Optics,
         timeout: Duration,
         new_log: Option<NewLog>,
     ) -> Result<Self, Error> {
@@ -68,7 +71,7 @@ impl Input {
         let began = Instant::now();
         let decode = |push: Push| {
             let fps = fps.unwrap_or(push.found().fps);
-            Push { fisheye_fov_deg, timeout, ..push }.decode(fps)
+            Push { optics, timeout, ..push }.decode(fps)
         };
         // A file outlasts a crash, and what ffmpeg generates can be made again.
         let is_lasting = Path::new(name).is_file() || options.iter().any(|it| it == "lavfi");
@@ -76,7 +79,7 @@ impl Input {
         let is_live = is_live(name);
         let open = |name: &str, pipe: Option<Arc<Pipe>>, options: &[String]| {
             let input = Named { name, pipe, options, timeout };
-            let opened = input.decode(fisheye_fov_deg)?;
+            let opened = input.decode(optics)?;
             // A file on a web server can be published again too.
             let is_file = input.pipe.is_none() && opened.1.streams.has_length;
             if new_log.is_none() || is_lasting || is_file {
@@ -125,9 +128,8 @@ impl Input {
         let sequel = Sequel::of_loan(&loan);
         loan.keep();
         let input = Push::resume(sequel).and_then(|push| {
-            let (fps, fisheye_fov_deg) =
-                (fps.unwrap_or(push.found().fps), log.setup().fisheye_fov_deg);
-            Push { fisheye_fov_deg, timeout, ..push }.decode(fps)
+            let (fps, optics) = (fps.unwrap_or(push.found().fps), log.setup().optics());
+            Push { optics, timeout, ..push }.decode(fps)
         });
         match input {
             Err(Error::Unreadable(_)) if log.has_ended() => Ok(None),
@@ -157,8 +159,7 @@ impl Input {
         });
         let push = Push::resume(sequel)?;
         let fps = backlog.fps()?.unwrap_or(push.found().fps);
-        let mut input =
-            Push { fisheye_fov_deg: backlog.setup.fisheye_fov_deg, ..push }.decode(fps)?;
+        let mut input = Push { optics: backlog.setup.optics(), ..push }.decode(fps)?;
         input.repeats_until_s = after.map(|it| it.encoded_s - 0.5 / fps);
         Ok(input)
     }
@@ -287,7 +288,7 @@ pub struct Push {
     ledger: Ledger,
     handover: Option<Handover>,
     account: Arc<Account>,
-    fisheye_fov_deg: Option<f32>,
+    optics: Optics,
     supply: Supply,
     is_recorded: bool,
     timeout: Duration,
@@ -317,7 +318,7 @@ impl Push {
         let (began, study) = (Instant::now(), Study::of(window)?);
         check_rate(study.probe.fps)?;
         study.window.first_key().inspect(|&key| ledger.stream.align(decoded_s(key)));
-        let (fisheye_fov_deg, is_recorded, timeout) = (None, true, Duration::MAX);
+        let (optics, is_recorded, timeout) = (Optics::default(), true, Duration::MAX);
         Ok(Self {
             study,
             began,
@@ -326,7 +327,7 @@ impl Push {
             handover,
             account,
             supply,
-            fisheye_fov_deg,
+            optics,
             is_recorded,
             timeout,
         })
@@ -339,7 +340,12 @@ impl Push {
 
     /// Has pictures that look like dual fisheye stitched, if each lens's field of view is given.
     pub fn set_lenses(&mut self, fisheye_fov_deg: Option<f32>) {
-        self.fisheye_fov_deg = fisheye_fov_deg;
+        self.optics.fisheye_fov_deg = fisheye_fov_deg;
+    }
+
+    /// Says what is known of its pictures beyond the stream.
+    pub fn set_optics(&mut self, optics: Optics) {
+        self.optics = optics;
     }
 
     /// Says whether it is recorded. If not, each frame leaves a few hundredths of a second sooner.
@@ -364,6 +370,7 @@ impl Push {
         let Study { window, start, probe, gathered, .. } = self.study;
         let (container, thinning) = (window.container, Thinning::new(probe.fps, fps));
         let from_s = decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0));
+        let has_true_times = window.kept().any(|piece| piece.codec.has_true_times());
         let pump = Arc::new(Pump::new(&window, thinning, from_s, self.handover));
         let feed = |decoder| {
             let pump = pump.clone();
@@ -371,7 +378,7 @@ impl Push {
         };
         let thinning = &thinning.map(Thinning::filter).unwrap_or_default();
         let stream = Pushed { container, analysis_s, thinning };
-        let decoder = Decoder::pushed(&stream, &probe, self.fisheye_fov_deg, feed, START_TIMEOUT)?;
+        let decoder = Decoder::pushed(&stream, &probe, self.optics, feed, START_TIMEOUT)?;
         let streams = decoder.1.streams;
         let plan = Plan {
             fps: check_rate(fps)?,
@@ -390,13 +397,14 @@ impl Push {
                     pump.take_sequel().filter(|_| matches!(error, Error::Unreadable(_)));
                 let mut remainder = remainder.ok_or(error)?;
                 remainder.from = remainder.from.max(self.from);
-                let Self { account, supply, fisheye_fov_deg, is_recorded, timeout, .. } = self;
+                let Self { account, supply, optics, is_recorded, timeout, .. } = self;
                 let next = Self::resume(Sequel { remainder, account, supply })?;
-                return Self { fisheye_fov_deg, is_recorded, timeout, ..next }.decode(fps);
+                return Self { optics, is_recorded, timeout, ..next }.decode(fps);
             }
         };
         (playback.timeout, playback.live_at) = (self.timeout, Some(self.began));
         playback.began = gathered;
+        playback.catch_up = has_true_times.then(CatchUp::default);
         if self.supply == Supply::LoggedPipe {
             playback.jitter_buffer = Some(JitterBuffer::for_backlog(fps, Input::BACKLOG_FPS));
         }

@@ -4,6 +4,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use super::catch_up::{Beat, CatchUp};
 use super::decode::{Decoder, Process, stall_or};
 use super::jitter_buffer::JitterBuffer;
 use super::ledger::Ledger;
@@ -40,6 +41,10 @@ pub struct Playback {
     losses: Arc<Mutex<Losses>>,
     /// None unless it is live.
     pub jitter_buffer: Option<JitterBuffer>,
+    /// What times the frames in its place until it is hurried, if their sender follows its link.
+    pub catch_up: Option<CatchUp>,
+    /// That of the frame that `wait` has last found.
+    beat: Beat,
     /// Until a first frame has been due: when the camera was where that frame is.
     pub live_at: Option<Instant>,
     /// If it may be live though it has no pace of its own, as a pipe may: how long its next frame was awaited.
@@ -71,6 +76,8 @@ impl Playback {
             began: Instant::now(),
             timeout,
             frames: Mutex::new(frames),
+            catch_up: None,
+            beat: beat_of(&frame),
             next: Some(frame),
             arrived,
             unanswered: Duration::ZERO,
@@ -93,6 +100,7 @@ impl Playback {
         match received {
             Ok(decoded) => {
                 let Decoded { frame, arrived } = decoded?;
+                self.beat = beat_of(&frame);
                 (self.next, self.arrived, self.unanswered) = (Some(frame), arrived, Duration::ZERO);
                 Ok(Advance::Frame)
             }
@@ -132,8 +140,14 @@ impl Playback {
             buffer.owe(now, now - live_at);
             arrived = now;
         }
-        self.pump.iter().for_each(|pump| buffer.note_backlog(now, pump.backlog()));
-        let due = buffer.schedule(now, arrived);
+        let backlog = self.pump.as_ref().map(|pump| pump.backlog());
+        backlog.inspect(|&backlog| buffer.note_backlog(now, backlog));
+        let due = match self.catch_up.as_mut().filter(|_| !buffer.is_hurried) {
+            Some(catch_up) => {
+                catch_up.schedule(now, arrived, self.beat, backlog.unwrap_or_default())
+            }
+            None => buffer.schedule(now, arrived),
+        };
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
         Some(due)
     }
@@ -147,4 +161,8 @@ impl Playback {
     pub fn take_losses(&self) -> Losses {
         std::mem::take(&mut self.losses.lock().expect("nothing panics with it"))
     }
+}
+
+fn beat_of(frame: &Frame) -> Beat {
+    Beat { time_s: frame.origin.time_s, fps: frame.fps, is_still: frame.picture.is_none() }
 }

@@ -11,14 +11,14 @@ use super::open::Push;
 use super::stream_log::StreamLog;
 use super::take::{Input, Sequel};
 use crate::sound::Sample;
-use crate::{Advance, Error, Fisheye, Format, Losses, Origin, Picture, Source};
+use crate::{Advance, Error, Fisheye, Format, Losses, Optics, Origin, Picture, Source};
 
 /// A source that goes on through its stream's decoders, for as long as one take can hold them.
 pub struct InputTakes {
     input: Input,
     /// What the input was opened with.
     fps: Option<f64>,
-    fisheye_fov_deg: Option<f32>,
+    optics: Optics,
     timeout: Duration,
     format: Option<Format>,
     /// Takes the input of the next take. None once one has overtaken this.
@@ -30,12 +30,12 @@ pub struct InputTakes {
 }
 
 impl InputTakes {
-    /// Wraps an input that was [opened](Input::open_with_lenses) with these arguments. When its take has
+    /// Wraps an input that was [opened](Input::open_with_optics) with these arguments. When its take has
     /// ended or been overtaken, the receiver has the input of the next, if there is one.
     pub fn new(
         input: Input,
         fps: Option<f64>,
-        fisheye_fov_deg: Option<f32>,
+        optics: Optics,
         timeout: Duration,
     ) -> (Self, Receiver<Input>) {
         let (successor, next) = mpsc::channel();
@@ -43,7 +43,7 @@ impl InputTakes {
             Self {
                 input,
                 fps,
-                fisheye_fov_deg,
+                optics,
                 timeout,
                 format: None,
                 successor: Some(successor),
@@ -55,15 +55,15 @@ impl InputTakes {
     }
 
     /// Wraps the input [of a backlog](Input::of_backlog), all of which goes in one take.
-    pub fn of_backlog(input: Input, fisheye_fov_deg: Option<f32>) -> Self {
+    pub fn of_backlog(input: Input, optics: Optics) -> Self {
         let fps = Some(input.fps());
-        let (live, _) = Self::new(input, fps, fisheye_fov_deg, Duration::MAX);
+        let (live, _) = Self::new(input, fps, optics, Duration::MAX);
         Self { successor: None, starts_overtaken: true, ..live }
     }
 
     fn decode(&self, sequel: Sequel) -> Result<Input, Error> {
         let mut push = Push::resume(sequel)?;
-        push.set_lenses(self.fisheye_fov_deg);
+        push.set_optics(self.optics);
         push.set_timeout(self.timeout);
         let kept_fps = Some(self.input.fps()).filter(|&fps| push.fits(fps));
         let fps = self.fps.or(kept_fps).unwrap_or(push.found().fps);

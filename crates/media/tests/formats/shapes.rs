@@ -1,6 +1,6 @@
 //! Eyes, pose, projection, size and fields.
 
-use panorelay_media::Fisheye;
+use panorelay_media::{Fisheye, Optics};
 
 use crate::chart::{
     BT709, H264, HEVC, cell, changing, clip, error, error_at, ffmpeg, mp4_box, remuxed, sphere_box,
@@ -123,6 +123,16 @@ fn a_sphere_may_have_any_proportions_if_it_says_that_it_is_one() {
     shows_chart("metadata", &marked(&format!("{wide},setsar=1"), &sphere), 10);
     let odd = "scale=255x127:out_color_matrix=bt601,format=yuv444p";
     shows_chart("odd", &clip(odd, &format!("{H264} -colorspace bt470bg"), "ts"), 10);
+}
+
+#[test]
+fn a_sphere_that_does_not_say_so_may_have_any_proportions_once_it_is_declared() {
+    let wide = clip(&format!("scale=256x144,setsar=1,{BT709}"), H264, "flv");
+    for way in Way::all_for(&wide) {
+        let optics = Optics { is_equirectangular: true, ..Optics::default() };
+        let pictures = way.play_with(&wide, optics).unwrap().pictures;
+        assert!(pictures.len() >= 10 && pictures.iter().all(|it| error(it) < 10.0), "{way:?}");
+    }
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use panorelay_media::sound::Sample;
 use panorelay_media::{
-    Advance, Container, Error, Fisheye, Format, Input, LogSetup, NewLog, Picture, Push, Size,
-    Source, StreamLog,
+    Advance, Container, Error, Fisheye, Format, Input, LogSetup, NewLog, Optics, Picture, Push,
+    Size, Source, StreamLog,
 };
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 
@@ -58,14 +58,18 @@ impl Way {
     }
 
     pub fn play_with_lenses(self, clip: &[u8], fov_deg: Option<f32>) -> Result<Played, Error> {
-        self.play_at(Some(10.0), clip, fov_deg)
+        self.play_with(clip, Optics { fisheye_fov_deg: fov_deg, ..Optics::default() })
+    }
+
+    pub fn play_with(self, clip: &[u8], optics: Optics) -> Result<Played, Error> {
+        self.play_at(Some(10.0), clip, optics)
     }
 
     pub fn play_at_own_rate(self, clip: &[u8]) -> Result<Played, Error> {
-        self.play_at(None, clip, None)
+        self.play_at(None, clip, Optics::default())
     }
 
-    fn play_at(self, fps: Option<f64>, clip: &[u8], fov_deg: Option<f32>) -> Result<Played, Error> {
+    fn play_at(self, fps: Option<f64>, clip: &[u8], optics: Optics) -> Result<Played, Error> {
         let decode = |push: Push| {
             let fps = fps.unwrap_or(push.found().fps);
             push.decode(fps)
@@ -76,7 +80,7 @@ impl Way {
         let open = |name: &str| {
             let (timeout, new_log) =
                 (Duration::from_secs(120), (self == Self::Logged).then_some(new_log));
-            Input::open_with_lenses(name, &[], fps, fov_deg, timeout, new_log)
+            Input::open_with_optics(name, &[], fps, optics, timeout, new_log)
         };
         let mut input = match self {
             Self::File => open(file.path().to_str().unwrap())?,
@@ -96,7 +100,7 @@ impl Way {
             }
             Self::Push => {
                 let mut push = Push::probe(container(clip).unwrap(), Cursor::new(clip.to_vec()))?;
-                push.set_lenses(fov_deg);
+                push.set_optics(optics);
                 decode(push)?
             }
         };

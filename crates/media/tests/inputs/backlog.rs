@@ -67,7 +67,7 @@ fn record(clip: &[Tag], padding: usize) -> (Recording, usize) {
         let mut next = Input::open(&name, &[], None, TIMEOUT).ok();
         while let Some(input) = next {
             input.account().demand_all(|it, _| assert_eq!(it.published, it.received, "{it:?}"));
-            let (source, successor) = InputTakes::new(input, None, None, TIMEOUT);
+            let (source, successor) = InputTakes::new(input, None, Default::default(), TIMEOUT);
             takes.push(recorded(encoder(source, takes.len() as u64, || Time(0)), |_, step, _| {
                 if matches!(step, Step::Overtaken) {
                     let later_ms = sent_ms.load(Ordering::Relaxed) + CLIP_MS / 2;

@@ -27,6 +27,7 @@ const SETUP: LogSetup = LogSetup {
     stream: None,
     offset_s: 0.0,
     fisheye_fov_deg: None,
+    is_equirectangular: false,
     first_take: TakeId(7),
     max_width: 384,
     provenance: None,
@@ -124,7 +125,8 @@ impl Process {
         let (path, clip) = (pipe.clone(), clip.to_vec());
         std::thread::spawn(move || std::fs::write(path, clip));
         let (name, new_log) = (pipe.to_str().unwrap(), || Ok(self.log.clone()));
-        let input = Input::open_with_lenses(name, &[], None, None, TIMEOUT, Some(&new_log));
+        let input =
+            Input::open_with_optics(name, &[], None, Default::default(), TIMEOUT, Some(&new_log));
         eventually(|| self.log.has_ended());
         input.unwrap()
     }
@@ -150,7 +152,10 @@ impl Process {
         damage();
         let record = |backlog: Backlog| {
             let log = StreamLog::start(self.folder.clone(), SETUP).unwrap();
-            let source = InputTakes::of_backlog(Input::of_backlog(&backlog, log).unwrap(), None);
+            let source = InputTakes::of_backlog(
+                Input::of_backlog(&backlog, log).unwrap(),
+                Default::default(),
+            );
             let mut live = encoder(source, backlog.take.0, || Time(0));
             live.record_voices(VoiceInbox::of_backlog(&backlog, Time(0)));
             recorded(live, |_, _, _| ())

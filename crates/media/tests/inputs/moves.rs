@@ -100,7 +100,8 @@ pub fn tiled(links: Vec<Link>) -> Recording {
         let (mut next, mut id) = (Some(decoded(link, 30.0)), first_id);
         while let Some(mut input) = next {
             input.hurry(240.0);
-            let (source, later) = InputTakes::new(input, Some(30.0), None, crate::TIMEOUT);
+            let (source, later) =
+                InputTakes::new(input, Some(30.0), Default::default(), crate::TIMEOUT);
             takes.push(recorded(encoder(source, id, || Time(0)), |_, _, _| ()));
             (next, id) = (later.try_recv().ok(), id + 1);
         }
@@ -265,7 +266,8 @@ fn a_tone_goes_on_through_a_drain_even_if_a_still_carries_the_last_voices() {
         let mut links = handed_over(Container::Flv, tone.clone(), percent);
         let first = links.remove(0);
         let inbox = VoiceInbox::default();
-        let (source, _) = InputTakes::new(decoded(first, 30.0), Some(30.0), None, crate::TIMEOUT);
+        let (source, _) =
+            InputTakes::new(decoded(first, 30.0), Some(30.0), Default::default(), crate::TIMEOUT);
         let mut live = encoder(source, 50, || Time(0));
         live.record_voices(inbox.clone());
         let mut takes = vec![recorded(live, |_, _, _| {
@@ -395,7 +397,7 @@ fn a_rise_of_the_rate_costs_an_export_no_picture_and_adds_no_time() {
         let (mut next, mut takes) = (push.decode(f64::from(30 / step)).ok(), Vec::new());
         while let Some(mut input) = next {
             input.hurry(240.0);
-            let (source, later) = InputTakes::new(input, None, None, crate::TIMEOUT);
+            let (source, later) = InputTakes::new(input, None, Default::default(), crate::TIMEOUT);
             takes.push(recorded(
                 encoder(source, 100 + takes.len() as u64, || Time(0)),
                 |_, _, _| (),

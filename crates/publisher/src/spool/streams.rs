@@ -290,7 +290,7 @@ fn encoder(backlog: &Backlog, input: Input) -> anyhow::Result<LiveEncoder> {
         // Its publisher had another grid, or crashed before it could refuse the stream.
         format.layout = Layout::grid(Projection::Erp, 1, 1);
     }
-    let source = Box::new(InputTakes::of_backlog(input, backlog.setup.fisheye_fov_deg));
+    let source = Box::new(InputTakes::of_backlog(input, backlog.setup.optics()));
     let mut live = LiveEncoder::new(source, format, backlog.take, settings, clock::now)?;
     live.encoder().record_origins();
     Ok(live)

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use axum::Json;
-use panorelay_ingest::StreamKey;
+use panorelay_ingest::{StreamKey, whip};
 use panorelay_proto::call::CallName;
 use qrcode::render::svg;
 use qrcode::{EcLevel, QrCode};
@@ -40,10 +40,12 @@ pub struct Description {
     /// How long after its end a recording is deleted.
     keep_s: Option<u64>,
     stream_key: String,
-    /// The three URLs are null until an ingest has been started with the cluster's catalog.
+    /// The four URLs are null until an ingest has been started with the cluster's catalog.
     rtmp_url: Option<String>,
     rtmps_url: Option<String>,
     srt_url: Option<String>,
+    /// Its bearer token is the stream key.
+    whip_url: Option<String>,
     viewer_link: String,
     guide_link: String,
     /// The guide's view of the call.
@@ -126,10 +128,12 @@ fn of_record(
 ) -> Description {
     let key = StreamKey::new(name.clone(), call.record, Duration::from_secs(call.expires_s));
     let stream_key = key.salted(call.salts.first().copied().unwrap_or_default()).sign(&*site.keys);
-    let [rtmp_url, rtmps_url, srt_url] =
+    let [rtmp_url, rtmps_url, srt_url, whip_url] =
         ingest.map(|it| it.urls(&stream_key).map(Some)).unwrap_or_default();
     let [viewer, guide] = [&call.viewer_token, &call.guide_token].map(|it| site.keys.complete(it));
     let origin = &site.origin;
+    // A browser that has accepted the certificate of this page then needs no other.
+    let of_own_ingest = site.ingest.as_ref().map(|_| format!("{origin}{}", whip::PATH));
     Description {
         name: name.clone(),
         title: call.title.clone(),
@@ -146,6 +150,7 @@ fn of_record(
         rtmp_url,
         rtmps_url,
         srt_url,
+        whip_url: of_own_ingest.or(whip_url),
         viewer_link: format!("{origin}/?call={name}#token={viewer}"),
         guide_link: format!("{origin}/guide#token={guide}"),
         talk_link: format!("{origin}/?call={name}&guide&video=off#token={guide}"),

@@ -8,6 +8,8 @@
 //!   track ([`verdict`]). For a frame rate it is the sound, or else the arrival ([`rate`]).
 //!
 //! A second clock can be wrong too, so each such decision is passed on as a [`Jump`].
+//!
+//! A stream that is known to have [true times](TrueTimes) needs none of this.
 
 mod creep;
 mod packet;
@@ -16,6 +18,7 @@ mod scatter;
 #[cfg(test)]
 mod tests;
 mod track;
+mod true_times;
 mod verdict;
 
 use std::collections::VecDeque;
@@ -27,6 +30,7 @@ use self::rate::{LONG_STUDY_S, Lag, Slowing, USUAL_FPS, Witness};
 use self::scatter::{EVEN_S, Span, TOLERANCE_S, first_error_s, proven, swing_s};
 pub use self::track::MAX_DRIFT;
 use self::track::{PATIENCE_S, Track};
+pub use self::true_times::TrueTimes;
 pub use self::verdict::MAX_GAP_S;
 use self::verdict::{Case, Order};
 use crate::{Jump, Reading};
@@ -50,6 +54,32 @@ pub struct Placed {
     pub time_s: f64,
     /// What was made of a break in the timestamps just before it.
     pub jump: Option<Jump>,
+}
+
+/// Gives the packets of one stream their times, in the order in which they came.
+pub trait Timer: Send {
+    /// The rate of the last picture that was placed.
+    fn fps(&self) -> f64;
+
+    /// Takes the stream's next packet.
+    fn push(&mut self, packet: Packet);
+
+    /// Places the oldest packet that waits, unless more should come first and it `can_wait` for them.
+    fn pop(&mut self, can_wait: bool) -> Option<Placed>;
+}
+
+impl Timer for Clock {
+    fn fps(&self) -> f64 {
+        self.fps()
+    }
+
+    fn push(&mut self, packet: Packet) {
+        self.push(packet);
+    }
+
+    fn pop(&mut self, can_wait: bool) -> Option<Placed> {
+        self.pop(can_wait)
+    }
 }
 
 /// What is known of a stream before its first packet.

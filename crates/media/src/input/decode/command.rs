@@ -28,7 +28,7 @@ pub const MAX_PIXELS: usize = 34_000_000;
 /// What else limits the harm of a hostile stream: a few decoders, and no files.
 const CONFINEMENT: [&str; 8] = [
     "-codec_whitelist",
-    "h264,hevc,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le,s302m",
+    "h264,hevc,vp8,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le,s302m",
     "-protocol_whitelist",
     "pipe",
     "-max_streams",

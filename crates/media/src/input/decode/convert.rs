@@ -6,6 +6,7 @@ use super::colour::Recolour;
 use super::description::{ColourTags, Description, Shape};
 use super::fisheye;
 use super::geometry::{Geometry, deinterlace};
+use super::optics::Optics;
 use super::warp::Warp;
 use crate::{Error, Picture, Size};
 
@@ -35,7 +36,7 @@ impl fmt::Display for Fisheye {
 /// Converts the pictures of one stream. Its tables are made anew when the description changes.
 #[derive(Default)]
 pub struct Converter {
-    pub fisheye_fov_deg: Option<f32>,
+    pub optics: Optics,
     resembles_fisheye: bool,
     /// Whether the last picture has left just as it was coded.
     pub is_verbatim: bool,
@@ -48,14 +49,13 @@ pub struct Converter {
 }
 
 impl Converter {
-    /// With the field of view of each lens, pictures that look like dual fisheye are stitched.
-    pub fn new(fisheye_fov_deg: Option<f32>) -> Self {
-        Self { fisheye_fov_deg, ..Self::default() }
+    pub fn new(optics: Optics) -> Self {
+        Self { optics, ..Self::default() }
     }
 
     /// What has been done about the last picture, if it was taken for dual fisheye.
     pub fn fisheye(&self) -> Option<Fisheye> {
-        let action = self.fisheye_fov_deg.map_or(Fisheye::Unstitched, |_| Fisheye::Stitched);
+        let action = self.optics.fisheye_fov_deg.map_or(Fisheye::Unstitched, |_| Fisheye::Stitched);
         self.resembles_fisheye.then_some(action)
     }
 
@@ -74,7 +74,8 @@ impl Converter {
         read: impl FnOnce(&mut [u8]) -> io::Result<()>,
         mut spare: Option<Picture>,
     ) -> Result<Picture, Error> {
-        let geometry = cached(&mut self.geometry, &said.shape, Geometry::new)?;
+        let optics = self.optics;
+        let geometry = cached(&mut self.geometry, &said.shape, |it| Geometry::new(it, optics))?;
         let recolour = cached(&mut self.recolour, &said.colours, Recolour::new)?;
         let mut blank = |size: Size| {
             let fits = |picture: &mut Picture| picture.size() == size;
@@ -113,7 +114,7 @@ impl Converter {
             warp.apply(&picture, &mut sphere);
             sphere
         };
-        let sphere = match (geometry, self.fisheye_fov_deg.filter(|_| self.resembles_fisheye)) {
+        let sphere = match (geometry, optics.fisheye_fov_deg.filter(|_| self.resembles_fisheye)) {
             (Geometry::Keep, None) => return Ok(picture),
             (Geometry::Keep, Some(fov_deg)) => {
                 warped(cached(&mut self.stitch, &size, |&it| Ok(fisheye::stitch(it, fov_deg)))?)

@@ -4,6 +4,7 @@ use glam::{EulerRot, Mat3};
 use panorelay_proto::sphere::Projection;
 
 use super::description::{Shape, Sphere};
+use super::optics::Optics;
 use super::warp::{Sight, Warp};
 use crate::{Error, Picture, Size};
 
@@ -22,7 +23,7 @@ pub enum Geometry {
 
 impl Geometry {
     /// The error says why such pictures cannot be shown rightly.
-    pub fn new(shape: &Shape) -> Result<Self, Error> {
+    pub fn new(shape: &Shape, optics: Optics) -> Result<Self, Error> {
         let Size { width, height } = shape.size;
         if width.min(height) < MIN_SIDE || width.max(height) > Size::MAX_SIDE {
             return Err(Error::Unreadable(format!("{} is beyond what can be sent", shape.size)));
@@ -30,7 +31,10 @@ impl Geometry {
         let eye = left_eye(shape)?;
         let uncut = eye.map_or(Self::Keep, Self::Crop);
         let Some(sphere) = &shape.sphere else {
-            return check_proportions(shape, eye).map(|()| uncut);
+            if !optics.is_equirectangular {
+                check_proportions(shape, eye)?;
+            }
+            return Ok(uncut);
         };
         Ok(match (margins(sphere)?, sphere.pose_deg) {
             ([0.0, 0.0, 0.0, 0.0], [0.0, 0.0, 0.0]) => uncut,

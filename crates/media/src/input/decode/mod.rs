@@ -15,6 +15,7 @@ mod geometry;
 mod length;
 mod nut;
 mod omission;
+mod optics;
 mod pipe;
 mod probe;
 mod process;
@@ -39,6 +40,7 @@ pub use self::convert::Fisheye;
 use self::description::{Description, LogReader};
 use self::length::Length;
 pub use self::length::{Ending, PacketReach, Reach};
+pub use self::optics::Optics;
 pub use self::pipe::Pipe;
 pub use self::probe::{Probe, Prober};
 pub use self::process::Process;
@@ -104,7 +106,7 @@ impl Decoder {
         name: &str,
         pipe: Option<Arc<Pipe>>,
         options: &[String],
-        fisheye_fov_deg: Option<f32>,
+        optics: Optics,
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         let tracks = Arc::<Tracks>::default();
@@ -118,7 +120,7 @@ impl Decoder {
             let spawn =
                 |command, log| Process::of_named(command, name, pipe.as_ref(), options, log);
             let (process, decoder) =
-                Self::start(command, spawn, copy, tracks.clone(), fisheye_fov_deg, timeout)?;
+                Self::start(command, spawn, copy, tracks.clone(), optics, timeout)?;
             Ok((process, Self { choice, ..decoder }))
         };
         // ffmpeg copies no stream whose first keyframe comes after the part that it studies. It is then
@@ -173,7 +175,7 @@ impl Decoder {
     pub fn pushed(
         stream: &Pushed,
         probe: &Probe,
-        fisheye_fov_deg: Option<f32>,
+        optics: Optics,
         feed: impl FnOnce(ChildStdin),
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
@@ -186,7 +188,7 @@ impl Decoder {
             feed(process.ffmpeg.take_stdin().expect("it is piped"));
             Ok(process)
         };
-        Self::start(command, spawn, None, Arc::default(), fisheye_fov_deg, timeout)
+        Self::start(command, spawn, None, Arc::default(), optics, timeout)
     }
 
     /// Has `spawn` start a command with a reader of its log. `tracks` is given what that says of the input's.
@@ -195,7 +197,7 @@ impl Decoder {
         spawn: impl FnOnce(Command, ReadLog) -> Result<Process, Error>,
         coded_copy: Option<PipeReader>,
         tracks: Arc<Tracks>,
-        fisheye_fov_deg: Option<f32>,
+        optics: Optics,
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         // A socket has a larger buffer than a pipe, and can time out.
@@ -226,7 +228,7 @@ impl Decoder {
             has_sound: frames.has_sound(),
             has_length: true,
         };
-        let (converter, opening) = (Converter::new(fisheye_fov_deg), VecDeque::new());
+        let (converter, opening) = (Converter::new(optics), VecDeque::new());
         let (converted, fisheye) = (process.converted.clone(), process.fisheye.clone());
         let mut decoder = Self {
             streams,
@@ -326,7 +328,7 @@ mod tests {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
         let spawn = |command, log| Process::spawn(command, Length::new("input", &[]), log);
-        Decoder::start(command, spawn, None, Arc::default(), None, timeout).err()
+        Decoder::start(command, spawn, None, Arc::default(), Optics::default(), timeout).err()
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub struct Damage {
     steps: VecDeque<i64>,
     /// Whether anything has been lost since that picture began.
     has_gap: bool,
+    /// Whether that is known to have been a picture or more.
+    lacks_picture: bool,
     /// How many gradual refreshes must begin until pictures are right again. 0 while they are.
     refreshes: u8,
     /// Those that are counted, until the next picture begins.
@@ -38,6 +40,11 @@ impl Damage {
     /// Notes that some of the stream is missing after the end of the newest picture.
     pub fn lose_between(&mut self) {
         self.has_gap = true;
+    }
+
+    /// Notes that a picture or more is missing after the newest, however soon the next is stamped.
+    pub fn lose_some(&mut self) {
+        (self.has_gap, self.lacks_picture) = (true, true);
     }
 
     /// Notes that some of the newest picture is missing, and perhaps more.
@@ -97,10 +104,11 @@ impl Damage {
 
     /// Counts the pictures that a step across a loss has room for.
     fn count_missing(&mut self, step: i64) {
-        let Some(usual) = self.usual_step() else { return self.spoil() };
-        let missing = (step + usual / 2) / usual - 1;
-        if missing > 0 && step <= LONGEST_LOSS {
-            self.new += missing as u32;
+        let usual = self.usual_step();
+        let room = usual.filter(|_| step <= LONGEST_LOSS).map_or(0, |it| (step + it / 2) / it - 1);
+        let missing = room.max(std::mem::take(&mut self.lacks_picture).into());
+        self.new += missing as u32;
+        if missing > 0 || usual.is_none() {
             self.spoil();
         }
     }

@@ -2,11 +2,13 @@
 //! only since version 6.1, and Opus and tracks only since 8.
 
 use std::io::Read;
+use std::sync::Arc;
 
 use super::damage::Damage;
-use super::flv_tag::{self, Packet};
+use super::flv_tag::{self, Format, Packet};
 use super::flv_track::{Coded, Track};
-use super::piece::{Demuxer, Kind, Piece, SECOND};
+use super::piece::{Codec, Container, Demuxer, Kind, Piece, SECOND};
+use super::preface::Entry;
 use super::slices::SliceJoiner;
 use super::{h264, matroska};
 
@@ -17,6 +19,7 @@ const TAG_HEADER_BYTES: usize = 11;
 #[derive(Default)]
 pub struct Flv {
     has_begun: bool,
+    has_true_times: bool,
     /// By their kind.
     tracks: [Option<Track>; 2],
     slices: SliceJoiner,
@@ -28,13 +31,25 @@ pub struct Flv {
 impl Flv {
     /// Adds the pieces that a tag completes.
     fn take(&mut self, tag: &[u8], pieces: &mut Vec<Piece>) -> Option<()> {
+        match tag[0] {
+            Container::FLV_TRUE_TIMES => self.has_true_times = true,
+            Container::FLV_LOSS => self.damage.lose_some(),
+            _ => {}
+        }
         let (kind, packet) = parse_tag(tag)?;
         let track = Self::track_of(&mut self.tracks, kind, &packet).filter(|_| !packet.is_setup)?;
+        if self.has_true_times && !track.codec.has_true_times() {
+            Arc::make_mut(&mut track.codec).setup.extend(Codec::TRUE_TIMES);
+        }
         let [time, shown_after] =
             [stamp_ms(tag), packet.composition_ms].map(|it| it * SECOND / 1000);
         let has_units = track.has_units(packet.data);
         // In a codec that is not known, or not set up, only a new timestamp shows a new picture.
         let is_new = kind == Kind::Picture && self.picture_stamp.replace(time) != Some(time);
+        if is_new && packet.format == Format::Vp8 {
+            let entry = if packet.is_key { Entry::Intra } else { Entry::Predicted };
+            self.damage.see_picture(time, entry, true);
+        }
         let parts = match has_units {
             true => track.pictures(&packet, time, &mut self.damage),
             false => vec![Coded {
@@ -118,6 +133,10 @@ impl Demuxer for Flv {
 
     fn announces_sound(&self) -> bool {
         self.tracks[Kind::Sound as usize].is_some()
+    }
+
+    fn has_true_times(&self) -> bool {
+        self.has_true_times
     }
 }
 

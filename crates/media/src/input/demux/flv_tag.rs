@@ -12,6 +12,7 @@ const MOD_EX: u8 = 7;
 pub enum Format {
     H264,
     Hevc,
+    Vp8,
     Aac,
     Mp3,
     Opus,
@@ -104,6 +105,7 @@ fn named_format(kind: Kind, four_cc: &[u8]) -> Format {
     match (kind, four_cc) {
         (Kind::Picture, b"avc1") => Format::H264,
         (Kind::Picture, b"hvc1") => Format::Hevc,
+        (Kind::Picture, b"vp08") => Format::Vp8,
         (Kind::Sound, b"mp4a") => Format::Aac,
         (Kind::Sound, b".mp3") => Format::Mp3,
         (Kind::Sound, b"Opus") => Format::Opus,

@@ -69,6 +69,7 @@ impl Track {
         track.codec_id = match &self.format {
             Format::H264 => matroska::H264,
             Format::Hevc => "V_MPEGH/ISO/HEVC",
+            Format::Vp8 => matroska::VP8,
             Format::Aac => "A_AAC",
             Format::Mp3 => "A_MPEG/L3",
             Format::Opus => {
@@ -224,7 +225,7 @@ impl Track {
             Format::G711 { channels, .. } => {
                 Some(duration::samples(data.len() / usize::from(channels), 8000))
             }
-            Format::H264 | Format::Hevc | Format::Unsupported(_) => None,
+            Format::H264 | Format::Hevc | Format::Vp8 | Format::Unsupported(_) => None,
         }
     }
 }

@@ -25,6 +25,9 @@ impl Container {
     /// Whether a piece that is marked as a keyframe needs no other picture, as far as can be told.
     fn is_intra(self, piece: &Piece) -> bool {
         match self {
+            Self::Flv if matroska::codec_private(&piece.codec.setup, matroska::VP8).is_some() => {
+                true
+            }
             Self::Flv => {
                 let is_hevc = piece.codec.setup.windows(7).any(|it| it == b"V_MPEGH");
                 let mut rest = matroska::packet_of(&piece.bytes);

@@ -7,6 +7,8 @@ const TIMESTAMP_AT: usize = 4 + 8 + 1 + 8;
 
 /// Its name for H.264.
 pub const H264: &str = "V_MPEG4/ISO/AVC";
+/// Its name for VP8.
+pub const VP8: &str = "V_VP8";
 
 /// What is said of a track.
 #[derive(Default)]

@@ -16,6 +16,13 @@ pub enum Container {
     MpegTs,
 }
 
+impl Container {
+    /// The type of an empty tag that may begin FLV. It says that the timestamps are right, however uneven.
+    pub const FLV_TRUE_TIMES: u8 = 30;
+    /// The type of one which says that a picture or more has been lost before the next. Both types are our own.
+    pub const FLV_LOSS: u8 = 31;
+}
+
 /// Which track a piece is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -30,6 +37,17 @@ pub struct Codec {
     pub id: u8,
     /// What the container must say of it before its first packet.
     pub setup: Vec<u8>,
+}
+
+impl Codec {
+    /// What ends the setup of a stream that has [true times](Container::FLV_TRUE_TIMES), and so tells any reader of
+    /// its log. It is a `Void` element of Matroska, which a decoder skips.
+    pub(super) const TRUE_TIMES: &[u8] = b"\xec\x8atrue times";
+
+    /// Whether it is that of such a stream.
+    pub fn has_true_times(&self) -> bool {
+        self.setup.ends_with(Self::TRUE_TIMES)
+    }
 }
 
 /// Some bytes of one track, in the container that ffmpeg is given. A packet of sound is one piece.
@@ -84,4 +102,9 @@ pub trait Demuxer: Send {
 
     /// Whether the camera has said that it will send sound.
     fn announces_sound(&self) -> bool;
+
+    /// Whether the stream has said that its timestamps are right.
+    fn has_true_times(&self) -> bool {
+        false
+    }
 }

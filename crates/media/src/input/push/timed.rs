@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read};
 use std::time::Duration;
 
 use crate::Jump;
-use crate::input::clock::{Clock, MAX_GAP_S, MAX_SKEW_S, Packet, Setting};
+use crate::input::clock::{Clock, MAX_GAP_S, MAX_SKEW_S, Packet, Setting, Timer, TrueTimes};
 use crate::input::demux::{Container, Demuxer, Kind, Piece, SECOND};
 
 const READ_BYTES: usize = 64 << 10;
@@ -41,7 +41,7 @@ pub struct TimedPieces {
     /// What has been read of a tag or packet that is not yet whole.
     partial: Vec<u8>,
     demuxer: Box<dyn Demuxer>,
-    clock: Clock,
+    clock: Box<dyn Timer>,
     /// Pieces that wait for the clock, each with whether the clock has been told of it.
     waiting: VecDeque<(Piece, bool)>,
     waiting_bytes: usize,
@@ -66,7 +66,7 @@ impl TimedPieces {
             failure: None,
             partial: Vec::new(),
             demuxer: container.demuxer(),
-            clock: Clock::default(),
+            clock: Box::<Clock>::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             damaged: 0,
@@ -80,10 +80,8 @@ impl TimedPieces {
 
     /// Has it keep gaps of up to this length, as those of a file are.
     pub fn keeping_gaps(self, longest_s: f64) -> Self {
-        Self {
-            clock: Clock::new(Setting { longest_gap_s: Some(longest_s), ..Setting::default() }),
-            ..self
-        }
+        let setting = Setting { longest_gap_s: Some(longest_s), ..Setting::default() };
+        Self { clock: Box::new(Clock::new(setting)), ..self }
     }
 
     /// One that is [given](Self::push) its bytes.
@@ -117,6 +115,9 @@ impl TimedPieces {
             pieces.extend(std::iter::from_fn(|| self.demuxer.finish()));
         }
         self.partial.drain(..self.partial.len() - rest.len());
+        if self.timed == 0 && self.waiting.is_empty() && self.demuxer.has_true_times() {
+            self.clock = Box::<TrueTimes>::default();
+        }
         let arrived_s = (self.arrivals)().map(|it| it.as_secs_f64());
         for piece in pieces {
             self.enqueue(piece, arrived_s);
@@ -216,7 +217,8 @@ impl Continuation {
             *last = Some((time, last.map_or(usual_step, |(before, _)| time - before)));
         }
         if self.fps.replace(*fps) != Some(*fps) {
-            self.pieces.clock = Clock::new(Setting { stated_fps: self.fps, ..Setting::default() });
+            let setting = Setting { stated_fps: self.fps, ..Setting::default() };
+            self.pieces.clock = Box::new(Clock::new(setting));
         }
     }
 

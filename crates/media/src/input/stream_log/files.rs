@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::input::demux::{Codec, Container, Kind, Piece};
 use crate::input::push::Timed;
-use crate::{Jump, Provenance, Reading};
+use crate::{Jump, Optics, Provenance, Reading};
 
 /// How far pictures and sound of one moment may lie apart in a stream.
 pub const MARGIN_S: f64 = 1.5;
@@ -40,6 +40,9 @@ pub struct LogSetup {
     pub offset_s: f64,
     /// The field of view with which its pictures are stitched, if they are dual fisheye.
     pub fisheye_fov_deg: Option<f32>,
+    /// Whether they are whole spheres whatever their proportions, unless they state a projection.
+    #[serde(default)]
+    pub is_equirectangular: bool,
     /// The number of its take, if it crashes before it has one.
     pub first_take: TakeId,
     /// The most pixels around that take's horizon.
@@ -49,6 +52,21 @@ pub struct LogSetup {
     /// Whether its timestamps set its pace, and not its sender.
     #[serde(default)]
     pub is_piped: bool,
+}
+
+impl LogSetup {
+    /// What is known of its pictures beyond the stream.
+    pub fn optics(&self) -> Optics {
+        Optics {
+            fisheye_fov_deg: self.fisheye_fov_deg,
+            is_equirectangular: self.is_equirectangular,
+        }
+    }
+
+    /// The same with other optics.
+    pub fn with(self, Optics { fisheye_fov_deg, is_equirectangular }: Optics) -> Self {
+        Self { fisheye_fov_deg, is_equirectangular, ..self }
+    }
 }
 
 /// What a log's `setup.json` holds. None if its stream had not begun.

@@ -39,11 +39,11 @@ impl Named<'_> {
         let Some(picture) = self.copyable_picture(decoder) else {
             return Ok(Box::new(Encoded::start(opened, sorting)?));
         };
-        let (choice, fisheye_fov_deg) = (decoder.choice, decoder.converter.fisheye_fov_deg);
+        let (choice, optics) = (decoder.choice, decoder.converter.optics);
         let is_untimed = decoder.tracks.is_container_among(&UNTIMED);
         drop(opened);
         if !has_plain_colours(&picture) && !self.states_its_colours(&picture)? {
-            return Ok(Box::new(Encoded::start(self.decode(fisheye_fov_deg)?, sorting)?));
+            return Ok(Box::new(Encoded::start(self.decode(optics)?, sorting)?));
         }
         Ok(Box::new(Copied::start(self, choice, is_untimed, sorting)?))
     }
@@ -74,7 +74,7 @@ impl Named<'_> {
         let untagged = UNTAGGED.split_whitespace().map(String::from);
         let options = &Vec::from_iter(self.options.iter().cloned().chain(untagged));
         let (_process, decoder) =
-            Named { options, pipe: self.pipe.clone(), ..*self }.decode(None)?;
+            Named { options, pipe: self.pipe.clone(), ..*self }.decode(Default::default())?;
         Ok(decoder.first_picture.is_some_and(|own| {
             (own.colours, own.is_full_range) == (picture.colours.clone(), picture.is_full_range)
         }))

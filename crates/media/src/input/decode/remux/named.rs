@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::super::pipe::Pipe;
 use super::super::{Decoder, Process};
-use crate::Error;
+use crate::{Error, Optics};
 
 /// An input, and how it is opened.
 pub struct Named<'a> {
@@ -18,7 +18,7 @@ pub struct Named<'a> {
 
 impl Named<'_> {
     /// Opens it, and waits for its first picture.
-    pub fn decode(&self, fisheye_fov_deg: Option<f32>) -> Result<(Process, Decoder), Error> {
-        Decoder::open(self.name, self.pipe.clone(), self.options, fisheye_fov_deg, self.timeout)
+    pub fn decode(&self, optics: Optics) -> Result<(Process, Decoder), Error> {
+        Decoder::open(self.name, self.pipe.clone(), self.options, optics, self.timeout)
     }
 }

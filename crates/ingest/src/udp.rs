@@ -1,4 +1,4 @@
-//! The listener's UDP socket. It answers each caller from the address that was dialled, since on a machine
+//! The UDP socket that SRT and WHIP share. It answers each caller from the address that was dialled, since on a machine
 //! that has several, a caller ignores an answer from any other.
 
 use std::collections::VecDeque;

@@ -1,0 +1,238 @@
+//! One sender's connection, without I/O: packets go in, and packets and FLV come out.
+//!
+//! str0m does ICE, DTLS and SRTP. It asks for lost packets again, and reports when each packet arrived, by which the
+//! sender sets its bitrate.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use bytes::Bytes;
+use str0m::format::Codec;
+use str0m::media::{KeyframeRequestKind, MediaData, Mid};
+use str0m::net::{Protocol, Receive};
+use str0m::{Event, Input, Output as Polled, Rtc};
+
+use super::lip_sync::{LipSync, Stamp};
+use super::offer::{Agreement, BadOffer, agree};
+use super::tags;
+
+/// A sender that is not heard for this long has gone. While it is there, ICE has it ask every 5 s whether it may send.
+const SILENCE: Duration = Duration::from_secs(12);
+/// How often a keyframe is asked for. A new tiler must decode from the last one on.
+pub const KEYFRAME_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a keyframe is awaited before it is asked for again.
+const KEYFRAME_WAIT: Duration = Duration::from_secs(1);
+/// A stream is refused once so many of its pictures have been stamped before the last.
+const MAX_REORDERED: u32 = 10;
+
+/// What a session needs done.
+pub enum Output {
+    /// A packet is to be sent.
+    Send(SocketAddr, Vec<u8>),
+    /// The next bytes of the stream.
+    Flv(Bytes),
+    /// Nothing, until this moment or the next packet.
+    Wait(Instant),
+    /// Nothing any more.
+    End(Ending),
+}
+
+/// How a session has ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// One end has said goodbye.
+    Closed,
+    /// No connection was ever made.
+    Unreached,
+    /// The sender has fallen silent.
+    BrokenOff,
+    /// What it sends cannot be used, for this reason.
+    Unusable(String),
+}
+
+/// One sender's connection.
+pub struct Session {
+    rtc: Rtc,
+    /// Where the sender was told to send.
+    addresses: Vec<SocketAddr>,
+    has_connected: bool,
+    heard: Instant,
+    /// When the first keyframe arrived. The stream begins with that.
+    began: Option<Instant>,
+    sync: LipSync,
+    /// The track of pictures, and when it is next asked for a keyframe.
+    request: Option<(Mid, Instant)>,
+    /// Whether pictures have been lost since the last keyframe, or none has come.
+    needs_keyframe: bool,
+    /// The timestamp of the last picture, and how many have been before their last.
+    last_picture_s: f64,
+    reordered: u32,
+    flv: VecDeque<Bytes>,
+    ending: Option<Ending>,
+}
+
+impl Session {
+    /// A session and its answer, for a sender that is to send to any of some `addresses`.
+    pub fn answer(
+        now: Instant,
+        offer: &str,
+        addresses: Vec<SocketAddr>,
+    ) -> Result<(Self, String), BadOffer> {
+        let Agreement { rtc, answer, has_sound } = agree(offer, &addresses, now)?;
+        let session = Self {
+            rtc,
+            addresses,
+            has_connected: false,
+            heard: now,
+            began: None,
+            sync: LipSync::default(),
+            request: None,
+            needs_keyframe: false,
+            last_picture_s: f64::MIN,
+            reordered: 0,
+            flv: [tags::start(has_sound)].into(),
+            ending: None,
+        };
+        Ok((session, answer))
+    }
+
+    /// The name by which the sender's checks of ICE ask for it.
+    pub fn user_name(&mut self) -> String {
+        self.rtc.direct_api().local_ice_credentials().ufrag
+    }
+
+    /// Takes a packet. [Poll](Self::poll) it until it waits, before it is given anything more.
+    pub fn receive(&mut self, now: Instant, from: SocketAddr, packet: &[u8]) {
+        // Behind NAT, a packet arrives at another address than it was sent to.
+        let to = self.addresses.iter().find(|it| it.is_ipv4() == from.is_ipv4());
+        if let Some(Ok(packet)) = to.map(|&to| Receive::new(Protocol::Udp, from, to, packet)) {
+            self.heard = if self.has_connected { now } else { self.heard };
+            self.handle(Input::Receive(now, packet));
+        }
+    }
+
+    /// Lets time pass. The same holds as for a packet.
+    pub fn tick(&mut self, now: Instant) {
+        self.handle(Input::Timeout(now));
+    }
+
+    /// Says goodbye to the sender.
+    pub fn close(&mut self) {
+        // One that has yet to connect needs no goodbye.
+        _ = self.rtc.close();
+        self.ending.get_or_insert(Ending::Closed);
+    }
+
+    /// What is to be done next.
+    pub fn poll(&mut self, now: Instant) -> Output {
+        loop {
+            if let Some(bytes) = self.flv.pop_front() {
+                return Output::Flv(bytes);
+            }
+            match self.rtc.poll_output() {
+                Ok(Polled::Transmit(it)) => {
+                    return Output::Send(it.destination, it.contents.into());
+                }
+                Ok(Polled::Event(event)) => self.see(now, event),
+                Ok(Polled::Timeout(_)) if self.ask_for_keyframe(now) => {}
+                Ok(Polled::Timeout(at)) => return self.wait(now, at),
+                // A picture that cannot be put together is gone, like one that never came.
+                Err(str0m::RtcError::Packet(..)) => self.lose_pictures(now),
+                Err(error) => return Output::End(failure(&error)),
+            }
+        }
+    }
+
+    fn wait(&mut self, now: Instant, until: Instant) -> Output {
+        let is_gone = now >= self.heard + SILENCE || !self.rtc.is_alive();
+        match self.ending.clone() {
+            Some(ending) => Output::End(ending),
+            None if is_gone && self.has_connected => Output::End(Ending::BrokenOff),
+            None if is_gone => Output::End(Ending::Unreached),
+            None => Output::Wait(until.min(self.heard + SILENCE)),
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        if let Err(error) = self.rtc.handle_input(input) {
+            self.ending.get_or_insert(failure(&error));
+        }
+    }
+
+    fn see(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::Connected => (self.has_connected, self.heard) = (true, now),
+            Event::MediaData(data) if data.params.spec().codec == Codec::Opus => {
+                let time_ms = self.time_ms(&data, true);
+                self.flv.extend(time_ms.map(|time_ms| tags::opus(time_ms, &data.data)));
+            }
+            Event::MediaData(data) => self.see_picture(now, &data),
+            Event::Closed => _ = self.ending.get_or_insert(Ending::Closed),
+            _ => {}
+        }
+    }
+
+    fn see_picture(&mut self, now: Instant, data: &MediaData) {
+        let is_key = data.is_keyframe();
+        self.request.get_or_insert((data.mid, now));
+        if !data.contiguous {
+            self.lose_pictures(now);
+        }
+        if is_key {
+            self.began.get_or_insert(data.network_time);
+            self.request = Some((data.mid, now + KEYFRAME_INTERVAL));
+            self.needs_keyframe = false;
+        }
+        let stamp_s = data.time.as_seconds();
+        self.reordered += u32::from(stamp_s < std::mem::replace(&mut self.last_picture_s, stamp_s));
+        if self.reordered >= MAX_REORDERED {
+            let why =
+                "its pictures come out of order, which WebRTC does not allow: turn B-frames off";
+            self.ending.get_or_insert(Ending::Unusable(why.into()));
+        }
+        match (self.time_ms(data, false), data.params.spec().codec) {
+            (Some(time_ms), Codec::Vp8) => {
+                self.flv.push_back(tags::vp8(time_ms, is_key, &data.data))
+            }
+            (Some(time_ms), _) => self.flv.extend(tags::h264(time_ms, is_key, &data.data)),
+            (None, _) => {}
+        }
+    }
+
+    /// Marks the loss in the stream, and has a keyframe asked for unless one is on its way.
+    fn lose_pictures(&mut self, now: Instant) {
+        self.flv.extend(self.began.map(|_| tags::loss()));
+        if !std::mem::replace(&mut self.needs_keyframe, true) {
+            self.request = self.request.map(|(track, _)| (track, now));
+        }
+    }
+
+    /// Asks if that is due, and says whether it has. A browser makes no keyframe unasked.
+    fn ask_for_keyframe(&mut self, now: Instant) -> bool {
+        let Some((track, due)) = self.request.as_mut().filter(|it| it.1 <= now) else {
+            return false;
+        };
+        *due = now + KEYFRAME_WAIT;
+        if let Some(stream) = self.rtc.direct_api().stream_rx_by_mid(*track, None) {
+            stream.request_keyframe(KeyframeRequestKind::Pli);
+        }
+        true
+    }
+
+    /// None until the stream has begun.
+    fn time_ms(&mut self, data: &MediaData, is_sound: bool) -> Option<u32> {
+        let arrived_s = data.network_time.saturating_duration_since(self.began?).as_secs_f64();
+        let captured_s = data.last_sender_info.and_then(|report| {
+            let ticks = (data.time.numer() as u32).wrapping_sub(report.rtp_time.numer() as u32);
+            let reported_s = report.ntp_time.duration_since(UNIX_EPOCH).ok()?.as_secs_f64();
+            Some(reported_s + f64::from(ticks as i32) / f64::from(data.time.denom()))
+        });
+        let stamp = Stamp { is_sound, rtp_s: data.time.as_seconds(), arrived_s, captured_s };
+        Some((self.sync.time_s(stamp) * 1e3).round() as u64 as u32)
+    }
+}
+
+fn failure(error: &str0m::RtcError) -> Ending {
+    Ending::Unusable(format!("the camera's WebRTC has failed: {error}"))
+}

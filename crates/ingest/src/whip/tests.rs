@@ -1,0 +1,140 @@
+use std::time::{Duration, Instant};
+
+use panorelay_media::Container;
+use str0m::{Rtc, RtcConfig};
+
+use super::sender::{CAMERA, Offered, Pair, SERVER};
+use super::{BadOffer, Ending, Session};
+use crate::flv;
+
+const INTERVAL: Duration = Duration::from_millis(40);
+
+fn only(enable: impl FnOnce(RtcConfig) -> RtcConfig) -> RtcConfig {
+    enable(Rtc::builder().clear_codecs())
+}
+
+fn answer(offer: &str) -> Result<String, BadOffer> {
+    Session::answer(Instant::now(), offer, vec![SERVER]).map(|(_, answer)| answer)
+}
+
+/// Sends some pictures of H.264 at 25 frames/s, each in two packets that bear its number.
+fn film(pair: &mut Pair, numbers: std::ops::Range<u8>, is_key: impl Fn(u8) -> bool) {
+    for number in numbers {
+        let kind = if is_key(number) { 5 } else { 1 };
+        for (is_last, edge) in [(false, 0x80), (true, 0x40)] {
+            let fragment = [[0x7c, edge | kind, 0x88].as_slice(), &[number | 0x80; 500]].concat();
+            pair.send(false, 3600 * u32::from(number), is_last, &fragment);
+        }
+        pair.wait(INTERVAL);
+    }
+}
+
+/// The number of each picture in what the session has given, and None for each mark of a loss.
+fn pictures(pair: &Pair) -> Vec<Option<u8>> {
+    let (mut rest, mut found) = (&pair.flv[flv::HEADER.len()..], Vec::new());
+    while let &[kind, high, middle, low, ..] = rest {
+        let len = u32::from_be_bytes([0, high, middle, low]) as usize;
+        let tag = rest.split_off(..11 + len + 4).unwrap();
+        match kind {
+            9 => found.push(Some(tag[10 + len] & 0x7f)),
+            Container::FLV_LOSS => found.push(None),
+            _ => {}
+        }
+    }
+    found
+}
+
+#[test]
+fn h264_is_preferred_and_vp8_is_taken_where_there_is_nothing_else() {
+    let both = answer(&Offered::new(Rtc::builder()).offer).unwrap();
+    for agreed in ["H264/90000", "opus/48000", "ice-lite", " nack", "transport-cc", "9000 typ host"]
+    {
+        assert!(both.contains(agreed), "{agreed} is not in {both}");
+    }
+    assert!(!both.contains("VP8") && !both.contains("VP9"), "{both}");
+    let offer = Offered::new(only(|it| it.enable_vp8(true).enable_opus(true, false))).offer;
+    assert!(answer(&offer).unwrap().contains("VP8/90000"));
+}
+
+#[test]
+fn a_bad_offer_is_refused_with_its_reason() {
+    let good = Offered::new(Rtc::builder()).offer;
+    let of = |enable: fn(RtcConfig) -> RtcConfig| Offered::new(only(enable)).offer;
+    for (offer, words) in [
+        ("hello".into(), "cannot be read"),
+        (good.replace("a=fingerprint", "a=thumb"), "fingerprint"),
+        (good.replace("a=sendonly", "a=recvonly"), "that the camera sends"),
+        (good.replace("m=audio", "m=video"), "one track of pictures"),
+        (of(|it| it.enable_vp9(true).enable_opus(true, false)), "must be H.264"),
+        (of(|it| it.enable_h264(true).enable_pcmu(true, false)), "must be Opus"),
+    ] {
+        let why = answer(&offer).unwrap_err().to_string();
+        assert!(why.contains(words), "{why}");
+    }
+}
+
+#[test]
+fn a_stream_begins_at_a_keyframe_and_one_is_asked_for_until_it_comes_and_then_now_and_then() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    film(&mut pair, 0..30, |_| false);
+    assert_eq!((pictures(&pair), pair.requests.len()), (vec![], 2));
+    film(&mut pair, 30..127, |it| it == 30);
+    assert_eq!((pictures(&pair), pair.requests.len()), ((30..127).map(Some).collect(), 2));
+    pair.wait(super::session::KEYFRAME_INTERVAL - 96 * INTERVAL);
+    assert_eq!(pair.requests.len(), 3);
+}
+
+#[test]
+fn lost_packets_are_repaired() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    film(&mut pair, 0..10, |it| it == 0);
+    let mut count = 0;
+    pair.is_lost = Box::new(move |packet| {
+        count += usize::from(packet.len() > 500);
+        packet.len() > 500 && count % 17 == 0
+    });
+    film(&mut pair, 10..90, |_| false);
+    pair.wait(5 * INTERVAL);
+    assert_eq!((pictures(&pair), pair.requests.len()), ((0..90).map(Some).collect(), 0));
+}
+
+#[test]
+fn a_picture_that_cannot_be_repaired_is_marked_and_a_keyframe_is_asked_for() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    film(&mut pair, 0..10, |it| it == 0);
+    pair.numbers[0] += 2;
+    film(&mut pair, 11..35, |_| false);
+    let expected = Vec::from_iter((0..35).map(|it| Some(it).filter(|&it| it != 10)));
+    assert_eq!((pictures(&pair), pair.requests.len()), (expected, 1));
+}
+
+#[test]
+fn reordered_pictures_are_refused() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    for number in (0..12).flat_map(|it| [2 * it, 2 * it + 3]) {
+        film(&mut pair, number..number + 1, |it| it == 0);
+    }
+    assert!(matches!(pair.ending, Some(Ending::Unusable(why)) if why.contains("B-frames")));
+}
+
+#[test]
+fn a_goodbye_is_told_from_a_silence_and_from_a_sender_that_never_came() {
+    let mut leaving = Offered::new(Rtc::builder()).connect();
+    leaving.rtc.close().unwrap();
+    leaving.settle();
+    assert_eq!(leaving.ending, Some(Ending::Closed));
+
+    let mut silent = Offered::new(Rtc::builder()).connect();
+    silent.wait(Duration::from_secs(30));
+    assert_eq!(silent.ending, None, "its checks keep it");
+    silent.is_lost = Box::new(|_| true);
+    silent.wait(Duration::from_secs(13));
+    assert_eq!(silent.ending, Some(Ending::BrokenOff));
+
+    let (offer, began) = (Offered::new(Rtc::builder()).offer, Instant::now());
+    let (mut session, _) = Session::answer(began, &offer, vec![SERVER]).unwrap();
+    let later = began + Duration::from_secs(13);
+    session.receive(later, CAMERA, &[0x80; 100]);
+    let mut outputs = std::iter::repeat_with(|| session.poll(later)).take(10);
+    assert!(outputs.any(|it| matches!(it, super::Output::End(Ending::Unreached))));
+}
