@@ -2,6 +2,7 @@
 
 use panorelay_client::viewer::Viewer;
 use panorelay_proto::machine::Net;
+use panorelay_proto::post::{Draft, Readers};
 use panorelay_proto::room::Presence;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -15,6 +16,10 @@ use crate::population::Population;
 static VOICE_PACKET: [u8; 40] = [0; 40];
 /// A guide who points says so this often.
 const POINTER_INTERVAL_MS: usize = 100;
+/// What everyone asks, and how long afterwards the guide shows it.
+const QUESTION: &str =
+    "How old is the roof above the second pillar, and has it ever been repaired?";
+const SHOWN_AFTER: TimeDelta = TimeDelta::ms(2000);
 
 /// The call's first viewer is its guide, and its first `voices` viewers talk all the time.
 pub(super) struct Participant {
@@ -23,6 +28,9 @@ pub(super) struct Participant {
     requests: Vec<(Time, Gaze)>,
     /// Likewise, the spots that it has yet to point at.
     pointers: Vec<(Time, Gaze)>,
+    /// Likewise, when a viewer has yet to ask a question, or the guide to show one to everyone.
+    messages: Vec<Time>,
+    is_guide: bool,
 }
 
 impl Participant {
@@ -32,13 +40,15 @@ impl Participant {
         let voices = population.spec(call).voices;
         let storms = population.scenario.storms().filter(|(_, it)| it.call == call);
         let (mut requests, mut pointers) = (Vec::new(), Vec::new());
+        let mut messages = Vec::new();
         for (at, storm) in storms {
             let spot = Gaze::new(storm.yaw_deg, storm.pitch_deg);
             requests.extend(storm.look_here.then_some((at, spot)));
+            messages.extend(storm.asks.then_some(at));
             let leads_ms = (1..=storm.pointer_ms).rev().step_by(POINTER_INTERVAL_MS);
             pointers.extend(leads_ms.map(|ms| (at - TimeDelta::ms(ms.into()), spot)));
         }
-        if voices == 0 && requests.is_empty() && pointers.is_empty() {
+        if voices == 0 && requests.is_empty() && pointers.is_empty() && messages.is_empty() {
             return None;
         }
         let earlier = population.viewers[..index].iter().filter(|other| other.call == call);
@@ -50,11 +60,15 @@ impl Participant {
             signals.retain(|_| guide);
             signals.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
         }
+        messages.iter_mut().filter(|_| guide).for_each(|at| *at += SHOWN_AFTER);
+        messages.sort_by_key(|&at| std::cmp::Reverse(at));
         let first_word = Time((join.0 / VOICE_INTERVAL.0 + 1) * VOICE_INTERVAL.0);
         Some(Self {
             speak_at: if microphone { first_word } else { Time::NEVER },
             requests,
             pointers,
+            messages,
+            is_guide: guide,
         })
     }
 
@@ -74,6 +88,10 @@ impl Participant {
         while let Some((_, spot)) = self.pointers.pop_if(|(at, _)| *at <= now) {
             viewer.point(spot, net);
         }
+        if self.messages.pop_if(|at| *at <= now).is_some() {
+            let to = if self.is_guide { Readers::Everyone } else { Readers::Guide };
+            viewer.say(local, Draft { text: QUESTION.into(), to, asker: None }.to_json());
+        }
         let (_, spot) = self.requests.pop_if(|(at, _)| *at <= now)?;
         viewer.look_here(local, spot, net);
         Some(stop_of_look_here(local, spot))
@@ -81,7 +99,7 @@ impl Participant {
 
     pub fn deadline(&self) -> Time {
         let next = self.requests.last().into_iter().chain(self.pointers.last());
-        next.map(|&(at, _)| at).fold(self.speak_at, Time::min)
+        next.map(|&(at, _)| at).chain(self.messages.last().copied()).fold(self.speak_at, Time::min)
     }
 }
 

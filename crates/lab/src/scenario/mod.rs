@@ -363,6 +363,8 @@ pub struct Storm {
     // journal/room.md.
     /// Whether it is a guide's "look here", which viewers hear of before their views turn.
     pub look_here: bool,
+    /// Whether every viewer of the call also asks its guide a question at that moment.
+    pub asks: bool,
 }
 
 impl Default for Storm {
@@ -376,6 +378,7 @@ impl Default for Storm {
             hold_s: 3.0,
             pointer_ms: 0,
             look_here: false,
+            asks: false,
         }
     }
 }
