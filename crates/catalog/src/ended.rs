@@ -47,8 +47,9 @@ pub(crate) fn mark_change(key: &Key, old: Option<&Record>, new: &Record) -> Opti
         manifest.is_closed().then(|| (manifest.is_end_presumed(), manifest.saved, lost))
     };
     let is_news = if new.deleted {
-        // Any other deletion takes the whole recording.
-        new.belonging.extent == Some(Extent::Take) && old.is_some_and(|it| !it.deleted)
+        // Any other deletion takes the whole recording, which has no event. A note has.
+        let is_told = new.belonging.extent == Some(Extent::Take) || key.call.is_notebook();
+        is_told && old.is_some_and(|it| !it.deleted)
     } else {
         outline(new).is_some_and(|it| old.and_then(outline) != Some(it))
     };

@@ -240,6 +240,10 @@ impl<'a> Call<'a> {
 
     /// The take just before or after this one, if no end, deletion or long pause lies between them.
     fn neighbour(&self, take: usize) -> Option<usize> {
+        // Each note is a visit by itself, so that one tombstone covers its versions and no other note.
+        if self.takes[take].call.is_notebook() {
+            return None;
+        }
         let own = (self.takes[take].order(), take);
         let earlier = self.by_rank.range(..own).rev().map(|&(_, it)| it);
         let later = self.by_rank.range(own..).map(|&(_, it)| it);

@@ -41,8 +41,9 @@ impl Terms {
         SpooledInput { began_ms, term_ms: start..=end }
     }
 
-    /// The keys of a call's record and of its room.
+    /// The keys of a call's record and of its room. A notebook goes by its call's.
     fn keys(call: &CallName) -> [String; 2] {
+        let call = call.without_notebook();
         [format!("{CALLS}{call}"), format!("rooms/state/{call}")]
     }
 

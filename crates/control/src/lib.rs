@@ -9,6 +9,7 @@ mod calls;
 pub mod events;
 mod merge;
 mod names;
+pub mod note_rights;
 pub mod room;
 mod rules;
 mod scope;

@@ -21,7 +21,7 @@ impl Scope {
     /// Whether it includes a call. None stands for the whole cluster.
     pub fn covers(&self, call: Option<&CallName>) -> bool {
         match self {
-            Self::Call(own) => call == Some(own),
+            Self::Call(own) => call.is_some_and(|it| it == own || it.without_notebook() == *own),
             Self::Prefix(start) => call.is_some_and(|it| it.as_str().starts_with(start.as_str())),
             Self::Every => true,
         }

@@ -95,6 +95,11 @@ pub fn claimed_call(token: &str) -> Option<CallName> {
     unverified(token)?.call.parse().ok()
 }
 
+/// The one recording that a token claims to play. Nothing is verified.
+pub fn claimed_recording(token: &str) -> Option<TakeId> {
+    unverified(token)?.recording
+}
+
 fn unverified(token: &str) -> Option<Claims> {
     Some(jsonwebtoken::dangerous::insecure_decode(token).ok()?.claims)
 }
@@ -349,16 +354,20 @@ impl Keys {
     }
 
     /// Like [`Self::issue_link`], for a link that plays the takes of these `ranks` in one recording, and does
-    /// nothing else.
+    /// nothing else, unless it `writes_notes`.
     pub fn issue_share(
         &self,
-        call: &CallName,
-        recording: TakeId,
+        (call, recording): (&CallName, TakeId),
         ranks: RangeInclusive<u64>,
         expires_s: u64,
+        writes_notes: bool,
     ) -> String {
         let (recording, ranks) = (Some(recording), Some(ranks.into_inner()));
-        let claims = Claims { recording, ranks, ..Claims::of_link(call, Right::Replay, expires_s) };
+        let mut claims =
+            Claims { recording, ranks, ..Claims::of_link(call, Right::Replay, expires_s) };
+        if writes_notes {
+            claims.right = Rights::Several(vec![Right::Replay, Right::Note]);
+        }
         self.sign(&claims, Right::Replay)
     }
 
@@ -381,6 +390,10 @@ impl Keys {
     /// Whether a token gives a right in one call, or in every call. If not, says why.
     pub fn verify(&self, token: &str, call: Option<&CallName>, right: Right) -> Result<(), String> {
         let claims = self.claims(token, call, right)?;
+        let is_shown = Right::Guide.includes(right) || right == Right::Replay;
+        if is_shown && call.is_some_and(CallName::is_notebook) {
+            return Err("a notebook cannot be watched".into());
+        }
         if !claims.scope()?.covers(call) {
             let wanted = call.map_or("every call", |_| "this call");
             return Err(format!("the token is not for {wanted}"));
@@ -408,7 +421,7 @@ impl Keys {
             return Err(withdrawal.to_string());
         }
         let claims = self.decode(token, right, true)?;
-        if claims.recording.is_some() && right != Right::Replay {
+        if claims.recording.is_some() && !matches!(right, Right::Replay | Right::Note) {
             return Err("the token only plays one recording".into());
         }
         let call = call.cloned().or_else(|| claims.call.parse().ok());
@@ -425,7 +438,11 @@ impl Keys {
         claims: &Claims,
         right: Right,
     ) -> Option<Withdrawal> {
-        self.calls.get(call)?.rules.withdrawal(signed_part(token), claims.viewer.as_ref(), right)
+        self.calls.get(&call.without_notebook())?.rules.withdrawal(
+            signed_part(token),
+            claims.viewer.as_ref(),
+            right,
+        )
     }
 
     fn decode(

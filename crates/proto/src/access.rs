@@ -26,6 +26,8 @@ pub enum Right {
     Guide,
     /// To play a call's recordings in a browser, or the one that the token names.
     Replay,
+    /// To write notes on whatever its other rights show.
+    Note,
     /// To read a call's recordings, and to play them.
     Read,
     /// To see the cluster's status and metrics.
@@ -42,7 +44,7 @@ impl Right {
         self == other
             || matches!(
                 (self, other),
-                (Self::Administer, Self::Read | Self::Monitor)
+                (Self::Administer, Self::Read | Self::Monitor | Self::Note)
                     | (Self::Administer | Self::Read, Self::Replay)
                     | (Self::Speak | Self::Guide, Self::Watch | Self::Speak)
             )

@@ -12,6 +12,9 @@ use crate::recording::{CameraId, RecordMode, StreamId};
 use crate::take::Take;
 use crate::unit::TakeId;
 
+/// What a notebook's name ends in.
+const NOTEBOOK: &str = "@notes";
+
 /// A call's name. It is safe as it stands in a file name, a URL and a log line.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -27,15 +30,31 @@ impl CallName {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// The name under which this call's [notes](crate::note) are recorded. No call can be made with it.
+    pub fn notebook(&self) -> Self {
+        Self(format!("{}{NOTEBOOK}", self.without_notebook()).into())
+    }
+
+    /// Whether it names a notebook.
+    pub fn is_notebook(&self) -> bool {
+        self.0.ends_with(NOTEBOOK)
+    }
+
+    /// The call that it names, or whose notebook it names.
+    pub fn without_notebook(&self) -> Self {
+        self.0.strip_suffix(NOTEBOOK).map_or_else(|| self.clone(), |call| Self(call.into()))
+    }
 }
 
 impl FromStr for CallName {
     type Err = BadCallName;
 
     fn from_str(text: &str) -> Result<Self, BadCallName> {
-        let starts_well = text.starts_with(|first: char| first.is_ascii_alphanumeric());
-        let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-        (starts_well && plain && text.len() <= 64).then(|| Self(text.into())).ok_or(BadCallName)
+        let call = text.strip_suffix(NOTEBOOK).unwrap_or(text);
+        let starts_well = call.starts_with(|first: char| first.is_ascii_alphanumeric());
+        let plain = call.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+        (starts_well && plain && call.len() <= 64).then(|| Self(text.into())).ok_or(BadCallName)
     }
 }
 
@@ -118,6 +137,16 @@ impl Homes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_call_has_one_notebook() {
+        let call: CallName = "a".repeat(64).parse().unwrap();
+        assert_eq!(call.notebook().as_str().parse(), Ok(call.notebook().notebook()));
+        assert_eq!(call.notebook().without_notebook(), call);
+        assert!(
+            ["@notes", "a@notes@notes", "a@b"].iter().all(|it| it.parse::<CallName>().is_err())
+        );
+    }
 
     #[test]
     fn a_name_is_never_a_path() {

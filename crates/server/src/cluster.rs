@@ -26,6 +26,8 @@ use crate::stored::AT_ONCE;
 
 /// Longer than any export takes.
 const EXPORT_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
+/// Longer than saving a note takes.
+const NOTE_TOKEN_LIFE: Duration = Duration::from_secs(600);
 /// A relay answers an order within two seconds, unless it hangs.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long another node has to say what it knows.
@@ -57,6 +59,13 @@ impl Cluster {
     pub(crate) fn recordings(&self) -> Recordings {
         let token = self.keys.issue(None, &[Right::Administer], EXPORT_TOKEN_LIFE);
         let entries = self.entries().iter().map(Member::recorder).collect();
+        Recordings::new(entries, self.trust.clone(), token)
+    }
+
+    /// The same for saving notes, which goes a camera's way.
+    pub(crate) fn as_camera(&self) -> Recordings {
+        let token = self.keys.issue(None, &[Right::Publish], NOTE_TOKEN_LIFE);
+        let entries = self.entries().iter().map(|it| it.peer_endpoint(0).address).collect();
         Recordings::new(entries, self.trust.clone(), token)
     }
 

@@ -21,6 +21,7 @@ mod exports;
 mod filming;
 mod front;
 mod ingest_address;
+mod notes;
 mod origin;
 mod pool;
 pub mod recordings;

@@ -2,6 +2,7 @@
 
 mod expiry;
 mod finished;
+mod notes;
 #[cfg(test)]
 mod tests;
 
@@ -98,7 +99,8 @@ impl Recordings {
     ) -> io::Result<Page> {
         let request = Request { after, page_takes: takes, ..self.request(call, Task::List) };
         let listing = self.first_page(request)?;
-        let recordings = self.visits(&listing).into_iter().filter_map(Recording::of).collect();
+        let visits = self.visits(&listing).into_iter().filter(|it| !it.call.is_notebook());
+        let recordings = visits.filter_map(Recording::of).collect();
         let may_be_short = listing.may_hide_takes();
         Ok(Page { recordings, may_be_short, next: listing.next })
     }

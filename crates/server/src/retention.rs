@@ -70,7 +70,7 @@ async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
     filming::await_renewals(&site.directory.store, clock::wall_time().ms()).await?;
     site.directory.sync().await?;
     let keep = |visit: &Visit| {
-        let call = site.directory.cached(&visit.call);
+        let call = site.directory.cached(&visit.call.without_notebook());
         match call.and_then(|it| Some((it.created_s, Duration::from_secs(it.keep_s?)))) {
             Some((made_s, own)) => visit.keep(made_s, own, site.keep_recordings),
             None => site.keep_recordings,

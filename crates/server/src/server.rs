@@ -85,6 +85,7 @@ impl Server {
             directory: directory.clone(),
             liveness: liveness::of_catalog(directory.store.clone()),
             exports: Exports::new(config.program, Some(folder.path("exports")), cluster.clone()),
+            notes: Default::default(),
             cluster,
             relay: None,
             ingest: Some((ingest.clone(), address.clone())),

@@ -7,6 +7,7 @@ use std::{env, io};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use panorelay_control::events::noted::ListedNote;
 use panorelay_ingest::Ingest;
 use panorelay_node::keys::Keys;
 use panorelay_node::recording::Archive;
@@ -29,6 +30,7 @@ use crate::events::reporter::Reporter;
 use crate::events::webhook::Webhook;
 use crate::events::{EventArchive, EventLog, Listed};
 use crate::exports::Exports;
+use crate::notes::Notes;
 use crate::origin::{host, origin};
 use crate::recordings::{Recordings, listed};
 use crate::spools::Spooled;
@@ -51,6 +53,7 @@ pub struct Site {
     /// For the calls that set no time of their own.
     pub(crate) keep_recordings: Option<Duration>,
     pub(crate) exports: Exports,
+    pub(crate) notes: Notes,
     pub(crate) duty: Duty,
     pub(crate) event_parts: EventParts,
 }
@@ -94,6 +97,7 @@ impl Site {
             relay: Some(member.id),
             ingest: None,
             keep_recordings: None,
+            notes: Notes::default(),
             duty: Duty(Arc::new(move || relay.is_steward())),
             event_parts,
         })
@@ -181,6 +185,14 @@ impl Calls for Site {
                 .then(|| visits.into_iter().filter_map(|it| listed(it, is_spooled)).collect())
         };
         find.boxed()
+    }
+
+    fn list_notes(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<Vec<ListedNote>>> {
+        // That also finishes what a node has left undone that died just after saving a note.
+        async move {
+            block_in_place(|| self.recordings().tidy_notes(&name)).ok().map(crate::notes::listed)
+        }
+        .boxed()
     }
 
     fn is_closed(&self, name: &CallName) -> bool {

@@ -2,10 +2,11 @@
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use panorelay_reader::{Finding, Task};
 
-use super::read;
 use super::target::{Target, relays};
+use super::{notes, read};
 use crate::failure::Outcome;
 use crate::output::answer;
 
@@ -31,6 +32,7 @@ pub fn run(Args { target }: Args) -> Outcome {
             _ => {}
         }
     }
+    notes::delete(&target).context("its notes are not all erased: run this again")?;
     match hidden.filter(|_| target.take.is_empty()) {
         Some(warning) => anyhow::bail!("{warning}: run this again when that is mended"),
         None => Ok(ExitCode::SUCCESS),

@@ -10,6 +10,7 @@ use panorelay_node::recording::FetchedWriter;
 use panorelay_reader::Task;
 use tempfile::NamedTempFile;
 
+use super::notes;
 use super::read::{self, Reading};
 use super::target::Target;
 use crate::failure::{Outcome, bad_input};
@@ -45,7 +46,13 @@ pub fn run(args: Args) -> Outcome {
     let scratch = file.path().to_owned();
     // A read may wait long for its next frame, so the signal is heeded beside it.
     stop.exit_after(move || drop(fs::remove_file(scratch)));
-    fetch(&args.target, args.partial, args.unconfirmed, file.as_file(), &out)?;
+    let reading = fetch(&args.target, args.partial, args.unconfirmed, file.as_file(), &out)?;
+    let mut writer = FetchedWriter::new(file.as_file());
+    let keep = |record| writer.write(&record).with_context(|| cannot_write(&out));
+    match notes::fetch(&args.target, &reading, args.partial, keep) {
+        Err(error) if args.partial => complain!("WARNING: {error:#}"),
+        outcome => outcome.context("cannot read its notes (--partial keeps the rest)")?,
+    }
     file.as_file().sync_all().with_context(|| cannot_write(&out))?;
     file.persist(&out).with_context(|| cannot_write(&out))?;
     let synced = File::open(folder_of(&out)).and_then(|folder| folder.sync_all());

@@ -52,6 +52,7 @@ pub fn run(args: Args) -> Outcome {
     Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
 
     let mut before: Option<Manifest> = None;
+    let mut notes = 0;
     while let Some(record) = records.next() {
         let Record::Manifest(source) = record? else {
             return Err(bad_input(format!("{} is not a recording", args.file.display())));
@@ -64,14 +65,20 @@ pub fn run(args: Args) -> Outcome {
         });
         let config = args.config(&source, scratch.path())?;
         let (call, take) = (config.call.clone(), source.take.id.0);
+        let is_note = call.is_notebook();
         let SpooledTake { camera, lacking } =
-            spool_fetched(&config, &source, before.as_ref(), frames)?;
+            spool_fetched(&config, &source, before.as_ref().filter(|_| !is_note), frames)?;
         if !lacking.is_empty() && !args.partial {
             return Err(bad_input(format!(
                 "the file lacks saved frames {lacking} of take {take} (--partial imports the rest)"
             )));
         }
         let Some(camera) = camera else { continue };
+        if is_note {
+            Publisher::save_spool(config).context("a note is not saved: run this again")?;
+            notes += 1;
+            continue;
+        }
         // The catalog refuses the take too, but only once frames have been sent.
         let list = || {
             args.cameras_of(&call, source.take.id).with_context(|| format!("cannot list {call}"))
@@ -94,7 +101,11 @@ pub fn run(args: Args) -> Outcome {
         say!("Imported take {take} into {call}");
         before = Some(*source);
     }
-    before.ok_or_else(|| bad_input(format!("{} has no frames", args.file.display())))?;
+    if notes > 0 {
+        say!("Imported {notes} note{}", if notes == 1 { "" } else { "s" });
+    } else if before.is_none() {
+        return Err(bad_input(format!("{} has no frames", args.file.display())));
+    }
     Ok(ExitCode::SUCCESS)
 }
 
@@ -137,10 +148,11 @@ impl Args {
             _ => {}
         };
         let spool = Some(Spool::open(scratch.into(), u64::MAX)?);
+        let call = self.call.as_ref().unwrap_or(&source.call);
         Ok(Config {
             entries: self.cluster.entries()?,
             trust: self.cluster.trust()?,
-            call: self.call.clone().unwrap_or_else(|| source.call.clone()),
+            call: if source.call.is_notebook() { call.notebook() } else { call.clone() },
             token: self.cluster.token.clone(),
             renew_token: Box::new(|| None),
             record: RecordMode::Fit,

@@ -53,13 +53,15 @@ struct Row {
 }
 
 pub fn run(args: Args) -> Outcome {
+    let is_of_one_call = args.call.is_some();
     let mut request = Request { after: args.after, ..args.source.request(args.call, Task::List) };
     let (mut report, mut table, mut warnings) =
         (Report::default(), Table::default(), BTreeSet::new());
     let mut wanted = args.limit.map_or(usize::MAX, |limit| limit as usize);
     request.page_takes = request.page_takes.min(wanted);
     for finding in args.source.start(request)? {
-        let Finding::Listed(listing) = finding? else { continue };
+        let Finding::Listed(mut listing) = finding? else { continue };
+        listing.takes.retain(|key, _| is_of_one_call || !key.call.is_notebook());
         let rows;
         (rows, report.next) = first_rows(&listing, wanted);
         wanted = wanted.saturating_sub(rows.len());

@@ -6,6 +6,7 @@ mod export;
 mod fetch;
 mod import;
 mod list;
+mod notes;
 mod read;
 mod target;
 mod verify;

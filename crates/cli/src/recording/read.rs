@@ -58,7 +58,11 @@ pub fn read(
     let (mut numbers, mut is_left_out) = (BTreeSet::new(), false);
     for finding in target.start(task) {
         match finding? {
-            Finding::Take(manifest) if numbers.contains(&manifest.take.id) => is_left_out = true,
+            Finding::Take(manifest)
+                if numbers.contains(&manifest.take.id) && !manifest.call.is_notebook() =>
+            {
+                is_left_out = true
+            }
             Finding::Frame { .. } if is_left_out => {}
             Finding::Read(_) if is_left_out => is_left_out = false,
             Finding::Listed(listing) => {
@@ -159,7 +163,8 @@ pub fn gaps(account: &Account) -> Vec<String> {
 fn shared_number(account: &Account) -> Option<String> {
     let name = |Claimant { camera, frames, .. }: &Claimant| format!("{camera} ({frames} frames)");
     let cameras = Vec::from_iter(account.claimants.iter().map(name)).join(" or ");
-    (!cameras.is_empty()).then(|| {
+    // All notes of one take have its number.
+    (!cameras.is_empty() && !account.manifest.call.is_notebook()).then(|| {
         format!(
             "several cameras have used this number: name the one to read, with --camera {cameras}"
         )

@@ -5,6 +5,7 @@ mod calls;
 mod events;
 mod exports;
 mod imports;
+mod notes;
 mod participants;
 mod pool;
 mod recordings;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::event::{Arrival, CallUsage, EventKind, ProblemKind};
 use super::hearing::Hearing;
 use super::news::News;
+use super::noted::NoteState;
 use super::open_minute::OpenMinute;
 use super::past::Past;
 use super::reports::{GRACE_MS, PATIENCE_MS, Row};
@@ -132,6 +133,16 @@ impl Account {
             Row::Replay(ReplayReading { recording: TakeId(recording_id), viewer, bytes }) => {
                 news.tell(None, EventKind::Played { recording_id, viewer, bytes });
             }
+            Row::Noted(notes) => {
+                for NoteState { note, is_deleted } in notes {
+                    let kind = if is_deleted {
+                        EventKind::NoteDeleted { note }
+                    } else {
+                        EventKind::NoteSaved { note }
+                    };
+                    news.tell(None, kind);
+                }
+            }
             Row::Recorded { recordings, .. } => {
                 for recording in recordings {
                     news.tell(None, EventKind::Recorded { recording });
@@ -179,7 +190,7 @@ impl Account {
                 let is_known = |it: &Stay| it.has_session((relay, reading.session));
                 is_holding && !self.stays.get(&reading.id.0).is_some_and(is_known)
             }
-            Row::Replay(_) | Row::Recorded { .. } | Row::Refused(_) => false,
+            Row::Replay(_) | Row::Recorded { .. } | Row::Refused(_) | Row::Noted(_) => false,
         }
     }
 

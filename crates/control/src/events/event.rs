@@ -1,6 +1,7 @@
 //! What a back end is told.
 
 use super::minute::Minute;
+use super::noted::NamedNote;
 use crate::usage::Counts;
 pub use crate::usage::ProblemKind;
 use panorelay_proto::call::CallName;
@@ -122,6 +123,18 @@ pub enum EventKind {
     Recorded {
         /// The recording as it is now.
         recording: FinishedRecording,
+    },
+    /// A note has been written or changed.
+    #[serde(rename = "note.saved")]
+    NoteSaved {
+        /// The note. `GET /api/calls/{name}/notes/{id}` gives its words.
+        note: NamedNote,
+    },
+    /// A note has been deleted, by itself or with its recording.
+    #[serde(rename = "note.deleted")]
+    NoteDeleted {
+        /// The note.
+        note: NamedNote,
     },
     /// Some of a recording has been played. This comes when playing stops, and each minute while it goes on.
     #[serde(rename = "recording.played")]

@@ -12,6 +12,7 @@ use panorelay_store::{Entry, MAX_OPS, Op, Revision};
 
 use super::event::FinishedRecording;
 use super::ledger::Ledger;
+use super::noted::{ListedNote, NoteState};
 use super::reports::Row;
 
 /// A take may end before its homes' reports are folded. Its mark waits so many ticks for them.
@@ -54,6 +55,12 @@ pub fn keep_marked(listed: &mut Vec<Listed>, marks: &mut [Marked]) {
 }
 
 impl Marked {
+    /// Whether it may be of a version of this note.
+    pub fn is_of_note(&self, note: &ListedNote) -> bool {
+        let is_of_take = self.mark.take.0 == note.state.note.take;
+        is_of_take && self.mark.recording.zip(note.visit).is_none_or(|(marked, own)| marked == own)
+    }
+
     fn is_of(&self, listed: &Listed) -> bool {
         self.mark.recording == Some(listed.recording.id) || listed.takes.contains(&self.mark.take)
     }
@@ -69,12 +76,14 @@ pub struct Finding {
     pub listed: Vec<Listed>,
     /// The last event of each that has had one.
     pub told: BTreeMap<u64, FinishedRecording>,
+    /// If the call is a notebook: the marked notes whose last events do not say how they stand.
+    pub notes: Vec<NoteState>,
 }
 
 impl Finding {
     /// What the keeper is to report, and the removals of the marks that this settles.
     pub fn settle(self, ledger: &Ledger) -> (Option<(CallName, Row)>, Vec<Op>) {
-        let Self { call, mut marks, listed, told } = self;
+        let Self { call, mut marks, listed, told, notes } = self;
         let mut recordings = Vec::new();
         for listed in listed {
             let is_live = listed.takes.iter().any(|&take| ledger.has_open(&call, take));
@@ -92,7 +101,8 @@ impl Finding {
             otherwise: Vec::new(),
         };
         let row = (!recordings.is_empty()).then_some(Row::Recorded { until_ms: 0, recordings });
-        (row.map(|row| (call, row)), marks.into_iter().map(remove).collect())
+        let row = row.or((!notes.is_empty()).then_some(Row::Noted(notes)));
+        (row.map(|row| (call.without_notebook(), row)), marks.into_iter().map(remove).collect())
     }
 }
 

@@ -10,6 +10,7 @@ mod hearing;
 pub mod ledger;
 pub mod minute;
 mod news;
+pub mod noted;
 mod open_minute;
 mod past;
 pub mod reports;

@@ -127,6 +127,8 @@ pub enum Row {
     Viewer(Reading),
     /// What has been played of a recording.
     Replay(ReplayReading),
+    /// These notes have been saved or deleted.
+    Noted(Vec<super::noted::NoteState>),
     /// These recordings have ended, or have changed since.
     Recorded {
         /// Only a ledger of the first format reads it.

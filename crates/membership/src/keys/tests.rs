@@ -266,5 +266,5 @@ fn each_token_of_a_viewer_is_new() {
 fn a_share_link_never_was_a_viewers() {
     let keys = Keys::parse(KEY).unwrap();
     assert!(keys.has_signed(&keys.issue_link(&hall(), Right::Speak, 9)));
-    assert!(!keys.has_signed(&keys.issue_share(&hall(), TakeId(1), 1..=1, 9)));
+    assert!(!keys.has_signed(&keys.issue_share((&hall(), TakeId(1)), 1..=1, 9, true)));
 }

@@ -60,6 +60,7 @@ impl Page {
         let name = match path {
             "/" => "index.html",
             "/owner" | "/guide" => "owner.html",
+            "/report" => "report.html",
             _ => path.trim_start_matches('/'),
         };
         let missing = match self.get(name).await {

@@ -64,6 +64,10 @@ pub fn unauthorized(why: impl Into<String>) -> Failure {
     Failure(StatusCode::UNAUTHORIZED, why.into())
 }
 
+pub fn forbidden(why: &str) -> Failure {
+    Failure(StatusCode::FORBIDDEN, why.into())
+}
+
 pub fn not_found(why: &str) -> Failure {
     Failure(StatusCode::NOT_FOUND, why.into())
 }

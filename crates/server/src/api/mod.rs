@@ -8,6 +8,7 @@ mod events;
 mod history;
 mod links;
 mod messages;
+mod notes;
 mod owner;
 mod participants;
 mod recordings;
@@ -60,7 +61,8 @@ pub fn routes(site: Arc<Site>) -> Router {
     }
     start_events(&site);
     vital::task("retention", retention::run(site.clone()));
-    let (mut router, document) = OpenApiRouter::with_openapi(Document::openapi())
+    let (notes, notes_document) = notes::routes().split_for_parts();
+    let (mut router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(calls::routes())
         .merge(visits::routes())
         .merge(links::routes())
@@ -72,6 +74,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .merge(shares::routes())
         .routes(routes!(metrics))
         .split_for_parts();
+    document.merge(notes_document);
     if let Some(folder) = site.exports.folder() {
         let downloads = Router::new()
             .fallback_service(ServeDir::new(folder).append_index_html_on_directories(false))
@@ -88,6 +91,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route(&format!("{OBJECTS_PATH}/{{verb}}/{{*path}}"), get(event_object))
         .layer(middleware::from_fn(owner::identify_request))
         .layer(middleware::map_response(answer::finish))
+        .merge(notes.layer(middleware::map_response(answer::finish)).layer(notes::any_origin()))
         .with_state(site)
 }
 

@@ -10,13 +10,13 @@ use axum::response::Response;
 use panorelay_node::http::bearer;
 use panorelay_node::keys::{Scope, claimed_call, signed_part};
 use panorelay_proto::access::{Authority, Right};
-use panorelay_proto::call::CallName;
+use panorelay_proto::call::{BadCallName, CallName};
 use panorelay_proto::decisions::MAX_RULED;
 use panorelay_proto::room::Order;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::answer::{Answer, Failure, MAX_BODY_BYTES, conflict, not_found, unauthorized};
+use super::answer::{Answer, Failure, MAX_BODY_BYTES, conflict, invalid, not_found, unauthorized};
 use crate::site::{OWNER_RIGHTS, Site};
 use panorelay_control::{Call, ClosedBy};
 
@@ -70,6 +70,9 @@ pub struct Owner {
 
 impl Owner {
     pub fn check(&self, name: &CallName) -> Answer<()> {
+        if name.is_notebook() {
+            return Err(invalid(BadCallName.to_string()));
+        }
         let is_covered = self.scope.covers(Some(name));
         is_covered.then_some(()).ok_or(unauthorized("the token is not for this call"))
     }

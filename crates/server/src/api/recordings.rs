@@ -103,7 +103,8 @@ async fn list_recordings(
     Query(query): Query<RecordingQuery>,
 ) -> Answer<Json<RecordingPage>> {
     check_limit(query.limit)?;
-    query.call.iter().chain(&query.after).try_for_each(|name| owner.check(name))?;
+    let after = query.after.as_ref().map(CallName::without_notebook);
+    query.call.iter().chain(&after).try_for_each(|name| owner.check(name))?;
     let scope = query.call.clone().map_or(owner.scope, Scope::Call);
     let (_, spooled) = tokio::try_join!(site.directory.sync(), site.spooled(query.call.as_ref()))?;
     let Page { mut recordings, may_be_short, next } =
@@ -166,15 +167,25 @@ async fn export_recording(
     Ok(Json(export_jobs::start(&site, &recording).await?))
 }
 
-/// Erases a recording for good, with its MP4.
+/// Erases a recording for good, with its MP4 and its notes.
 #[utoipa::path(delete, path = "/api/recordings/{name}/{id}", params(RecordingPath),
     responses((status = NO_CONTENT), Failure))]
 async fn delete_recording(site: Shared, owner: Owner, Path(path): Path<RecordingPath>) -> Answer {
     owner.check(&path.name)?;
-    let visit = find_over(&site, &path, QUIET_TO_DELETE).await?;
+    let outcome = delete_takes(&site, &path).await;
+    // Also if an earlier request has deleted the takes, and failed after that.
+    if matches!(outcome, Ok(_) | Err(Failure(StatusCode::NOT_FOUND, _))) {
+        let left = |why| io::Error::other(format!("its notes may be left: {why}"));
+        block_in_place(|| site.recordings().tidy_notes(&path.name)).map_err(left)?;
+    }
+    outcome
+}
+
+async fn delete_takes(site: &Site, path: &RecordingPath) -> Answer {
+    let visit = find_over(site, path, QUIET_TO_DELETE).await?;
     match Recording::of(visit.clone()) {
         // A deletion that fails part way goes on by itself, and the recording is then no longer listed.
-        Some(recording) => export_jobs::forget(&site, &recording).await?,
+        Some(recording) => export_jobs::forget(site, &recording).await?,
         None if visit.unerased.is_empty() && visit.doubt.is_none() => return Err(no_recording()),
         None => {}
     }

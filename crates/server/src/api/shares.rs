@@ -1,5 +1,6 @@
 //! Links that play one recording, and nothing else.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::Json;
@@ -59,6 +60,9 @@ struct NewShare {
     /// For how long it works, by default 30 days. Playing stops then.
     #[schema(minimum = 1, maximum = 315360000)]
     valid_s: Option<u64>,
+    /// Whether its bearers may add notes. They can read the recording's notes in any case.
+    #[serde(default)]
+    write_notes: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -110,12 +114,21 @@ impl ReplayLinks {
             site.keys.withdrawal(&site.keys.complete(&it.token), name, Right::Replay).is_none()
         };
         let shares = shares.filter(|it| is_own(it) && it.expires_s > now_s && holds(it));
-        let token = site.keys.issue_share(name, id, recording.ranks(), now_s + WATCH_LIFE_S);
+        let token = watch_token(site, (name, id), recording.ranks());
         Self {
             watch_link: link(site, name, id, &token),
             shares: shares.map(|share| SharedLink::of(site, recording, share)).collect(),
         }
     }
+}
+
+/// A token that plays the takes of these ranks in a recording, for a day.
+pub fn watch_token(
+    site: &Site,
+    recording: (&CallName, TakeId),
+    ranks: RangeInclusive<u64>,
+) -> String {
+    site.keys.issue_share(recording, ranks, site.keys.now().secs() + WATCH_LIFE_S, false)
 }
 
 fn link(site: &Site, name: &CallName, TakeId(id): TakeId, token: &str) -> String {
@@ -134,7 +147,7 @@ async fn share_recording(
     owner.check(&name)?;
     let asked = (!body.is_empty()).then(|| Json::from_bytes(&body)).transpose();
     let asked = asked.map_err(|it| Failure(it.status(), it.body_text()))?;
-    let Json(NewShare { valid_s }) = asked.unwrap_or_default();
+    let Json(NewShare { valid_s, write_notes }) = asked.unwrap_or_default();
     check_range("valid_s", valid_s, 1..=MAX_LIFE_S)?;
     // Its record says where one recording ends and the next begins.
     site.directory.read(&name).await?;
@@ -144,7 +157,7 @@ async fn share_recording(
     };
     let (recording, now_s) = (TakeId(id), site.keys.now().secs());
     let expires_s = now_s + valid_s.unwrap_or(USUAL_LIFE_S);
-    let token = site.keys.issue_share(&name, recording, found.ranks(), expires_s);
+    let token = site.keys.issue_share((&name, recording), found.ranks(), expires_s, write_notes);
     let id = owner.request.unwrap_or_else(|| format!("{:016x}", fastrand::u64(..)));
     let (ranks, token) = (Some(found.ranks()), signed_part(&token).to_owned());
     let share = Share { id, recording, ranks, token, expires_s };

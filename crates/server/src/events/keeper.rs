@@ -29,6 +29,7 @@ use crate::stored;
 use panorelay_control::events::event::{Event, EventKind};
 use panorelay_control::events::finished::{Finding, Listed, Marked, Schedule, keep_marked};
 use panorelay_control::events::ledger::Ledger;
+use panorelay_control::events::noted::{ListedNote, NoteState};
 use panorelay_control::events::reports::{Report, Row};
 
 /// How far the date of a recording's end may be ahead of that of its event.
@@ -40,6 +41,11 @@ const COPY_WAIT: Duration = Duration::from_secs(120);
 pub trait Calls: Send + Sync {
     /// A call's recordings, unless it may have more than can be listed now.
     fn list(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<Vec<Listed>>>;
+
+    /// A call's notes, deleted ones included, unless they cannot be listed now.
+    fn list_notes(self: Arc<Self>, _name: CallName) -> BoxFuture<'static, Option<Vec<ListedNote>>> {
+        Box::pin(async { Some(Vec::new()) })
+    }
 
     /// Whether no camera may come back to it.
     fn is_closed(&self, name: &CallName) -> bool;
@@ -212,22 +218,38 @@ async fn look(
     call: CallName,
     mut marks: Vec<Marked>,
 ) -> Option<Finding> {
-    let mut listed = calls.list(call.clone()).await?;
-    keep_marked(&mut listed, &mut marks);
-    // An event that says what is listed now has come after the recording's end.
-    let end_ms = listed.iter().filter(|it| it.is_finished).map(|it| it.recording.end_ms).min();
+    let (mut listed, mut notes) = (Vec::new(), Vec::new());
+    if call.is_notebook() {
+        notes = calls.list_notes(call.without_notebook()).await?;
+        notes.retain(|note| marks.iter().any(|mark| mark.is_of_note(note)));
+    } else {
+        listed = calls.list(call.clone()).await?;
+        keep_marked(&mut listed, &mut marks);
+    }
+    // An event that says what is listed now has come after the recording's end, or the note's last change.
+    let ends_ms = listed.iter().filter(|it| it.is_finished).map(|it| it.recording.end_ms);
+    let end_ms = ends_ms.chain(notes.iter().map(|it| it.written_ms)).min();
     let after = end_ms.map(|ms| Event::id_of(ms.saturating_sub(DATE_SLACK_MS) * 1000));
     let mut told = BTreeMap::new();
     if let Some(after) = after {
-        let (query, span) = (Query::events(Some(call.clone())), Span::read(&store).await.ok()?);
+        let (query, span) =
+            (Query::events(Some(call.without_notebook())), Span::read(&store).await.ok()?);
         let mut reader = Reader::new(&store, &archive, query, &after, span);
         while let Some(events) = reader.next().await.ok()? {
             for event in events {
-                if let EventKind::Recorded { recording } = event.kind {
-                    told.insert(recording.id, recording);
-                }
+                let state = match event.kind {
+                    EventKind::NoteSaved { note } => NoteState { note, is_deleted: false },
+                    EventKind::NoteDeleted { note } => NoteState { note, is_deleted: true },
+                    EventKind::Recorded { recording } => {
+                        told.insert(recording.id, recording);
+                        continue;
+                    }
+                    _ => continue,
+                };
+                notes.retain(|it| it.state != state);
             }
         }
     }
-    Some(Finding { call, marks, listed, told })
+    let notes = notes.into_iter().map(|it| it.state).collect();
+    Some(Finding { call, marks, listed, told, notes })
 }

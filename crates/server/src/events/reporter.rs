@@ -155,7 +155,9 @@ impl Reporter {
         let samples = cameras.gauges.sample(clock::now(), cameras.own, &usage.cameras);
         let mut rows = cameras.review(usage.cameras);
         rows.extend(samples.into_iter().map(|(call, it)| (call, Row::Camera(it))));
-        rows.extend(usage.refusals.into_iter().map(|(call, it)| (call, Row::Refused(it))));
+        // Whoever saves a note is told of a refusal, and a notebook has no events of its own.
+        let refusals = usage.refusals.into_iter().filter(|(call, _)| !call.is_notebook());
+        rows.extend(refusals.map(|(call, it)| (call, Row::Refused(it))));
         if is_last {
             rows.extend(cameras.review(Vec::new()));
             *state = None;

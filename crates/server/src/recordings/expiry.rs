@@ -1,9 +1,10 @@
 //! Erasing the visits whose time is up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
+use panorelay_node::keys::claimed_call;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::Extent;
 use panorelay_proto::unit::TakeId;
@@ -23,11 +24,32 @@ impl Recordings {
     ) -> io::Result<()> {
         let (mut problems, mut doubt, mut foreign, mut unclaimed) =
             (Vec::new(), None, BTreeMap::new(), 0);
-        let is_old = |visit: &Visit| keep(visit).is_some_and(|keep| visit.quiet() > keep);
-        for listing in self.pages(Request { needs_date: true, ..self.request(None, Task::List) })? {
+        let pages =
+            |call| self.pages(Request { needs_date: true, ..self.request(call, Task::List) });
+        // A token for one call lists only that, and its notebook has a name of its own.
+        let notebook = claimed_call(&self.token).map(|call| call.notebook());
+        let last = notebook.iter().map(|it| pages(Some(it)));
+        for listing in
+            pages(None)?.chain(last.collect::<io::Result<Vec<_>>>()?.into_iter().flatten())
+        {
             let mut listing = listing?;
             doubt = doubt.or(take_doubt(&mut listing));
             for of_call in self.visits(&listing).chunk_by(|one, other| one.call == other.call) {
+                // A notebook is listed after its call. Its notes go with their takes, or else by their own age.
+                let mut recorded = BTreeSet::new();
+                if of_call[0].call.is_notebook() && of_call.iter().any(|it| !it.parts.is_empty()) {
+                    match self.tidy_notes(&of_call[0].call.without_notebook()) {
+                        Ok(book) => recorded.extend(book.takes.into_keys()),
+                        Err(error) => {
+                            problems.push(format!("{}: {error}", of_call[0].call));
+                            continue;
+                        }
+                    }
+                }
+                let keep = |visit: &Visit| {
+                    keep(visit).filter(|_| visit.names().all(|it| !recorded.contains(&it.take)))
+                };
+                let is_old = |visit: &Visit| keep(visit).is_some_and(|keep| visit.quiet() > keep);
                 let Some(old) = of_call.iter().find(|it| is_old(it)) else {
                     continue;
                 };

@@ -130,6 +130,7 @@ impl Ledger {
                 Row::Replay(ReplayReading { recording: TakeId(recording_id), viewer, bytes }) => {
                     kinds.push(EventKind::Played { recording_id, viewer, bytes });
                 }
+                Row::Noted(_) => {}
                 Row::Recorded { until_ms, recordings } => {
                     if self.awaited.get(name).is_some_and(|live_ms| live_ms.end == until_ms) {
                         self.awaited.remove(name);

@@ -1,0 +1,178 @@
+//! Finding the notes that an asker may read, and how the API shows them.
+
+use std::io;
+use std::sync::Arc;
+
+use panorelay_control::note_rights::{Place, Reach};
+use panorelay_proto::note::{Note, NoteId, NotePart};
+use panorelay_proto::unit::TakeId;
+use panorelay_reader::{Notebook, Version};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::asker::Asker;
+use crate::api::answer::{Answer, not_found};
+use crate::api::shares::watch_token;
+
+/// A note that stands, with its words.
+pub struct Found {
+    pub id: NoteId,
+    pub version: Version,
+    pub note: Note,
+}
+
+/// Words that are pinned to a direction and a moment.
+#[derive(Serialize, ToSchema)]
+#[schema(as = Note)]
+pub struct Shown {
+    pub id: String,
+    /// It counts the note's changes, from 1.
+    pub version: u64,
+    pub text: String,
+    /// What its author calls themselves.
+    pub author: String,
+    /// The viewer that its author's token names. Only the owner is told.
+    pub viewer: Option<String>,
+    /// It is the same in all notes of one author, and is that author's `you`.
+    pub author_key: Option<String>,
+    /// The id of its recording, or null if its take was not recorded.
+    pub recording: Option<u64>,
+    /// The take that it is pinned to.
+    pub take: u64,
+    /// Its moment, in seconds from the start of that take.
+    pub at_s: f64,
+    /// About when that moment was, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// Rightward from straight ahead.
+    pub yaw_deg: f32,
+    /// Upward from the horizon.
+    pub pitch_deg: f32,
+    /// When it was written, in milliseconds since 1970.
+    pub made_ms: u64,
+    /// When it was last changed, likewise.
+    pub changed_ms: u64,
+    pub has_snapshot: bool,
+    pub has_photo: bool,
+    /// Plays its moment: by the token that asked if that only plays, and otherwise for a day. Null for a live viewer.
+    pub link: Option<String>,
+}
+
+pub fn place_of(book: &Notebook, take: TakeId) -> Option<Place> {
+    let it = book.takes.get(&take)?;
+    Some(Place { recording: it.recording, rank: it.rank, fps: it.manifest.take.fps })
+}
+
+impl Shown {
+    /// It as anyone may see it.
+    pub fn public(book: &Notebook, Found { id, version, note }: &Found) -> Self {
+        let (take, recorded) = (version.key.take.0, book.takes.get(&version.key.take));
+        let began_ms = recorded.map_or(take, |it| it.manifest.captured_ms().start);
+        Self {
+            id: id.to_string(),
+            version: version.number,
+            text: note.text.clone(),
+            author: note.author.name.clone(),
+            viewer: None,
+            author_key: note.author.key.clone(),
+            recording: recorded.map(|it| it.recording),
+            take,
+            at_s: note.at_s,
+            time_ms: began_ms.saturating_add((note.at_s * 1000.0) as u64),
+            yaw_deg: note.yaw_deg,
+            pitch_deg: note.pitch_deg,
+            made_ms: note.made_ms,
+            changed_ms: note.changed_ms,
+            has_snapshot: note.has_snapshot,
+            has_photo: note.has_photo,
+            link: None,
+        }
+    }
+}
+
+impl Asker {
+    pub async fn notebook(&self) -> io::Result<Arc<Notebook>> {
+        self.site.notes.list(self.site.recordings(), &self.call).await
+    }
+
+    pub fn reaches(&self, book: &Notebook, take: TakeId) -> bool {
+        self.rights.reaches(take, |it| place_of(book, it))
+    }
+
+    /// Those of the wanted notes that it may read, in the order of their moments. It fails if any is out of reach.
+    pub async fn find(
+        &self,
+        is_wanted: impl Fn(&Notebook, NoteId, TakeId) -> bool,
+    ) -> Answer<(Arc<Notebook>, Vec<Found>)> {
+        let mut outcome = self.try_to_find(&is_wanted).await?;
+        // A version may be replaced or deleted between the listing and the read.
+        for _ in 0..2 {
+            if outcome.is_err() {
+                outcome = self.try_to_find(&is_wanted).await?;
+            }
+        }
+        let why = |id| {
+            format!("note {id} is out of reach: if it is lost for good, the owner can delete it")
+        };
+        Ok(outcome.map_err(|id| io::Error::other(why(id)))?)
+    }
+
+    async fn try_to_find(
+        &self,
+        is_wanted: &impl Fn(&Notebook, NoteId, TakeId) -> bool,
+    ) -> io::Result<Result<(Arc<Notebook>, Vec<Found>), NoteId>> {
+        let book = self.notebook().await?;
+        let wanted = Vec::from_iter(book.notes.iter().filter(|&(&id, it)| {
+            is_wanted(&book, id, it.key.take) && self.reaches(&book, it.key.take)
+        }));
+        let keys = wanted.iter().map(|(_, it)| it.key.clone()).collect();
+        let words = self.site.notes.read(self.site.recordings(), keys, NotePart::Words).await?;
+        let mut found = Vec::new();
+        for (&id, version) in wanted {
+            let Some(note) = words.get(&version.key).and_then(|it| Note::decode(it)) else {
+                return Ok(Err(id));
+            };
+            if self.rights.may_read(&note, version.key.take, place_of(&book, version.key.take)) {
+                found.push(Found { id, version: version.clone(), note });
+            }
+        }
+        found.sort_by_key(|Found { version, note, .. }| {
+            let take = version.key.take;
+            let rank = place_of(&book, take).map_or(take.0, |it| it.rank);
+            (rank, (note.at_s * 1000.0) as u64, note.made_ms)
+        });
+        Ok(Ok((book, found)))
+    }
+
+    /// One note that it may read.
+    pub async fn find_one(&self, id: NoteId) -> Answer<(Arc<Notebook>, Found)> {
+        let (book, mut found) = self.find(|_, other, _| other == id).await?;
+        Ok((book, found.pop().ok_or(not_found("there is no such note"))?))
+    }
+
+    /// A note as this asker is shown it.
+    pub fn show(&self, book: &Notebook, found: &Found) -> Shown {
+        let shown = Shown::public(book, found);
+        let viewer = found.note.author.viewer.clone().filter(|_| self.rights.is_owner);
+        Shown { viewer, link: self.link(book, &shown), ..shown }
+    }
+
+    fn link(&self, book: &Notebook, note: &Shown) -> Option<String> {
+        let &Shown { recording, take, at_s, yaw_deg, pitch_deg, .. } = note;
+        let (recording, call) = (recording?, &self.call);
+        let token = match self.rights.reach {
+            Reach::Visit { .. } => return None,
+            Reach::Replay { .. } => self.token.clone(),
+            Reach::All => {
+                let takes = book.takes.values().filter(|it| it.recording == recording);
+                let ranks = takes.map(|it| it.rank);
+                let ranks = ranks.clone().min()?..=ranks.max()?;
+                watch_token(&self.site, (call, TakeId(recording)), ranks)
+            }
+        };
+        Some(format!(
+            "{}/?call={call}&recording={recording}#take={take}&at={at_s}&yaw={yaw_deg}&pitch={pitch_deg}\
+             &paused&token={token}",
+            self.site.origin
+        ))
+    }
+}

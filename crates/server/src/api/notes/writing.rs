@@ -1,0 +1,297 @@
+//! Adding, changing and deleting notes.
+
+use std::io;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use panorelay_control::note_rights::Reach;
+use panorelay_proto::access::Authority;
+use panorelay_proto::note::{Author, MAX_NOTE_CHARS, MAX_PICTURE_BYTES, Note, NoteId, NotePart};
+use panorelay_proto::post::{Content, plain_name, plain_text};
+use panorelay_proto::recording::Extent;
+use panorelay_proto::unit::TakeId;
+use panorelay_reader::Notebook;
+use serde::{Deserialize, Deserializer};
+use serde_json::{Value, json};
+use utoipa::{IntoParams, ToSchema};
+
+use super::asker::{Asker, AskerHeaders};
+use super::shown::{Found, Shown};
+use crate::api::answer::{Answer, Failure, check_range, conflict, forbidden, invalid, not_found};
+use crate::api::owner::{IdempotencyKey, Named};
+
+/// The most notes that a call has at a time. Each request lists them all.
+const MAX_NOTES: usize = 2000;
+/// The most that are written or changed in one call in a minute.
+const MAX_WRITES: usize = 60;
+/// The latest moment of a take.
+const MAX_AT_S: f64 = 366.0 * 86_400.0;
+/// The highest number of a take.
+const MAX_TAKE: u64 = (1 << 53) - 1;
+/// Every JPEG begins so.
+const JPEG: [u8; 3] = [0xff, 0xd8, 0xff];
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct NotePath {
+    /// The note's `id`.
+    id: String,
+}
+
+impl NotePath {
+    pub fn id(&self) -> Answer<NoteId> {
+        self.id.parse().map_err(|_| not_found("there is no such note"))
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewNote {
+    /// Plain text.
+    #[schema(min_length = 1, max_length = 1000)]
+    text: String,
+    /// What its author is called. It is cut to 32 characters.
+    author: Option<String>,
+    /// The take that it is pinned to, as in a recording's `takes`. By default it is the one that is live.
+    take: Option<u64>,
+    /// Its moment, in seconds from the start of that take. By default it is the present.
+    #[schema(minimum = 0)]
+    at_s: Option<f64>,
+    #[serde(default)]
+    #[schema(minimum = -180, maximum = 180)]
+    yaw_deg: f32,
+    #[serde(default)]
+    #[schema(minimum = -90, maximum = 90)]
+    pitch_deg: f32,
+    /// A JPEG of the view, of at most 3 MiB, in base64.
+    snapshot: Option<String>,
+    /// A photograph, likewise.
+    photo: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NoteChange {
+    #[schema(min_length = 1, max_length = 1000)]
+    text: Option<String>,
+    /// Another photograph, or null to remove it.
+    #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = Option<String>)]
+    photo: Option<Option<String>>,
+    /// If this is given, the change is refused with 409 unless the note still has this version.
+    version: Option<u64>,
+}
+
+fn given<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Option<String>>, D::Error> {
+    Option::deserialize(from).map(Some)
+}
+
+fn check_text(text: &str) -> Answer<String> {
+    let text = plain_text(text);
+    check_range("the length of text", Some(text.chars().count()), 1..=MAX_NOTE_CHARS)?;
+    Ok(text)
+}
+
+fn check_picture(field: &str, encoded: Option<String>) -> Answer<Option<Bytes>> {
+    let Some(encoded) = encoded else { return Ok(None) };
+    let jpeg = BASE64_STANDARD.decode(encoded).ok().filter(|it| it.starts_with(&JPEG));
+    let jpeg = jpeg.ok_or_else(|| invalid(format!("{field} is not a JPEG in base64")))?;
+    if jpeg.len() > MAX_PICTURE_BYTES {
+        let why = format!("{field} has over {MAX_PICTURE_BYTES} bytes");
+        return Err(Failure(StatusCode::PAYLOAD_TOO_LARGE, why));
+    }
+    Ok(Some(jpeg.into()))
+}
+
+/// Pins a note to a direction and a moment. It answers once the note is saved as a frame is.
+#[utoipa::path(post, path = "/api/calls/{name}/notes", params(Named, IdempotencyKey, AskerHeaders),
+    request_body = NewNote, responses((status = CREATED, body = Shown), Failure))]
+pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusCode, Json<Shown>)> {
+    asker.rights.refusal.map(forbidden).map_or(Ok(()), Err)?;
+    let NewNote { text, author, take, at_s, yaw_deg, pitch_deg, snapshot, photo } = new;
+    check_range("take", take, 1..=MAX_TAKE)?;
+    check_range("at_s", at_s, 0.0..=MAX_AT_S)?;
+    check_range("yaw_deg", Some(yaw_deg), -180.0..=180.0)?;
+    check_range("pitch_deg", Some(pitch_deg), -90.0..=90.0)?;
+    let pictures = [check_picture("snapshot", snapshot)?, check_picture("photo", photo)?];
+    let text = check_text(&text)?;
+    let request = asker.request.clone().unwrap_or_else(|| fastrand::u128(..).to_string());
+    let id = json!([request, asker.rights.key, text, take, at_s, yaw_deg, pitch_deg]);
+    let (id, book) = (NoteId::new(id.to_string().as_bytes()), asker.notebook().await?);
+    if book.notes.contains_key(&id) {
+        return Ok((StatusCode::CREATED, Json(confirm(&asker, id).await?)));
+    }
+    let made_ms = asker.site.keys.now().ms();
+    let (take, at_s) = match (take, at_s) {
+        (Some(take), Some(at_s)) => (TakeId(take), at_s),
+        (None, None) => present(&asker, &book, made_ms)?,
+        _ => return Err(invalid("give both take and at_s, or neither")),
+    };
+    let [has_snapshot, has_photo] = pictures.each_ref().map(Option::is_some);
+    let name = plain_name(author.as_ref().or(asker.viewer.as_ref()).map_or("", |it| it));
+    let note = Note {
+        text,
+        at_s,
+        yaw_deg,
+        pitch_deg,
+        author: Author { name, viewer: asker.viewer.clone(), key: asker.rights.key.clone() },
+        made_ms,
+        changed_ms: made_ms,
+        has_snapshot,
+        has_photo,
+    };
+    if !asker.reaches(&book, take) {
+        return Err(forbidden("take is not one that this token can show"));
+    }
+    if book.deleted_takes.contains(&take) || book.deleted.contains_key(&id) {
+        return Err(conflict("that take or that note has been deleted"));
+    }
+    let recorded = book.takes.get(&take).map(|it| &it.manifest);
+    if let Some(over) = recorded.filter(|it| it.is_closed() && !it.is_end_presumed()) {
+        check_range("at_s", Some(at_s), 0.0..=f64::from(over.settled) / over.take.fps)?;
+    }
+    if book.notes.len() >= MAX_NOTES {
+        return Err(conflict(format!("a call can have {MAX_NOTES} notes: delete some")));
+    }
+    save(&asker, &book, (id, 1, take), note, pictures).await?;
+    Ok((StatusCode::CREATED, Json(confirm(&asker, id).await?)))
+}
+
+/// The live take, and how far it has come: to its last saved frame, or else by its number, which is a date.
+fn present(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)> {
+    let open = book.takes.iter().filter(|(_, it)| !it.manifest.is_closed());
+    let take = match asker.rights.reach {
+        Reach::Visit { take, .. } => Some(take),
+        _ => open.max_by_key(|(_, it)| it.rank).map(|(&take, _)| take),
+    };
+    let take = take.ok_or(conflict("nothing is being recorded: give take and at_s"))?;
+    let at_s = match book.takes.get(&take).map(|it| &it.manifest) {
+        Some(it) => f64::from(it.saved.end().saturating_sub(1)) / it.take.fps,
+        None => now_ms.saturating_sub(take.0) as f64 / 1000.0,
+    };
+    Ok((take, at_s))
+}
+
+/// Changes a note's text or its photograph.
+#[utoipa::path(patch, path = "/api/calls/{name}/notes/{id}", params(Named, NotePath, AskerHeaders),
+    request_body = NoteChange, responses((status = OK, body = Shown), Failure))]
+pub async fn change_note(
+    asker: Asker,
+    Path(path): Path<NotePath>,
+    Json(change): Json<NoteChange>,
+) -> Answer<Json<Shown>> {
+    let (book, found) = asker.find_one(path.id()?).await?;
+    asker.rights.check_change(&found.note).map_err(forbidden)?;
+    let text = change.text.as_deref().map_or(Ok(found.note.text.clone()), check_text)?;
+    let old_photo = asker.picture(&found, NotePart::Photo).await?;
+    let photo = change.photo.map_or(Ok(old_photo.clone()), |it| check_picture("photo", it))?;
+    // A request that is sent again finds its change made.
+    if text != found.note.text || photo != old_photo {
+        if change.version.is_some_and(|it| it != found.version.number) {
+            return Err(conflict("someone has changed the note meanwhile"));
+        }
+        let (changed_ms, has_photo) = (asker.site.keys.now().ms(), photo.is_some());
+        let pictures = [asker.picture(&found, NotePart::Snapshot).await?, photo];
+        let note = Note { text, changed_ms, has_photo, ..found.note };
+        let name = (found.id, found.version.number + 1, found.version.key.take);
+        save(&asker, &book, name, note.clone(), pictures).await?;
+        let shown = confirm(&asker, found.id).await?;
+        if (&shown.text, shown.changed_ms) != (&note.text, note.changed_ms) {
+            return Err(conflict("someone has changed the note at the same time"));
+        }
+        return Ok(Json(shown));
+    }
+    Ok(Json(confirm(&asker, found.id).await?))
+}
+
+/// Erases a note and its pictures for good.
+#[utoipa::path(delete, path = "/api/calls/{name}/notes/{id}", params(Named, NotePath, AskerHeaders),
+    responses((status = NO_CONTENT), Failure))]
+pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
+    let (id, book) = (path.id()?, asker.notebook().await?);
+    let missing = || not_found("there is no such note");
+    let version = book.notes.get(&id).or(book.deleted.get(&id));
+    let key =
+        version.filter(|it| asker.reaches(&book, it.key.take)).ok_or_else(missing)?.key.clone();
+    let stands = book.notes.contains_key(&id);
+    if stands && !asker.rights.is_owner {
+        asker.rights.check_change(&asker.find_one(id).await?.1.note).map_err(forbidden)?;
+    }
+    // A deletion that is sent again sees to it that the first one lasts.
+    let (recordings, take) = (asker.site.recordings(), key.take);
+    asker.site.notes.run(move || recordings.erase_note(&key, Extent::Visit)).await?;
+    announce(&asker, (id, take), 0, Value::Null);
+    if stands { Ok(StatusCode::NO_CONTENT) } else { Err(missing()) }
+}
+
+async fn save(
+    asker: &Asker,
+    book: &Notebook,
+    (id, version, take): (NoteId, u64, TakeId),
+    note: Note,
+    pictures: [Option<Bytes>; 2],
+) -> Answer<()> {
+    let last_minute = note.changed_ms.saturating_sub(60_000)..=note.changed_ms;
+    if book.writes_ms.iter().filter(|it| last_minute.contains(it)).count() >= MAX_WRITES {
+        let why = format!("a call takes {MAX_WRITES} notes and changes a minute: try again later");
+        return Err(Failure(StatusCode::TOO_MANY_REQUESTS, why));
+    }
+    let (recordings, call) = (asker.site.cluster.as_camera(), asker.call.clone());
+    let save = move || recordings.save_note((&call, take), (id, version), (&note, pictures));
+    Ok(asker.site.notes.run(save).await?)
+}
+
+/// Reads a note back, tells the call of it, and erases what it has replaced.
+async fn confirm(asker: &Asker, id: NoteId) -> Answer<Shown> {
+    let found = asker.find_one(id).await;
+    let book = match &found {
+        Ok((book, _)) => book.clone(),
+        Err(_) => asker.notebook().await?,
+    };
+    // The note's recording may have been deleted while it was being saved.
+    if !book.replaced.is_empty() || !book.unerased_takes.is_empty() {
+        let (site, call) = (asker.site.clone(), asker.call.clone());
+        tokio::spawn(async move {
+            let recordings = site.recordings();
+            if let Err(error) = site.notes.run(move || recordings.tidy_notes(&call)).await {
+                tracing::warn!(%error, "an old version of a note is not erased yet");
+            }
+        });
+    }
+    let (_, found) = found.map_err(|failure| match failure.0 {
+        StatusCode::NOT_FOUND if book.deleted.contains_key(&id) => {
+            conflict("the note or its recording has been deleted meanwhile")
+        }
+        StatusCode::NOT_FOUND => io::Error::other("the note is not saved").into(),
+        _ => failure,
+    })?;
+    let Found { version, note, .. } = &found;
+    announce(asker, (id, version.key.take), note.made_ms, json!(Shown::public(&book, &found)));
+    Ok(asker.show(&book, &found))
+}
+
+/// Tells those who are in the call, if it is live. They also list the notes from time to time.
+fn announce(asker: &Asker, (id, take): (NoteId, TakeId), made_ms: u64, note: Value) {
+    let (site, call) = (asker.site.clone(), asker.call.clone());
+    let made_ms = if note.is_null() { u64::MAX } else { made_ms };
+    let news = Content::Note { id: id.to_string(), take, made_ms, note };
+    tokio::spawn(async move { site.cluster.post(&call, Some((None, news))).await.ok() });
+}
+
+impl Asker {
+    /// A note's snapshot or its photograph, if it has that.
+    pub async fn picture(&self, found: &Found, part: NotePart) -> io::Result<Option<Bytes>> {
+        let Found { id, version, note } = found;
+        if !(if part == NotePart::Photo { note.has_photo } else { note.has_snapshot }) {
+            return Ok(None);
+        }
+        let keys = vec![version.key.clone()];
+        let mut read = self.site.notes.read(self.site.recordings(), keys, part).await?;
+        let why = || io::Error::other(format!("a picture of note {id} is out of reach"));
+        read.remove(&version.key).map(Some).ok_or_else(why)
+    }
+}

@@ -1,0 +1,111 @@
+//! Saving, reading and erasing a call's notes, which are takes of its notebook. Every method blocks.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use axum::body::Bytes;
+use panorelay_node::recording::operate;
+use panorelay_proto::call::CallName;
+use panorelay_proto::note::{Note, NoteId, NotePart};
+use panorelay_proto::recording::{Extent, Key, RecordMode};
+use panorelay_proto::unit::{Frame, TakeId};
+use panorelay_proto::units::TimeDelta;
+use panorelay_publisher::{Config, Publisher, Saving, Spool, spool_note};
+use panorelay_reader::{Finding, Listing, Notebook, Request, TakeName, Task};
+
+use super::Recordings;
+
+/// How long a note waits while nothing of it is saved. A relay's death costs it a few seconds.
+const PATIENCE: TimeDelta = TimeDelta::secs(15.0);
+
+impl Recordings {
+    /// A call's notes by the catalog. It fails if that may lack any.
+    pub fn notebook(&self, call: &CallName) -> io::Result<Notebook> {
+        let notebook = self.in_catalog(&call.notebook())?;
+        Ok(Notebook::of(&notebook, &self.in_catalog(call)?))
+    }
+
+    fn in_catalog(&self, call: &CallName) -> io::Result<Listing> {
+        let listing = self.first_page(self.request(Some(call), Task::ListCatalog))?;
+        let short = |why| Err(io::Error::other(format!("notes may be missing: {why}")));
+        listing.doubt(Some(call)).map_or(Ok(listing), short)
+    }
+
+    /// One part of each of these versions of one call's notes, as far as they are within reach.
+    pub(crate) fn read_notes(
+        &self,
+        keys: &[Key],
+        part: NotePart,
+    ) -> io::Result<BTreeMap<Key, Bytes>> {
+        let (mut found, mut present) = (BTreeMap::new(), None);
+        let Some(first) = keys.first() else { return Ok(found) };
+        let request = Request {
+            take: Some(first.take).filter(|&take| keys.iter().all(|it| it.take == take)),
+            camera: first.camera.filter(|_| keys.len() == 1),
+            frames: part as Frame..part as Frame + 1,
+            ..self.request(Some(&first.call), Task::Fetch)
+        };
+        for finding in operate(request, self.trust.clone())? {
+            match finding? {
+                Finding::Take(manifest) => present = Some(manifest.key()),
+                Finding::Frame { frame, .. } if frame.frame == part as Frame => {
+                    found.extend(
+                        present.clone().zip(frame.units.first().map(|it| it.bytes.clone())),
+                    );
+                }
+                _ => {}
+            }
+        }
+        Ok(found)
+    }
+
+    /// Saves one version of a note as a camera would, and returns once the catalog has confirmed it. The entries must
+    /// be shards, and the token must have the right to publish.
+    pub(crate) fn save_note(
+        &self,
+        (call, take): (&CallName, TakeId),
+        name: (NoteId, u64),
+        (note, pictures): (&Note, [Option<Bytes>; 2]),
+    ) -> io::Result<()> {
+        let scratch = tempfile::Builder::new().prefix("panorelay-note-").tempdir()?;
+        let spool = Spool::open(scratch.path().into(), u64::MAX).map_err(io::Error::other)?;
+        let config = Config {
+            entries: self.entries.clone().into(),
+            trust: self.trust.clone(),
+            call: call.notebook(),
+            token: self.token.clone(),
+            renew_token: Box::new(|| None),
+            record: RecordMode::Fit,
+            stream: name.0,
+            age: TimeDelta::ZERO,
+            on_superseded: None,
+            saving: Saving { spool: Some(spool), patience: PATIENCE },
+            has_successor: Box::new(|| false),
+            should_stop: Box::new(|| false),
+            report: Box::new(|_| ()),
+        };
+        spool_note(&config, note.manifest(call, take, name), note.frames(take, pictures))
+            .map_err(io::Error::other)?;
+        if !Publisher::save_spool(config).unwrap_or(false) {
+            return Err(io::Error::other(
+                "the note is not saved: that takes two relays that keep recordings, and the catalog",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Erases a note with all its versions, and any that is being saved, or else only the one version.
+    pub(crate) fn erase_note(&self, version: &Key, extent: Extent) -> io::Result<()> {
+        self.delete_take(&version.call, (TakeName::of(version), extent))
+    }
+
+    /// Erases the notes of a call's deleted takes, and versions that have been replaced. Returns the notes that are left.
+    pub fn tidy_notes(&self, call: &CallName) -> io::Result<Notebook> {
+        let book = self.notebook(call)?;
+        for &take in &book.unerased_takes {
+            self.delete_take(&call.notebook(), (TakeName::number(take), Extent::Visit))?;
+        }
+        book.replaced.iter().try_for_each(|(_, key)| self.erase_note(key, Extent::Take))?;
+        Ok(book)
+    }
+}
