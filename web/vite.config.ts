@@ -35,7 +35,7 @@ const markup: Plugin = {
       : null,
 };
 
-// The owner's page is built apart, or else what it shares with the player would be a third file
+// The owner's page and the report are built apart, or else what they share with the player would be a third file
 // that every embedding site needs.
 export default defineConfig(({ mode }) => ({
   base: "./",
@@ -49,7 +49,7 @@ export default defineConfig(({ mode }) => ({
     rollupOptions: {
       input:
         mode === "owner"
-          ? "owner.html"
+          ? ["owner.html", "report.html"]
           : { panorelay: "src/index.ts", page: "index.html", check: "check.html" },
       // The page imports the very file that other sites embed, under a name that never changes.
       preserveEntrySignatures: "allow-extension",

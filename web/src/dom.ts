@@ -1,5 +1,7 @@
 /** What the pages and the player share. Everything from a server or a user is set as text, never markup. */
 
+import { worded } from "./strings";
+
 /** How long a button says that it has copied. */
 const COPIED_MS = 1500;
 
@@ -21,7 +23,8 @@ export function instantiate<Kind extends HTMLElement>(
 /** Sets an element's text, unless that would only clear the user's selection. */
 export function setText(root: ParentNode, selector: string, text: string): void {
   const element = find(root, selector);
-  if (element.textContent !== text) element.textContent = text;
+  const shown = worded(element, text);
+  if (element.textContent !== shown) element.textContent = shown;
 }
 
 /** Has a button copy what `text` returns. */

@@ -12,9 +12,22 @@ export type { Delay, Invitation, Link, Transport, Uplink } from "./messages";
 export type { Gap, Replay, ReplayInvitation, TakeSpan } from "./replay/replay";
 export { markerOf, type ScreenPoint, spotAt } from "./room/markers";
 export type { Room, RoomEvents } from "./room/room";
-export type { Participant, Presence, Role, RoomView, Ruling, Seat, SeatPage } from "./room/types";
+export type {
+  Message,
+  MessageFailure,
+  NoteNews,
+  Participant,
+  Post,
+  Presence,
+  Role,
+  RoomView,
+  Ruling,
+  Seat,
+  SeatPage,
+} from "./room/types";
 export type { Fov, Gaze } from "./sphere";
 export type { Reason, Status } from "./status";
+export type { Strings } from "./strings";
 export type { Notice, Notices } from "./ui/words";
 export { Viewer, type ViewerEvents } from "./viewer";
 export { hasHeadset } from "./xr/headset";

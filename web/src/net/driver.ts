@@ -272,6 +272,8 @@ export class Driver {
       case "call":
       case "seats":
       case "voice":
+      case "post":
+      case "said":
       case "pointer":
       case "lookHere":
         this.post({ type: "room", output });

@@ -34,7 +34,12 @@ export interface Actions {
   close(): void;
   open(): void;
   /** What only the owner can do. */
-  readonly owner?: { loadCodes(): void; remove(): void; limit(change: Partial<Limits>): void };
+  readonly owner?: {
+    loadCodes(): void;
+    remove(): void;
+    openReport(): void;
+    limit(change: Partial<Limits>): void;
+  };
 }
 
 export class CallCard implements View<Call> {
@@ -80,6 +85,8 @@ export class CallCard implements View<Call> {
     // One button does both, so that the keyboard's focus stays on it.
     find(element, ".end").onclick = () => (this.call.closed_by ? actions.open() : actions.close());
     find(element, ".delete").onclick = () => actions.owner?.remove();
+    find(element, ".all-notes").onclick = () => actions.owner?.openReport();
+    find(element, ".all-notes").hidden = !actions.owner;
     find(element, ".guide").hidden = find(element, ".delete").hidden = !actions.owner;
   }
 

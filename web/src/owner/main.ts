@@ -35,6 +35,11 @@ function act(request: Promise<unknown>): void {
   request.catch((error: Error) => alert(error.message)).finally(refreshAll);
 }
 
+/** Opens the report on some notes, in which the owner can also change and delete them. */
+function openReport({ token }: Api, which: Record<string, string>): void {
+  window.open(`report#${new URLSearchParams({ ...which, token })}`, "_blank", "noopener");
+}
+
 /** Leaves nothing in a list that the server has not confirmed. */
 function withdraw<Item>(list: List<Item>, error: unknown): never {
   if (error instanceof Unauthorized) list.show([]);
@@ -171,6 +176,7 @@ function cardOf(api: Api, call: Call, open: boolean): CallCard {
         (whole) => card.show(whole),
         () => {},
       ),
+    openReport: () => openReport(api, { call: call.name }),
     remove: () => confirm(question) && act(api.request("DELETE", path)),
     limit: (change: Partial<Limits>) => act(api.request("PATCH", path, { body: change })),
   };
@@ -188,8 +194,9 @@ function rowOf(api: Api, recording: Recording): RecordingRow {
   const askForFile = () => api.request<Export>("POST", `${pathOf(recording)}/export`);
   return new RecordingRow({
     share: (valid_s) => act(api.create(shares, { valid_s })),
+    openReport: () => openReport(api, { call: recording.call, recording: String(recording.id) }),
     shareWithOwner: (valid_s) => {
-      const made = api.create<Share>(shares, { valid_s });
+      const made = api.create<Share>(shares, { valid_s, write_notes: true });
       act(made);
       return made;
     },

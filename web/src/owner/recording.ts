@@ -11,6 +11,7 @@ const WATCH_S = 86_400;
 interface Actions extends ShareActions {
   shareWithOwner(validS: number): Promise<Share>;
   makeFile(): void;
+  openReport(): void;
   remove(which: string): void;
 }
 
@@ -24,6 +25,7 @@ export class RecordingRow implements View<Recording> {
   constructor(actions: Actions) {
     find(this.element, ".watch").onclick = () => this.watch(actions);
     this.shares = bindShares(this.element, actions);
+    find(this.element, ".report").onclick = actions.openReport;
     find(this.element, ".export").onclick = actions.makeFile;
     find(this.element, ".delete").onclick = () =>
       actions.remove(find(this.element, ".hint").textContent);

@@ -4,6 +4,7 @@ import { find, setText } from "../dom";
 import type { Invitation } from "../messages";
 import { trusted } from "../policy";
 import { gaze } from "../sphere";
+import { reword } from "../strings";
 import type { Toast } from "../ui/toast";
 import type { Notices } from "../ui/words";
 import style from "./controls.css?inline";
@@ -45,6 +46,7 @@ export function bindReplay(
   player.insertAdjacentHTML("beforeend", trusted().createHTML(markup));
   setText(player, ".live", "Replay");
   replay.canvas.ariaLabel = "Recorded 360° video. Drag or use the arrow keys to look around.";
+  reword(player);
   find(player, "#to-live").hidden = Boolean(element.getAttribute("recording"));
   find(player, "#to-live").onclick = () => find(player, "#back").click();
   // A closed call has nothing to go back in, and may be opened again.

@@ -10,6 +10,7 @@ import { Soundtrack } from "./sound";
 import { Repeats, voicesOf } from "./speech";
 import { type Gap, type TakeSpan, Timeline } from "./timeline";
 import type { Outline, Place, Position, ReplayCommand } from "./types";
+import { clock } from "./words";
 import decodeScript from "./worker?script";
 
 /** Which recording to play, and from where. */
@@ -36,6 +37,8 @@ export class Replay extends Viewer {
   isComplete = false;
   /** Whether the viewer has gone back in a live call. */
   readonly isInCall: boolean;
+  /** @internal Writes a time as the controls do. */
+  readonly clock = clock;
   private timeline = new Timeline({ takes: [], ended: false });
   private readonly soundtrack = new Soundtrack();
   /** Where it is or has been told to go, and all that the Rust viewer last said. */
@@ -89,6 +92,12 @@ export class Replay extends Viewer {
   get moment(): { take: number | undefined; atS: number } {
     const entry = this.timeline.takes.find((it) => it.take.id === this.place?.take);
     return { take: entry?.take.id, atS: this.currentTime - (entry?.startS ?? 0) };
+  }
+
+  /** @internal Where on the time line a moment of a take is, if this replay has that take. */
+  timeOf(take: number, atS: number): number | undefined {
+    const entry = this.timeline.takes.find((it) => it.take.id === take);
+    return entry && entry.startS + atS;
   }
 
   /** @internal */

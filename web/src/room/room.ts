@@ -5,7 +5,7 @@ import type { Eye } from "../input/eye";
 import type { Gaze } from "../sphere";
 import type { NetStatus, Reason } from "../status";
 import { capture } from "./microphone";
-import type { Presence, RoomInput, RoomOutput, RoomView, Ruling, SeatPage } from "./types";
+import type { Post, Presence, RoomInput, RoomOutput, RoomView, Ruling, SeatPage } from "./types";
 import { Voices } from "./voices";
 
 /** How long a pointer stays after it was last heard of. */
@@ -18,6 +18,10 @@ const POINT_REPEAT_MS = 150;
 const TALKING_MS = 400;
 /** How long "look here" takes: slow enough to follow, and for the spot's tiles to arrive first. */
 export const LOOK_HERE_MS = 700;
+/** How many posts are kept: about as many as relays send again to a viewer that has had to join anew. */
+const MAX_POSTS = 2000;
+/** The Rust viewer gives a message up after ten seconds, unless it has itself been replaced meanwhile. */
+const SAY_TIMEOUT_MS = 12_000;
 /** The statuses in which relays have turned the viewer away. */
 const TURNED_AWAY: readonly NetStatus[] = [
   "full",
@@ -36,6 +40,8 @@ export interface RoomEvents {
   call: undefined;
   /** The answer to `findSeats`. */
   seats: SeatPage;
+  /** A message or news of a note has come. Each comes at most once, and in its sender's order. */
+  post: Post;
   /** Somebody points. */
   pointer: { readonly from: number; readonly spot: Gaze };
   /** The guide is turning everyone to a spot. The user may look away at any time. */
@@ -48,6 +54,8 @@ export class Room {
   view: RoomView | undefined;
   /** Whether relays are keeping this viewer up to date. */
   isInformed = true;
+  /** The latest messages and news of notes, the oldest first. */
+  readonly posts: Post[] = [];
   private own: Presence;
   private readonly events = new EventTarget();
   private readonly spots = new Map<number, { spot: Gaze; atMs: number }>();
@@ -60,6 +68,9 @@ export class Room {
   private wasLive = false;
   private pointedMs = Number.NEGATIVE_INFINITY;
   private pointTimer: number | undefined;
+  /** Messages go one at a time. This settles after the last, and the next takes the answer to the present one. */
+  private said: Promise<unknown> = Promise.resolve();
+  private onSaid: ((failure: string) => void) | undefined;
 
   constructor(
     { name = "", guide = false }: { name?: string | undefined; guide?: boolean | undefined },
@@ -175,6 +186,31 @@ export class Room {
     this.send({ point: spot });
   }
 
+  /**
+   * Sends a message, and resolves once two relays have it. Otherwise it rejects, with a `MessageFailure` for the
+   * error's `message`. A guide shows a question to everyone by sending its text with the name of its `asker`.
+   */
+  say(text: string, how: { to?: "everyone" | "guide"; asker?: string } = {}): Promise<void> {
+    const sent = this.said.then(async () => {
+      if ([...text].length > 500) throw new Error("too_long");
+      const draft = { text, to: how.to ?? "everyone", asker: how.asker && cleanName(how.asker) };
+      // A relay refuses a viewer's JSON that has hundreds of these, even within strings.
+      const escaped = (it: string) => `\\u00${it.charCodeAt(0).toString(16)}`;
+      const failure = await new Promise<string>((resolve) => {
+        this.onSaid = resolve;
+        setTimeout(resolve, SAY_TIMEOUT_MS, "unconfirmed");
+        this.send({
+          say: JSON.stringify(draft).replace(/"(\\.|[^"])*"/g, (it) =>
+            it.replace(/[,[{]/g, escaped),
+          ),
+        });
+      });
+      if (failure) throw new Error(failure);
+    });
+    this.said = sent.catch(() => {});
+    return sent;
+  }
+
   /** As the guide, turns everyone to a spot. */
   lookHere(spot: Gaze): void {
     if (!areFinite("a spot", spot?.yawDeg, spot?.pitchDeg)) return;
@@ -242,12 +278,24 @@ export class Room {
       if (this.isOut) return;
       this.heardMs.set(output.from, performance.now());
       this.speakers().play(output.from, output.index, output.bytes);
-    } else {
+    } else if (output.type === "post" || output.type === "said") {
+      const text = new TextDecoder().decode(output.bytes);
+      if (output.type === "said") this.onSaid?.(text);
+      else this.onPost(JSON.parse(text));
+    } else if ("spot" in output) {
       const { type, from, spot } = output;
       this.spots.set(from, { spot, atMs: performance.now() });
       if (type === "lookHere") this.eye.moveTo(spot, LOOK_HERE_MS);
       this.emit(type, { from, spot });
     }
+  }
+
+  private onPost(post: Post): void {
+    const { from, turn } = post;
+    const isOld = (it: Post) => it.from === from && it.turn[0] === turn[0] && it.turn[1] >= turn[1];
+    if (this.posts.some(isOld)) return;
+    if (this.posts.push(post) > MAX_POSTS) this.posts.shift();
+    this.emit("post", post);
   }
 
   private speakers(): Voices {

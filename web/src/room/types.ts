@@ -72,11 +72,46 @@ export interface RoomView {
   readonly heat: readonly number[];
 }
 
+/** What every post has. Its sender and its turn name it. */
+interface Posted {
+  /** Its sender's `id`, or 0 for the call's owner. */
+  readonly from: number;
+  readonly turn: readonly [page: number, number: number];
+  /** About when it was sent, in milliseconds since 1970. */
+  readonly at_ms: number;
+}
+
+/** What somebody has written. Show its `text`, `name` and `asker` as text, never as markup. */
+export interface Message extends Posted {
+  readonly kind: "message";
+  readonly text: string;
+  readonly name: string;
+  /** Whether it is a guide's or the owner's. */
+  readonly leads: boolean;
+  readonly to: "everyone" | "guide";
+  /** Who asked it, if a guide has shown a question to everyone. */
+  readonly asker?: string;
+}
+
+/** That a note has been saved. It is as the API gives it, or null if it has been deleted. */
+export interface NoteNews extends Posted {
+  readonly kind: "note";
+  readonly id: string;
+  readonly note: unknown;
+}
+
+export type Post = Message | NoteNews;
+
+/** Why a message has failed. One that is `unconfirmed` may have reached some or all. */
+export type MessageFailure =
+  "malformed" | "empty" | "too_long" | "muted" | "tour" | "too_fast" | "busy" | "unconfirmed";
+
 /** What the page has the Rust viewer do. */
 export type RoomInput =
   | { presence: Presence }
   | { voice: { index: number; packet: number[] } }
   | { point: Gaze }
+  | { say: string }
   | { lookHere: Gaze }
   | { lock: boolean }
   | { findSeats: { query: string; after: number | null } }
@@ -89,4 +124,5 @@ export type RoomOutput =
   | { type: "call"; recorded: boolean; locked: boolean }
   | { type: "seats"; page: SeatPage }
   | { type: "voice"; from: number; index: number; bytes: Uint8Array }
+  | { type: "post" | "said"; bytes: Uint8Array }
   | { type: "pointer" | "lookHere"; from: number; spot: Gaze };

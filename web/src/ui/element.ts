@@ -6,6 +6,7 @@ import { bindMotion, hasMotion } from "../input/motion";
 import { loadOnce, REPLAY_WASM_URL } from "../loading";
 import { trusted, UNTRUSTED } from "../policy";
 import { gaze } from "../sphere";
+import { reword, type Strings, tables } from "../strings";
 import { Viewer } from "../viewer";
 import { hasHeadset } from "../xr/headset";
 import { bindDetails } from "./details";
@@ -21,6 +22,7 @@ import { type Notices, noticeOf } from "./words";
 
 /** How long the browser has to read a snapshot that it is saving. */
 const DOWNLOAD_MS = 60_000;
+const NOTES_DELAY_MS = 500;
 const ZOOM_STEP = 1.3;
 const SHORTCUTS: Record<string, string> = {
   m: "sound",
@@ -44,6 +46,20 @@ function prepareGoingBack(viewer: Viewer): void {
     isAsked = true;
     // A browser never tries a failed import again, so that comes second. *Go back* tells of a failure.
     loadOnce(REPLAY_WASM_URL).then(loadReplay).catch(console.warn);
+  });
+}
+
+/** Loads messages and notes once the first picture has had the link to itself, and adds them to a player. */
+function prepareNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer): void {
+  let isAsked = false;
+  const load = async () => {
+    const { bindNotes } = await import("../notes/notes");
+    if ((element as ViewerElement).viewer === viewer) bindNotes(element, root, viewer);
+  };
+  viewer.on("change", () => {
+    if (isAsked || viewer.status !== "live") return;
+    isAsked = true;
+    setTimeout(() => load().catch(console.warn), NOTES_DELAY_MS);
   });
 }
 
@@ -74,8 +90,10 @@ export class ViewerElement extends HTMLElement {
   constructor() {
     super();
     // A script that ran before this one has set a plain property, which would hide the setter.
-    const early = Object.getOwnPropertyDescriptor(this, "notices");
-    if (early && Reflect.deleteProperty(this, "notices")) this.notices = early.value;
+    for (const name of ["notices", "strings"] as const) {
+      const early = Object.getOwnPropertyDescriptor(this, name);
+      if (early && Reflect.deleteProperty(this, name)) this[name] = early.value;
+    }
   }
 
   connectedCallback(): void {
@@ -121,6 +139,7 @@ export class ViewerElement extends HTMLElement {
     const viewer = played ?? new Viewer(canvas, invitation);
     this.viewer = viewer;
     prepareGoingBack(viewer);
+    prepareNotes(this, this.root, viewer);
     this.showTitle();
     bindDetails(this.find(".details"), viewer);
     const onName = (detail: string) => this.dispatchEvent(new CustomEvent("name", { detail }));
@@ -176,6 +195,12 @@ export class ViewerElement extends HTMLElement {
     if (this.viewer) this.showStatus(this.viewer);
   }
 
+  /** Words to show in place of any of the player's English ones. Set it once, as early as you can. */
+  set strings(strings: Strings) {
+    tables.set(this.root, strings);
+    reword(this.root);
+  }
+
   /** Puts the markup in place, and returns whether the site's policy has allowed that. */
   private render(): boolean {
     // Unlike a `<style>`, this needs nothing of the site's policy.
@@ -184,6 +209,7 @@ export class ViewerElement extends HTMLElement {
     this.root.adoptedStyleSheets = [sheet];
     try {
       this.root.innerHTML = trusted().createHTML(markup.replace("<!-- room -->", roomMarkup));
+      reword(this.root);
       return true;
     } catch {
       this.fail(UNTRUSTED);

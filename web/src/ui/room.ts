@@ -5,6 +5,7 @@ import { canSpeak, explainFailure } from "../room/microphone";
 import type { Room } from "../room/room";
 import type { RoomView } from "../room/types";
 import { gaze } from "../sphere";
+import { worded } from "../strings";
 import type { Viewer } from "../viewer";
 import { describeUplink } from "./details";
 import { bindPointing, pointIn, showMap, showPointers, showTalking } from "./map";
@@ -136,7 +137,8 @@ function showButtons(player: HTMLElement, room: Room): void {
   );
   show("#people", view !== undefined);
   show("#pointer", maySpeak && !isOut);
-  show("#hand", view !== undefined && !isOut && (!maySpeak || presence.hand), presence.hand);
+  show("#hand", view !== undefined && !isOut && view.role !== "guide", presence.hand);
+  find(player, "#hand").title = worded(player, maySpeak ? "Raise your hand" : "Ask to speak");
   for (const selector of ["#lock", "#end"]) show(selector, view?.role === "guide");
   for (const selector of ["#look-here", ".map-help"])
     show(selector, view?.role === "guide" && !isOut);

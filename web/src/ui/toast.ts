@@ -1,5 +1,7 @@
 /** A line of text that shows for a moment over the picture. */
 
+import { worded } from "../strings";
+
 const TOAST_MS = 3000;
 
 /** Shows a line, in place of any other. */
@@ -9,7 +11,8 @@ export type Toast = (text: string) => void;
 export function toastIn(element: HTMLElement): Toast {
   let timer: number | undefined;
   return (text) => {
-    if (element.textContent !== text) element.textContent = text;
+    const shown = worded(element, text);
+    if (element.textContent !== shown) element.textContent = shown;
     clearTimeout(timer);
     timer = window.setTimeout(() => element.replaceChildren(), TOAST_MS);
   };

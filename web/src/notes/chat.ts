@@ -1,0 +1,111 @@
+/** The tab in which people write to each other. */
+
+import { find, instantiate, List, setText, type View } from "../dom";
+import { tintOf } from "../room/markers";
+import type { Room } from "../room/room";
+import type { Message, MessageFailure } from "../room/types";
+import { reword, worded } from "../strings";
+
+/** Beyond so many viewers, only guides write to everyone. */
+const SMALL_CALL = 40;
+const FAILURES: Record<MessageFailure, string> = {
+  malformed: "That message cannot be sent.",
+  empty: "That message is empty.",
+  too_long: "A message has at most 500 characters.",
+  muted: "You have been muted.",
+  tour: "This call has become a tour. Send it again, and it goes to the guide.",
+  too_fast: "You are writing too fast. Try again in a few seconds.",
+  busy: "Many are writing at once. Try again in a minute.",
+  unconfirmed: "That message may not have arrived. Send it again.",
+};
+
+export const idOf = ({ from, turn }: Message) => `${from} ${turn}`;
+
+/** Who a message is shown to be from. */
+export function senderOf(element: Element, { name, leads, from }: Message): string {
+  return name || worded(element, from === 0 ? "Host" : leads ? "Guide" : "Guest");
+}
+
+export function bindChat(tab: HTMLElement, room: Room): void {
+  const [log, field] = [find(tab, ".log"), find<HTMLInputElement>(tab, "input")];
+  const [shown, button] = [new Set<string>(), find<HTMLButtonElement>(tab, ".send")];
+  const isTour = () => room.view?.role !== "guide" && !(Number(room.view?.audience) <= SMALL_CALL);
+  const send = async (...message: Parameters<Room["say"]>) => {
+    setText(tab, ".problem", "");
+    const fail = ({ message: code }: Error) => FAILURES[code as MessageFailure] ?? code;
+    const failure = await room.say(...message).then(() => "", fail);
+    setText(tab, ".problem", failure);
+    return !failure;
+  };
+  const viewOf = (message: Message): View<Message> => {
+    const element = instantiate("message", tab);
+    const pass = find<HTMLButtonElement>(element, "button");
+    element.style.setProperty("--tint", tintOf(message.from));
+    pass.onclick = async () => {
+      pass.disabled = true;
+      pass.disabled = await send(message.text, { asker: senderOf(tab, message) });
+      if (pass.disabled) shown.add(idOf(message));
+      show();
+    };
+    let isNew = true;
+    const showOne = () => {
+      if (isNew) reword(element);
+      isNew = false;
+      const isQuestion = message.to === "guide";
+      setText(element, "bdi", message.asker ?? senderOf(tab, message));
+      const remark = message.asker === undefined ? "" : "asks";
+      setText(
+        element,
+        "small",
+        shown.has(idOf(message)) ? "shown" : isQuestion ? "to the guide" : remark,
+      );
+      setText(element, "p", message.text);
+      pass.hidden = !isQuestion || room.view?.role !== "guide" || shown.has(idOf(message));
+    };
+    return { element, show: showOne };
+  };
+  const list = new List(log, idOf, viewOf);
+  const show = () => {
+    const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < 40;
+    const messages = room.posts.filter((it) => it.kind === "message");
+    list.show(messages);
+    // A guide who is choosing among a tour's questions must not have them move under a finger.
+    const last = messages.at(-1);
+    if (isAtEnd && (last?.to !== "guide" || last.from === room.view?.you))
+      log.scrollTop = log.scrollHeight;
+    find(tab, ".empty").hidden = messages.length > 0;
+  };
+  const submit = async () => {
+    const text = field.value;
+    if (!text.trim() || button.disabled) return;
+    button.disabled = true;
+    if (await send(text, { to: isTour() ? "guide" : "everyone" })) {
+      field.value = field.value.startsWith(text) ? field.value.slice(text.length) : field.value;
+      log.scrollTop = log.scrollHeight;
+    }
+    button.disabled = false;
+  };
+  // A form would do this by itself, but a sandboxed frame may forbid forms.
+  button.onclick = submit;
+  field.onkeydown = ({ key, isComposing }) => void (key === "Enter" && !isComposing && submit());
+  let isDue = false;
+  const showSoon = () => {
+    if (isDue) return;
+    isDue = true;
+    requestAnimationFrame(() => {
+      isDue = false;
+      show();
+    });
+  };
+  let role = room.view?.role;
+  const showField = () => {
+    field.ariaLabel = worded(tab, isTour() ? "Ask the guide" : "Write to everyone");
+    field.placeholder = room.view?.muted ? worded(tab, FAILURES.muted) : field.ariaLabel;
+    if (role !== room.view?.role) showSoon();
+    role = room.view?.role;
+  };
+  room.on("post", showSoon);
+  room.on("change", showField);
+  showField();
+  show();
+}

@@ -1,0 +1,106 @@
+/** A visit's notes, to print: `/report#call=NAME&recording=ID&token=TOKEN`, or with `from_ms` and `to_ms`. */
+
+import { find, instantiate, setText } from "../dom";
+import { mayChange, type Note, type NoteList, NotesApi } from "../notes/api";
+import { keep, kept } from "../storage";
+
+/** How many notes' pictures are fetched at once. */
+const AT_ONCE = 4;
+const TOKEN_KEY = "panorelay:report";
+
+const settings = new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
+const call = settings.get("call") ?? "";
+const token = settings.get("token") ?? kept("sessionStorage", TOKEN_KEY) ?? "";
+const isFilter = ([name]: [string, string]) => ["recording", "from_ms", "to_ms"].includes(name);
+const query = String(new URLSearchParams([...settings].filter(isFilter)));
+// A proxy may have put the relay under a path.
+const api = new NotesApi(call, () => ({ relays: [new URL(".", location.href).href], token }));
+const complain = (what: string) => (error: Error) =>
+  setText(document, "#problem", `${what}: ${error.message}.`);
+
+// A browser prints the page's address on each sheet, and the token may be the owner's.
+keep("sessionStorage", TOKEN_KEY, token);
+settings.delete("token");
+history.replaceState(null, "", `${location.pathname}#${settings}`);
+window.onhashchange = () => location.reload();
+show().catch((error) => {
+  setText(document, "#summary", "");
+  complain("The notes cannot be listed")(error);
+});
+
+async function show(): Promise<void> {
+  const list = await api.list(query);
+  document.title = `${list.title} · Report`;
+  setText(document, "h1", list.title);
+  const rows = list.notes.map((note) => ({ note, row: rowOf(note, list) }));
+  find(document, "#notes").append(...rows.map((it) => it.row));
+  enable("#csv", () => download().catch(complain("There is no CSV")));
+  setText(document, "#summary", "Fetching the pictures…");
+  const fetchNext = async () => {
+    for (let next = rows.shift(); next; next = rows.shift())
+      await showPictures(next.row, next.note).catch(complain("Some pictures are missing"));
+  };
+  await Promise.all(Array.from({ length: AT_ONCE }, fetchNext));
+  setText(document, "#summary", summaryOf(list.notes));
+  enable("#print", () => print());
+}
+
+function enable(selector: string, onclick: () => void): void {
+  Object.assign(find(document, selector), { disabled: false, onclick });
+}
+
+function summaryOf(notes: readonly Note[]): string {
+  if (notes.length === 0) return "There are no notes.";
+  const times = notes.map((it) => it.time_ms);
+  const format = new Intl.DateTimeFormat(undefined, { dateStyle: "long", timeStyle: "short" });
+  const span = format.formatRange(Math.min(...times), Math.max(...times));
+  return `${notes.length} ${notes.length === 1 ? "note" : "notes"} · ${span}`;
+}
+
+function directionOf({ yaw_deg, pitch_deg }: Note): string {
+  const angle = (deg: number, more: string, less: string) =>
+    `${Math.abs(deg).toFixed()}° ${deg < 0 ? less : more}`;
+  return `${angle(yaw_deg, "right", "left")}, ${angle(pitch_deg, "up", "down")}`;
+}
+
+function rowOf(note: Note, list: NoteList): HTMLElement {
+  const row = instantiate("note");
+  const time = new Date(note.time_ms).toLocaleString(undefined, {
+    dateStyle: "medium",
+    timeStyle: "medium",
+  });
+  setText(row, ".text", note.text);
+  setText(row, "bdi", note.author);
+  setText(row, ".facts span", note.has_snapshot ? `${time} · ${directionOf(note)}` : time);
+  Object.assign(find(row, "a"), { href: note.link ?? "", hidden: !note.link });
+  find(row, ".tools").hidden = !mayChange(list, note);
+  const field = find<HTMLTextAreaElement>(row, "textarea");
+  const reload = () => location.reload();
+  find(row, ".edit").onclick = () => {
+    if (!field.hidden)
+      return api
+        .change(note, { text: field.value })
+        .then(reload, complain("The note is not saved"));
+    [field.value, field.hidden, find(row, ".text").hidden] = [note.text, false, true];
+    setText(row, ".edit", "Save");
+    return field.focus();
+  };
+  find(row, ".erase").onclick = () => {
+    if (confirm("Delete this note and its pictures for good?"))
+      api.delete(note).then(reload, complain("The note is not deleted"));
+  };
+  return row;
+}
+
+async function showPictures(row: HTMLElement, note: Note): Promise<void> {
+  for (const kind of (["snapshot", "photo"] as const).filter((it) => note[`has_${it}`])) {
+    const [src, alt] = [URL.createObjectURL(await api.picture(note, kind)), `The note's ${kind}`];
+    const image = find(row, ".pictures").appendChild(Object.assign(new Image(), { src, alt }));
+    await new Promise((resolve) => Object.assign(image, { onload: resolve, onerror: resolve }));
+  }
+}
+
+async function download(): Promise<void> {
+  const href = URL.createObjectURL(await api.csv(query));
+  Object.assign(document.createElement("a"), { href, download: `${call}-notes.csv` }).click();
+}
