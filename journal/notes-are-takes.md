@@ -1,0 +1,51 @@
+# Notes are takes, and messages are flooded
+
+## The problem
+
+An inspection left no findings, and nobody could type. A note had to last as a saved frame does: through two lost disks, a lost catalog and the move to the archive. It had to go with its recording at a deletion, an expiry, a fetch and an import.
+An unrecorded call needed notes too, and their pictures could not go into etcd.
+
+## Where a note is stored
+
+These were compared on paper. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| In the camera's next frame, as voices are | No note on a replay, on an unrecorded call or while the camera is away, and none could be changed or erased |
+| Words in the call's record, pictures in the archive | Not every cluster has an archive. The record is copied to every node, and has no rule for going with a recording |
+| A log of its own on three relays, as events have | It needs a second repair, rebuild, archive and erasure, each of which took the recorder many fixes |
+| A take in the call itself, in the recording's stream | One tombstone would cover the recording and its notes. But every reader of a call would have to skip such takes: replay, export, ranks, a visit's length and state, `recording.finished`. An unrecorded call has no visit |
+| **A take under a second name, `NAME@notes`** | Chosen. No reader of a call sees it, and the recorder is unchanged. The catalog gained three small rules |
+
+The price is that deleting a recording and erasing its notes are two steps. So a note is hidden by its take's tombstone, which makes the first step the only one that readers see.
+
+Three choices follow from fields that a manifest already had.
+
+- **The take's number is that of the video's take.** Erasing a recording's notes then needs no note to be read, and works on the archive alone.
+- **The stream is the note's id.** A deleted stream already covers takes that turn up later. That settles a change which races with a deletion, with no lock.
+- **Words are a frame of their own,** so a listing of 2,000 notes reads no picture. The number of frames is fixed, so the catalog alone shows whether a version is whole.
+
+A change copies the pictures into its new version. Leaving them in the first would save that, but the first version's words could then never be erased.
+
+## How messages travel
+
+| Option | Verdict |
+|---|---|
+| As signals, which are datagrams | A lost one is gone, and its sender cannot know |
+| The ingest numbers them | It gives one order for all, which nobody asked for. 20,000 questions would all reach one relay before any could be refused, and the numbers would have to survive a change of homes |
+| Through the catalog | A call would wait for etcd |
+| **Each relay floods its board along both trees** | Chosen. A link that is new gets the board from the start, so a failover needs no step of its own |
+
+Flooding in order keeps a sender's order only if its next message enters where the last one already is. After a failover that may not be so, and a viewer would then drop the earlier message as a repeat.
+So a message names its sender's last confirmed one, and a relay ignores it until it has that.
+
+A guide cannot read 20,000 questions, and they would be 5 MB on a link that has 230 kbit/s. Queueing them would confirm what is never read, so all but about 200 are refused, at their own relays.
+
+Notes are written by HTTP and not on the call's connection. A photograph on that stream would hold up the guide's decisions, a replay has no room, and the player's WebAssembly would grow.
+
+## What went wrong
+
+- An import names a take by its number and its first frame. Notes on one take that had the same snapshot, or none, so became one note, and the import said that all had been saved.
+- A viewer that was put out stopped its timers, so its message under way was never answered. The test of removals waited for ever.
+- Relays refuse a viewer's JSON that has over 320 commas and brackets, even within strings. A message of 500 commas would have cut its sender off, so the page escapes them.
+- A browser prints a page's address on each sheet, and the report's had the owner's token. The page now takes it out.
