@@ -72,13 +72,14 @@ export class Viewer {
 
   private readonly events = new EventTarget();
   protected readonly life = new AbortController();
-  protected readonly threads: Threads;
+  /** @internal */
+  readonly threads: Threads;
   protected readonly surface: Surface | undefined;
   private netStatus: NetStatus = "connecting";
   private readonly hasVideo: boolean;
   private obstacle: Obstacle | undefined;
-  /** The latest frame drawn since the network became live, and how long ago, while it was. */
-  protected drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
+  /** @internal The latest frame drawn since the network became live, and how long ago, while it was. */
+  drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
   /** What listeners were last told. */
   private toldStatus: Status | undefined;
   private readonly decoded: RenderQueue<LivePicture>;

@@ -22,7 +22,7 @@ export class Book {
   ) {
     this.relay = relayUrl(element.getAttribute("relay") ?? location.origin, location.href).href;
     this.api = new NotesApi(element.getAttribute("call") ?? "", () => {
-      const [{ seat }, { relay }] = [viewer["threads"], this];
+      const [{ seat }, { relay }] = [viewer.threads, this];
       const others = (seat?.endpoints ?? []).flatMap(({ address, web }) => {
         const host = web?.name ?? address.slice(0, address.lastIndexOf(":"));
         return web ? [`${new URL(relay).protocol}//${host}:${web.http_port}/`] : [];

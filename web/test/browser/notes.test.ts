@@ -197,7 +197,7 @@ test("messages come once and as text although a relay dies, and a guide shows a 
   await ann.waitForFunction(() => viewer.room.view?.muted);
   await say(ann, "Muted");
   await ann.locator("#chat-tab .problem").getByText("You have been muted.").waitFor();
-  const { seat, relay } = await ann.evaluate(() => ({ seat: viewer["threads"].seat, relay: 0 }));
+  const { seat, relay } = await ann.evaluate(() => ({ seat: viewer.threads.seat, relay: 0 }));
   const headers = {
     Authorization: `Bearer ${seat?.token}`,
     "Panorelay-Ticket": String(seat?.ticket),
