@@ -164,6 +164,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Outages in a browser](browser-outages.md) | Probe by HTTP before dialling |
 | [Voices while the camera is away](voices-without-a-camera.md) | Homes keep them for as long as the mark is up |
 | [Talk that was late or lost](late-and-lost-talk.md) | Relays pace a burst, homes date what a take has missed, and an export names what no camera heard |
+| [Notes and messages](notes-are-takes.md) | Notes as takes of a second name, and messages that each relay floods in order |
 | [Talking back](room.md) | Voices and pointers as soft state, through both homes |
 | [True pages](true-pages.md) | A page claims only what it has heard |
 
