@@ -57,7 +57,7 @@ impl Meter {
         self.last_arrival = now;
         // Only a burst's last packet is short, so the gap after a full one is the link's doing.
         if self.was_full && gap < MAX_GAP {
-            self.estimate.sample(bytes, gap, TimeDelta::ZERO);
+            self.estimate.sample(bytes, gap, TimeDelta::ZERO, TimeDelta::ZERO);
         }
         self.full_bytes = self.full_bytes.saturating_sub(1).max(bytes);
         self.was_full = bytes + Parity::HEADER_BYTES >= self.full_bytes.max(MIN_FULL_PACKET_BYTES);

@@ -106,9 +106,15 @@ impl BandwidthEstimator {
     }
 
     /// Counts bytes that arrived `gap` after those they queued behind, on a path with so much `jitter`
-    /// beyond the usual. Returns the change of the link that they show.
-    pub fn sample(&mut self, bytes: usize, gap: TimeDelta, jitter: TimeDelta) -> Option<Change> {
-        let (params, jitter_us) = (params(), jitter.0 as f64);
+    /// beyond the usual, and this reach of `wander`. Returns the change of the link that they show.
+    pub fn sample(
+        &mut self,
+        bytes: usize,
+        gap: TimeDelta,
+        jitter: TimeDelta,
+        wander: TimeDelta,
+    ) -> Option<Change> {
+        let (params, jitter_us, wander_us) = (params(), jitter.0 as f64, wander.0 as f64);
         let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
         self.sampled += gap;
         let expected_us = sample.bytes * self.micros_a_byte;
@@ -117,17 +123,20 @@ impl BandwidthEstimator {
         let unusual_noise_us = (self.noise_us - expected_us.min(JITTER_US) * 0.6).max(0.0);
         let threshold_us = params.change_threshold.0 as f64
             + unusual_noise_us * params.change_noise_gain
-            + jitter_us * params.change_jitter_gain;
+            + jitter_us * params.change_jitter_gain
+            + wander_us;
         // Only early packets measure the noise, and only so far, so that a real change hardly raises it.
         let early_us = (-surprise_us).max(0.0).min(expected_us.min(2.0 * JITTER_US));
         self.noise_us += (2.0 * early_us - self.noise_us) * NOISE_WEIGHT;
         let slower = self.slower.weigh(sample, surprise_us - tolerance_us, threshold_us);
         let faster = self.faster.weigh(sample, -surprise_us - tolerance_us, threshold_us);
         if let Some(since) = slower.or(faster) {
-            self.restart_from(since, slower.is_none(), jitter_us);
+            self.restart_from(since, slower.is_none(), jitter_us + wander_us * 0.5);
         } else {
             // Jitter makes each sample worth less, so more of them are needed.
-            let window_us = params.capacity_window.0 as f64 + jitter_us * params.window_jitter_gain;
+            let window_us = params.capacity_window.0 as f64
+                + jitter_us * params.window_jitter_gain
+                + wander_us * params.window_wander_gain;
             // Nor may a train that jitter has squeezed outweigh a young estimate.
             let keep = self.work.busy_us.max(2.0 * jitter_us).min(window_us) / self.work.busy_us;
             self.work.bytes = self.work.bytes * keep + sample.bytes;
@@ -173,7 +182,8 @@ mod tests {
     #[test]
     fn two_squeezed_packets_do_not_triple_a_rate_twice() {
         let mut estimate = BandwidthEstimator::new(Rate::mbps(0.9));
-        (0..2).for_each(|_| _ = estimate.sample(1230, TimeDelta::ms(1), TimeDelta::ZERO));
+        let none = TimeDelta::ZERO;
+        (0..2).for_each(|_| _ = estimate.sample(1230, TimeDelta::ms(1), none, none));
         assert!(!estimate.is_measured() && estimate.rate() < Rate::mbps(5.0), "{estimate:?}");
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct DelayTracker {
     rtt: WindowedMin<TimeDelta>,
     /// How much the receiver's clock is known to have gained on ours.
     drift: TimeDelta,
+    /// The one-way delay of the last feedback.
+    backward: Option<TimeDelta>,
 }
 
 impl DelayTracker {
@@ -28,6 +30,7 @@ impl DelayTracker {
             base: WindowedMin::new(params().base_delay_window),
             rtt: WindowedMin::new(params().rtt_window),
             drift: TimeDelta::ZERO,
+            backward: None,
         }
     }
 
@@ -44,6 +47,12 @@ impl DelayTracker {
     /// The minimum recent RTT.
     pub fn rtt(&self) -> Option<TimeDelta> {
         self.rtt.get()
+    }
+
+    /// The RTT with whatever queue the way back now has, which no sender can shorten. So much `variation`
+    /// is no queue.
+    pub fn loaded_rtt(&self, variation: TimeDelta) -> Option<TimeDelta> {
+        self.rtt().max(self.base().zip(self.backward).map(|(forth, back)| forth + back - variation))
     }
 
     /// Takes a base delay and an RTT that are known from elsewhere, and soon forgets them.
@@ -65,6 +74,7 @@ impl DelayTracker {
 
     /// Notes the one-way delay of a packet, and that of the feedback which reported it.
     pub fn on_delays(&mut self, now: Time, forward: TimeDelta, backward: TimeDelta) {
+        self.backward = Some(backward);
         self.base.push(now, forward - self.drift);
         self.rtt.push(now, (forward + backward).max(TimeDelta::ZERO));
     }

@@ -12,6 +12,8 @@ use crate::params::params;
 const RUN_PACKETS: u32 = 40;
 /// The estimate is a mean over at most so many runs.
 const MOST_RUNS: u32 = 20;
+/// A falling wander squeezes the gaps in a train by about its reach over this time, and at most by half.
+const WANDER_SPAN: TimeDelta = TimeDelta::ms(30);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct JitterEstimator {
@@ -34,22 +36,25 @@ impl JitterEstimator {
     }
 
     /// Takes in a packet that had this `delay` beyond the least possible. It came `gap` after the one before,
-    /// which it `follows` directly in one burst or not, and the link needed `service` for it.
+    /// which it `follows` directly in one burst or not, and the link needed `service` for it. The path's
+    /// delay may `wander` so far, which moves packets too slowly to be jitter.
     pub fn on_arrival(
         &mut self,
         delay: TimeDelta,
         gap: TimeDelta,
         service: TimeDelta,
         follows: bool,
+        wander: TimeDelta,
     ) {
         // A slower link would have stretched this gap like the last.
         let stretch = if follows { gap - service } else { TimeDelta::ZERO };
         let last_stretch = std::mem::replace(&mut self.last_stretch, stretch);
-        if gap + gap < service {
+        let squeeze = service * (wander / WANDER_SPAN).min(0.5);
+        if gap + gap < service - squeeze {
             self.longest_of_run = self.longest_of_run.max(last_stretch);
         }
         // The capacity may be an eighth off. It is further off if packets catch up with one that was not late.
-        let early = TimeDelta(service.0 - service.0 / 8) - gap;
+        let early = TimeDelta(service.0 - service.0 / 8) - squeeze - gap;
         self.caught_up = (self.caught_up + early).min(self.leaders_delay);
         if self.caught_up <= TimeDelta::ZERO {
             (self.caught_up, self.leaders_delay) = (TimeDelta::ZERO, delay);

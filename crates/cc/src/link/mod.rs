@@ -2,7 +2,8 @@
 //!
 //! A link is a bottleneck with a capacity (`train`, `bandwidth`) and a buffer or a token bucket (`drops`,
 //! `policer`), which other flows may be using too. After it come a fixed delay (`delay`), random loss, and
-//! a varying delay that is no queue (`jitter`). Each is measured by a sign that only it can cause.
+//! a varying delay that is no queue, from packet to packet (`jitter`) or more slowly (`wander`). Each is
+//! measured by a sign that only it can cause.
 
 pub(crate) mod bandwidth;
 mod delay;
@@ -13,6 +14,7 @@ mod receive_queue;
 #[cfg(test)]
 mod tests;
 pub(crate) mod train;
+mod wander;
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -24,6 +26,7 @@ use self::jitter::JitterEstimator;
 use self::policer::Policer;
 use self::receive_queue::ReceiveQueueDetector;
 use self::train::{Delivery, TrainSampler};
+use self::wander::WanderEstimator;
 use crate::MTU_BYTES;
 use crate::history::{LOST_RUN, SentPacket};
 use crate::params::params;
@@ -42,7 +45,7 @@ pub(crate) struct Passage {
     pub sent: Time,
     /// Its one-way delay, between the two clocks.
     pub delay: TimeDelta,
-    /// The part of that which jitter cannot explain.
+    /// The part of that which jitter and wander cannot explain.
     pub queue: TimeDelta,
     /// The time in which it was the first of ours that was waiting or being served.
     pub occupied: TimeDelta,
@@ -58,7 +61,10 @@ pub(crate) struct LinkModel {
     pub drops: DropDetector,
     pub receive_queue: ReceiveQueueDetector,
     jitter: JitterEstimator,
+    wander: WanderEstimator,
     policer: Policer,
+    /// When the newest packet to arrive would have left the bottleneck, by the capacity alone.
+    expected_to_leave: Time,
     /// The queue at which the buffer last dropped a packet, unless it has since held a longer one.
     pub buffer: Option<TimeDelta>,
     /// When the capacity was last found to have fallen.
@@ -80,7 +86,9 @@ impl LinkModel {
             drops: DropDetector::default(),
             receive_queue: ReceiveQueueDetector::default(),
             jitter: JitterEstimator::default(),
+            wander: WanderEstimator::default(),
             policer: Policer::default(),
+            expected_to_leave: Time(i64::MIN),
             buffer: None,
             fell_at: Time(i64::MIN),
             cross_traffic: params().shared_from * 2.0,
@@ -94,6 +102,21 @@ impl LinkModel {
         self.jitter.excess()
     }
 
+    /// How much later still a packet may come because the path's delay wanders.
+    pub fn wander(&self) -> TimeDelta {
+        self.wander.reach()
+    }
+
+    /// The most that a packet which meets no queue is likely to take beyond the base delay.
+    pub fn variation(&self) -> TimeDelta {
+        params().jitter + self.jitter() + self.wander()
+    }
+
+    /// Takes in the one-way `delay` of a feedback that was `sent` then.
+    pub fn on_feedback(&mut self, sent: Time, delay: TimeDelta) {
+        self.wander.on_feedback(sent, delay, self.jitter());
+    }
+
     /// The one-way delay that a packet of a train typically has after the bottleneck.
     pub fn usual_delay(&self) -> Option<TimeDelta> {
         Some(self.delays.base()? + self.jitter() * params().usual_hold)
@@ -104,9 +127,11 @@ impl LinkModel {
         self.cross_traffic > params().shared_from
     }
 
-    /// When the bottleneck had passed on the newest packet to arrive, on our clock.
+    /// When the bottleneck had passed on the newest packet to arrive, on our clock. The capacity's word
+    /// stands as far as wander can explain the arrival, so that wander neither idles the link nor fills it.
     pub fn confirmed_until(&self) -> Option<Time> {
-        Some(self.trains.last?.arrived - self.usual_delay()?)
+        let latest = self.trains.last?.arrived - self.usual_delay()?;
+        Some(self.expected_to_leave.max(latest - self.wander()).min(latest))
     }
 
     /// The highest rate that a policer or a small receive queue lets through.
@@ -168,20 +193,25 @@ impl LinkModel {
     ) -> Option<Passage> {
         let (sent, bytes) = (packet.sent, usize::from(packet.bytes));
         let (before, base, jitter) = (self.trains.last, self.delays.base(), self.jitter());
+        let began = self.confirmed_until().map_or(sent, |it| it.max(sent));
         self.receive_queue.on_packet(packet, false);
         self.measure(now, packet, arrived);
         let (service, lost_bytes) =
             (self.capacity.time_for(bytes), std::mem::take(&mut self.lost_bytes));
+        self.expected_to_leave = began + self.capacity.time_for(bytes + lost_bytes);
         let Some((before, base)) = before.zip(base) else {
             self.drops.on_delivered(packet, || false);
             return None;
         };
         let (delay, gap) = (arrived - sent, arrived - before.arrived);
-        self.jitter.on_arrival(delay - base, gap, service, sent == before.sent && lost_bytes == 0);
-        let queue = (delay - base - jitter - service).max(TimeDelta::ZERO);
-        let occupied = gap.min(delay - base - jitter).max(TimeDelta::ZERO);
+        let (follows, wander) = (sent == before.sent && lost_bytes == 0, self.wander());
+        self.jitter.on_arrival(delay - base, gap, service, follows, wander);
+        self.wander.on_arrival(sent, service, arrived - base);
+        let unqueued = base + jitter + wander;
+        let queue = (delay - unqueued - service).max(TimeDelta::ZERO);
+        let occupied = gap.min(delay - unqueued).max(TimeDelta::ZERO);
         self.drops.on_delivered(packet, || {
-            let queue_before = before.arrived - before.sent - base - jitter - service;
+            let queue_before = before.arrived - before.sent - unqueued - service;
             queue.max(queue_before)
                 < params().overload_loss_queue.max(self.peak_queue * NEARLY_FULL)
         });
@@ -198,7 +228,9 @@ impl LinkModel {
         let delivery = Delivery { sent: packet.sent, arrived, bytes: packet.bytes.into() };
         let (base, jitter) = (self.delays.base(), self.jitter());
         let sample = self.trains.add(delivery, &self.capacity, jitter, base);
-        let change = sample.and_then(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter));
+        let wander = self.wander();
+        let change =
+            sample.and_then(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter, wander));
         let bound = base
             .filter(|_| packet.is_tail && jitter > params().jitter)
             .and_then(|it| self.trains.longest_service(it));

@@ -28,7 +28,7 @@ impl Controller {
                 false => params().compete_after,
             };
             let is_lasting = now - congestion.began > patience + path.rtt * 4.0;
-            if is_lasting && self.suspects_loss_based_flow(now) && !self.is_draining() {
+            if is_lasting && self.suspects_loss_based_flow(now) && !self.is_draining(path) {
                 self.is_competing = true;
                 // It takes back only what it was using. On a link with room, every sender's share is 1.
                 let before = congestion.share_before.min(self.used_share.max(self.share));
@@ -57,9 +57,9 @@ impl Controller {
         self.recent_queues.iter().all(|&queue| queue > longest) || now < self.overflow_until
     }
 
-    fn is_draining(&self) -> bool {
+    fn is_draining(&self, path: &Path) -> bool {
         let [newest, .., oldest] = self.recent_queues;
-        newest < oldest - params().jitter
+        newest < oldest - params().jitter - path.wander * 0.5
     }
 
     /// Behind a download the queue seems empty now and then too, but not for long.
@@ -95,7 +95,7 @@ impl Controller {
             self.floor = self.share * params().compete_backoff;
             return;
         }
-        if self.is_draining() || self.calm_intervals > 0 {
+        if self.is_draining(path) || self.calm_intervals > 0 {
             // A download would refill the queue. Senders like this one leave it to drain.
             return;
         }
@@ -125,6 +125,7 @@ mod tests {
             base_delay,
             rtt: base_delay * 2.0,
             jitter: params().jitter,
+            wander: TimeDelta::ZERO,
             is_shared: true,
             dropping: Dropping::Unlikely,
             heeds_overload: false,

@@ -220,7 +220,7 @@ impl Controller {
                 self.used_share += (used - self.used_share) * USED_WEIGHT;
             }
             self.learn_usual_share(packet.sent);
-            if self.is_rerouted() {
+            if self.is_rerouted(path) {
                 *self = Self { calm_intervals: CALM_INTERVALS, ..Self::new(Rate::UNLIMITED) };
                 return true;
             }
@@ -251,8 +251,8 @@ impl Controller {
             self.overload_on_lost(now, packet.sent, path);
         }
         // Random loss strikes at any delay, and a full buffer only at the greatest.
-        if self.peak_delay.get().is_some_and(|peak| self.last_delay > -peak - params().jitter * 2.0)
-        {
+        let margin = params().jitter * 2.0 + path.wander;
+        if self.peak_delay.get().is_some_and(|peak| self.last_delay > -peak - margin) {
             self.overflow_until = now + params().compete_memory;
         }
         if (self.is_competing || is_lasting) && packet.sent > self.loss_event_end {
@@ -266,14 +266,15 @@ impl Controller {
 
     /// Whether the queue is really a longer route. Other flows' packets would make it vary, unless
     /// they kept the buffer full.
-    fn is_rerouted(&self) -> bool {
+    fn is_rerouted(&self, path: &Path) -> bool {
         let Some(congestion) = self.congestion else { return false };
         let min = self.recent_queues.into_iter().fold(self.recent_queues[0], Ord::min);
+        let flat = params().jitter + path.wander * 0.5;
         congestion.share_before >= LARGE_SHARE
             && congestion.was_calm
             && (REROUTE_INTERVALS + 1..=2 * REROUTE_INTERVALS).contains(&congestion.intervals)
             && congestion.tail_losses < FULL_BUFFER_TAILS
-            && self.recent_queues.iter().all(|&queue| queue - min < params().jitter)
+            && self.recent_queues.iter().all(|&queue| queue - min < flat)
             && !self.is_competing()
     }
 

@@ -13,6 +13,8 @@ pub(crate) struct Path {
     pub rtt: TimeDelta,
     /// How long it may hold a packet without any queue.
     pub jitter: TimeDelta,
+    /// How far its delay wanders beyond that.
+    pub wander: TimeDelta,
     /// Whether other flows are using the bottleneck, and whether it is dropping our packets.
     pub is_shared: bool,
     pub dropping: Dropping,

@@ -181,3 +181,25 @@ fn jitter_with_runs_of_loss_is_not_taken_for_congestion() {
         assert!(low > 0.85 && high < 1.15);
     }
 }
+
+#[test]
+fn a_wandering_delay_is_taken_neither_for_a_queue_nor_for_a_changing_link() {
+    for (mbps, wander_ms) in [(0.5, 8), (8.0, 4), (8.0, 16), (20.0, 8), (100.0, 8)] {
+        let link = Link { wander: TimeDelta::ms(wander_ms), ..link(&[(0, mbps)]) };
+        let trace = alone(&link, &mut Ours::new(mbps / 4.0));
+        let (used, queue) = (trace.mbps(5000..END_MS) / mbps, trace.queue_p95_ms(5000..END_MS));
+        let low = trace.target_mbps(5000..END_MS, 5) / mbps;
+        println!("{mbps} Mbit/s, {wander_ms} ms: {used:.2} used, rate {low:.2}, {queue:.0} queued");
+        assert!(used > 0.9 && low > 0.8 && queue < 80.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the limit stayed low")]
+fn known_issue_a_policer_whose_rate_rises_is_followed_slowly() {
+    let steps = Vec::from_iter((0..30).step_by(4).zip([5.0, 15.0].into_iter().cycle()));
+    let link = Link { policed: true, buffer: TimeDelta::ms(100), ..link(&steps) };
+    let mbps = alone(&link, &mut Ours::new(4.0)).mbps(12_000..28_000);
+    println!("{mbps:.1} Mbit/s of a mean of 10");
+    assert!(mbps > 7.5, "the limit stayed low");
+}

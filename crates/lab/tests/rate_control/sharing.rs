@@ -150,3 +150,27 @@ fn a_sender_that_starts_too_fast_into_a_full_buffer_slows_down() {
         assert!(ms < 500.0);
     }
 }
+
+#[test]
+fn wander_does_not_hide_the_queue_of_our_own_kind() {
+    let link = Link { wander: TimeDelta::ms(8), ..link(&[(0, 40.0)]) };
+    let traces = one_after_another(&link, &mut [(); 4].map(|()| Ours::feed(1.0)));
+    let [least, used, queue, lost] = summarize("feeds with wander", 40.0, &traces);
+    assert!(least > 0.7 && used > 0.9 && queue < 80.0 && lost < 0.1);
+}
+
+#[test]
+#[should_panic(expected = "the download took more")]
+fn known_issue_with_wander_a_download_takes_more_of_a_link() {
+    let link = Link { wander: TimeDelta::ms(8), ..link(&[(0, 40.0)]) };
+    let beside_download = |wander| {
+        let (mut ours, mut download) = (Ours::feed(1.0), Cubic::new());
+        let link = Link { wander, ..link.clone() };
+        let traces = run(&link, vec![(&mut ours, 0..END_MS), (&mut download, 5000..END_MS)]);
+        [0, 1].map(|it| traces[it].mbps(SETTLED) / 40.0)
+    };
+    let [[steady, _], [ours, theirs]] = [TimeDelta::ZERO, link.wander].map(beside_download);
+    println!("with wander: ours {ours:.2}, CUBIC {theirs:.2}; without: ours {steady:.2}");
+    assert!(theirs > 0.4 && ours > 0.12, "one was starved");
+    assert!(ours > 0.7 * steady, "the download took more");
+}

@@ -1,0 +1,75 @@
+//! Measures how far a path's delay wanders by itself, as on radio, through a VPN or on a busy host.
+//!
+//! On the way forth such a delay looks like other flows' queue, or like a capacity that changes. But our
+//! media do not load the way back. So a delay that varies *both* ways is the path's own, and backing off
+//! would not shorten it. Only falls are counted, so that a queue which builds up is never taken for it.
+
+use panorelay_proto::units::{Time, TimeDelta};
+
+use crate::params::params;
+
+/// Delays are compared over at least this time, in which a wander moves further than jitter does.
+const LAG: TimeDelta = TimeDelta::ms(45);
+/// The mean fall begins as if it had the first number of samples, and is over at most the second.
+const FIRST_SAMPLES: u32 = 4;
+const MOST_SAMPLES: u32 = 100;
+/// One fall counts for no more than this multiple of the mean. The end of an outage is no wander.
+const OUTLIER: f64 = 6.0;
+/// The way forth shows only part of its wander, since the rest passes for changes of the capacity.
+const FORTH_GAIN: f64 = 2.0;
+/// This share of the jitter's longest hold shows up as wander too, and is not allowed for twice.
+const JITTER_OVERLAP: f64 = 0.6;
+
+/// The mean amount by which one direction's delay falls within [`LAG`].
+#[derive(Clone, Copy, Debug, Default)]
+struct Falls {
+    last: Option<(Time, TimeDelta)>,
+    samples: u32,
+    mean: TimeDelta,
+}
+
+impl Falls {
+    fn on_delay(&mut self, sent: Time, delay: TimeDelta) {
+        if self.last.is_some_and(|(then, _)| sent - then < LAG) {
+            return;
+        }
+        let Some((_, before)) = self.last.replace((sent, delay)) else { return };
+        let most = self.mean * OUTLIER + params().jitter * 2.0;
+        let fall = (before - delay).max(TimeDelta::ZERO).min(most);
+        self.samples = (self.samples + 1).min(MOST_SAMPLES);
+        self.mean += (fall - self.mean) * f64::from(self.samples.max(FIRST_SAMPLES)).recip();
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WanderEstimator {
+    forth: Falls,
+    back: Falls,
+    /// When the newest packet would have left a bottleneck that carried only ours.
+    left_alone: Time,
+    reach: TimeDelta,
+}
+
+impl WanderEstimator {
+    /// The delay that the wander seldom exceeds. It is zero on a steady path.
+    pub fn reach(&self) -> TimeDelta {
+        self.reach
+    }
+
+    /// Takes in a packet that the link needed `service` for, and that `arrived` then, less the base delay.
+    pub fn on_arrival(&mut self, sent: Time, service: TimeDelta, arrived: Time) {
+        self.left_alone = (self.left_alone.max(sent) + service).min(arrived);
+        self.forth.on_delay(sent, arrived - self.left_alone);
+    }
+
+    /// Takes in the one-way `delay` of a feedback, on a path with so much `jitter` beyond the usual.
+    pub fn on_feedback(&mut self, sent: Time, delay: TimeDelta, jitter: TimeDelta) {
+        let params = params();
+        self.back.on_delay(sent, delay);
+        let fall = self.back.mean.min(self.forth.mean * FORTH_GAIN);
+        let reach = fall * params.wander_gain - params.jitter - jitter * JITTER_OVERLAP;
+        // Less is only the noise of measuring a steady path.
+        let is_wandering = reach > params.jitter;
+        self.reach = if is_wandering { reach.min(params.max_wander) } else { TimeDelta::ZERO };
+    }
+}
