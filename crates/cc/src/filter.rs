@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use panorelay_proto::cache::{Cache, MAX_FRAMES};
-use panorelay_proto::unit::{Frame, Header, Level, Track, Tracks, Unit};
+use panorelay_proto::unit::{Frame, Header, Level, Track, Tracks, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Holds, TransportFeedback};
 
@@ -199,17 +199,30 @@ impl TrunkFilter {
     /// soften a takeover, and must not hold up the sender's own viewers.
     fn open_older(&mut self, now: Time, track: Track, cache: &Cache) {
         let mut walked = Walked::default();
-        for (age, last) in cache.units(track).rev().take(cache.reach() as usize).enumerate() {
-            for unit in self.lacking_for(last, &mut walked, cache).into_iter().filter(|_| age > 0) {
+        for unit in self.lacking(track, cache) {
+            walked.visit(unit.header.frame);
+        }
+        for last in cache.units(track).rev().take(cache.reach() as usize) {
+            for unit in self.lacking_for(last, &mut walked, cache) {
                 self.trunk.push(now, unit.clone(), Priority::Watched);
             }
         }
     }
 
-    /// What the far end lacks of the chain to a track's newest unit, oldest first.
+    /// What the far end lacks of the chain to a track's newest unit, oldest first. A unit of that chain
+    /// may still be on its way here. It will be sent alone, so the chain of the unit before it goes now.
     fn lacking<'c>(&self, track: Track, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
-        let last = cache.units(track).next_back();
-        last.map_or_else(Vec::new, |last| self.lacking_for(last, &mut Walked::default(), cache))
+        let (mut lacking, mut walked) = (Vec::new(), Walked::default());
+        let mut units = cache.units(track).rev();
+        let mut last = units.next();
+        while let Some(unit) = last {
+            let part = self.lacking_for(unit, &mut walked, cache);
+            let parent = part.first().and_then(|oldest| oldest.header.parent);
+            let missing = parent.filter(|&frame| cache.get(UnitId { track, frame }).is_none());
+            last = missing.and_then(|frame| units.find(|it| it.header.frame < frame));
+            lacking.splice(..0, part);
+        }
+        lacking
     }
 
     /// What the far end lacks of a track's units from the frame `first` on, and of their chains.
@@ -348,6 +361,18 @@ mod tests {
         assert_eq!(filter.trunk.waiting(Priority::Essential), chain.iter().sum::<u32>() as usize);
         assert!(filter.trunk.waiting(Priority::Watched) > 0);
         assert_eq!(filter.trunk.waiting(Priority::Live), 0);
+    }
+
+    #[test]
+    fn the_chain_behind_a_unit_that_is_still_on_its_way_is_urgent_too() {
+        let mut cache = Cache::new(sample::take());
+        for frame in (32..=38).filter(|&frame| frame != 36) {
+            cache.insert(Arc::new(sample::unit(Track::BASE, frame)));
+        }
+        let mut filter = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        filter.select(Time(0), Selection::BASE, &cache);
+        let waiting = [Priority::Essential, Priority::Watched].map(|it| filter.trunk.waiting(it));
+        assert_eq!(waiting, [bytes(Track::BASE, [32, 34, 35, 38]), bytes(Track::BASE, [33, 37])]);
     }
 
     #[test]
