@@ -177,23 +177,12 @@ fn freezes_if_the_camera_returns(later_ms: i64) -> bool {
     trial.run(None).unwrap().report.violations.freeze > 0
 }
 
-const FREEZING_RETURNS_MS: [i64; 4] = [115, 230, 235, 240];
-
 #[test]
 fn viewers_of_a_small_full_relay_do_not_freeze_just_after_their_camera_returns() {
-    let others = (0..160)
-        .into_par_iter()
-        .map(|step| step * 5)
-        .filter(|it| !FREEZING_RETURNS_MS.contains(it));
+    let timings = (0..160).into_par_iter().map(|step| step * 5);
     let frozen: Vec<_> =
-        others.filter(|&later_ms| freezes_if_the_camera_returns(later_ms)).collect();
+        timings.filter(|&later_ms| freezes_if_the_camera_returns(later_ms)).collect();
     assert!(frozen.is_empty(), "viewers froze at {frozen:?} ms");
-}
-
-#[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_viewers_of_a_small_full_relay_now_and_then_freeze_as_their_camera_returns() {
-    assert!(!FREEZING_RETURNS_MS.into_iter().any(freezes_if_the_camera_returns), "viewers froze");
 }
 
 /// The first relay that it reaches is cut off, and names a standby that has died.

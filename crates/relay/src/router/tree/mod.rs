@@ -196,6 +196,8 @@ impl Tree {
         watched.is_stranded = self.needs_tiles_from_camera(call, cx);
         let is_source = call.is_ingest(cx) || watched.is_stranded;
         let cameras = call.sources.iter_mut().filter(|(_, it)| is_source || it.watched.is_stranded);
+        // Lists for a camera that is out would pile up, and all go ahead of the base when it returns.
+        let cameras = cameras.filter(|(_, it)| cx.now - it.heard < params().ping_after * 2.0);
         let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
         let source = self.parents.tile_source();
         let pulls =
