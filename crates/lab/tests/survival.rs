@@ -200,9 +200,6 @@ fn a_relay_that_runs_a_twelfth_of_the_time_gets_keyframes_through_until_it_is_le
     }
 }
 
-/// Seeds and quotas with which the new edge takes the queue that the slow one has left for an overload.
-const FREEZING_MOVES: [(u64, i64); 1] = [(143, 8)];
-
 #[test]
 fn viewers_do_not_freeze_before_a_slow_relay_is_left() {
     let runs = (1..=300).into_par_iter().flat_map_iter(|seed| [(seed, 8), (seed, 1)]);
@@ -210,17 +207,8 @@ fn viewers_do_not_freeze_before_a_slow_relay_is_left() {
         let report = with_a_slow_ingest(seed, quota_ms).report;
         report.longest_freeze_ms > 500 || report.violations.evicted > 0
     };
-    let failed: Vec<_> =
-        runs.filter(|it| !FREEZING_MOVES.contains(it)).filter(has_failed).collect();
+    let failed: Vec<_> = runs.filter(has_failed).collect();
     assert!(failed.is_empty(), "viewers froze or were put out with {failed:?}");
-}
-
-#[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_a_viewer_now_and_then_freezes_just_after_it_has_left_a_slow_relay() {
-    for (seed, quota_ms) in FREEZING_MOVES {
-        assert_back_within(500, &with_a_slow_ingest(seed, quota_ms));
-    }
 }
 
 #[test]

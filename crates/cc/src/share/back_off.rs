@@ -7,7 +7,7 @@
 
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::overload::Overload;
+use super::overload::{Hindsight, Overload};
 use super::path::Path;
 use super::{Controller, LARGE_SHARE, MIN_SHARE};
 use crate::link::{Dropping, Passage};
@@ -24,6 +24,7 @@ impl Controller {
         let is_strained = Some(packet.sent) < self.strained_until;
         self.is_crowded =
             is_strained && packet.sent > self.sole_until && path.is_crowded_at(self.share);
+        self.undo_spurious_overload(packet);
         self.end_overload(packet, path);
         self.make_way(packet, path);
         let limit = if self.is_crowded { params().crowded_queue } else { params().overload_queue };
@@ -38,6 +39,7 @@ impl Controller {
                 if self.is_crowded { params().crowded_backoff } else { params().overload_backoff };
             let share = (passed * backoff).min(overload.share_before).max(MIN_SHARE);
             let share = share.max(*overload.least_share.get_or_insert(share * backoff));
+            overload.cut_at.get_or_insert(packet.sent + packet.queue + path.rtt);
             self.yielded = (self.yielded * self.share / share).clamp(1.0, MIN_SHARE.recip());
             self.share = share;
         }
@@ -81,10 +83,21 @@ impl Controller {
     fn end_overload(&mut self, packet: &Passage, path: &Path) {
         let is_over =
             |it: &mut Overload| (self.is_competing && !it.is_flood) || it.ends_with(packet, path);
-        let was_flood = self.overload.take_if(is_over).is_some_and(|it| it.is_flood);
+        let Some(overload) = self.overload.take_if(is_over) else { return };
         // A download's queue would not have drained when we held back.
-        if was_flood && packet.queue < params().overload_queue * 0.5 {
+        if overload.is_flood && packet.queue < params().overload_queue * 0.5 {
             (self.is_competing, self.congestion, self.floor) = (false, None, 0.0);
         }
+        self.hindsight = (!overload.is_held).then(|| Hindsight::new(overload, packet));
+    }
+
+    fn undo_spurious_overload(&mut self, packet: &Passage) {
+        let Some(hindsight) = &mut self.hindsight else { return };
+        let Some(is_spurious) = hindsight.verdict(packet) else { return };
+        if is_spurious && self.overload.is_none() {
+            self.share = self.share.max(hindsight.overload.share_before);
+            self.yielded = 1.0;
+        }
+        self.hindsight = None;
     }
 }

@@ -16,7 +16,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 
 use self::interval::{Interval, MEAN_OVER_MIN};
-use self::overload::Overload;
+use self::overload::{Hindsight, Overload};
 pub(crate) use self::path::Path;
 use crate::history::SentPacket;
 use crate::link::{Dropping, Passage};
@@ -78,6 +78,7 @@ pub(crate) struct Controller {
     recent_queues: [TimeDelta; REROUTE_INTERVALS],
     congestion: Option<Congestion>,
     overload: Option<Overload>,
+    hindsight: Option<Hindsight>,
     /// Until when drops or a very long queue are remembered, which all flows on a link see alike.
     strained_until: Option<Time>,
     has_made_way: bool,
@@ -128,6 +129,7 @@ impl Controller {
             recent_queues: Default::default(),
             congestion: None,
             overload: None,
+            hindsight: None,
             strained_until: None,
             has_made_way: false,
             last_queue: TimeDelta::ZERO,

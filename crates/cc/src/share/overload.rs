@@ -2,6 +2,7 @@
 
 use panorelay_proto::units::{Time, TimeDelta};
 
+use super::LARGE_SHARE;
 use super::path::Path;
 use crate::link::Passage;
 use crate::params::params;
@@ -22,6 +23,8 @@ pub(super) struct Overload {
     pub is_flood: bool,
     /// The least that it cuts the share to. Once we hold back, little passes because little is sent.
     pub least_share: Option<f64>,
+    /// About when it first cut the share.
+    pub cut_at: Option<Time>,
     /// The time in which our packets were at the bottleneck, and the part of it in which they were served.
     occupied: TimeDelta,
     served: TimeDelta,
@@ -49,5 +52,37 @@ impl Overload {
         self.is_proven |= packet.queue >= params().overload_queue;
         let is_known = self.is_proven && self.occupied >= params().overload_queue * 0.5;
         is_known.then(|| self.served / self.occupied)
+    }
+}
+
+/// Tests whether an overload that has ended was one, as the Eifel algorithm (RFC 3522) does for a timeout.
+///
+/// The packets that left before the share was cut show what the link carries at the old rate. If they have
+/// it to themselves, the queue was only left over, as from the relay that a viewer has just come from.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Hindsight {
+    /// The overload.
+    pub overload: Overload,
+    /// When the first packet without its queue arrived, and the link's time on ours since then.
+    began: Time,
+    served: TimeDelta,
+}
+
+impl Hindsight {
+    /// Begins with the `packet` that has ended an overload.
+    pub fn new(overload: Overload, packet: &Passage) -> Self {
+        Self { overload, began: packet.sent + packet.delay, served: TimeDelta::ZERO }
+    }
+
+    /// Takes in a packet. Returns whether the overload was spurious, once that is known.
+    pub fn verdict(&mut self, packet: &Passage) -> Option<bool> {
+        let Overload { cut_at, ends_below, .. } = self.overload;
+        if Some(packet.sent) >= cut_at || packet.queue >= ends_below {
+            return Some(false);
+        }
+        self.served += packet.service;
+        let span = packet.sent + packet.delay - self.began;
+        let is_known = self.served >= params().overload_queue * 0.5;
+        is_known.then(|| self.served > span * LARGE_SHARE)
     }
 }
