@@ -78,8 +78,11 @@ impl Uploader {
     fn holding_up(&mut self, now: Time) -> Option<RelayId> {
         let awaited = self.awaited_home(now);
         let timeout = params().holdup_timeout + self.confirmations.interval * 2.0;
-        // A home that fails in part may first have held up the other, so that time counts too.
-        let patience = if self.pause(now) > timeout { timeout * 0.5 } else { timeout };
+        // A home that fails in part may first have held up the other, so that time counts too. But once
+        // both have the frame, it is only a round of confirmations from being saved.
+        let is_at_both = |next| self.replicas.iter().all(|it| it.has_all(&next));
+        let is_stalled = self.pause(now) > timeout && !self.next_to_save().is_some_and(is_at_both);
+        let patience = if is_stalled { timeout * 0.5 } else { timeout };
         let Holdup { holders, waiting, awaited_at, backoff, has_left_one, .. } = &mut self.holdup;
         // A take's first homes have been sent every frame, and should have one by now.
         let has_nothing = |relay: &RelayId| {
