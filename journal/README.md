@@ -23,7 +23,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A crowd's votes](turns-by-votes.md) | Find where a crowd turns sooner, and spend idle time on keyframes |
 | [Fallback levels](fallback-levels.md) | Which lower level is kept ready for a link's fall, and for a change of relay |
 | [Falls and runs of loss](falls-and-runs-of-loss.md) | Notice a fall one burst sooner, and get tiles through runs of loss |
-| [A delay that wanders](wandering-delay.md) | Tell it from a queue by the way back; built, and held back by three freezes |
+| [A delay that wanders](wandering-delay.md) | Tell it from a queue by the way back |
 | [A few viewers on one link](a-few-on-one-link.md) | They divide it equally, and keep their levels |
 
 ## Through a failure

@@ -28,6 +28,6 @@ The first version swapped back to an ingest that had just died, which still seem
 - **By WebSocket, when a zone fails.** The simulator shows it too: 400 viewers on 0.3 to 0.4 Mbit/s had two freezes in three runs of three failures. One viewer had just been moved to an edge in its old edge's zone, kept the old edge as its standby, and lost both.
   The other froze just after dialling a new standby, and dialled again while its edge was silent. About half of the gaps of over 300 ms came 1 to 2.5 s after a failure, when standbys are dialled. So handshakes probably overflow such links, and TCP then holds up the base.
   Keeping the old standby after a move within a zone, and pausing tiles for the handshake, are the leads.
-- **Just after a slow relay has been left.** A viewer on 1.15 Mbit/s changed relays while the old one had 120 ms queued on its link. The new feed took that for an overload, and stayed at its least rate of 0.4 Mbit/s. A keyframe of 29 kB then took 840 ms, with three losses.
+- **Just after a slow relay has been left.** A viewer on 1.15 Mbit/s changed relays while the old one had 120 ms queued on its link. The new feed took that for an overload, and stayed at its least rate of 0.4 Mbit/s. A keyframe of 29 kB then took 840 ms, with three losses. It has [since been mended](bugs/five-thin-margins.md).
 
 Untested drafts of two fixes for the freezes by WebSocket are in commit 246a8a3b.

@@ -6,9 +6,8 @@ delay wanders over tens of milliseconds whatever is sent. With a mean wander of 
 The controller took the wander for other flows' queue. A wander also stretches and squeezes each train by its slope, so the change detector kept restarting the capacity.
 The [estimator of jitter](link-model.md) saw little of it, since a capacity that follows the slope leaves nothing to catch up.
 
-**Nothing below is in the product yet.** The commit "Leave steady paths as they were" has the last form, and the next takes it back. On seeds 401 and 402 it had 97.4, 96.8 and 92.0% of turns in time
-at 4, 8 and 16 ms, with every guard. But trials 9166 and 6002271 then froze a viewer, and both pass with `cc.wander_gain=0`. So did one timing of trial 20000088. Their causes were not traced.
-A guess is that a full relay queues packets both ways, which then passes for wander. "Kept" below means kept in that commit.
+The design was first taken back, since trials 9166 and 6002271 then froze a viewer, and passed with `cc.wander_gain=0`. We guessed that a full relay's queues passed for wander. That was wrong:
+the change had only moved the trials' timing onto [older faults](bugs/five-thin-margins.md).
 
 **Method.** All figures are simulated, for 32 viewers with recorded heads on the links of `swing`, on two or three tuning seeds. That is 1,000 to 1,500 turns, so up to a point is noise.
 [The map of links](../docs/dev/links.md) shows the product as it is.

@@ -534,6 +534,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A slow clock gave a call earlier recordings](a-slow-clock-gave-a-call-earlier-recordings.md)
 - [A slow wall clock shut a relay out of its cluster](a-slow-wall-clock-shut-a-relay-out.md)
 - [A small relay froze its viewers just after their camera returned](a-small-relay-freezes-after-its-camera-returns.md)
+- [Five faults behind the tests that tipped at any change](five-thin-margins.md)
 - [A snapshot of a replay always failed](a-replay-had-no-snapshot.md)
 - [A source's slow clock erased an imported recording](a-sources-slow-clock-erased-an-import.md)
 - [A split of the relays left the second home's side without tiles](a-split-left-one-side-without-tiles.md)

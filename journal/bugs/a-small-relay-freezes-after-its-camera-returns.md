@@ -24,5 +24,5 @@ Having a catalog also wait for the base on its own trunk gained nothing, and was
 
 ## It came back
 
-Four of the 160 timings freeze a viewer again: 115, 230, 235 and 240 ms. None did at ddf9a781, and the same four do at 6d5face4, before the changes to failovers and playout. The messages that name a take's hosts are the first suspect, but the cause was not traced.
-Those four now have an expected failure, and the other 156 are asserted as before. That eases the test, and is no cure. The same was done for one of the 600 runs of `viewers_do_not_freeze_before_a_slow_relay_is_left`.
+Four of the 160 timings froze a viewer again: 115, 230, 235 and 240 ms. None did at ddf9a781, and the same four did at 6d5face4, before the changes to failovers and playout. The messages that name a take's hosts were the first suspect.
+For a while those four had an expected failure. [The cause](five-thin-margins.md) was not the hosts' messages, but lists of watched tracks that had piled up during the outage. All 160 timings are asserted again.
