@@ -2,10 +2,12 @@
 
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::LARGE_SHARE;
 use super::path::Path;
 use crate::link::Passage;
 use crate::params::params;
+
+/// Packets that fill this share of the link's time have it to themselves.
+const SOLE_USE: f64 = 0.8;
 
 /// A time in which the queue is so long that only essential data should go.
 #[derive(Clone, Copy, Debug, Default)]
@@ -83,6 +85,6 @@ impl Hindsight {
         self.served += packet.service;
         let span = packet.sent + packet.delay - self.began;
         let is_known = self.served >= params().overload_queue * 0.5;
-        is_known.then(|| self.served > span * LARGE_SHARE)
+        is_known.then(|| self.served > span * SOLE_USE)
     }
 }
