@@ -1,7 +1,11 @@
+use jsonwebtoken::{EncodingKey, Header};
+use panorelay_proto::access::{Authority, EXPIRED};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wall_clock::Estimate;
 use panorelay_transport::wall_clock::machine_setting;
 
+use super::ring::READS_TO_LIFT;
 use super::*;
 
 const KEY: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
