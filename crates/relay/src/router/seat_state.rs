@@ -76,7 +76,9 @@ impl Seats {
         let has_arrived = is_fed(&change) && !self.own.get(&key).is_some_and(is_fed);
         self.arrivals = self.arrivals.wrapping_add(has_arrived.into());
         self.ledger.on_change(now, None, &change);
-        let is_urgent = has_arrived || change.usage == SeatUse::Asking;
+        // A standby that takes over has its lease, and so its place. After a zone's loss those are most arrivals.
+        let is_counted = self.own.get(&key).is_some_and(|it| it.has_lease);
+        let is_urgent = (has_arrived && !is_counted) || change.usage == SeatUse::Asking;
         self.unsent.values_mut().for_each(|unsent| unsent.insert(key, is_urgent));
         if change.usage == SeatUse::Gone {
             self.own.remove(&key);

@@ -1,17 +1,20 @@
 //! Locks and limits stay exact while a home takes many steps, or many seconds, over a call's seats.
 
+use std::collections::BTreeMap;
+
 use panorelay_proto::decisions::{Decisions, Entry};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::ParticipantId;
+use panorelay_proto::room::{ParticipantId, Presence};
 use panorelay_proto::wire::{MAX_MESSAGE_BYTES, Message, Reason, SeatChange, SeatUse};
 
-use crate::calls::{ingest, running};
+use crate::calls::{ingest, ranked, running};
 use crate::cuts::is_pending;
 use crate::locks::{GUS, lock, stay};
 use crate::returns::guide_at;
 use crate::spares::find;
 use crate::tickets::{LINK, Puppet, door, hello};
+use crate::trees::Tour;
 use crate::world::World;
 
 /// A relay that the test speaks for, and its links to some others.
@@ -80,6 +83,25 @@ fn nobody_is_admitted_to_a_call_with_a_limit_while_a_relay_has_more_seats_to_rep
     edge.send(&mut world, &Message::MoreSeats { has_more: false });
     world.run(1000);
     assert_eq!(newcomer.refusal(&world), Some(Reason::Full));
+}
+
+#[test]
+fn new_homes_admit_nobody_to_a_full_call_in_the_seconds_that_an_edge_takes_to_report_it() {
+    let mut tour = Tour { world: running(8, 1000.0, 0), viewers: BTreeMap::new() };
+    *tour.world.keys.max_viewers.lock().unwrap() = Some(12_000);
+    let ranked = ranked(&tour.world.members);
+    for _ in 0..12_000 {
+        tour.add_viewer(ranked[7], LINK, Presence::default());
+    }
+    tour.world.run(500);
+    ranked[..2].iter().for_each(|&home| tour.world.kill(home));
+    let (world, mut newcomers) = (&mut tour.world, Vec::new());
+    for _ in 0..50 {
+        newcomers.push(Puppet::join(world, door(world, ranked[2].0), LINK, None));
+        world.run(100);
+    }
+    world.run(1000);
+    assert!(newcomers.iter().all(|it| it.refusal(world) == Some(Reason::Full)));
 }
 
 #[test]
