@@ -130,3 +130,28 @@ fn a_standby_chosen_during_another_zones_outage_leaves_its_edges_zone() {
     let outage = "{ at_s = 4, fault = { kind = 'kill', relay = 'zone:0', for_s = 3 } }";
     assert_eq!(freezes_at_a_zones_death(&[outage]), 0, "viewers froze");
 }
+
+/// The longest that a viewer of a call on six relays is without a standby once a zone has died.
+fn wait_for_a_standby_ms() -> u64 {
+    let text = "name = 'standbys'
+        duration_s = 9
+        cluster = { relays = 6, zones = 3, threads = 1 }
+        events = [{ at_s = 4, fault = { kind = 'kill', relay = 'zone:0' } }]
+        [[calls]]
+        viewers = 150
+        join_over_s = 2
+        camera = { top_mbps = 0.6, grid = [4, 2], fps = 15 }
+        audience = [{ gaze_hz = 10, head = { model = 'still' }, link = { mbps = 1, rtt_ms = 60 } }]";
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options::default(), |_| {});
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
+    report.faults.iter().map(|fault| fault.new_standby_ms).max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the last new standby is late")]
+fn known_issue_a_viewer_whose_idle_standby_dies_has_another_only_after_over_two_seconds() {
+    let ms = wait_for_a_standby_ms();
+    assert!((1000..4000).contains(&ms), "{ms} ms is another fault");
+    assert!(ms <= 2000, "the last new standby is late: {ms} ms");
+}
