@@ -8,7 +8,7 @@ WASM_SOURCES := Cargo.lock scripts/wasm.sh $(shell find $(addprefix crates/,prot
 # COMMAND:DEBIAN_PACKAGE. OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 BUILD_TOOLS := c++:g++ nasm:nasm cmake:cmake perl:perl python3:python3
 RUST_TEST_TOOLS := dpkg-shlibdeps:dpkg-dev etcd:etcd-server etcdctl:etcd-client ffmpeg:ffmpeg pebble:pebble curl:curl strace:strace \
-	docker-compose:docker-compose
+	docker-compose:docker-compose python3-aiortc
 WEB_TEST_TOOLS := chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb \
 	WebKitWebDriver:webkit2gtk-driver gstreamer1.0-libav gstreamer1.0-plugins-bad
 
@@ -19,7 +19,7 @@ NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextes
 export PATH := $(PATH):$(abspath target/tools/bin)
 
 .DELETE_ON_ERROR:
-.PHONY: build plain package install audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
+.PHONY: build plain package install audit-browsers microbench serve measure-latency measure-go-live page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it, optimised by a profile of a short run: see docs/dev/cost.md.
 build: tools web/dist/index.html
@@ -82,6 +82,11 @@ measure-voice: plain
 measure-latency: plain
 	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run latency
+
+## Go live from Chromium, on a clean uplink and on one that swings: the figures in docs/guide/whip.md. Linux only.
+measure-go-live: plain
+	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2 nft:nftables
+	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run go-live
 
 ## Micro-benchmarks of the planner and of both packet paths.
 microbench: tools

@@ -142,6 +142,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [SRT on a bad link](srt-on-a-bad-link.md) | Wait for ten round trips, and hold the sender back by its flow window |
 | [SRT's passphrase](srt-passphrase.md) | It is the end of the stream key |
 | [Ingest](ingest.md) | Libraries for RTMP and SRT, one take across a dropout, an adaptive jitter buffer |
+| [WHIP](whip.md) | No new port, true timestamps, and a sender that is told of a fall |
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
 | [The camera's delay](camera-delay.md) | Open without decoding twice, forgive no backlog, and keep ffmpeg's pipe for now |
 | [A pool of ingests](ingest-pool.md) | Offer a stream to one tiler after another |

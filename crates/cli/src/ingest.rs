@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Instant;
 
 use panorelay_ingest::{Config, Ingest, Ports, Saving, Tiling};
+use panorelay_media::Optics;
 use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::socket::entries::{Entries, HostPort};
 use panorelay_node::tls::{Fingerprint, Identity};
@@ -108,6 +109,10 @@ pub struct Cameras {
     /// Stitch pictures that look like dual fisheye: each lens sees this much [default: warn of them]
     #[arg(long, value_name = "DEGREES", value_parser = options::lens_fov)]
     fisheye_fov: Option<f32>,
+    /// What pictures are that do not say, such as a Theta's of 16:9 [default: spheres if they are 2:1,
+    /// and otherwise refused]
+    #[arg(long, value_name = "PROJECTION")]
+    input_projection: Option<options::InputProjection>,
 }
 
 impl Cameras {
@@ -121,7 +126,10 @@ impl Cameras {
             cores: self.cores.map_or(all as f64, f64::from),
             max_width: self.width.map_or(usize::MAX, usize::from),
             keep_size: self.keep_size,
-            fisheye_fov_deg: self.fisheye_fov,
+            optics: Optics {
+                fisheye_fov_deg: self.fisheye_fov,
+                is_equirectangular: self.input_projection.is_some(),
+            },
         }
     }
 }

@@ -54,6 +54,9 @@ pub struct Call {
     /// The most pixels around the horizon.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub width: Option<u16>,
+    /// What its camera's pictures are, unless their stream says.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub projection: Option<CameraProjection>,
     /// The digest of the request that made it.
     pub made_by: String,
     /// The digests of the last few requests that changed it.
@@ -67,6 +70,14 @@ pub struct Call {
     /// Whether the API has not made the call, so that the record is there only for those links and its room.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_only_shared: bool,
+}
+
+/// What a camera's pictures are, unless their stream says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CameraProjection {
+    /// Whole spheres, whatever their proportions.
+    Equirectangular,
 }
 
 /// A link that plays one recording.

@@ -16,7 +16,7 @@ mod scope;
 pub mod usage;
 pub mod visit;
 
-pub use self::call::{Call, ClosedBy, Closure, Share};
+pub use self::call::{Call, CameraProjection, ClosedBy, Closure, Share};
 pub use self::calls::{Calls, Change};
 pub use self::names::names;
 pub use self::rules::CallRules;

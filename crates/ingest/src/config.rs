@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use panorelay_media::Optics;
 use panorelay_node::keys::Keys;
 use panorelay_node::socket::entries::Entries;
 use panorelay_node::tls::{Identity, Trust};
@@ -57,6 +58,6 @@ pub struct Tiling {
     pub max_width: usize,
     /// Whether a call keeps its size even if frames are then late.
     pub keep_size: bool,
-    /// With the field of view of each lens, dual fisheye is stitched. Without, it is refused.
-    pub fisheye_fov_deg: Option<f32>,
+    /// What is known of all cameras' pictures.
+    pub optics: Optics,
 }

@@ -47,12 +47,20 @@ pub struct CallTerms {
     pub expires_s: Option<u64>,
     /// The most pixels around the horizon, if its owner has set that.
     pub width: Option<u16>,
+    /// Whether its owner says that its pictures are whole spheres, whatever their proportions.
+    pub is_equirectangular: bool,
 }
 
 impl Default for CallTerms {
     /// Those of a call of which nothing is known.
     fn default() -> Self {
-        Self { salts: vec![0], is_open: true, expires_s: None, width: None }
+        Self {
+            salts: vec![0],
+            is_open: true,
+            expires_s: None,
+            width: None,
+            is_equirectangular: false,
+        }
     }
 }
 

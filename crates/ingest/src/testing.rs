@@ -27,7 +27,7 @@ pub fn registry() -> (Arc<Registry>, String) {
         entries: Default::default(),
         trust: Trust::loopback(),
         saving: Saving { spool: None, patience: Default::default() },
-        tiling: Tiling { cores: 1.0, max_width: 768, keep_size: true, fisheye_fov_deg: None },
+        tiling: Tiling { cores: 1.0, max_width: 768, keep_size: true, optics: Default::default() },
     };
     (Arc::new(Registry::new(config, |_, _| Ok(()))), key)
 }

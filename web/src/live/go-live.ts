@@ -227,8 +227,7 @@ export class GoLive {
       ? ""
       : " If it is a whole sphere, the call's owner can say so.";
     setText(element, ".problem", misfit ? misfit + advice : this.failure || (retry?.why ?? ""));
-    find(element, ".sphere").hidden =
-      !misfit || !host.declareSphere || this.call.projection === undefined;
+    find(element, ".sphere").hidden = !misfit || !host.declareSphere;
     const link = find<HTMLAnchorElement>(element, ".certificate");
     link.href = this.call.whip_url ?? "";
     link.hidden = !retry?.isUnanswered || link.origin === location.origin;

@@ -72,7 +72,10 @@ async function sendOnce(
     });
     const text = await response.text();
     if (!response.ok) throw new (response.status < 500 ? Refused : Error)(sentence(text.trim()));
-    await connection.setRemoteDescription({ type: "answer", sdp: withStartBitrate(text) });
+    await connection.setRemoteDescription({
+      type: "answer",
+      sdp: withShortSound(withStartBitrate(text)),
+    });
     void adaptOnceStarted(connection, sender);
     const onConnected = () => show({ state: "sending", connection });
     const ownReason = await untilLost(connection, sender, onConnected, signal);
@@ -120,6 +123,10 @@ function prefer(sender: RTCRtpSender, degradationPreference: RTCDegradationPrefe
   return sender.setParameters({ ...sender.getParameters(), degradationPreference }).catch(() => {});
 }
 
+/** A picture waits for its sound, so packets of half the usual length save it 10 ms. */
+const withShortSound = (answer: string) =>
+  answer.replace(/^a=rtpmap:\d+ opus.*\r\n/m, "$&a=ptime:10\r\n");
+
 const withStartBitrate = (answer: string) =>
   answer.replace(
     /^a=rtpmap:(\d+) (?:H264|VP8)\/.*\r\n(?:(?:a=rtcp-fb:.*\r\n)*a=fmtp:\1 )?/gm,
@@ -154,10 +161,10 @@ function untilLost(
   });
 }
 
-/** The browser itself would take three times as long to call a connection interrupted. */
+/** The browser itself takes twice as long to call a connection interrupted, but sees a loss of one way too. */
 async function untilSilent(connection: RTCPeerConnection): Promise<void> {
   let last = { bytes: 0, atMs: performance.now() };
-  while (performance.now() - last.atMs < SILENCE_MS) {
+  while (connection.connectionState === "connected" && performance.now() - last.atMs < SILENCE_MS) {
     await sleep(LOOK_MS);
     const reports = [...(await connection.getStats().catch(() => new Map())).values()];
     const paths = reports.filter((it) => it.type === "candidate-pair");

@@ -134,3 +134,24 @@ test("a guide goes live on a phone by keyboard, is not heard twice, and gives wa
   await owner.getByRole("button", { name: "End now" }).click();
   await owner.getByRole("button", { name: "Go live", exact: true, disabled: true }).waitFor();
 });
+
+test("a picture of other proportions is refused with the reason, until the owner says that it is a sphere", async () => {
+  const site = await siteWithCamera(1024, 576);
+  const owner = await site.makeCall("Theta");
+  const guide = await site.open(await linkOf(owner, "Open"), PHONE);
+  await guide.getByRole("button", { name: "Go live with a USB camera" }).click();
+  await guide.getByText("This picture is 1024×576").waitFor();
+  const start = guide.getByRole("button", { name: "Go live", exact: true });
+  expect(await start.isDisabled()).toBe(true);
+  await shoot(guide, "flat");
+
+  const source = "-re -f lavfi -i testsrc2=s=1024x576:r=15 -c:v libx264 -preset ultrafast -g 15";
+  await site.push(owner, "RTMP", source, { stdio: "ignore" });
+  const take = owner.getByRole("button", { name: "It is a whole sphere" });
+  await take.waitFor();
+  await shoot(owner, "refused");
+  await take.click();
+  await start.click();
+  await guide.getByText("You are live.").waitFor();
+  await watch(await site.open(await linkOf(owner, "Watch")));
+});

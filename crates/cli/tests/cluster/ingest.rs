@@ -190,6 +190,16 @@ fn wrong_keys_and_hostile_or_unusable_streams_harm_no_other_call() {
 }
 
 #[test]
+fn a_thetas_sphere_of_16_by_9_is_taken_once_its_projection_is_declared() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2 --input-projection equirectangular");
+    let _theta = camera("testsrc2=s=1024x576:r=10", &ingest.url("rtmp", &cluster.key("theta")));
+    ingest.saves_more("theta");
+    let status = &ingest.status()["calls"]["theta"];
+    assert_eq!((status["width"].as_u64(), &status["problem"]), (Some(1024), &Value::Null));
+}
+
+#[test]
 fn a_key_is_found_wherever_an_app_puts_it() {
     let cluster = Cluster::start(2);
     let ingest = cluster.ingest("--cores 2");

@@ -145,10 +145,10 @@ impl Stream {
     /// Has a backlog go on through a change of its stream, in its take and without cores of its own.
     /// False at its end.
     pub fn continue_backlog(&mut self, registry: &Arc<Registry>) -> Result<bool, Error> {
-        let fps = self.grant.fps;
+        let (fps, optics) = (self.grant.fps, registry.optics(&self.admission.key.call));
         let decode = |sequel| {
             let mut push = Push::resume(sequel)?;
-            push.set_lenses(registry.config.tiling.fisheye_fov_deg);
+            push.set_optics(optics);
             push.decode(fps)
         };
         let next = self.input.rest().map(Ok).or_else(|| self.input.sequel().map(decode));
@@ -234,7 +234,7 @@ impl Opening<'_> {
         let is_near =
             |&it: &f64| (it / fps - 1.0).abs() < MAX_SLOWDOWN && push.fits(it) == push.fits(fps);
         let fps = take_fps.filter(is_near).unwrap_or(fps);
-        push.set_lenses(self.registry.config.tiling.fisheye_fov_deg);
+        push.set_optics(self.registry.optics(self.call));
         push.set_recorded(self.admission.records());
         Ok((push.decode(fps).map_err(unusable)?, camera_fps))
     }

@@ -101,12 +101,7 @@ pub async fn serve(
 
 /// How this ingest records a share.
 fn setup(registry: &Registry, call: &CallName, share: &Share) -> LogSetup {
-    let tiling = registry.config.tiling;
-    LogSetup {
-        fisheye_fov_deg: tiling.fisheye_fov_deg,
-        max_width: registry.max_width(call),
-        ..share.setup
-    }
+    LogSetup { max_width: registry.max_width(call), ..share.setup.with(registry.optics(call)) }
 }
 
 fn take_live(

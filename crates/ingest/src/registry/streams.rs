@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::{Arc, Weak};
 
-use panorelay_media::{LogSetup, StreamLog};
+use panorelay_media::{LogSetup, Optics, StreamLog};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::StreamId;
@@ -34,12 +34,10 @@ impl Registry {
     /// How the stream on a camera's new connection is recorded. It goes on with the call's last, if that has only
     /// just fallen silent.
     pub fn name_stream(&self, admission: &Admission, camera: &Closer) -> LogSetup {
-        let tiling = self.config.tiling;
         let setup = LogSetup {
-            fisheye_fov_deg: tiling.fisheye_fov_deg,
             first_take: new_take_id(),
             max_width: self.max_width(&admission.key.call),
-            ..LogSetup::default()
+            ..LogSetup::default().with(self.optics(&admission.key.call))
         };
         if !admission.records() {
             return setup;
@@ -61,6 +59,13 @@ impl Registry {
             offset_s: f64::from(earlier) * CONNECTION_STRIDE_S,
             ..setup
         }
+    }
+
+    /// What this ingest and a call's owner say of its camera's pictures.
+    pub fn optics(&self, call: &CallName) -> Optics {
+        let mut optics = self.config.tiling.optics;
+        optics.is_equirectangular |= (self.config.terms)(call).is_equirectangular;
+        optics
     }
 
     /// Notes the name that the stream on a camera's connection has by now.

@@ -1,9 +1,10 @@
 //! WHIP (RFC 9725), by which browsers and OBS send WebRTC. The stream key is the bearer token.
 //!
 //! It has no port of its own: `http` is served on those of RTMP, and the media comes to that of SRT. Each sender has a
-//! task around a [`Session`], which answers its `offer`, puts its tracks on one clock (`lip_sync`) and writes them as
-//! FLV (`tags`). From there on it is a stream like any other.
+//! task around a [`Session`], which answers its `offer`, tells it when its link falls (`ceiling`), puts its tracks on one
+//! clock (`lip_sync`) and writes them as FLV (`tags`). From there on it is a stream like any other.
 
+mod ceiling;
 mod http;
 mod lip_sync;
 mod offer;

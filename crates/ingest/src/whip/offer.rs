@@ -78,10 +78,12 @@ fn has_codec(description: &str, codec: &str) -> bool {
 fn config(has_h264: bool) -> RtcConfig {
     // Without the extension for orientation, a phone turns its pictures itself.
     let mut extensions = ExtensionMap::empty();
+    extensions.set(2, Extension::AbsoluteSendTime);
     extensions.set(3, Extension::TransportSequenceNumber);
     extensions.set(4, Extension::RtpMid);
     let mut config = Rtc::builder()
         .set_ice_lite(true)
+        .enable_raw_packets(true)
         .set_extension_map(extensions)
         .set_reordering_timeout_audio(Some(SOUND_REORDERING))
         .set_reordering_size_video(HELD_PICTURES)

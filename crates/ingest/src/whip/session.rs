@@ -8,11 +8,14 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
+use str0m::bwe::Bitrate;
 use str0m::format::Codec;
 use str0m::media::{KeyframeRequestKind, MediaData, Mid};
 use str0m::net::{Protocol, Receive};
+use str0m::rtp::RawPacket;
 use str0m::{Event, Input, Output as Polled, Rtc};
 
+use super::ceiling::Ceiling;
 use super::lip_sync::{LipSync, Stamp};
 use super::offer::{Agreement, BadOffer, agree};
 use super::tags;
@@ -57,10 +60,15 @@ pub struct Session {
     /// Where the sender was told to send.
     addresses: Vec<SocketAddr>,
     has_connected: bool,
+    /// When its last packet arrived, or the session began.
     heard: Instant,
     /// When the first keyframe arrived. The stream begins with that.
     began: Option<Instant>,
     sync: LipSync,
+    ceiling: Ceiling,
+    /// What the times of sending are counted from, and a limit that the sender has yet to be told, in bits a second.
+    epoch: Instant,
+    untold_bps: Option<f64>,
     /// The track of pictures, and when it is next asked for a keyframe.
     request: Option<(Mid, Instant)>,
     /// Whether pictures have been lost since the last keyframe, or none has come.
@@ -87,6 +95,9 @@ impl Session {
             heard: now,
             began: None,
             sync: LipSync::default(),
+            ceiling: Ceiling::default(),
+            epoch: now,
+            untold_bps: None,
             request: None,
             needs_keyframe: false,
             last_picture_s: f64::MIN,
@@ -135,7 +146,7 @@ impl Session {
                     return Output::Send(it.destination, it.contents.into());
                 }
                 Ok(Polled::Event(event)) => self.see(now, event),
-                Ok(Polled::Timeout(_)) if self.ask_for_keyframe(now) => {}
+                Ok(Polled::Timeout(_)) if self.ask_for_keyframe(now) || self.tell_limit() => {}
                 Ok(Polled::Timeout(at)) => return self.wait(now, at),
                 // A picture that cannot be put together is gone, like one that never came.
                 Err(str0m::RtcError::Packet(..)) => self.lose_pictures(now),
@@ -168,6 +179,16 @@ impl Session {
                 self.flv.extend(time_ms.map(|time_ms| tags::opus(time_ms, &data.data)));
             }
             Event::MediaData(data) => self.see_picture(now, &data),
+            Event::RawPacket(packet) => {
+                if let RawPacket::RtpRx(header, payload) = *packet
+                    && let Some(sent) = header.ext_vals.abs_send_time
+                {
+                    let sent_s =
+                        (sent - self.epoch).as_secs_f64() - (self.epoch - sent).as_secs_f64();
+                    let limit_bps = self.ceiling.see(self.heard, sent_s, payload.len());
+                    self.untold_bps = limit_bps.or(self.untold_bps);
+                }
+            }
             Event::Closed => _ = self.ending.get_or_insert(Ending::Closed),
             _ => {}
         }
@@ -216,6 +237,17 @@ impl Session {
         *due = now + KEYFRAME_WAIT;
         if let Some(stream) = self.rtc.direct_api().stream_rx_by_mid(*track, None) {
             stream.request_keyframe(KeyframeRequestKind::Pli);
+        }
+        true
+    }
+
+    /// Tells the sender of a new limit if there is one, and says whether it has.
+    fn tell_limit(&mut self) -> bool {
+        let Some((bps, (track, _))) = self.untold_bps.take().zip(self.request) else {
+            return false;
+        };
+        if let Some(stream) = self.rtc.direct_api().stream_rx_by_mid(track, None) {
+            stream.request_remb(Bitrate::bps(bps as u64));
         }
         true
     }

@@ -338,11 +338,6 @@ impl Push {
         &self.study.probe
     }
 
-    /// Has pictures that look like dual fisheye stitched, if each lens's field of view is given.
-    pub fn set_lenses(&mut self, fisheye_fov_deg: Option<f32>) {
-        self.optics.fisheye_fov_deg = fisheye_fov_deg;
-    }
-
     /// Says what is known of its pictures beyond the stream.
     pub fn set_optics(&mut self, optics: Optics) {
         self.optics = optics;

@@ -20,7 +20,7 @@ use super::answer::{Answer, Failure, Shared, check_limit, check_range, conflict,
 use super::description::{Description, describe, describe_one};
 use super::owner::{IdempotencyKey, Named, Owner, Target};
 use crate::site::Site;
-use panorelay_control::Call;
+use panorelay_control::{Call, CameraProjection};
 
 const DAY_S: u64 = 86_400;
 /// How long a new call waits to hear whether the archive has recordings under its name.
@@ -63,6 +63,8 @@ struct NewCall {
     /// The most pixels around the horizon. A wider picture is scaled down, in the recording too.
     #[schema(minimum = 768, maximum = 16384)]
     width: Option<u16>,
+    /// What pictures are that do not say, such as a Theta's of 16:9. Without it, only those of 2:1 are taken.
+    projection: Option<CameraProjection>,
     /// How long after its end a recording is deleted.
     #[schema(minimum = 1, maximum = 315360000)]
     keep_s: Option<u64>,
@@ -79,6 +81,7 @@ impl Default for NewCall {
             max_viewers,
             max_mbps,
             width,
+            projection: None,
             keep_s,
         }
     }
@@ -102,6 +105,10 @@ struct CallChange {
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<u16>, minimum = 768, maximum = 16384)]
     width: Option<Option<u16>>,
+    /// So does this.
+    #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = Option<CameraProjection>)]
+    projection: Option<Option<CameraProjection>>,
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<u64>, minimum = 1, maximum = 315360000)]
     keep_s: Option<Option<u64>>,
@@ -138,6 +145,7 @@ impl CallChange {
         let max_kbps = self.max_mbps.map(|it| it.map(|mbps| (mbps * 1000.0).round() as u32));
         call.rules.max_kbps = max_kbps.unwrap_or(call.rules.max_kbps);
         call.width = self.width.unwrap_or(call.width);
+        call.projection = self.projection.unwrap_or(call.projection);
         call.keep_s = self.keep_s.unwrap_or(call.keep_s);
     }
 }
@@ -199,7 +207,17 @@ async fn create_call(
     owner: Owner,
     Json(new): Json<NewCall>,
 ) -> Answer<(StatusCode, Json<Description>)> {
-    let NewCall { name, title, record, valid_days, max_viewers, max_mbps, width, keep_s } = new;
+    let NewCall {
+        name,
+        title,
+        record,
+        valid_days,
+        max_viewers,
+        max_mbps,
+        width,
+        projection,
+        keep_s,
+    } = new;
     let request = owner.request.clone().unwrap_or_else(|| format!("{:.20}", Keys::generate()));
     let names = match (name, &owner.scope) {
         (Some(name), _) => owner.check(&name).map(|()| vec![name])?,
@@ -211,6 +229,7 @@ async fn create_call(
         max_viewers: Some(max_viewers),
         max_mbps: Some(max_mbps),
         width: Some(width),
+        projection: Some(projection),
         keep_s: Some(keep_s),
     };
     settings.check()?;

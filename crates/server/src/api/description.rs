@@ -16,7 +16,7 @@ use super::answer::{Answer, not_found};
 use crate::cameras::IngestAddress;
 use crate::site::Site;
 use crate::{call_links, rooms};
-use panorelay_control::{Call, ClosedBy};
+use panorelay_control::{Call, CameraProjection, ClosedBy};
 
 /// A call, with its key and its links. Times are in seconds since 1970.
 #[derive(Serialize, ToSchema)]
@@ -37,6 +37,8 @@ pub struct Description {
     max_mbps: Option<f64>,
     /// The most pixels around the horizon.
     width: Option<u16>,
+    /// What pictures are that do not say.
+    projection: Option<CameraProjection>,
     /// How long after its end a recording is deleted.
     keep_s: Option<u64>,
     stream_key: String,
@@ -145,6 +147,7 @@ fn of_record(
         max_viewers: call.rules.max_viewers,
         max_mbps: call.rules.max_kbps.map(|kbps| f64::from(kbps) / 1000.0),
         width: call.width,
+        projection: call.projection,
         keep_s: call.keep_s,
         stream_key,
         rtmp_url,

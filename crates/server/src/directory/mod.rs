@@ -44,7 +44,7 @@ use parking_lot::Mutex;
 
 use self::file::CallFile;
 use crate::stored;
-use panorelay_control::Call;
+use panorelay_control::{Call, CameraProjection};
 
 const CALLS: &str = "calls/";
 const LOG: &str = "call-log/entries/";
@@ -132,6 +132,7 @@ impl Directory {
             is_open,
             expires_s: Some(call.expires_s),
             width: call.width,
+            is_equirectangular: call.projection == Some(CameraProjection::Equirectangular),
         })
     }
 

@@ -14,12 +14,18 @@ use panorelay_proto::access::Authority;
 use panorelay_media::Size;
 
 use super::*;
+use panorelay_media::Optics;
+
 use crate::connection::{Fit, Offer};
 use crate::key::{Admission, StreamKey};
 
 const TRIALS: u64 = 500;
-const TILING: Tiling =
-    Tiling { cores: 4.0, max_width: 3840, keep_size: true, fisheye_fov_deg: None };
+const TILING: Tiling = Tiling {
+    cores: 4.0,
+    max_width: 3840,
+    keep_size: true,
+    optics: Optics { fisheye_fov_deg: None, is_equirectangular: false },
+};
 
 struct Trial<'a> {
     random: Rng,
