@@ -27,7 +27,7 @@ panorelay_proto::params! {
         most_cost: f64 = 0.8,
         /// How many times its bitrate a link must carry.
         link_headroom: f64 = 1.5,
-        /// The same of a budget, or of the viewer's share of its relay.
+        /// The same of a budget.
         budget_headroom: f64 = 1.1,
         /// The longest that the link may take over its largest unit. The playout delay grows by as much.
         longest_unit: TimeDelta = TimeDelta::ms(170),
@@ -41,6 +41,10 @@ panorelay_proto::params! {
         tolerance: TimeDelta = TimeDelta::ms(20),
         /// It is given up when a frame would be this late, which is about how long tiles take to come.
         most_late: TimeDelta = TimeDelta::ms(100),
+        /// It is also given up once shorter waits add up to this much, beyond `stall_share` of the time.
+        most_stalls: TimeDelta = TimeDelta::ms(150),
+        /// The share of the time for which frames may be late for ever.
+        stall_share: f64 = 0.002,
         /// A viewer that could not change over within this long stops asking, as if it had given up.
         patience: TimeDelta = TimeDelta::ms(20_000),
     }
@@ -59,9 +63,10 @@ pub(super) struct Conditions<'a> {
     pub cache: &'a Cache,
     pub window: PlayoutWindow,
     pub limits: Limits,
-    /// The rate at which the link carries units. On a fast link that no burst fills, it is only a lower bound.
+    /// The rate at which the link, and the viewer's share of its relay, carry units. All viewers get a keyframe at
+    /// the same moment. On a fast link that no burst fills, it is only a lower bound.
     pub link: Rate,
-    /// The mean that the viewer's budget and its share of the relay allow, and the burst that its budget does.
+    /// The mean and the burst that the viewer's budget allows.
     pub allowed: Rate,
     pub burst_bytes: usize,
 }
@@ -120,11 +125,34 @@ pub(super) struct Passthrough {
     state: State,
     /// For how long the link must be fast enough before the next try.
     proof: TimeDelta,
+    stalls: Stalls,
+}
+
+/// How long the viewer has lately had to wait for frames.
+#[derive(Debug, Default)]
+struct Stalls {
+    /// The greatest lateness since all frames were last in time.
+    present: TimeDelta,
+    /// When the earlier ones will have been forgiven.
+    forgiven_at: Time,
+}
+
+impl Stalls {
+    /// Notes how late frames are now, and says whether that is still better than tiles.
+    fn allow(&mut self, now: Time, late: TimeDelta) -> bool {
+        let params = params();
+        self.present = self.present.max(late);
+        let forgiven_at = self.forgiven_at.max(now) + self.present * params.stall_share.recip();
+        if late <= TimeDelta::ZERO {
+            *self = Self { present: TimeDelta::ZERO, forgiven_at };
+        }
+        late <= params.most_late && (forgiven_at - now) * params.stall_share <= params.most_stalls
+    }
 }
 
 impl Passthrough {
     pub fn new() -> Self {
-        Self { state: State::TILES, proof: params().proof }
+        Self { state: State::TILES, proof: params().proof, stalls: Stalls::default() }
     }
 
     /// Whether the viewer is sent the original, and so no tiles.
@@ -181,7 +209,7 @@ impl Passthrough {
                 if now - *since > LONGEST_PROOF {
                     self.proof = params.proof;
                 }
-                if self.is_late(it) {
+                if self.lateness(it).is_none_or(|late| !self.stalls.allow(now, late)) {
                     self.give_up();
                 }
             }
@@ -206,35 +234,33 @@ impl Passthrough {
         }
     }
 
-    /// Whether any frame would come too late to be worth waiting for, or has not even reached this relay.
-    fn is_late(&self, it: &Conditions<'_>) -> bool {
-        let State::Passing { next, offset, lost, .. } = &self.state else { return false };
+    /// By how much the latest of the frames that have yet to be sent will miss its time. None if one that is
+    /// due has not even reached this relay.
+    fn lateness(&self, it: &Conditions<'_>) -> Option<TimeDelta> {
+        let State::Passing { next, offset, lost, .. } = &self.state else { return None };
         let PlayoutWindow { first, slack, frame_interval, .. } = it.window;
-        let slack_of = |frame| slack + frame_interval * (f64::from(frame) - f64::from(first));
-        let is_late = |frame, bytes: u32| {
-            it.link.time_for(bytes as usize) > slack_of(frame) + params().most_late
+        let lateness = |frame, bytes: u32| {
+            let slack = slack + frame_interval * (f64::from(frame) - f64::from(first));
+            it.link.time_for(bytes as usize) - slack
         };
-        let mut bytes: u32 = lost.iter().map(|run| run.len).sum();
-        let is_beyond_repair = |run: &Run<UnitId>| {
-            unit(it.cache, run.unit.frame).is_none() || is_late(run.unit.frame, bytes)
-        };
-        if lost.len() > MAX_LOST || lost.iter().any(is_beyond_repair) {
-            return true;
+        let (mut bytes, mut most) = (0, TimeDelta::ZERO);
+        for run in lost {
+            unit(it.cache, run.unit.frame).filter(|_| lost.len() <= MAX_LOST)?;
+            bytes += run.len;
+            most = most.max(lateness(run.unit.frame, bytes));
         }
         for frame in *next..=it.window.newest {
-            let Some(unit) = unit(it.cache, frame) else { return frame < first };
+            let Some(unit) = unit(it.cache, frame) else { return (frame >= first).then_some(most) };
             bytes += unit.header.size - if frame == *next { *offset } else { 0 };
-            if is_late(frame, bytes) {
-                return true;
-            }
+            most = most.max(lateness(frame, bytes));
         }
-        false
+        Some(most)
     }
 
     fn give_up(&mut self) {
         self.proof =
             (self.proof * 2.0).clamp(params().unsteady_proof.min(LONGEST_PROOF), LONGEST_PROOF);
-        self.state = State::TILES;
+        (self.state, self.stalls) = (State::TILES, Stalls::default());
     }
 
     /// Adds what was lost and then what is new, until the burst has `room` bytes. Returns whether more was wanted.

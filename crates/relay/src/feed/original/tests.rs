@@ -136,3 +136,12 @@ fn a_fall_or_a_missing_unit_brings_tiles_back_until_the_link_has_proved_itself_f
         assert!(!call.play(280) && call.play(50));
     }
 }
+
+#[test]
+fn keyframes_that_keep_coming_a_little_late_bring_tiles_back() {
+    let mut call = Call::new(7.4);
+    assert!(call.play(70));
+    call.delay = 1;
+    assert!(call.play(100), "a few are forgiven");
+    assert!(!call.play(150));
+}
