@@ -10,6 +10,8 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
+use super::params::params;
+
 /// The stream is measured over whole keyframe intervals that last about this long, or one if that is longer.
 const MEASURED: TimeDelta = TimeDelta::ms(6000);
 /// A stream whose keyframes are farther apart than this is not offered. A player keeps all since the last.
@@ -65,11 +67,18 @@ impl OriginalOffer {
         }
     }
 
-    /// What is offered from now on, if the uplink has this much to `spare` beside all other tracks.
-    pub fn update(&mut self, now: Time, spare: Rate) -> Option<OriginalInfo> {
+    /// What is offered from now on, if the uplink has this `bandwidth` and all other tracks take `used` of it.
+    pub fn update(&mut self, now: Time, bandwidth: Rate, used: Rate) -> Option<OriginalInfo> {
         let Interval { frames, bytes, largest_bytes } = self.finished();
         let bitrate = (frames > 0).then(|| Rate::of(bytes, self.span(frames)));
-        let bitrate = bitrate.filter(|&it| it <= spare && now >= self.paused_until);
+        let fits = |&bitrate: &Rate| match self.is_offered {
+            true => used + bitrate <= bandwidth * params().keep_load,
+            false => {
+                used + bitrate <= bandwidth * params().original_load
+                    && (bandwidth - used).time_for(largest_bytes as usize) <= params().original_unit
+            }
+        };
+        let bitrate = bitrate.filter(fits).filter(|_| now >= self.paused_until);
         if std::mem::replace(&mut self.is_offered, bitrate.is_some()) && !self.is_offered {
             self.paused_until = now + if frames > 0 { PAUSE } else { TimeDelta::ZERO };
         }
@@ -114,8 +123,8 @@ mod tests {
             let parent = (frame % 30 > 0).then(|| frame - 1);
             let unit = Header { take, track, frame, parent, captured, size, checksum };
             offer.on_frame(Some(&unit).filter(|_| !missing.contains(&frame)));
-            let spare = Rate::mbps(if full.contains(&frame) { 2.3 } else { 2.5 });
-            offer.update(captured, spare).is_some()
+            let bandwidth = Rate::mbps(if full.contains(&frame) { 12.0 } else { 20.0 });
+            offer.update(captured, bandwidth, Rate::mbps(10.0)).is_some()
         };
         (0..400).filter(is_offered).collect()
     }

@@ -101,6 +101,8 @@ panorelay_proto::params! {
         veto_for: TimeDelta = TimeDelta::ms(1000),
         /// The camera's own stream is offered if that and all tracks take at most this share of the uplink.
         original_load: f64 = 0.75,
+        /// And if what the tracks leave of the uplink takes no longer than this over its largest unit.
+        original_unit: TimeDelta = TimeDelta::ms(120),
         /// A track goes on for this long after it was last wanted, which outlasts a failover.
         unwanted_linger: TimeDelta = TimeDelta::ms(4000),
         /// The time constant with which a tile's popularity fades once viewers have turned away.

@@ -141,10 +141,9 @@ impl TrackSelector {
         let catalog = &self.catalog.current;
         let is_strained =
             self.backpressure.has_backlog || self.bandwidth.lasting_queue() >= params().drop_queue;
-        let load =
-            if catalog.original.is_some() { params().keep_load } else { params().original_load };
-        let spare = bandwidth * load - catalog.sent_bitrate() - self.essentials_bitrate();
-        let offer = self.original.update(now, if is_strained { Rate::ZERO } else { spare });
+        let used = catalog.sent_bitrate() + self.essentials_bitrate();
+        let offer =
+            self.original.update(now, if is_strained { Rate::ZERO } else { bandwidth }, used);
         self.catalog.current.original = offer;
     }
 
