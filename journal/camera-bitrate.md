@@ -25,7 +25,7 @@ The 5th percentile rose by 0.1 to 1 dB, and flicker fell.
 
 | Option | Outcome |
 |---|---|
-| 1.45 times the camera, without a limit | Not built. Each halving of the top level costs the recording about 2 to 2.5 dB. From a very thin camera, viewers with bandwidth to spare would get a picture far below the camera's own. The answer there is to pass its stream on unchanged, which is not built either. So a camera under half the usual top level still takes more than 1.5 times its bytes |
+| 1.45 times the camera, without a limit | Not built. Each halving of the top level costs the recording about 2 to 2.5 dB. From a very thin camera, viewers with bandwidth to spare would get a picture far below the camera's own. The answer there is to [pass its stream on unchanged](passing-the-original-on.md). So a camera under half the usual top level still takes more than 1.5 times its bytes |
 | All levels shrink together | Not built. The lower levels are not archived, and serve links that are thinner than the camera |
 | A richer top level from a rich camera | [Measured](quantisers-by-view.md#the-levels-bitrates-stay): 40% more uplink gains viewers about 0.1 dB at most |
 | Declaring the lower bitrate in the take | A pushed camera's bitrate is known only after two seconds, and changes. So the take declares the usual bitrates as upper limits, as it does for easy footage, and the catalog has the true ones. Relays therefore reserve as much as before |
