@@ -27,7 +27,7 @@ panorelay_proto::params! {
         most_cost: f64 = 0.8,
         /// How many times its bitrate a link must carry.
         link_headroom: f64 = 1.5,
-        /// The same of a budget.
+        /// The same of a budget, or of the viewer's share of its relay.
         budget_headroom: f64 = 1.1,
         /// The longest that the link may take over its largest unit. The playout delay grows by as much.
         longest_unit: TimeDelta = TimeDelta::ms(170),
@@ -63,10 +63,9 @@ pub(super) struct Conditions<'a> {
     pub cache: &'a Cache,
     pub window: PlayoutWindow,
     pub limits: Limits,
-    /// The rate at which the link, and the viewer's share of its relay, carry units. All viewers get a keyframe at
-    /// the same moment. On a fast link that no burst fills, it is only a lower bound.
+    /// The rate at which the link carries units. On a fast link that no burst fills, it is only a lower bound.
     pub link: Rate,
-    /// The mean and the burst that the viewer's budget allows.
+    /// The mean that the viewer's budget and its share of the relay allow, and the burst that its budget does.
     pub allowed: Rate,
     pub burst_bytes: usize,
 }
