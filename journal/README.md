@@ -129,6 +129,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The grid](grids.md) | Twelve tall columns stay: finer or nested tiles gain little, and harm phones |
 | [Quantisers by view](quantisers-by-view.md) | Each view's quantiser follows its own error, and each reference's what is inherited |
 | [The camera's bitrate](camera-bitrate.md) | No level takes much more than the camera sent |
+| [Passing the original on](passing-the-original-on.md) | A viewer with room gets a thin camera's own stream, and tiles only for joining and for falls |
 | [Still footage](still-footage.md) | Chains of up to 512 frames that a take declares, and larger keyframes where they are rare |
 | [AV1](av1.md) | libaom, with one reference for each frame |
 | [Thin uplinks](thin-uplinks.md) | Leave out whole tracks |
@@ -179,7 +180,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Real pictures on any link](real-pictures-on-any-link.md) | A turn must beat an ordinary stream by 2 dB, on clips that move, lean and have noise |
 | [Pricing tiles by the error that they save](pricing-tiles.md) | One rate-distortion rule chooses the levels, prefetching and urgency of real pictures |
 | [The planner, the quantisers and the encoder together](sharp-together.md) | Their gains and costs on fresh seeds, and on two clips that no tuning used |
-| [A budget for each viewer](a-budget-for-each-viewer.md) | One token bucket holds a viewer to its `max_mbps`, and lets a turn burst |
+| [A budget for each viewer](a-budget-for-each-viewer.md) | A bucket that forgets after 10 s holds a viewer to its `max_mbps`, and lets a turn burst |
 | [Bytes between zones](bytes-between-zones.md) | With an archive, the third replica stays in the second home's zone |
 | [Browsers in the bench](browsers-in-the-bench.md) | Real browsers behind the same links and the same judge |
 | [The simulator](simulator.md) | Packets without bytes, windows of time, and the link shaper |
