@@ -1,7 +1,9 @@
 /** *Go live*, with a file as Chromium's camera. */
 
+import { execFile } from "node:child_process";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import { isInWindow, PATIENCE_MS, PHONE } from "./harness";
@@ -154,4 +156,13 @@ test("a picture of other proportions is refused with the reason, until the owner
   await start.click();
   await guide.getByText("You are live.").waitFor();
   await watch(await site.open(await linkOf(owner, "Watch")));
+});
+
+test("Firefox goes live, with VP8 since it has not downloaded its plug-in for H.264", async () => {
+  const site = await Site.start("--keep-size");
+  onTestFinished(() => site.stop());
+  const sender = ["npx", "vite-node", "test/browser/firefox-sender.ts"];
+  const env = { ...process.env, OWNER_LINK: await site.ownerLink() };
+  await promisify(execFile)("nsenter", [...site.hosts.server.enter.slice(1), ...sender], { env });
+  expect(await site.server.printed(/protocol="whip"/)).not.toMatch(/WARN.*call=/);
 });
