@@ -39,7 +39,14 @@ const ROOMY_RTT: TimeDelta = TimeDelta::ms(60);
 
 impl Feed {
     /// Decides afresh which tiles are wanted.
-    pub(super) fn replan(&mut self, now: Time, flow: &mut Flow, cache: &Cache, cap: Rate) {
+    pub(super) fn replan(
+        &mut self,
+        now: Time,
+        flow: &mut Flow,
+        cache: &Cache,
+        cap: Rate,
+        newest: Frame,
+    ) {
         let interval = if self.gap > TimeDelta::ZERO { BUSY_PLAN_INTERVAL } else { PLAN_INTERVAL };
         if self.predictor.is_slow() && flow.plan.made_at().is_some_and(|at| now - at < interval) {
             return;
@@ -47,18 +54,20 @@ impl Feed {
         self.predictor.note_rate(self.steady_rate(cap), cache.take());
         let lead = self.arrival(now) - self.predictor.view().at;
         let forecast = self.predictor.forecast(lead.clamp(TimeDelta::ZERO, LONGEST_LEAD));
+        let due = self.due.filter(|due| due.take == flow.take);
         let situation = Situation {
             now,
             cache,
             history: &flow.history,
             view: self.predictor.view(),
             forecast,
+            window: PlayoutWindow::new(cache, newest, due, self.arrival(now)),
             bandwidth: self.sender.payload_rate(),
             gross_gain: (self.sender.claimable_rate() / self.sender.payload_rate().max(Rate(1)))
                 as f32,
             cap,
             budget: self.budget.rate(),
-            bucket_level: self.budget.level(),
+            burst_bytes: self.budget.room(),
             is_measured: self.sender.is_measured(),
         };
         match self.strategy {
@@ -131,6 +140,7 @@ impl Feed {
             window,
             rate: self.sender.payload_rate().min(cap),
             strategy: self.strategy,
+            legs: &flow.plan.courses.legs,
             precedence: &flow.plan.precedence,
             is_roomy,
             rtt: self.sender.rtt().unwrap_or_default(),
@@ -180,7 +190,7 @@ impl Feed {
             flow.demand = info.bitrate + cache.take().base_rate;
         } else if was_passing {
             // Its plan is of long ago.
-            flow.plan.requests.clear();
+            flow.plan.clear();
         }
     }
 

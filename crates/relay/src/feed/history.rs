@@ -11,6 +11,8 @@ use crate::frames::RecentFrames;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
 const MAX_PENDING_RUNS: usize = 512;
+/// A unit that is more than this many frames from its parent is one that long chains are made of.
+const SHORT_STEP: Frame = 2;
 /// About what one packet carries.
 pub(super) const PACKET_BYTES: u32 = 1400;
 
@@ -227,6 +229,14 @@ impl SendHistory {
             keep
         });
     }
+}
+
+/// The newest unit of a track, up to the frame `until`, that later frames will be predicted from.
+pub(super) fn newest_reference(track: Track, until: Frame, cache: &Cache) -> Frame {
+    let end = cache.end_of(track).min(until + 1).saturating_sub(1);
+    let is_long = |it: &Step| it.parent.is_none_or(|parent| it.id.frame - parent > SHORT_STEP);
+    let mut steps = cache.steps(UnitId { track, frame: end }).take(SHORT_STEP as usize + 1);
+    steps.find(is_long).map_or(end, |step| step.id.frame)
 }
 
 /// Whether a unit is in the cache, and any frame from `first` on can need it.

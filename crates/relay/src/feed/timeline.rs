@@ -36,11 +36,6 @@ impl Timeline {
         seconds * self.bytes_a_second
     }
 
-    /// The time that the link takes for so many bytes.
-    pub fn time_for(&self, bytes: usize) -> TimeDelta {
-        TimeDelta::secs(bytes as f64 / f64::from(self.bytes_a_second.max(1.0)))
-    }
-
     /// Whether so many more bytes can arrive by a frame's deadline, and leave all others in time.
     pub fn fits(&self, frame: Frame, offset: TimeDelta, bytes: f32) -> bool {
         let slot = self.slot(frame, offset);

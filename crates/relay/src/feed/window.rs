@@ -9,7 +9,7 @@ use panorelay_proto::wire::Due;
 const MAX_SLACK: TimeDelta = TimeDelta::ms(1000);
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct PlayoutWindow {
+pub(crate) struct PlayoutWindow {
     /// The next frame that the viewer would show, however late.
     pub wanted: Frame,
     pub first: Frame,

@@ -1,15 +1,12 @@
 //! Booking the chains into tracks that the viewer is not on.
 
-use panorelay_proto::cache::Step;
 use panorelay_proto::unit::{Frame, Level, Track, UnitId};
 use smallvec::SmallVec;
 
 use super::{Booker, Booking, Entry};
+use crate::feed::history::newest_reference;
 use crate::feed::plan::params::params;
 use crate::feed::window::PlayoutWindow;
-
-/// A unit that is more than this many frames from its parent is one that long chains are made of.
-const SHORT_STEP: Frame = 2;
 
 impl Booker<'_> {
     /// Enters a lower level first for each tile whose own would keep it waiting long.
@@ -50,13 +47,7 @@ impl Booker<'_> {
     /// Puts off an entry until a keyframe that is near, by longer the less it is worth. None if that
     /// keyframe has yet to be captured.
     pub(super) fn at_keyframe(&self, Entry { booking, needed }: Entry) -> Option<Entry> {
-        let mut patience = booking.deadline_offset;
-        if self.is_priced {
-            // The chain before that keyframe would itself take this long.
-            let id = UnitId { track: booking.track, frame: needed.min(self.window.newest) };
-            patience += self.timeline.time_for(self.history.lacking_bytes(id, self.cache));
-        }
-        let latest = needed + self.window.frames_in(patience);
+        let latest = needed + self.window.frames_in(booking.deadline_offset);
         // A refresh frame shortens a chain only for a viewer that has its keyframe.
         let keyframes = self.cache.keyframes(booking.track);
         let has_keyframe = self.history.has(UnitId { track: booking.track, frame: keyframes[0] });
@@ -131,11 +122,7 @@ impl Booker<'_> {
     /// It has no deadline to meet, so it takes no time on the timeline.
     pub(super) fn prepare(&mut self, booking: Booking) {
         let (PlayoutWindow { first, newest, .. }, track) = (self.window, booking.track);
-        let end = self.cache.end_of(track).min(newest + 1).saturating_sub(1);
-        let is_long = |it: &Step| it.parent.is_none_or(|parent| it.id.frame - parent > SHORT_STEP);
-        let mut steps =
-            self.cache.steps(UnitId { track, frame: end }).take(SHORT_STEP as usize + 1);
-        let frame = steps.find(is_long).map_or(end, |step| step.id.frame);
+        let frame = newest_reference(track, newest, self.cache);
         let frames = if self.history.has(UnitId { track, frame }) {
             0
         } else {

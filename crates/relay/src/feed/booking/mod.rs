@@ -53,9 +53,6 @@ pub(super) struct Booker<'a> {
     history: &'a SendHistory,
     window: PlayoutWindow,
     timeline: Timeline,
-    /// Whether the requests are priced by measured errors. Each is then of use by itself, and its worth
-    /// already counts its chain.
-    is_priced: bool,
     /// For each tile, one more than its place in `coverage`; 0 until it has one.
     places: [u16; Layout::MAX_TILES],
     coverage: SmallVec<[Coverage; 24]>,
@@ -71,8 +68,7 @@ impl<'a> Booker<'a> {
     ) -> Self {
         let (timeline, places) = (Timeline::new(window, rate), [0; Layout::MAX_TILES]);
         let (coverage, bookings) = Default::default();
-        let is_priced = !cache.catalog().base_mse.is_empty();
-        Self { cache, history, window, timeline, is_priced, places, coverage, bookings }
+        Self { cache, history, window, timeline, places, coverage, bookings }
     }
 
     /// Sets aside the time that frames of the base or the sound take. They go whether or not they fit.
@@ -95,7 +91,7 @@ impl<'a> Booker<'a> {
     pub fn book_all(&mut self, requests: &[TileRequest], room: usize) {
         // The focus is sharp only once all of it is, so its likely tiles are entered at one frame.
         let is_joint = |it: &TileRequest| it.deadline_offset <= params().offset_per_halving * 0.5;
-        let focus = if self.is_priced { 0 } else { requests.partition_point(is_joint) };
+        let focus = requests.partition_point(is_joint);
         let mut entries: SmallVec<[Entry; 16]> = SmallVec::new();
         for request in &requests[..focus] {
             if let Some(entry) = self.book_warm(request)
@@ -113,7 +109,7 @@ impl<'a> Booker<'a> {
             if let Some(mut entry) = self.book_warm(request) {
                 // A tile of little worth is entered only with more to spare than it needs to stay, or
                 // it would fall back to the base at the focus's next keyframe.
-                if request.purpose == Purpose::Enter && !self.is_priced {
+                if request.purpose == Purpose::Enter {
                     let halving = params().offset_per_halving;
                     entry.booking.deadline_offset +=
                         (request.deadline_offset - halving).clamp(TimeDelta::ZERO, halving * 1.5);

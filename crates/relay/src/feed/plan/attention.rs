@@ -33,7 +33,7 @@ pub struct Attention {
     pub touches_focus: bool,
     /// Its expected share of the focus, at each moment of the forecast.
     pub focus: [f32; 3],
-    /// Its expected shares a second or two later, and after a turn to the crowd's target. These two
+    /// Its expected shares a second later, and after a turn to the crowd's target. These two
     /// are 0 unless the far future was asked for.
     pub later: Shares,
     pub target: Shares,
@@ -111,9 +111,9 @@ impl TilePoints {
     ) -> impl Iterator<Item = Attention> {
         let (outline, is_jumpy) = (Outline::new(fov_deg), forecast.is_jumpy);
         let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
-        let later = is_far.then(|| Lens::new(&forecast.later(), &outline));
+        let later = is_far.then(|| Lens::new(&forecast.later, &outline));
         let target = forecast.target.filter(|_| is_far);
-        let target = target.map(|it| (Lens::new(&Estimate::at(it), &outline), it.chance));
+        let target = target.map(|it| Lens::new(&Estimate::at(it), &outline));
         // Where the focus reaches the viewport's edge, its margin is outside the viewport and may not
         // be sharper than the least sliver inside.
         let on_rim = match is_narrow(fov_deg) && forecast.is_drifting() {
@@ -167,10 +167,10 @@ impl TilePoints {
                 let coarse = &self.points[patch.points[1].clone()];
                 it.later = shares(lens.weigh(coarse, SPACINGS_DEG[1], &outline));
             }
-            if let Some((lens, chance)) = &target
+            if let Some(lens) = &target
                 && let Some([_, in_focus, in_view]) = lens.measure(patch, &self.points, &outline)
             {
-                it.target = shares([chance * in_focus, chance * in_view]);
+                it.target = shares([in_focus, in_view]);
             }
             let far = it.later.view.max(it.target.view);
             let seen_later = far * outline.view_solid_angle / patch.solid_angle;

@@ -9,7 +9,6 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use super::attention::TilePoints;
 use super::knapsack::{Budget, Item};
 use super::params::params;
-use super::prices;
 use super::situation::Situation;
 
 /// The focus's level, and what is remembered to choose the next.
@@ -58,7 +57,6 @@ impl Focus {
         let is_young = it.now - self.began < params.rise_takes;
         let [widest, looked] = self.count_tiles(it, points, items);
         let (take, link) = (it.cache.take(), budget.link);
-        let fill = if it.has_errors() { prices::params().focus_fill } else { params.focus_fill };
         let base = budget.bitrate.max(take.base_rate.0 as f32);
         let bitrate = |tiles: f32, level: Level| {
             base + tiles * take.level_rates[level.index()].0 as f32 * points.picture_share
@@ -75,7 +73,7 @@ impl Focus {
             // Only the top level must leave room for entering it. A fall from the middle is too plain to see.
             let entering = if level == Level::Top { all_bits * params.entry_rate } else { 0.0 };
             let is_affordable = level <= it.view.limits.highest_level()
-                && bitrate(widest, level) <= bandwidth * (fill + hysteresis / 7.0)
+                && bitrate(widest, level) <= bandwidth * (params.focus_fill + hysteresis / 7.0)
                 && bitrate(looked, level) + entering
                     <= bandwidth * (params.spare_fill + hysteresis * 0.7);
             let since = &mut self.affordable_since[level.index()];

@@ -11,7 +11,6 @@ use super::attention::TilePoints;
 use super::focus::Focus;
 use super::offers::is_usable;
 use super::params::params;
-use super::prices;
 use super::request::deadline_offset;
 use super::situation::Situation;
 
@@ -28,16 +27,16 @@ pub struct Keyframe {
 
 pub type Keyframes = SmallVec<[Keyframe; MOST]>;
 
-/// The keyframes that the viewer lacks and is most likely to need, the likeliest first.
+/// The keyframes that the viewer lacks and is most likely to need, the likeliest first. Each
+/// has at least its track's `least_chance`.
 pub fn likeliest(
     it: &Situation<'_>,
     points: &TilePoints,
     focus: &Focus,
     is_unsteady: bool,
+    least_chance: impl Fn(Track) -> f32,
 ) -> Keyframes {
     let params = params();
-    let least_chance =
-        if it.has_errors() { prices::params().keyframe_chance } else { params.keyframe_chance };
     let shown = it.cache.newest().unwrap_or(0).saturating_sub(it.cache.reach() / 3);
     let fps = it.cache.take().fps as f32;
     let gain = if it.forecast.is_jumpy { params.jumpy_gain } else { 1.0 };
@@ -50,7 +49,7 @@ pub fn likeliest(
     let mut found: SmallVec<[Keyframe; 32]> = SmallVec::new();
     for (tile, [aside_deg, above_deg]) in points.gaps_deg(it.forecast.estimates[2].gaze) {
         let in_reach = chance_beyond(above_deg, params.stray_deg_s);
-        if in_reach < least_chance {
+        if in_reach < params.keyframe_chance {
             continue;
         }
         for &level in levels {
@@ -67,7 +66,7 @@ pub fn likeliest(
                 worth *= life_s / (life_s + params.level_change_s);
             }
             let id = UnitId { track, frame: last };
-            if worth >= least_chance
+            if worth >= least_chance(track)
                 && it.history.lacking_bytes(id, it.cache) > 0
                 && is_usable(track, it)
             {

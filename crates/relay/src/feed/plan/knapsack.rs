@@ -87,6 +87,11 @@ impl Item {
         self.seen() >= params().least_seen || self.look() >= params().least_chance
     }
 
+    /// Whether it may be wholly outside a resting view.
+    pub fn may_be_outside(&self) -> bool {
+        !self.attention.touches_focus && self.attention.seen[0] < SURELY_SEEN
+    }
+
     /// Its claim to one of the viewer's decoders: the error that it would leave in the viewport.
     pub fn claim(&self) -> f32 {
         (self.attention.share[0] + self.attention.share[1] / 2.0) * self.offers.base_error
@@ -186,17 +191,15 @@ pub fn favour_focus(items: &mut [Item], it: &Situation<'_>) {
     let recent = it.cache.newest().unwrap_or(0).saturating_sub(2);
     let in_focus = items.iter().filter(|item| item.attention.touches_focus);
     let sent = in_focus.map(|item| item.level.min(it.history.flowing(item.attention.tile, recent)));
-    // With measured errors a plain tile in the focus rightly has a low level, so the best counts.
-    let focus = if it.has_errors() { sent.max() } else { sent.min() }.flatten();
+    let focus = sent.min().flatten();
     // All of a narrow view's tiles are in its focus, so any late one would leave the outside the sharper.
-    // Not so where the best counts.
-    let spares_nothing = is_narrow(it.view.fov_deg) && !it.has_errors();
+    let spares_nothing = is_narrow(it.view.fov_deg);
     for item in items.iter_mut().filter(|item| !item.attention.touches_focus) {
         if spares_nothing && item.attention.seen[0] < params().least_chance {
             item.level = None;
-        } else if item.attention.seen[0] < SURELY_SEEN {
+        } else if item.may_be_outside() {
             // With the lowest level outside, no lost packet in the focus leaves the outside the sharper.
-            let most = if it.has_errors() || item.look() >= 0.5 { focus } else { None };
+            let most = if item.look() >= 0.5 { focus } else { None };
             item.level = item.level.min(most.or(Some(Level::Low)));
         }
     }

@@ -26,6 +26,8 @@ pub struct Bandwidth {
     pub trusted: f32,
     /// The least of the link's own rate over `prices.trust_after`, and over `prices.erratic_trust_after`.
     pub lasting: [f32; 2],
+    /// Whether it has fallen within `trust_after`.
+    pub has_fallen: bool,
     /// For what share of the recent past it had just fallen.
     pub fallen_share: f32,
     /// Whether it has fallen lately, and so may well fall again.
@@ -90,6 +92,7 @@ impl LinkHistory {
             lasting: self.lasting.each_ref().map(|least| {
                 least.get().filter(|_| it.is_measured).unwrap_or(it.bandwidth).0 as f32
             }),
+            has_fallen,
             fallen_share: self.fallen_share,
             is_unsteady: now < self.unsteady_until,
             may_fall: now < self.unsteady_until

@@ -2,12 +2,12 @@
 //!
 //! `gaze` says where the view will point, `attention` what each tile then is to the viewer,
 //! `offers` what each of its levels costs and gives, and `link` what bandwidth can be counted on.
-//! For real pictures, `priced` and `allocation` choose levels and urgency by the error that each bit saves.
+//! For real pictures, `course` chooses each tile's level in each of the next frames.
 //! Where the camera measures no errors, only a level that the whole focus has is known to look sharp: `focus`
 //! and `knapsack` then choose levels, and `request` their urgency. `keyframes` finds a use for the time that is left.
 
-mod allocation;
 mod attention;
+mod course;
 mod focus;
 mod gaze;
 mod keyframes;
@@ -17,7 +17,6 @@ mod link;
 pub(super) mod offers;
 pub mod params;
 mod precedence;
-mod priced;
 pub mod prices;
 mod request;
 mod situation;
@@ -27,11 +26,13 @@ use std::sync::Arc;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::unit::{Level, Track, USUAL_CHAIN_FRAMES};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use smallvec::SmallVec;
 
-use self::attention::TilePoints;
+use self::attention::{Attention, TilePoints};
+use self::course::Courses;
+pub(super) use self::course::Leg;
 use self::focus::Focus;
 pub use self::gaze::CommonTarget;
 use self::gaze::Forecast;
@@ -58,6 +59,8 @@ const ITEM_STEPS: u64 = 60;
 pub(super) struct Plan {
     /// In the order of their deadline offsets.
     pub requests: Vec<TileRequest>,
+    /// What takes their place for real pictures.
+    pub courses: Courses,
     pub precedence: Precedence,
     /// About what the viewer would take of a link without limit.
     pub appetite: Rate,
@@ -81,6 +84,7 @@ impl Plan {
     pub fn new(now: Time, take: &Take) -> Self {
         Self {
             requests: Vec::new(),
+            courses: Courses::default(),
             precedence: Precedence::default(),
             appetite: take.base_rate,
             steps: 0,
@@ -108,12 +112,14 @@ impl Plan {
     /// Asks the processor for what a burst reads of it.
     pub fn prefetch(&self) {
         prefetch(&self.requests[..]);
+        prefetch(&self.courses.legs[..]);
         prefetch(&self.levels[..]);
     }
 
     /// The tracks that it asks for, some of them more than once.
     pub fn tracks(&self) -> impl Iterator<Item = Track> {
-        self.requests.iter().map(|request| Track::of(request.tile, request.level))
+        let requested = self.requests.iter().map(|request| Track::of(request.tile, request.level));
+        requested.chain(self.courses.legs.iter().map(Leg::track))
     }
 
     /// Plans for a viewer's gaze, unless the last plan still holds.
@@ -124,44 +130,63 @@ impl Plan {
             it.now - at < LONGEST_KEPT
                 && it.forecast.is_like(&forecast)
                 && (steady - bandwidth).0.abs() <= (bandwidth * f64::from(params().hysteresis)).0
+                && (!it.has_errors() || self.courses.still_holds(it))
         }) {
             return;
         }
         let mut link = self.link.observe(it, steady);
         link.present = allowed.min(it.cap * f64::from(params().share_keep)).0 as f32;
-        let mut items = self.items(it);
+        let mut items = if it.has_errors() { self.ranked_items(it) } else { self.items(it) };
         self.steps += ITEM_STEPS * items.len() as u64;
         let budget = budget(it, link);
         self.focus.choose(it, &self.points, &items, &budget);
         self.appetite = self.focus.appetite;
-        let stakes = it.has_errors().then(|| priced::choose_levels(&mut items, it, budget));
-        if stakes.is_none() {
-            knapsack::fill(&mut items, self.focus.level, budget);
-        }
-        if it.forecast.is_resting() {
-            knapsack::favour_focus(&mut items, it);
+        if it.has_errors() {
+            self.plan_courses(&mut items, it, link);
+        } else {
+            self.plan_levels(&mut items, it, budget);
         }
         self.precedence = Precedence::new(&items, it);
         self.levels.clear();
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
-
-        let requests = match &stakes {
-            Some(stakes) => priced::request(&items, stakes, it, budget),
-            None => self.request_by_level(&items, it, link),
-        };
-        if it.now >= self.keyframes_due {
-            self.keyframes = keyframes::likeliest(it, &self.points, &self.focus, link.is_unsteady);
-            self.keyframes_due = it.now + LONGEST_KEPT * 0.5;
-        }
-        self.requests.clear();
-        self.requests.extend_from_slice(&requests);
-        self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
         self.made = Some((it.now, it.forecast, steady));
     }
 
-    /// The requests that bring the whole focus to its level first.
-    fn request_by_level(&self, items: &[Item], it: &Situation<'_>, link: Bandwidth) -> Requests {
-        let urgent = self.focus.urgent_level(it.now);
+    /// Plans by the errors that the camera has measured.
+    fn plan_courses(&mut self, items: &mut [Item], it: &Situation<'_>, link: Bandwidth) {
+        self.requests.clear();
+        self.steps += self.courses.plan(items, link, it);
+        if it.now < self.keyframes_due {
+            return;
+        }
+        // The courses see to tiles that may come into view, but not to what outlasts them or a jump.
+        let least_chance = |track: Track| {
+            let [last, next] = it.cache.keyframes(track);
+            let is_near = |item: &Item| {
+                item.level.is_some() && track.tile().is_some_and(|it| it.0 == item.attention.tile)
+            };
+            let is_useful = next - last > USUAL_CHAIN_FRAMES || it.forecast.is_jumpy;
+            if is_useful && !items.iter().any(is_near) {
+                prices::params().keyframe_chance
+            } else {
+                f32::MAX
+            }
+        };
+        self.keyframes = keyframes::likeliest(it, &self.points, &self.focus, false, least_chance);
+        if link.may_fall && !it.is_slow_device() {
+            self.keyframes.extend(course::fallback_keyframes(items, it));
+        }
+        self.keyframes_due = it.now + LONGEST_KEPT * 0.5;
+    }
+
+    /// Brings the whole focus to its level first.
+    fn plan_levels(&mut self, items: &mut [Item], it: &Situation<'_>, budget: Budget) {
+        self.courses.legs.clear();
+        knapsack::fill(items, self.focus.level, budget);
+        if it.forecast.is_resting() {
+            knapsack::favour_focus(items, it);
+        }
+        let (urgent, link) = (self.focus.urgent_level(it.now), budget.link);
         let context =
             request::Context { situation: it, urgent, fallback: self.focus.fallback, link };
         let mut requests = Requests::new();
@@ -169,7 +194,21 @@ impl Plan {
             request::add(item, &context, &mut requests);
         }
         request::add_target(&self.points, &context, &mut requests);
-        requests
+        if it.now >= self.keyframes_due {
+            let least_chance = |_| params().keyframe_chance;
+            self.keyframes =
+                keyframes::likeliest(it, &self.points, &self.focus, link.is_unsteady, least_chance);
+            self.keyframes_due = it.now + LONGEST_KEPT * 0.5;
+        }
+        self.requests.clear();
+        self.requests.extend_from_slice(&requests);
+        self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
+    }
+
+    /// Asks for nothing until it is made anew.
+    pub fn clear(&mut self) {
+        self.requests.clear();
+        self.courses.legs.clear();
     }
 
     /// The baseline that ignores the gaze: every tile, at the one level that fits.
@@ -186,29 +225,39 @@ impl Plan {
         }
     }
 
+    /// The tiles that matter to a viewer of real pictures, those with the best claim to a decoder first.
+    fn ranked_items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
+        let forecast = it.forecast.with_spreads(prices::params().spread);
+        let attended = self.points.attend(&forecast, it.view.fov_deg, true);
+        let mut items: SmallVec<[Item; 32]> = attended.map(|tile| self.item(tile, it)).collect();
+        items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
+        if it.is_slow_device() {
+            items.retain(|item| item.is_in_view() && it.view.limits.tiles() > 0);
+        }
+        items
+    }
+
+    fn item(&self, attention: Attention, it: &Situation<'_>) -> Item {
+        let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
+        Item { attention, offers: Offers::of(attention.tile, it, self.errors), held, level: None }
+    }
+
     /// The tiles that matter, but no more of them than the viewer has decoders for.
     fn items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
-        let (limits, model) = (it.view.limits, self.errors);
+        let limits = it.view.limits;
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
-        let assured = (!it.has_errors()).then_some(self.focus.level);
-        let forecast = match it.has_errors() {
-            true => it.forecast.with_spreads(prices::params().spread),
-            false => it.forecast,
-        };
-        for attention in self.points.attend(&forecast, it.view.fov_deg, it.has_errors()) {
-            let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
-            let mut offers = Offers::of(attention.tile, it, model);
-            offers.limit_keyframes(held.max(assured), |level| {
+        for attention in self.points.attend(&it.forecast, it.view.fov_deg, false) {
+            let mut item = self.item(attention, it);
+            item.offers.limit_keyframes(item.held.max(Some(self.focus.level)), |level| {
                 it.largest_keyframe(attention.tile, level)
             });
-            items.push(Item { attention, offers, held, level: None });
+            items.push(item);
         }
         if items.len() > limits.tiles() {
             items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
             // A tile that is out of view is only prefetched, and one that is entering the focus will
             // take over another's decoder. But either would outshine a resting focus that lacks one.
             let is_focus_short = it.forecast.is_resting()
-                && !it.has_errors()
                 && items[limits.tiles()..]
                     .iter()
                     .any(|it| it.attention.look[0] >= params().least_chance && it.is_in_view());

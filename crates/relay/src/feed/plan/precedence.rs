@@ -22,10 +22,17 @@ pub struct Precedence {
     /// The tiles with a level that may be outside the view.
     pub outside: SmallVec<[Tile; 32]>,
     /// Whether the focus has a level once any of its tiles has: with measured errors, a plain one rightly has less.
-    pub best_counts: bool,
+    best_counts: bool,
 }
 
 impl Precedence {
+    /// For each level, the frames that the focus has at that level, given what each tile has `covered`.
+    pub fn in_focus(&self, covered: impl FnMut(Tile) -> [u64; 3]) -> Option<[u64; 3]> {
+        let join = |a: u64, b: u64| if self.best_counts { a | b } else { a & b };
+        let tiles = self.focus.iter().copied().filter(|_| !self.outside.is_empty());
+        tiles.map(covered).reduce(|a, b| std::array::from_fn(|level| join(a[level], b[level])))
+    }
+
     pub fn new(items: &[Item], it: &Situation<'_>) -> Self {
         let mut precedence = Self { best_counts: it.has_errors(), ..Self::default() };
         let is_narrow = is_narrow(it.view.fov_deg);

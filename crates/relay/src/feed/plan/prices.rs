@@ -1,4 +1,6 @@
-//! The constants of the plan for real pictures. `journal/pricing-tiles.md` has the measurements behind them.
+//! The constants of the plan for real pictures. `journal/courses.md` has the measurements behind them.
+//!
+//! The unit of cost is one second for which the viewport's error is e times as large, which is 4.3 dB.
 
 use panorelay_proto::units::TimeDelta;
 
@@ -6,77 +8,96 @@ panorelay_proto::params! {
     /// What real pictures' tiles are worth.
     "prices" {
         /// What the focus's error counts for, beside the whole viewport's.
-        focus: f32 = 1.7,
+        focus: f32 = 2.0,
+        /// How many times that counts while the view moves, and so is looking for something.
+        moving_focus: f32 = 1.5,
+        /// How many times more it counts after a fast turn, when the viewer sees what it has turned for.
+        boost: f32 = 4.0,
+        /// For how long after the turn that is, in seconds.
+        boost_s: f32 = 0.5,
+        /// How many times more the focus's error counts where it is worse than it will be a second later.
+        /// The eye notices that, as it does not notice an even softness.
+        shortfall: f32 = 0.0,
+        /// The logarithm of the ratio of those errors from which that holds.
+        shortfall_from: f32 = 0.3,
+        /// The same up to which it holds. Beyond it the focus is a blur in any case.
+        shortfall_to: f32 = 2.0,
+        /// How long the eyes take to make out detail after a fast turn, in seconds.
+        settle_s: f32 = 0.12,
         /// What the viewport's error counts for while the view is too fast for detail.
-        blurred: f32 = 0.3,
-        /// What the view a second or two from now counts for, beside each moment of the forecast.
-        later: f32 = 0.9,
-        /// The same for wherever a jumpy viewer may turn next.
-        jump: f32 = 1.2,
-        /// The same for a place that other viewers are turning to.
-        target: f32 = 25.0,
-        /// How many times the base's excess error counts in view. It is seen as a hole, and not as softness.
-        hole: f32 = 2.0,
+        blurred: f32 = 0.15,
+        /// A frame that is shown so many seconds from now counts for half.
+        half_life_s: f32 = 2.0,
+        /// What wherever a jumpy viewer may turn next counts for, beside its present view.
+        jump: f32 = 0.1,
+        /// What the chance of a turn to the crowd's target is multiplied by.
+        target: f32 = 1.5,
         /// What the forecast's spreads are multiplied by. An error that is a hundred times the others
         /// would otherwise draw bytes to its farthest tails.
-        spread: f32 = 0.8,
-        /// With this much of it expected in the viewport, a tile is sent in every frame.
-        least_seen: f32 = 0.01,
-        /// The share of a track's bytes that keeps its chain short.
-        prefetch_share: f32 = 0.6,
-        /// How soon a chain into a lasting level must pay off, in seconds.
-        payoff_s: f32 = 0.5,
-        /// The least share of that time which a tile that the view is leaving still has.
-        leaving: f32 = 0.4,
-        /// How many times the loss of a level counts.
-        fall: f32 = 1.4,
-        /// The same in a resting view, where it would catch the eye.
-        resting_fall: f32 = 5.0,
-        /// No bit is sent that saves a smaller share of the error than this times its share of the link.
-        least_gain: f32 = 0.4,
-        /// How much of a link lasting levels may fill. The rest is for chains, and for the peaks of keyframes.
-        fill: f32 = 0.79,
+        spread: f32 = 0.5,
+        /// How many times the base's error counts in the viewport. It is seen as a hole, and not as softness.
+        hole: f32 = 2.0,
+        /// What a second of the base costs beyond that, for each whole viewport. By the logarithm alone,
+        /// a second hole would cost less than the first.
+        bare: f32 = 4.0,
+        /// What a tile counts for that the viewer will probably have no decoder for.
+        undecoded: f32 = 0.15,
+        /// The cost of a fall of the whole of a resting viewport to a lower level.
+        fall: f32 = 4.0,
+        /// The cost of its rise from one level to another, which may have to be undone.
+        rise: f32 = 0.5,
+        /// The same on a link that has just fallen.
+        fallen_rise: f32 = 2.0,
+        /// The share of those costs that counts while the view moves.
+        moving: f32 = 0.2,
+        /// The cost of a second of the link's time, even if the link is idle.
+        price: f32 = 0.8,
+        /// The cost of each second for which frames arrive later than they could, by the square of that delay.
+        risk: f32 = 12.0,
+        /// The same on a link that keeps falling.
+        erratic_risk: f32 = 60.0,
+        /// The same in the plan's last slot, which stands for all that follows.
+        last_risk: f32 = 25.0,
+        /// A delay of over so many seconds leaves too little time for a fall or a loss.
+        deep_s: f32 = 0.1,
+        /// How many times more the square of that excess counts.
+        deep_risk: f32 = 4.0,
+        /// The cost of each second for which frames arrive after they are due, by the square of that delay.
+        wall: f32 = 25000.0,
+        /// How long before it is due a frame should arrive at the latest, in seconds.
+        margin_s: f32 = 0.025,
+        /// A rise that will arrive with fewer seconds to spare is too late if it loses a packet.
+        tight_s: f32 = 0.12,
+        /// The lower level then goes on for this long beside it.
+        overlap: TimeDelta = TimeDelta::ms(140),
+        /// How much of a link is counted on for frames that have yet to be captured.
+        fill: f32 = 0.95,
         /// `fill` for a link that keeps falling.
-        erratic_fill: f32 = 0.56,
-        /// How much fuller it may get before a tile loses a level.
-        keep: f32 = 0.1,
-        /// How much of it the lowest level of the tiles in view may fill.
-        cover_fill: f32 = 0.9,
-        /// How long a bandwidth must last before tiles rise on it.
+        erratic_fill: f32 = 0.7,
+        /// How long a bandwidth must last before it is counted on for those frames.
         trust_after: TimeDelta = TimeDelta::ms(400),
         /// The same on a link that keeps falling.
         erratic_trust_after: TimeDelta = TimeDelta::ms(700),
         /// A link keeps falling if it has just fallen for this share of the time.
         erratic_share: f32 = 0.5,
-        /// How many times a level that a resting view has counts, when the link has no room for a frame.
-        resting_worth: f32 = 3.0,
-        /// The share of a budget that lasting levels may take while its bucket is empty.
-        empty_fill: f32 = 0.6,
-        /// The same while it is full.
-        full_fill: f32 = 1.05,
-        /// How many times a budget the first levels may take while its bucket is full.
-        full_burst: f32 = 3.0,
-        /// How soon the chains into the first levels must have arrived, in seconds.
-        first_s: f32 = 0.33,
-        /// A request's worth is its saving for each bit, over that of the whole view, to this power.
-        worth_power: f32 = 0.62,
-        /// That saving is multiplied by this for a first level.
-        first_worth: f32 = 1.2,
-        /// What the best step from one level to another is worth after a fast turn. Other such steps are worth less.
-        rise_worth: f32 = 0.7,
-        /// The same at other times, when such a step can wait for the frames of the tiles that are on the screen.
-        calm_rise_worth: f32 = 0.35,
-        /// A step's saving is multiplied by this if its chain cannot arrive in time.
-        late_rise: f32 = 0.3,
-        /// A lower level goes before the first if its chain is under this share of the first's.
-        ready_share: f32 = 0.25,
-        /// What a tile out of view is worth, beside one in view that saves as much.
-        prefetch_worth: f32 = 0.6,
-        /// What the lowest level is worth for frames that the first has no room for, beside the first.
-        rescue_worth: f32 = 0.6,
-        /// The share of the link that the whole focus would have at the level whose keyframes go ahead.
-        focus_fill: f32 = 0.5,
-        /// An idle link carries the keyframes that are at least this likely to be needed.
-        keyframe_chance: f32 = 0.25,
+        /// So many seconds of a budget are kept for the next turn.
+        budget_kept_s: f32 = 0.6,
+        /// An idle link carries the chains that will be needed within so many seconds.
+        ahead_s: f32 = 0.65,
+        /// A link that may fall carries the low level's keyframes of tiles with this share of the viewport.
+        fallback_share: f32 = 0.05,
+        /// A plan in which nothing unforeseen has happened is kept for this long.
+        kept: TimeDelta = TimeDelta::ms(100),
+        /// While all is calm, the search starts from nothing this often. Otherwise it only mends the last plan.
+        restart_every: TimeDelta = TimeDelta::ms(500),
+        /// The same at other times.
+        restart_least: TimeDelta = TimeDelta::ms(100),
+        /// The most times that each tile's course is searched in a row.
+        sweeps: usize = 2,
+        /// How many times it is searched with a softer `wall`, after a start from nothing.
+        anneal: u8 = 1,
+        /// An idle link carries the keyframes of tiles out of view that are this likely to be needed, if they
+        /// last long or the viewer is jumpy.
+        keyframe_chance: f32 = 0.2,
     }
 }

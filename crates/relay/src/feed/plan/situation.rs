@@ -9,6 +9,7 @@ use panorelay_proto::wire::View;
 use super::gaze::Forecast;
 use super::params::params;
 use crate::feed::history::SendHistory;
+use crate::feed::window::PlayoutWindow;
 
 /// One viewer and its call, at one moment.
 pub struct Situation<'a> {
@@ -17,6 +18,8 @@ pub struct Situation<'a> {
     pub history: &'a SendHistory,
     pub view: &'a View,
     pub forecast: Forecast,
+    /// The frames that the next burst can still bring in time.
+    pub window: PlayoutWindow,
     /// The rate at which the link carries units, and whether that has been measured.
     pub bandwidth: Rate,
     pub is_measured: bool,
@@ -26,8 +29,8 @@ pub struct Situation<'a> {
     pub cap: Rate,
     /// The rate of units that its operator allows on average. A burst may go as fast as the link.
     pub budget: Rate,
-    /// How much of the bucket for such bursts is left, from 0 to 1.
-    pub bucket_level: f32,
+    /// The most bytes that such a burst may have now.
+    pub burst_bytes: usize,
 }
 
 impl Situation<'_> {

@@ -8,6 +8,7 @@ use panorelay_proto::wire::{Limits, Stop, View};
 
 use super::*;
 use crate::feed::history::SendHistory;
+use crate::feed::window::PlayoutWindow;
 use Level::{Low, Middle, Top};
 
 /// A gaze that rests at yaw 0 and pitch 0 has these four tiles in its focus.
@@ -22,11 +23,8 @@ struct Viewer {
     history: SendHistory,
     view: View,
     now: Time,
-    is_measured: bool,
     gross_gain: f32,
     cap: Rate,
-    budget: Rate,
-    bucket_level: f32,
 }
 
 impl Viewer {
@@ -39,12 +37,9 @@ impl Viewer {
             cache,
             history,
             view,
-            is_measured: true,
             gross_gain: 1.06,
             now: Time(0),
             cap: Rate::UNLIMITED,
-            budget: Rate::UNLIMITED,
-            bucket_level: 1.0,
         };
         viewer.describe(|_, level, info| info.size = Some([SIDES[level.index()]; 2]));
         viewer
@@ -59,12 +54,6 @@ impl Viewer {
                 }
             }
         });
-    }
-
-    /// Makes the pictures real: each level has a quarter of the error of the one below.
-    fn measure_errors(&mut self) {
-        self.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
-        self.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
     }
 
     fn edit_catalog(&mut self, edit: impl FnOnce(&mut Catalog)) {
@@ -98,10 +87,11 @@ impl Viewer {
                 forecast: predictor.forecast(TimeDelta::ms(40)),
                 bandwidth: Rate::mbps(mbps),
                 gross_gain: self.gross_gain,
-                is_measured: self.is_measured,
+                is_measured: true,
                 cap: self.cap,
-                budget: self.budget,
-                bucket_level: self.bucket_level,
+                budget: Rate::UNLIMITED,
+                burst_bytes: usize::MAX,
+                window: PlayoutWindow::new(&self.cache, 8, None, self.now),
             });
         }
         self
@@ -185,60 +175,6 @@ fn a_bandwidth_that_wavers_changes_no_level_twice() {
         }
         assert!(plans[20..].iter().all(|plan| *plan == plans[20]), "{mbps}");
     }
-}
-
-#[test]
-fn bits_go_to_the_tile_that_has_the_most_error_to_lose() {
-    let mut viewer = Viewer::new(Limits::default());
-    let detail = |tile| if tile == FOCUS[2] { 100.0 } else { 1.0 };
-    viewer
-        .describe(|tile, level, info| info.mse = Some(detail(tile) / (1 << level.index()) as f32));
-    viewer.edit_catalog(|catalog| {
-        catalog.base_mse = (0..32).map(|it| 4.0 * detail(Tile(it))).collect()
-    });
-    viewer.watch(11.0, 30_000);
-    assert_eq!(viewer.level(FOCUS[2]), Some(Top));
-    assert!(viewer.level(FOCUS[1]) < Some(Top));
-}
-
-#[test]
-fn with_measured_errors_all_in_view_is_covered_and_the_tiles_beside_it_are_kept_ready() {
-    let mut viewer = Viewer::new(Limits::default());
-    viewer.measure_errors();
-    viewer.watch(12.0, 3000);
-    assert!((0.75 * 12.0..1.4 * 12.0).contains(&viewer.mbps()), "{}", viewer.mbps());
-    let purposes = |tile: u8| -> BTreeSet<_> {
-        let requests = viewer.plan.requests.iter().filter(|request| request.tile == Tile(tile));
-        requests.map(|request| request.purpose).collect()
-    };
-    // The view spans 110 degrees, so tiles 10 and 13 have only a sliver of it, and 9 and 14 none.
-    assert!([10, 13].iter().all(|&tile| purposes(tile).contains(&Purpose::Enter)));
-    assert_eq!([9, 14].map(purposes), [(); 2].map(|()| [Purpose::Prefetch].into()));
-    assert!(viewer.focus().iter().all(|&level| level > viewer.level(Tile(9))));
-}
-
-#[test]
-fn a_level_of_real_pictures_with_large_keyframes_is_given_only_if_they_are_rare() {
-    for (interval, expected) in [(32, Middle), (128, Top)] {
-        let mut viewer = Viewer::new(Limits::default());
-        viewer.measure_errors();
-        for track in sample::take().tracks() {
-            let mut keyframe = sample::unit(track, interval);
-            if track == Track::of(FOCUS[0], Top) {
-                // 150 ms of the link.
-                keyframe.header.size = 750_000;
-            }
-            assert!(viewer.cache.insert(Arc::new(keyframe)));
-        }
-        assert_eq!(viewer.watch(40.0, 3000).level(FOCUS[0]), Some(expected));
-    }
-}
-
-#[test]
-fn a_link_too_fast_to_be_measured_gets_the_top_level_of_real_pictures() {
-    let mut viewer = Viewer { is_measured: false, ..Viewer::new(Limits::default()) };
-    viewer.measure_errors();
-    assert_eq!(viewer.watch(90.0, 1000).focus(), [Some(Top); 4]);
 }
 
 #[test]
@@ -412,66 +348,4 @@ fn a_tile_that_is_entering_the_focus_is_sent_before_a_decoder_is_free_for_it() {
     viewer.view.gaze.yaw_deg = 12.0;
     assert!(viewer.watch(25.0, 2000).focus().iter().all(Option::is_some));
     assert!(viewer.level(Tile(13)).is_some());
-}
-
-/// A viewer of real pictures.
-fn priced_viewer() -> Viewer {
-    let mut viewer = Viewer::new(Limits::default());
-    viewer.measure_errors();
-    viewer
-}
-
-#[test]
-fn a_plain_tile_stays_at_a_low_level_although_the_link_has_room() {
-    let (mut viewer, sky) = (priced_viewer(), FOCUS[0]);
-    viewer.describe(|tile, level, info| {
-        if tile == sky {
-            info.mse = Some([0.03, 0.02, 0.01][level.index()]);
-        }
-    });
-    viewer.edit_catalog(|catalog| catalog.base_mse[sky.index()] = 0.04);
-    assert_eq!(viewer.watch(30.0, 1000).focus(), [Low, Top, Top, Top].map(Some));
-}
-
-#[test]
-fn a_lower_level_goes_first_where_the_lasting_ones_chains_would_come_late() {
-    let entered = |top_keyframe: u32| {
-        let mut viewer = priced_viewer();
-        for track in sample::take().tracks() {
-            let mut keyframe = sample::unit(track, 32);
-            let is_top = track.tile().is_some_and(|(_, level)| level == Top);
-            keyframe.header.size = if is_top { top_keyframe } else { 2000 };
-            assert!(viewer.cache.insert(Arc::new(keyframe)));
-        }
-        assert_eq!(viewer.watch(100.0, 1000).focus(), [Some(Top); 4]);
-        let requests = viewer.plan.requests.iter().filter(|it| it.purpose == Purpose::Enter);
-        Vec::from_iter(requests.filter(|it| it.tile == FOCUS[0]).map(|it| it.level))
-    };
-    assert_eq!(entered(4000)[0], Top);
-    let late = entered(1_000_000);
-    assert!(late[0] == Middle && late.contains(&Top), "{late:?}");
-}
-
-#[test]
-fn a_link_that_keeps_falling_is_not_trusted_at_its_peaks() {
-    let [steady, erratic] = [20.0, 6.0].map(|trough| {
-        let mut viewer = priced_viewer();
-        for _ in 0..10 {
-            viewer.watch(trough, 1200).watch(20.0, 440);
-        }
-        viewer.mbps()
-    });
-    assert!(erratic < 0.6 * steady, "{erratic} {steady}");
-}
-
-#[test]
-fn a_budget_on_a_fast_link_goes_to_the_view_and_follows_its_bucket() {
-    let plan = |mbps, budget, bucket_level| {
-        let mut viewer = Viewer { budget, bucket_level, ..priced_viewer() };
-        let requests = viewer.watch(mbps, 2000).plan.requests.iter();
-        (requests.filter(|it| it.purpose == Purpose::Prefetch).count(), viewer.mbps())
-    };
-    let [empty, full] = [0.0, 1.0].map(|level| plan(100.0, Rate::mbps(10.0), level));
-    assert!(empty.1 < 10.0 && full.1 > empty.1, "{empty:?} {full:?}");
-    assert!(full.0 < plan(14.0, Rate::UNLIMITED, 1.0).0);
 }

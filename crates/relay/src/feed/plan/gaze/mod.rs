@@ -31,6 +31,8 @@ const DRIFTING_DEG_S: f32 = 50.0;
 const MOMENTS: [f32; 3] = [0.17, 0.65, 1.0];
 /// Two estimates are alike if they are within `alike_deg` and this share of their spread.
 const ALIKE_SPREADS: f32 = 0.4;
+/// The share of the time for which a view is slow enough for detail.
+const USUAL_DWELL: f32 = 0.9;
 /// How long a viewer who has made a fast turn is expected to make more.
 const JUMP_MEMORY: TimeDelta = TimeDelta::ms(6000);
 
@@ -58,7 +60,11 @@ impl Estimate {
 pub struct Forecast {
     /// Just after the next burst arrives, when the newest frame is due, and by when a chain begun now is surely complete.
     pub estimates: [Estimate; 3],
+    /// Where it may be a second after those.
+    pub later: Estimate,
     pub speed_deg_s: f32,
+    /// How long before the next burst arrives the view was last too fast for detail, in seconds.
+    pub calm_s: f32,
     /// Whether this viewer has lately made a turn too fast to follow, and so may make another.
     pub is_jumpy: bool,
     /// Whether its device limits its level, while its link would carry twice the whole sphere at that.
@@ -70,14 +76,6 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// Where the view may be a second or two beyond the forecast. Nothing foretells a new turn, so this
-    /// is the last estimate, far less sure.
-    pub fn later(&self) -> Estimate {
-        let (last, aside) = (self.estimates[2], params().later_spread_deg);
-        let spread_deg = [last.spread_deg[0].hypot(aside), last.spread_deg[1].hypot(aside / 4.0)];
-        Estimate { spread_deg, ..last }
-    }
-
     /// The same with each spread multiplied by `gain`.
     pub fn with_spreads(mut self, gain: f32) -> Self {
         for estimate in &mut self.estimates {
@@ -132,6 +130,8 @@ pub struct Predictor {
     /// For how much longer the viewer counts as turning fast, and as jumpy.
     turning_for: TimeDelta,
     jumpy_for: TimeDelta,
+    /// For how much longer its last moment above the speed of a blur is remembered.
+    blurred_for: TimeDelta,
     is_device_bound: bool,
     target: Option<Target>,
 }
@@ -159,6 +159,7 @@ impl Predictor {
             false => (left - elapsed).max(TimeDelta::ZERO),
         };
         self.turning_for = renew(self.turning_for, BLUR_DEG_S, FAST_TURN);
+        self.blurred_for = renew(self.blurred_for, BLUR_DEG_S, JUMP_MEMORY);
         self.jumpy_for = renew(self.jumpy_for, 2.0 * BLUR_DEG_S, JUMP_MEMORY);
     }
 
@@ -198,7 +199,8 @@ impl Predictor {
         let mut moments_s = MOMENTS.map(|share| share * horizon.as_secs() as f32);
         let named = self.view.stop.filter(|stop| stop.at > self.view.at);
         let named = named.map(|stop| Stop { at: stop.at.min(self.view.at + LATEST_STOP), ..stop });
-        let estimates = match named.map(|stop| (stop, 0.0)).or_else(|| self.stop_at_target()) {
+        let stop = named.map(|stop| (stop, 0.0)).or_else(|| self.stop_at_target());
+        let estimates = match stop {
             Some((stop, spread_deg)) => {
                 // A known end is worth fetching for however far off it is.
                 moments_s[2] = moments_s[2].max((stop.at - self.view.at - lead).as_secs() as f32);
@@ -206,8 +208,18 @@ impl Predictor {
             }
             None => moments_s.map(|after_s| self.learned(lead_s, after_s)),
         };
+        let last = if stop.is_some() { estimates[2] } else { self.learned(0.0, AHEAD_S[4]) };
+        let ([wide, tall], aside) = (last.spread_deg, params().later_spread_deg);
+        let later = Estimate {
+            after_s: estimates[2].after_s + 1.0,
+            gaze: last.gaze,
+            spread_deg: [wide.hypot(aside), tall.hypot(aside / 4.0)],
+            dwell: estimates[2].dwell.max(USUAL_DWELL),
+        };
         Forecast {
             estimates,
+            later,
+            calm_s: (JUMP_MEMORY - self.blurred_for + lead).as_secs() as f32,
             speed_deg_s: self.speed_deg_s,
             is_jumpy: self.jumpy_for > TimeDelta::ZERO,
             is_device_bound: self.is_device_bound,

@@ -1,0 +1,76 @@
+//! What one tile's course is chosen from. The four lanes of a vector are the base and the three levels.
+
+use glam::Vec4;
+use panorelay_proto::unit::{Level, Track};
+
+use super::demand::Demand;
+use super::slots::{SLOTS, Series, Slots};
+use super::weights::Stake;
+use crate::feed::plan::Situation;
+use crate::feed::plan::knapsack::Item;
+use crate::feed::plan::prices::params;
+
+/// For each slot, 0 for the base or one more than a level's index.
+pub type Grades = [u8; SLOTS];
+pub const TOP: u8 = Level::ALL.len() as u8;
+
+/// The load of each slot of a track that is not on offer. No course can afford it.
+const BARRED_S: f32 = 100.0;
+
+pub fn level(grade: u8) -> Option<Level> {
+    Level::ALL.get(usize::from(grade.checked_sub(1)?)).copied()
+}
+
+#[derive(Clone, Debug)]
+pub struct Choices {
+    /// The load of each slot's frames, and of their chains.
+    pub frames: [Vec4; SLOTS],
+    pub chains: [Vec4; SLOTS],
+    /// What its errors count as in the viewport, and in the focus.
+    pub errors: [Vec4; 2],
+    pub stake: Stake,
+    /// The grade that it has before the first slot.
+    pub shown: u8,
+    /// Whether it is part of a resting focus, and whether it may be outside a resting view.
+    pub is_in_focus: bool,
+    pub is_outside: bool,
+}
+
+impl Choices {
+    pub fn new(item: &Item, stake: Stake, slots: &Slots, byte_s: f32, it: &Situation<'_>) -> Self {
+        let (tile, offers) = (item.attention.tile, item.offers);
+        let barred = Demand { frames: [BARRED_S / byte_s; SLOTS], ..Demand::default() };
+        let demands = Level::ALL.map(|level| match offers.levels[level.index()] {
+            Some(_) => Demand::of(Track::of(tile, level), slots, it),
+            None => barred.clone(),
+        });
+        let lanes = |[low, middle, top]: [&Series; 3]| {
+            std::array::from_fn(|slot| Vec4::new(0.0, low[slot], middle[slot], top[slot]) * byte_s)
+        };
+        let [low, middle, top] =
+            offers.levels.map(|it| it.map_or(offers.base_error, |it| it.error));
+        let errors = Vec4::new(offers.base_error, low, middle, top);
+        let before = it.history.covered(tile, it.window.first.saturating_sub(1));
+        Self {
+            frames: lanes(demands.each_ref().map(|it| &it.frames)),
+            chains: lanes(demands.each_ref().map(|it| &it.chain)),
+            errors: [errors.with_x(errors.x * params().hole), errors],
+            stake,
+            shown: before.iter().filter(|&&frames| frames & 1 == 1).count() as u8,
+            is_in_focus: item.attention.touches_focus,
+            is_outside: it.forecast.is_resting() && item.may_be_outside(),
+        }
+    }
+
+    /// The load that a course has by each slot.
+    pub fn loads(&self, grades: &Grades) -> Series {
+        let (mut sum, mut before) = (0.0, usize::MAX);
+        std::array::from_fn(|slot| {
+            let grade = usize::from(grades[slot]);
+            let is_entered = std::mem::replace(&mut before, grade) != grade;
+            sum += self.frames[slot].as_ref()[grade];
+            sum += if is_entered { self.chains[slot].as_ref()[grade] } else { 0.0 };
+            sum
+        })
+    }
+}

@@ -1,0 +1,125 @@
+//! What each slot, and each tile in it, counts for with one viewer.
+
+use glam::Vec4;
+
+use super::slots::{SLOTS, Series, Slots};
+use crate::feed::plan::Situation;
+use crate::feed::plan::attention::{Attention, Shares};
+use crate::feed::plan::gaze::Forecast;
+use crate::feed::plan::link::Bandwidth;
+use crate::feed::plan::prices::params;
+
+/// A turn that has yet to begin has most likely ended this long from now, in seconds.
+const TURN_S: f32 = 0.3;
+/// One that is under way ends after about this share of the time to the forecast's second moment.
+const TURN_LEFT: f32 = 0.6;
+/// The attention that follows a turn fades over this long, in seconds.
+const FADING_S: f32 = 0.2;
+/// No viewer is surer than this to follow the crowd.
+const SUREST: f32 = 0.95;
+/// The view is a mixture of so many estimates: the forecast's three, and its later one.
+const MOMENTS: usize = 4;
+
+#[derive(Debug, Default)]
+pub struct Weights {
+    /// What the logarithm of the viewport's error counts for in each slot, and that of the focus's.
+    pub view: Series,
+    focus: Series,
+    /// What a change of level counts for there, and the cost of a rise beside `prices.fall`.
+    pub change: Series,
+    pub rise: f32,
+    /// The logarithm of the error that the focus is expected to settle at.
+    settled: f32,
+    /// Each moment's part in each slot's view.
+    parts: [Series; MOMENTS],
+    /// What the crowd's target counts for, and the place of a jumpy viewer's next turn.
+    target: Series,
+    jump: Series,
+}
+
+/// What one tile counts for in each slot.
+#[derive(Clone, Debug)]
+pub struct Stake {
+    /// Its expected shares of the viewport and of the focus.
+    pub shares: [Series; 2],
+    /// What the logarithm of its own error counts for, because of turns that have not begun. In the
+    /// viewport's mean error, a small chance of such a turn would outweigh all that is really seen.
+    pub apart: Series,
+}
+
+impl Weights {
+    pub fn new(slots: &Slots, settled: f32, link: Bandwidth, it: &Situation<'_>) -> Self {
+        let (params, forecast) = (params(), &it.forecast);
+        let [soon, next, last] = forecast.estimates;
+        let moments = [soon, next, last, forecast.later];
+        let dwell_at = |at_s| -> f32 {
+            mixture(forecast, at_s).iter().zip(&moments).map(|(part, it)| part * it.dwell).sum()
+        };
+        let chance = forecast.target.map_or(0.0, |it| (it.chance * params.target).min(SUREST));
+        let stops_s = if soon.dwell < 0.5 { next.after_s * TURN_LEFT } else { -forecast.calm_s };
+        let is_resting = forecast.is_resting();
+        let rise = if is_resting && link.has_fallen { params.fallen_rise } else { params.rise };
+        let mut weights = Self { rise, settled, ..Self::default() };
+        for slot in 0..SLOTS {
+            let due_s = slots.due_s[slot].max(0.0);
+            let follows = chance * (due_s / TURN_S).min(1.0).powi(2);
+            let discount = 1.0 / (1.0 + due_s / params.half_life_s);
+            let seconds = slots.lasts_s[slot] * discount;
+            weights.target[slot] = seconds * follows;
+            weights.jump[slot] = seconds * params.jump * (due_s / TURN_S - 1.0).clamp(0.0, 1.0);
+
+            let (dwell, stays) = (dwell_at(due_s), 1.0 - follows);
+            let calm = (forecast.calm_s + due_s) / params.settle_s;
+            let ready = dwell.min(dwell_at(due_s - params.settle_s)).min(calm);
+            let fresh = ((stops_s + params.boost_s - due_s) / FADING_S).clamp(0.0, 1.0);
+            let moving = if is_resting || due_s > 2.0 * TURN_S { 1.0 } else { params.moving_focus };
+            let focus = params.focus * ready * moving * (1.0 + params.boost * fresh);
+            weights.focus[slot] = stays * seconds * focus;
+            weights.view[slot] =
+                stays * seconds * (params.blurred + (1.0 - params.blurred) * dwell);
+            weights.change[slot] = stays * discount * if is_resting { 1.0 } else { params.moving };
+
+            // Of two moments, the one at which the view is slower says more of what is made out.
+            let mut parts = mixture(forecast, due_s);
+            (0..MOMENTS).for_each(|at| parts[at] *= moments[at].dwell + params.blurred);
+            let sum: f32 = parts.iter().sum();
+            (0..MOMENTS).for_each(|at| weights.parts[at][slot] = parts[at] / sum);
+        }
+        weights
+    }
+
+    /// What a slot costs in which the viewport's and the focus's errors have these logarithms.
+    pub fn loss(&self, slot: usize, view: Vec4, focus: Vec4) -> Vec4 {
+        let params = params();
+        let [from, to] = [params.shortfall_from, params.shortfall_to].map(Vec4::splat);
+        let shortfall = (focus - self.settled).max(from).min(to) - from;
+        view * self.view[slot] + (focus + shortfall * params.shortfall) * self.focus[slot]
+    }
+
+    pub fn stake(&self, attention: &Attention) -> Stake {
+        let Attention { share, focus, later, target, jump, .. } = *attention;
+        let shares =
+            [(share, later.view), (focus, later.focus)].map(|([soon, next, last], later)| {
+                let mut sums = [0.0; SLOTS];
+                for (parts, share) in self.parts.iter().zip([soon, next, last, later]) {
+                    (0..SLOTS).for_each(|slot| sums[slot] += parts[slot] * share);
+                }
+                sums
+            });
+        let [target, jump] = [target, Shares { view: jump, focus: jump }]
+            .map(|it| it.view + params().focus * it.focus);
+        let apart = std::array::from_fn(|slot| self.target[slot] * target + self.jump[slot] * jump);
+        Stake { shares, apart }
+    }
+}
+
+/// The part that each moment has in the view so many seconds after the next burst arrives.
+fn mixture(forecast: &Forecast, at_s: f32) -> [f32; MOMENTS] {
+    let [soon, next, last] = forecast.estimates.map(|it| it.after_s);
+    let moments_s = [soon, next, last, forecast.later.after_s];
+    let to = 1 + usize::from(at_s > next) + usize::from(at_s > last);
+    let part = ((at_s - moments_s[to - 1]) / (moments_s[to] - moments_s[to - 1])).clamp(0.0, 1.0);
+    let mut parts = [0.0; MOMENTS];
+    (parts[to - 1], parts[to]) = (1.0 - part, part);
+    parts
+}
