@@ -15,13 +15,6 @@ panorelay_proto::params! {
         boost: f32 = 4.0,
         /// For how long after the turn that is, in seconds.
         boost_s: f32 = 0.5,
-        /// How many times more the focus's error counts where it is worse than it will be a second later.
-        /// The eye notices that, as it does not notice an even softness.
-        shortfall: f32 = 0.0,
-        /// The logarithm of the ratio of those errors from which that holds.
-        shortfall_from: f32 = 0.3,
-        /// The same up to which it holds. Beyond it the focus is a blur in any case.
-        shortfall_to: f32 = 2.0,
         /// How long the eyes take to make out detail after a fast turn, in seconds.
         settle_s: f32 = 0.12,
         /// What the viewport's error counts for while the view is too fast for detail.

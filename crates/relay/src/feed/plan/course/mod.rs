@@ -57,8 +57,6 @@ pub struct Courses {
     pub legs: Vec<Leg>,
     /// The newest frame when it was made.
     newest: Frame,
-    /// The logarithm of the error that it expected the focus to settle at.
-    settled: Option<f32>,
     /// When the search last started from nothing.
     restarted: Option<Time>,
 }
@@ -83,7 +81,7 @@ impl Courses {
     /// level that it has up to the newest frame, and returns the work in steps along a chain.
     pub fn plan(&mut self, items: &mut [Item], link: Bandwidth, it: &Situation<'_>) -> u64 {
         let slots = Slots::new(&it.window);
-        let weights = Weights::new(&slots, self.settled.unwrap_or(f32::MAX), link, it);
+        let weights = Weights::new(&slots, link, it);
         let capacity = Capacity::new(&slots, link, it);
         let choices = |(place, item): (usize, &Item)| {
             let mut stake = weights.stake(&item.attention);
@@ -113,7 +111,7 @@ impl Courses {
 
         let spare_s = capacity.spare(&best.loads);
         self.legs.clear();
-        (self.newest, self.settled) = (it.window.newest, Some(best.settled()));
+        self.newest = it.window.newest;
         for ((item, tile), grades) in items.iter_mut().zip(&tiles).zip(&best.courses) {
             item.level = grades[..=slots.newest].iter().copied().max().and_then(level);
             self.add_legs(item, tile, grades, &slots, it);

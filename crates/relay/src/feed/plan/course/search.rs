@@ -21,8 +21,6 @@ const LEAST_SAVING: f32 = 1e-3;
 const FORBIDDEN: f32 = 1e3;
 /// Each sweep with a softened cost of lateness has this share of the next one's.
 const SOFTENING: f32 = 0.05;
-/// So many of the last slots are over half a second away.
-const LATER_SLOTS: usize = 4;
 
 /// A course for each tile, and their sums.
 pub struct Search<'a> {
@@ -95,16 +93,6 @@ impl<'a> Search<'a> {
             .map(|(grades, _)| grades[before].min(grades[after]))
             .max()
             .map_or(TOP, |it| it.max(1))
-    }
-
-    /// The logarithm of the focus's least error from half a second on.
-    pub fn settled(&self) -> f32 {
-        self.errors[1][SLOTS - LATER_SLOTS..]
-            .iter()
-            .copied()
-            .fold(f32::MAX, f32::min)
-            .max(LEAST_ERROR)
-            .ln()
     }
 
     /// What all the courses cost.

@@ -28,8 +28,6 @@ pub struct Weights {
     /// What a change of level counts for there, and the cost of a rise beside `prices.fall`.
     pub change: Series,
     pub rise: f32,
-    /// The logarithm of the error that the focus is expected to settle at.
-    settled: f32,
     /// Each moment's part in each slot's view.
     parts: [Series; MOMENTS],
     /// What the crowd's target counts for, and the place of a jumpy viewer's next turn.
@@ -48,7 +46,7 @@ pub struct Stake {
 }
 
 impl Weights {
-    pub fn new(slots: &Slots, settled: f32, link: Bandwidth, it: &Situation<'_>) -> Self {
+    pub fn new(slots: &Slots, link: Bandwidth, it: &Situation<'_>) -> Self {
         let (params, forecast) = (params(), &it.forecast);
         let [soon, next, last] = forecast.estimates;
         let moments = [soon, next, last, forecast.later];
@@ -59,7 +57,7 @@ impl Weights {
         let stops_s = if soon.dwell < 0.5 { next.after_s * TURN_LEFT } else { -forecast.calm_s };
         let is_resting = forecast.is_resting();
         let rise = if is_resting && link.has_fallen { params.fallen_rise } else { params.rise };
-        let mut weights = Self { rise, settled, ..Self::default() };
+        let mut weights = Self { rise, ..Self::default() };
         for slot in 0..SLOTS {
             let due_s = slots.due_s[slot].max(0.0);
             let follows = chance * (due_s / TURN_S).min(1.0).powi(2);
@@ -90,10 +88,7 @@ impl Weights {
 
     /// What a slot costs in which the viewport's and the focus's errors have these logarithms.
     pub fn loss(&self, slot: usize, view: Vec4, focus: Vec4) -> Vec4 {
-        let params = params();
-        let [from, to] = [params.shortfall_from, params.shortfall_to].map(Vec4::splat);
-        let shortfall = (focus - self.settled).max(from).min(to) - from;
-        view * self.view[slot] + (focus + shortfall * params.shortfall) * self.focus[slot]
+        view * self.view[slot] + focus * self.focus[slot]
     }
 
     pub fn stake(&self, attention: &Attention) -> Stake {
