@@ -1,5 +1,7 @@
 # Pricing tiles by the error that they save
 
+**Superseded** by [courses](courses.md).
+
 **Problem.** On real pictures the planner of [the synthetic source](planner.md) ran with five other weights. It gave the focus one level, at most the middle, and treated the top as optional.
 So good links did worst: on the hall's `snap`, 60% of turns were in time. A third of the bytes were never used.
 

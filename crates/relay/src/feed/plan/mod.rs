@@ -159,13 +159,16 @@ impl Plan {
         if it.now < self.keyframes_due {
             return;
         }
-        // The courses see to tiles that may come into view, but not to what outlasts them or a jump.
+        // The courses see to tiles that may come into view, but not to keyframes that outlast them,
+        // nor to turns that leave no time for a chain.
         let least_chance = |track: Track| {
             let [last, next] = it.cache.keyframes(track);
             let is_near = |item: &Item| {
                 item.level.is_some() && track.tile().is_some_and(|it| it.0 == item.attention.tile)
             };
-            let is_useful = next - last > USUAL_CHAIN_FRAMES || it.forecast.is_jumpy;
+            let is_useful = next - last > USUAL_CHAIN_FRAMES
+                || it.forecast.is_jumpy
+                || link.fallen_share > prices::params().fallback_from;
             if is_useful && !items.iter().any(is_near) {
                 prices::params().keyframe_chance
             } else {
@@ -173,7 +176,7 @@ impl Plan {
             }
         };
         self.keyframes = keyframes::likeliest(it, &self.points, &self.focus, false, least_chance);
-        if link.may_fall && !it.is_slow_device() {
+        if link.may_fall {
             self.keyframes.extend(course::fallback_keyframes(items, it));
         }
         self.keyframes_due = it.now + LONGEST_KEPT * 0.5;

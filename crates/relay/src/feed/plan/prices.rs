@@ -32,7 +32,7 @@ panorelay_proto::params! {
         hole: f32 = 2.0,
         /// What a second of the base costs beyond that, for each whole viewport. By the logarithm alone,
         /// a second hole would cost less than the first.
-        bare: f32 = 4.0,
+        bare: f32 = 8.0,
         /// What a tile counts for that the viewer will probably have no decoder for.
         undecoded: f32 = 0.15,
         /// The cost of a fall of the whole of a resting viewport to a lower level.
@@ -40,7 +40,7 @@ panorelay_proto::params! {
         /// The cost of its rise from one level to another, which may have to be undone.
         rise: f32 = 0.5,
         /// The same on a link that has just fallen.
-        fallen_rise: f32 = 2.0,
+        fallen_rise: f32 = 2.5,
         /// The share of those costs that counts while the view moves.
         moving: f32 = 0.2,
         /// The cost of a second of the link's time, even if the link is idle.
@@ -48,7 +48,7 @@ panorelay_proto::params! {
         /// The cost of each second for which frames arrive later than they could, by the square of that delay.
         risk: f32 = 12.0,
         /// The same on a link that keeps falling.
-        erratic_risk: f32 = 60.0,
+        erratic_risk: f32 = 65.0,
         /// The same in the plan's last slot, which stands for all that follows.
         last_risk: f32 = 25.0,
         /// A delay of over so many seconds leaves too little time for a fall or a loss.
@@ -66,7 +66,7 @@ panorelay_proto::params! {
         /// How much of a link is counted on for frames that have yet to be captured.
         fill: f32 = 0.95,
         /// `fill` for a link that keeps falling.
-        erratic_fill: f32 = 0.7,
+        erratic_fill: f32 = 0.85,
         /// How long a bandwidth must last before it is counted on for those frames.
         trust_after: TimeDelta = TimeDelta::ms(400),
         /// The same on a link that keeps falling.
@@ -79,6 +79,9 @@ panorelay_proto::params! {
         ahead_s: f32 = 0.65,
         /// A link that may fall carries the low level's keyframes of tiles with this share of the viewport.
         fallback_share: f32 = 0.05,
+        /// One that has just fallen for this share of the time carries their whole chains, and the
+        /// keyframes beside the view.
+        fallback_from: f32 = 0.25,
         /// A plan in which nothing unforeseen has happened is kept for this long.
         kept: TimeDelta = TimeDelta::ms(100),
         /// While all is calm, the search starts from nothing this often. Otherwise it only mends the last plan.
@@ -90,7 +93,7 @@ panorelay_proto::params! {
         /// How many times it is searched with a softer `wall`, after a start from nothing.
         anneal: u8 = 1,
         /// An idle link carries the keyframes of tiles out of view that are this likely to be needed, if they
-        /// last long or the viewer is jumpy.
+        /// last long, the viewer is jumpy or the link keeps falling.
         keyframe_chance: f32 = 0.2,
     }
 }

@@ -17,6 +17,7 @@ mod search;
 mod slots;
 mod weights;
 
+use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Frame, Level, Track, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -117,6 +118,15 @@ impl Courses {
             self.add_legs(item, tile, grades, &slots, it);
             self.add_overlap(item, tile, grades, (&slots, &spare_s), it);
         }
+        if link.fallen_share > params().fallback_from {
+            self.legs.extend(exposed(items, it).map(|tile| Leg {
+                tile,
+                level: Level::Low,
+                frames: Frame::MAX - 1..Frame::MAX,
+                deadline_offset: TimeDelta::ZERO,
+                ahead: Ahead::Chain,
+            }));
+        }
         SEARCH_STEPS * steps
     }
 
@@ -195,15 +205,21 @@ impl Courses {
     }
 }
 
-/// The low level's keyframes of the tiles in view that have a higher one. They halve the chains that a
-/// deep fall of the link calls for, and take a third of what keeping those chains short would.
-pub fn fallback_keyframes(items: &[Item], it: &Situation<'_>) -> Keyframes {
+/// The tiles in view that a deep fall of the link would bring down to the low level.
+fn exposed(items: &[Item], it: &Situation<'_>) -> impl Iterator<Item = Tile> {
     let is_exposed = |item: &&Item| {
         item.level > Some(Level::Low)
             && item.offers.levels[Level::Low.index()].is_some()
             && item.attention.share[1] > params().fallback_share
+            && !it.is_slow_device()
     };
-    let tracks = items.iter().filter(is_exposed).map(|it| Track::of(it.attention.tile, Level::Low));
+    items.iter().filter(is_exposed).map(|item| item.attention.tile)
+}
+
+/// The low level's keyframes of the tiles that a deep fall of the link would bring down to it. They halve
+/// the chains that are then called for, and take a third of what keeping those chains short would.
+pub fn fallback_keyframes(items: &[Item], it: &Situation<'_>) -> Keyframes {
+    let tracks = exposed(items, it).map(|tile| Track::of(tile, Level::Low));
     let ids = tracks.map(|track| UnitId { track, frame: it.cache.keyframes(track)[0] });
     let lacking = ids.filter(|&id| it.history.lacking_bytes(id, it.cache) > 0);
     lacking.map(|id| Keyframe { id, deadline_offset: FALLBACK_OFFSET }).collect()
