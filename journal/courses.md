@@ -15,7 +15,35 @@ The scheduler sends the courses by deadline, with no booking. Lasting and first 
 
 All figures are simulated, with the encoder of 605af8db and 60 viewers. *Storms* has five storms in a run, where `storm` has three. Three points of a storm's turns, one of other turns and a sixth of the flicker are noise.
 
-RESULTS
+## Together
+
+Each cell has 605af8db and then courses, on the fresh seed 701. The second also has the congestion control that came between them.
+**The gain is in the picture and the bytes. Turns in time did not move beyond the noise,** but for the tripod's storms, and `park`'s 5th percentile on `mobile` fell.
+
+| Clip | Scenario | In time, % | At 0 dB, % | PSNR, dB | 5th percentile | Mbit/s | Never used, % | Flicker | Fails |
+|---|---|---|---|---|---|---|---|---|---|
+| hall | swing | 95.3, 94.9 | 98.2, 97.8 | 36.76, 37.60 | 30.00, 30.49 | 11.91, 11.66 | 22.8, 17.2 | 2.88, 2.74 |  |
+| hall | mobile | 97.5, 97.0 | 99.1, 98.6 | 32.56, 33.11 | 28.80, 28.76 | 6.01, 5.93 | 26.6, 19.9 | 4.19, 3.21 |  |
+| hall | snap | 94.8, 94.9 | 97.6, 98.5 | 39.19, 40.64 | 34.46, 35.46 | 20.25, 19.85 | 34.8, 28.6 | 0.21, 0.07 |  |
+| hall | storm | 66.1, 64.9 | 81.6, 86.2 | 35.97, 36.82 | 28.83, 29.65 | 12.20, 11.96 | 27.8, 21.9 | 2.69, 2.73 |  |
+| park | swing | 81.4, 81.6 | 95.2, 95.4 | 35.42, 35.72 | 29.74, 30.05 | 1.40, 1.32 | 19.2, 15.1 | 5.33, 3.50 |  |
+| park | mobile | 73.7, 72.1 | 88.8, 86.3 | 32.66, 32.74 | 26.99, 26.24 | 0.74, 0.71 | 20.0, 16.1 | 11.02, 10.95 | stall, none |
+| park | snap | 76.4, 76.5 | 96.3, 97.5 | 37.40, 37.74 | 34.00, 34.26 | 2.43, 2.26 | 31.7, 27.5 | 0.65, 0.06 |  |
+| park | storm | 73.0, 76.4 | 80.5, 89.1 | 35.23, 35.54 | 29.22, 29.59 | 1.45, 1.38 | 25.2, 21.0 | 4.32, 3.62 |  |
+| tripod | swing | 95.3, 95.2 | 97.3, 97.5 | 49.53, 49.87 | 42.34, 43.36 | 1.31, 1.22 | 28.0, 22.5 | 4.08, 3.28 |  |
+| tripod | mobile | 85.1, 87.0 | 90.7, 92.4 | 46.23, 46.71 | 38.88, 40.17 | 0.72, 0.70 | 27.0, 24.5 | 10.38, 8.58 | stall, none |
+| tripod | snap | 99.5, 99.6 | 99.6, 99.6 | 51.20, 51.32 | 48.25, 48.90 | 2.44, 1.96 | 45.9, 33.3 | 0.13, 0.02 |  |
+| tripod | storm | 83.3, 92.0 | 85.1, 93.7 | 48.94, 49.37 | 41.06, 42.26 | 1.41, 1.29 | 31.7, 25.8 | 3.91, 3.16 | storm, storm |
+| cliff | swing | 84.6, 84.1 | 97.2, 97.4 | 35.64, 35.84 | 27.43, 27.55 | 2.10, 1.96 | 24.0, 19.0 | 5.46, 3.58 |  |
+| cliff | mobile | 90.2, 88.2 | 96.8, 95.7 | 33.42, 33.60 | 26.13, 26.01 | 1.11, 1.05 | 23.8, 18.8 | 8.30, 6.93 |  |
+| cliff | snap | 83.0, 81.7 | 96.9, 96.3 | 37.63, 37.84 | 30.37, 30.47 | 3.68, 3.35 | 38.6, 33.2 | 0.82, 0.24 |  |
+| cliff | storm | 77.6, 75.9 | 91.4, 95.4 | 36.83, 37.05 | 28.32, 28.43 | 2.19, 2.04 | 32.0, 27.4 | 4.29, 2.56 |  |
+| lean | mobile | 92.4, 91.4 | 96.5, 94.3 | 29.13, 29.41 | 24.12, 24.03 | 0.75, 0.72 | 23.5, 18.1 | 8.94, 9.52 |  |
+| hall | swing, 8 decoders | 95.3, 94.4 | 96.9, 96.5 | 36.29, 37.22 | 29.44, 30.10 | 11.92, 11.62 | 23.2, 17.7 | 3.59, 2.85 |  |
+| hall | swing, 6.5 Mbit/s | 93.5, 95.7 | 99.6, 99.6 | 33.42, 34.15 | 30.04, 30.34 | 5.45, 5.31 | 17.0, 12.4 | 3.57, 1.55 |  |
+
+**CPU.** In the micro-benchmark, a frame took 23, 31 and 74 µs at 0, 30 and 180 degrees a second, where priced tiles took 19, 23 and 49 (a busy machine, and the build for tests).
+The search was then cut from three sweeps to two. A whole relay's CPU on real pictures was not measured.
 
 ## Why turns were late, and why tiles flickered
 
@@ -43,7 +71,7 @@ An oracle replaced the forecast's three moments by the true gaze, up to 350 ms a
 | `park`, `swing`, the first draft | 85 | 85 | 87 |
 | `park`, `snap`, the first draft | 75 | 57 | 79 |
 
-So a better forecast is worth at most 12 points, and 95% needs cheaper ways into a tile. On the hall, one chain into the middle level takes about 100 ms of a 12 Mbit/s link, and a focus needs two or three.
+So even foresight gave only 12 points, and 95% seems to need cheaper ways into a tile. On the hall, a keyframe of the middle level has 30 to 90 kB and one of the top 80 to 200, a chain about twice that, and a focus needs two or three.
 The relays' egress is no limit in these runs. An oracle of the link's rate was not built.
 
 ## Each change by itself
