@@ -111,3 +111,14 @@ Each row is one run with a profile, on an idle 32-core EPYC VM that the relays s
 
 After the death in `five-thousand` the last relay's shards were 87 to 92% busy, so admission was right to refuse: all 10,000 need a viewer that is about 15% cheaper.
 In `tour` the relays took 12 to 13 cores and the driver 17, which leaves the machine too little to be on time. The driver's profile is flat, with no function above 9%.
+
+## Three trials that tipped
+
+At af65e5be three fault trials froze a viewer, and at 1ef38424 they pass again, after fixes to the links' control. None has a large call, so the likely cause is that shorter messages of seats moved their timing.
+That they pass does not show that what froze them is cured.
+
+| Seed | Freeze, ms | What was seen |
+|---|---|---|
+| 6002271 | 549 | The ingest is cut off, and a base frame of 70 kB is late from the next one, which has 10 Mbit/s for three viewers and its trunks |
+| 5000010209 | 594 | A viewer returns from an outage to the last of four relays, and its keyframe of 44 kB comes 420 ms after the welcome |
+| 163 | 591 | A camera returns from an outage while its two relays are cut from each other. It was not traced further |
