@@ -42,8 +42,10 @@ Each cell has 605af8db and then courses, on the fresh seed 701. The second also 
 | hall | swing, 8 decoders | 95.3, 94.4 | 96.9, 96.5 | 36.29, 37.22 | 29.44, 30.10 | 11.92, 11.62 | 23.2, 17.7 | 3.59, 2.85 |  |
 | hall | swing, 6.5 Mbit/s | 93.5, 95.7 | 99.6, 99.6 | 33.42, 34.15 | 30.04, 30.34 | 5.45, 5.31 | 17.0, 12.4 | 3.57, 1.55 |  |
 
-**CPU.** In the micro-benchmark, a frame took 23, 31 and 74 µs at 0, 30 and 180 degrees a second, where priced tiles took 19, 23 and 49 (a busy machine, and the build for tests).
-The search was then cut from three sweeps to two. A whole relay's CPU on real pictures was not measured.
+**CPU.** In the micro-benchmark, a frame takes 26, 33 and 68 µs at 0, 30 and 180 degrees a second, where priced tiles took 19, 23 and 49 (a busy machine at different times, and the build for tests).
+That is about 40% more for planning and scheduling, of which the search takes nearly half. A whole relay's CPU on real pictures was not measured.
+
+Under the budget, `prices.budget_kept_s=0.3` gave 34.35 dB at 5.48 Mbit/s on seed 102, against 34.15 at 5.33, and a third more flicker.
 
 ## Why turns were late, and why tiles flickered
 
@@ -55,7 +57,7 @@ These are of the planner of 605af8db on seed 101.
 | `park`, `swing` | 4.1 | 2.2 | 2.1 | 4.4 | 2.1 |
 | `park`, `mobile` | 4.6 | 9.9 | 1.9 | 5.5 | 0.9 |
 
-- **Flicker** of 3.1 on the hall's `swing` was 1.2 of the base showing after a fall of the link, 0.6 of a level lost for good, and 1.0 of levels that dipped and came back.
+- **Flicker** of 3.1 on the hall's `swing` was 1.2 of the base showing after a fall of the link, 0.3 of it at other times, 0.6 of a level lost for good, and 0.9 of levels that dipped and came back.
 - **The stalls on LTE** were the base arriving behind a tile's keyframe. At 0.4 Mbit/s a burst takes 53 ms, and the base led the tiles by 60.
 - **`park`'s 5th percentile on `mobile` had fallen because of the ladder.** The planner of fd232922 has 28.4 dB on its own tracks and 26.6 on the new ones, where its flicker rises from 8.4 to 11.0.
   At 0.38 Mbit/s the low level of four busy tiles takes 0.3, and one of its keyframes 125 ms.
