@@ -55,7 +55,7 @@ These are three runs of af65e5be on an idle 32-core EPYC VM, without a profile. 
 The aim was 5 ms, and one run of three missed it once. Two of those milliseconds are the tick's passes over 1,000 links, which have nothing to do with seats.
 The price is time: for 2 s at 100,000 and 21 s at a million, a new ingest admits nobody to a call with a limit, and new standbys wait for their leases.
 
-The benchmark found three costs that timing the ledger alone had not.
+Timing the ledger alone had missed three costs. The benchmark showed the first two, and reading the code the third.
 
 - A lock's seats were written out for every link at once, and again for each dead relay that was dialled: 67 ms on a busy machine.
 - A round of migration searched all relays for each viewer that it moved: 18 ms. A round now has a budget of comparisons, which binds only in clusters of over a dozen relays.
