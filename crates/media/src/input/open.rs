@@ -362,7 +362,7 @@ impl Push {
     /// or where that has an [`Input::rest`] or an [`Input::sequel`].
     pub fn decode(self, fps: f64) -> Result<Input, Error> {
         let (is_thinned, analysis_s) = (!self.fits(fps), self.study.analysis_s());
-        let Study { window, start, probe, gathered, .. } = self.study;
+        let Study { window, start, probe, gathered, has_sound } = self.study;
         let (container, thinning) = (window.container, Thinning::new(probe.fps, fps));
         let from_s = decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0));
         let has_true_times = window.kept().any(|piece| piece.codec.has_true_times());
@@ -372,7 +372,7 @@ impl Push {
             std::thread::spawn(move || pump.run(start, window, decoder));
         };
         let thinning = &thinning.map(Thinning::filter).unwrap_or_default();
-        let stream = Pushed { container, analysis_s, thinning };
+        let stream = Pushed { container, has_sound, analysis_s, thinning };
         let decoder = Decoder::pushed(&stream, &probe, self.optics, feed, START_TIMEOUT)?;
         let streams = decoder.1.streams;
         let plan = Plan {

@@ -23,6 +23,8 @@ const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
 /// Has a lost part of a picture taken from the picture before. By default ffmpeg guesses its motion, which takes
 /// longer than a picture lasts, so that a lossy stream falls ever further behind.
 const QUICK_CONCEALMENT: [&str; 2] = ["-ec:v", "favor_inter"];
+/// A filter that makes packets of sound short, since a muxer holds its newest packet back.
+pub const SHORT_SOUND: &str = ",asetnsamples=256:pad=0";
 /// The largest picture of a pushed stream, which is a little over 8K.
 pub const MAX_PIXELS: usize = 34_000_000;
 /// What else limits the harm of a hostile stream: a few decoders, and no files.
@@ -40,6 +42,7 @@ const CONFINEMENT: [&str; 8] = [
 /// A stream that has been probed, and that a decoder is to be given.
 pub struct Pushed<'a> {
     pub container: Container,
+    pub has_sound: bool,
     /// How much of it ffmpeg may study before it decodes any. It decodes for that too, on one thread.
     pub analysis_s: Option<f64>,
     /// A filter that leaves pictures out, with a comma after it; or nothing.
@@ -76,7 +79,8 @@ pub fn opening(name: &str, options: &[String]) -> Command {
 /// Has it decode that too.
 pub fn named(name: &str, options: &[String], choice: Choice) -> Command {
     let mut command = opening(name, options);
-    add_output(&mut command, "", choice);
+    add_tracks(&mut command, choice, SHORT_SOUND);
+    add_output(&mut command, "");
     command
 }
 
@@ -108,11 +112,10 @@ pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -
     command.args(hardware_options()).args(QUICK_CONCEALMENT);
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
     add_logging(&mut command, "info");
-    add_output(
-        command.stdin(Stdio::piped()),
-        stream.thinning,
-        Choice { ambisonic_order, ..Choice::default() },
-    );
+    add_tracks(&mut command, Choice { ambisonic_order, ..Choice::default() }, "");
+    // The filter of `SHORT_SOUND` would keep most of each packet until the next picture had been decoded.
+    command.args(["-bsf:a", "pcm_rechunk=n=256:p=0"]);
+    add_output(command.stdin(Stdio::piped()), stream.thinning);
     command
 }
 
@@ -141,24 +144,22 @@ fn add_logging(command: &mut Command, level: &str) {
     command.args(["-loglevel", &format!("repeat+level+{level}"), "-hide_banner", "-nostats"]);
 }
 
-/// Has an output take the chosen tracks, with the sound in short packets at 48 kHz.
-pub fn add_tracks(command: &mut Command, choice: Choice) {
+/// Has an output take the chosen tracks, with the sound at 48 kHz and then through `more` filters.
+pub fn add_tracks(command: &mut Command, choice: Choice, more: &str) {
     command.args(["-map", &format!("0:v:{}", choice.pictures)]);
     command.args(["-map", &format!("0:a:{}?", choice.sound)]);
-    // The muxer holds its newest packet back, so those of sound are short.
     let mix = choice.ambisonic_order.map(ambisonic_mix).unwrap_or_default();
-    command.args(["-af", &format!("{mix}aresample=48000,asetnsamples=256:pad=0")]);
+    command.args(["-af", &format!("{mix}aresample=48000{more}")]);
 }
 
 /// Has ffmpeg write every picture and sample at its own time, and log what is said of each picture.
-fn add_output(command: &mut Command, thinning: &str, choice: Choice) {
+fn add_output(command: &mut Command, thinning: &str) {
     // This converts the range, the sampling and RGB. The matrix of YUV pictures is left alone.
     let pictures = format!(
         "{thinning}showinfo=checksum=0,setparams=colorspace=bt709,\
          scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:interl=-1,\
          format=yuv420p|yuv420p10le"
     );
-    add_tracks(command, choice);
     command.args(["-vf", &pictures, "-noautoscale"]);
     command.args([Ffmpeg::fps_mode(), "passthrough", "-enc_time_base:v", "1:90000"]);
     command.args(["-c:v", "rawvideo", "-ar", "48000", "-ac", "2", "-c:a", "pcm_f32le"]);

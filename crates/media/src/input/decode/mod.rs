@@ -55,7 +55,9 @@ const MEMORY_BYTES: usize = 1792 << 20;
 const BYTES_A_PIXEL: usize = 128;
 const BYTES_A_PIXEL_AND_THREAD: usize = 8;
 /// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
-const PIXELS_A_THREAD: f64 = 120e6;
+const PIXELS_A_THREAD: f64 = 150e6;
+/// A keyframe of so many pixels takes one thread about as long as a frame lasts.
+const SLOW_KEYFRAME_PIXELS: usize = 1_000_000;
 
 /// With so much room, ffmpeg seldom waits for its reader within a picture.
 const SOCKET_BYTES: usize = 4 << 20;
@@ -180,6 +182,10 @@ impl Decoder {
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
+        // A frame waits for sound that comes after the next picture. On one thread it would wait for that
+        // picture's decoding too.
+        let is_in_sounds_way = stream.has_sound && probe.size.area() >= SLOW_KEYFRAME_PIXELS;
+        let threads = if is_in_sounds_way { threads.max(2) } else { threads };
         let command = command::pushed(stream, threads, probe.ambisonic_order);
         let spawn = |command, log| {
             let mut process = Process::spawn(command, Length::new("pipe:0", &[]), log)?;

@@ -29,7 +29,7 @@ pub struct Study {
     pub probe: Probe,
     /// When all that it needed had come.
     pub gathered: Instant,
-    has_sound: bool,
+    pub has_sound: bool,
 }
 
 impl Study {

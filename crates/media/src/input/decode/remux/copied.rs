@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use super::super::command::{self, TIME_OFFSET_S};
+use super::super::command::{self, SHORT_SOUND, TIME_OFFSET_S};
 use super::super::length::PacketReach;
 use super::super::process::{Process, lock};
 use super::super::tracks::Choice;
@@ -36,7 +36,7 @@ impl Copied {
         socket.set_read_timeout(Some(input.timeout))?;
         let name = if input.pipe.is_some() { "pipe:0" } else { input.name };
         let mut command = command::opening(name, input.options);
-        command::add_tracks(&mut command, choice);
+        command::add_tracks(&mut command, choice, SHORT_SOUND);
         command.args(["-c:v", "copy"]).args(TIMING.iter().filter(|_| is_untimed));
         command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string()]);
         add_output(&mut command, sorting);
