@@ -57,6 +57,9 @@ pub struct Call {
     /// What its camera's pictures are, unless their stream says.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub projection: Option<CameraProjection>,
+    /// Whether it has a standby tiler. None leaves that to its size.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub standby: Option<bool>,
     /// The digest of the request that made it.
     pub made_by: String,
     /// The digests of the last few requests that changed it.

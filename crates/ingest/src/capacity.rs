@@ -28,6 +28,13 @@ fn frame_rate(input_fps: f64) -> f64 {
     input_fps / (input_fps / params().max_fps).ceil()
 }
 
+/// The cores that decoding a stream takes, and converting its pictures.
+pub fn decoding_cores(input: Size, input_fps: f64, is_converted: bool) -> f64 {
+    let converted = if is_converted { input.area() as f64 * frame_rate(input_fps) } else { 0.0 };
+    input.area() as f64 * input_fps / params().decoded_pixel_rate
+        + converted / params().converted_pixel_rate
+}
+
 /// The largest grant, up to `max_width`, that fits `free_cores`. The error is for people. A stream that
 /// `is_running` is never refused: one that has become faster is narrowed further, to lose no picture.
 pub fn grant(
@@ -39,13 +46,10 @@ pub fn grant(
     is_running: bool,
 ) -> Result<Grant, String> {
     let fps = frame_rate(input_fps);
-    let decoding = input.area() as f64 * input_fps / params().decoded_pixel_rate;
-    let converted = if is_converted { input.area() as f64 * fps } else { 0.0 };
+    let decoding = decoding_cores(input, input_fps, is_converted);
     let cost = |width: usize| {
         let tiling = (width * width / 2) as f64 * fps / params().tiled_pixel_rate;
-        decoding
-            + converted / params().converted_pixel_rate
-            + tiling.min(tiling.powf(TILING_EXPONENT))
+        decoding + tiling.min(tiling.powf(TILING_EXPONENT))
     };
     let widest = input.width.min(max_width);
     let usual = widest.min(params().min_width as usize);

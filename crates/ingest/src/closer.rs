@@ -49,15 +49,17 @@ struct Traffic {
 
 #[derive(Default)]
 struct Progress {
-    moved_ms: Option<u64>,
+    /// When it lost its last tiler, by that one's clock, and when it came to this one.
+    moved: Option<(u64, Instant)>,
     misdated_take: Option<TakeId>,
     verdict: Verdict,
     /// If it goes to a peer: when that last had it open.
     open_ms: Option<u64>,
     /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
     can_move: bool,
-    /// When that peer was last given a word, and the latest pause in which it may have given this tiler up.
-    spoke_at: Option<Instant>,
+    /// When that peer was last given a word, with how long it waits for the next.
+    spoke: Option<(Instant, Duration)>,
+    /// The latest pause in which it may have given this tiler up.
     lapse: Option<Range<Instant>>,
     /// Whether that peer has broken it off.
     is_abandoned: bool,
@@ -66,7 +68,8 @@ struct Progress {
 impl Progress {
     /// The pause since which its front may have had it tiled elsewhere.
     fn lapse_at(&self, now: Instant) -> Option<Range<Instant>> {
-        let present = self.spoke_at.filter(|&at| now - at > WORD_TIMEOUT * 4 / 5);
+        let present =
+            self.spoke.filter(|&(at, patience)| now - at > patience * 4 / 5).map(|it| it.0);
         present.map(|at| self.lapse.as_ref().map_or(at, |it| it.start)..now).or(self.lapse.clone())
     }
 }
@@ -117,12 +120,13 @@ impl Closer {
         self.written_at().unwrap_or(self.began).elapsed()
     }
 
-    /// Notes that the peer from which it comes is given a word. One that keeps sending has not given it up.
-    pub fn note_word(&self) {
+    /// Notes that the peer from which it comes is given a word, and has so much `patience` for the next. One that
+    /// keeps sending has not given it up.
+    pub fn note_word(&self, patience: Duration) {
         let (mut progress, now) = (self.progress.lock(), Instant::now());
         let is_outlived = |it: &Range<Instant>| self.written_at() > Some(it.end + 2 * WORD_TIMEOUT);
         progress.lapse = progress.lapse_at(now).filter(|it| !is_outlived(it));
-        progress.spoke_at = Some(now);
+        progress.spoke = Some((now, patience));
     }
 
     /// By how many milliseconds its last bytes may be older than they seem, since this process had paused.
@@ -134,7 +138,7 @@ impl Closer {
 
     /// Notes [when it lost its last tiler](crate::connection::Offer::moved_ms).
     pub fn set_moved_ms(&self, moved_ms: Option<u64>) {
-        self.progress.lock().moved_ms = moved_ms;
+        self.progress.lock().moved = moved_ms.map(|ms| (ms, Instant::now()));
     }
 
     /// Notes a take of its stream whose number is in the future, and so says nothing of its time.
@@ -150,8 +154,9 @@ impl Closer {
 
     /// For a stream that has moved: until when its camera is known to have sent it, in milliseconds since 1970.
     pub fn sent_until_ms(&self) -> Option<u64> {
-        let written_after = self.written_at().map(|at| at.saturating_duration_since(self.began));
-        Some(self.progress.lock().moved_ms? + written_after.unwrap_or_default().as_millis() as u64)
+        let (moved_ms, came_at) = self.progress.lock().moved?;
+        let written_after = self.written_at().map(|at| at.saturating_duration_since(came_at));
+        Some(moved_ms + written_after.unwrap_or_default().as_millis() as u64)
     }
 
     /// Closes the connection. The first reason given is the one that the camera is told.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use panorelay_media::{Container, Sequel, StreamLog};
+use panorelay_media::{Container, Input, Sequel, StreamLog};
 use panorelay_proto::unit::TakeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,8 @@ pub enum Content {
     Unread(Container, Reader),
     /// A stream that is being read as it arrives.
     Read(Box<Sequel>),
+    /// One that a standby is decoding, and the camera's frame rate.
+    Decoded(Box<Input>, f64),
 }
 
 /// Blocks its thread until the camera sends more.
@@ -147,18 +149,22 @@ impl<T> Connection<T> {
 impl Connection {
     /// The log in the spool that has all which it brings, if there is one.
     pub fn log(&self) -> Option<&Arc<StreamLog>> {
-        let Content::Read(stream) = &self.content else { return None };
-        stream.account().recorded_log()
+        match &self.content {
+            Content::Unread(..) => None,
+            Content::Read(stream) => stream.account().recorded_log(),
+            Content::Decoded(input, _) => input.account().recorded_log(),
+        }
     }
 
-    /// Its stream.
-    pub fn read(self) -> Sequel {
+    /// Its stream, or else the decoder that has it and the camera's frame rate.
+    pub fn read(self) -> Result<Sequel, (Box<Input>, f64)> {
         match self.content {
             Content::Unread(container, reader) => {
                 let arrivals = reader.arrivals();
-                Sequel::of_stream(container, reader, arrivals, None)
+                Ok(Sequel::of_stream(container, reader, arrivals, None))
             }
-            Content::Read(stream) => *stream,
+            Content::Read(stream) => Ok(*stream),
+            Content::Decoded(input, camera_fps) => Err((input, camera_fps)),
         }
     }
 

@@ -78,6 +78,7 @@ impl Status {
                 "Calls that wait for their camera",
                 count(CallState::Reconnecting),
             ),
+            ("standbys", "Calls that it stands by for", self.standbys.len() as f64),
             ("unsaved_frames", "Frames of running calls that are not yet saved", unsaved as f64),
         ] {
             metrics.register(name, help, ConstGauge::new(value));

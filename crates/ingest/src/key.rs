@@ -49,6 +49,8 @@ pub struct CallTerms {
     pub width: Option<u16>,
     /// Whether its owner says that its pictures are whole spheres, whatever their proportions.
     pub is_equirectangular: bool,
+    /// Whether it has a standby tiler, if its owner has decided that.
+    pub standby: Option<bool>,
 }
 
 impl Default for CallTerms {
@@ -59,6 +61,7 @@ impl Default for CallTerms {
             is_open: true,
             expires_s: None,
             width: None,
+            standby: None,
             is_equirectangular: false,
         }
     }

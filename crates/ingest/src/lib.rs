@@ -48,7 +48,7 @@ pub use self::key::{CallTerms, StreamKey, TermsOf};
 pub use self::peers::Peer;
 use self::registry::Registry;
 pub use self::srt::ClaimHandshake;
-pub use self::status::{CallState, CallStatus, Incoming, Status};
+pub use self::status::{CallState, CallStatus, Incoming, StandbyStatus, Status};
 
 /// Connections of each protocol that have not yet shown a stream key.
 const MAX_UNAUTHENTICATED: usize = 256;

@@ -18,6 +18,12 @@ panorelay_proto::params! {
         min_width: u32 = 1280,
         /// A faster stream is thinned to a whole fraction of its frame rate.
         max_fps: f64 = 40.0,
+        /// A front gives up a tiler that is silent for this long, if a standby can take over.
+        standby_patience: TimeDelta = TimeDelta::ms(150),
+        /// Unless its owner decides, a call has a standby once so many viewers look at one tile.
+        standby_viewers: u32 = 20,
+        /// So it has if its camera's picture is wider than this, since another tiler would take over a second to start.
+        standby_width: u32 = 4096,
         /// The least that SRT may take to repair a loss: libsrt's default. A long path gets more, and a camera may ask for it.
         srt_latency: TimeDelta = TimeDelta::ms(120),
     }

@@ -25,11 +25,27 @@ pub struct Status {
     pub peers_free_cores: f64,
     /// The running calls, and those that ended in the last hour.
     pub calls: BTreeMap<CallName, CallStatus>,
+    /// The calls that it decodes, in order to take over from their tilers.
+    pub standbys: Vec<StandbyStatus>,
+    /// How often it has taken a call over as its standby, since the start.
+    pub takeovers: u64,
     /// Connections admitted since the start, by protocol.
     pub connections: BTreeMap<&'static str, u64>,
     /// Connections refused or given up since the start, by cause: `key`, `draining`, `busy`, `stream`, or
     /// `passed_on` to a peer.
     pub refusals: BTreeMap<&'static str, u64>,
+}
+
+/// A call that an ingest stands by for.
+#[derive(Clone, Debug, Serialize)]
+pub struct StandbyStatus {
+    /// Its name.
+    pub call: CallName,
+    /// The spare cores that decoding it takes.
+    pub cores: f64,
+    /// Whether it has caught up with the camera, and could take over at once.
+    #[serde(rename = "warm")]
+    pub is_warm: bool,
 }
 
 /// One call.
@@ -45,6 +61,9 @@ pub struct CallStatus {
     pub width: usize,
     /// The cores set aside for it.
     pub cores: f64,
+    /// The most viewers that have looked at one tile.
+    #[serde(skip)]
+    pub most_viewers: u32,
     /// Connections after the first.
     pub reconnects: u64,
     /// Frames published.

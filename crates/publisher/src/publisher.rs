@@ -364,8 +364,11 @@ impl Publisher {
                 self.config.token.clone_from(&token);
                 self.link.camera.act(|_, camera, _| camera.set_token(token))?;
             }
-            let (is_heard, unsaved) =
-                self.link.camera.ask(|now, it, _| (it.is_heard(now), it.unsaved()))?;
+            let (is_heard, unsaved, viewers) = self
+                .link
+                .camera
+                .ask(|now, it, _| (it.is_heard(now), it.unsaved(), it.viewers()))?;
+            self.tally.viewers = viewers;
             self.take_news();
             self.link.take_log_problem().inspect(|why| self.tally.on_unlogged(now, why));
             self.tally.review(now, is_heard, unsaved);

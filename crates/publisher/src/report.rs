@@ -36,6 +36,8 @@ pub struct Progress {
     pub spooled: usize,
     /// Whether a crash would lose input that has arrived, since the spool has not taken it.
     pub has_unlogged_input: bool,
+    /// How many viewers are being sent the most watched tile.
+    pub viewers: u32,
 }
 
 impl std::fmt::Display for Progress {

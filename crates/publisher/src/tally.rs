@@ -72,6 +72,8 @@ pub(crate) struct Tally {
     unheard_since: Option<Time>,
     /// How many frames were in the spool at the last review.
     pub spooled: usize,
+    /// How many viewers were being sent the most watched tile then.
+    pub viewers: u32,
     /// When a stream's log was last seen to lack input that had arrived.
     unlogged_at: Option<Time>,
     progress_at: Option<Time>,
@@ -220,6 +222,7 @@ impl Tally {
             bytes: self.bytes,
             saved,
             spooled,
+            viewers: self.viewers,
             has_unlogged_input: self.has_unlogged_input(now),
         }
     }

@@ -11,6 +11,7 @@ mod pool;
 mod recordings;
 mod rights;
 mod shares;
+mod standby;
 mod troubles;
 
 use std::process::Command;

@@ -76,7 +76,10 @@ impl Stream {
                     );
                 }
             });
-            opening.decode(Push::resume(connection.read()), fps)
+            match connection.read() {
+                Ok(stream) => opening.decode(Push::resume(stream), fps),
+                Err((input, camera_fps)) => Ok((*input, camera_fps)),
+            }
         });
         let stream = opening.finish(opened)?;
         registry.update(call, |status| status.problem = None);

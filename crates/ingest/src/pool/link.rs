@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use panorelay_media::Loan;
 use panorelay_node::clock;
@@ -11,13 +12,17 @@ use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::wire::VERSION;
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::sync::mpsc;
+use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+use super::standby::Pulse;
 use super::tiler;
-use super::wire::{Answer, Purpose, Request, TIMEOUT, WORDS, Word, read_line, write_line};
+use super::wire::{
+    Answer, BEAT, Live, Purpose, Request, TIMEOUT, WORDS, Word, read_line, write_line,
+};
 use crate::closer::{Closer, Verdict};
 use crate::peers::Peer;
 use crate::registry::Registry;
@@ -34,6 +39,24 @@ pub struct Link {
     pub loan: Arc<Loan>,
     /// Ends with the loan, and says whether the tiler has settled it.
     pub task: JoinHandle<bool>,
+    pub pulse: Arc<Mutex<Pulse>>,
+    /// Takes a record that goes ahead of those that wait.
+    urgent: Sender<Vec<u8>>,
+}
+
+impl Link {
+    /// Takes the share back, as if the tiler had been silent for too long.
+    pub fn give_up(&self) {
+        self.loan.end();
+        self.tiler.close(LOST);
+    }
+
+    /// Makes a standby the live tiler. False if the stream needs none.
+    pub fn promote(&self, terms: &Live) -> bool {
+        let note = serde_json::to_vec(terms).expect("it has no map");
+        // If the link has just broken, its loan is ended with it.
+        self.loan.promote(&note).map(|record| self.urgent.try_send(record)).is_some()
+    }
 }
 
 /// Why a tiler has not taken a share.
@@ -83,7 +106,9 @@ async fn lend(
     let answer = timeout(TIMEOUT, ask).await.ok().and_then(Result::ok);
     answer.ok_or(Declined::Unanswered)?.map_err(|_| Declined::Refused)?;
     let (tiler, loan) = (Closer::new(Weak::new()), Arc::new(loan));
+    let (pulse, (urgent, urgent_records)) = (Arc::<Mutex<Pulse>>::default(), mpsc::channel(1));
     let listener = Listener {
+        pulse: pulse.clone(),
         registry: registry.clone(),
         call: call.clone(),
         tiler: tiler.clone(),
@@ -92,7 +117,7 @@ async fn lend(
     let task = tokio::spawn(async move {
         let send = async {
             // If this fails, so does the reading.
-            send_share(&listener.loan, records).await.ok();
+            send_share(&listener.loan, urgent_records, records).await.ok();
             std::future::pending().await
         };
         let is_settled = tokio::select! {
@@ -103,14 +128,24 @@ async fn lend(
         listener.tiler.close(LOST);
         is_settled
     });
-    Ok(Link { tiler, loan, task })
+    Ok(Link { tiler, loan, task, pulse, urgent })
 }
 
-async fn send_share(loan: &Loan, mut link: impl AsyncWrite + Unpin) -> io::Result<()> {
+async fn send_share(
+    loan: &Loan,
+    mut urgent: Receiver<Vec<u8>>,
+    mut link: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
     let ((sender, mut queue), mut records) = (mpsc::channel(QUEUED_RECORDS), loan.records());
     let read = move || records.try_for_each(|record| sender.blocking_send(record));
     std::thread::Builder::new().name("share".into()).spawn(read)?;
-    while let Some(record) = queue.recv().await {
+    loop {
+        let record = tokio::select! {
+            biased;
+            Some(record) = urgent.recv() => Some(record),
+            record = queue.recv() => record,
+        };
+        let Some(record) = record else { break };
         link.write_all(&record).await?;
         if queue.is_empty() {
             link.flush().await?;
@@ -125,28 +160,32 @@ struct Listener {
     call: CallName,
     tiler: Closer,
     loan: Arc<Loan>,
+    pulse: Arc<Mutex<Pulse>>,
 }
 
 impl Listener {
     /// Returns whether the tiler has settled its share before it fell silent.
     async fn listen(&self, mut words: impl AsyncBufRead + Unpin) -> bool {
-        let (mut line, mut missed, mut is_settled) = (Vec::new(), 0, false);
-        // Silence is counted word by word, so that a pause of this process is not taken for the tiler's.
-        while missed < WORDS {
-            match timeout(TIMEOUT / WORDS, read_line::<Word>(&mut words, &mut line)).await {
+        let (mut line, mut is_settled) = (Vec::new(), false);
+        // Silence is counted beat by beat, so that a pause of this process is not taken for the tiler's.
+        while self.pulse.lock().silence < TIMEOUT {
+            match timeout(BEAT, read_line::<Word>(&mut words, &mut line)).await {
                 Ok(Ok(word)) => {
-                    missed = 0;
                     is_settled |= word.receipt.is_final();
                     self.hear(word);
                 }
                 Ok(Err(_)) => break,
-                Err(_) => missed += 1,
+                Err(_) => self.pulse.lock().silence += BEAT,
             }
         }
         is_settled
     }
 
-    fn hear(&self, Word { verdict, closed, open_ms, misdated_take, receipt }: Word) {
+    fn hear(&self, word: Word) {
+        let Word { verdict, closed, open_ms, misdated_take, receipt, wants_standby, is_warm } =
+            word;
+        let words = self.pulse.lock().words + 1;
+        *self.pulse.lock() = Pulse { words, silence: Duration::ZERO, wants_standby, is_warm };
         if let Verdict::Deleted(stream) = verdict {
             self.registry.erase_stream(&self.call, stream);
         }

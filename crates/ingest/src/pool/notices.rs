@@ -22,29 +22,43 @@ pub const PATH: &str = "/notices/{call}";
 /// How often a notice is given again while it holds. The tiler forgets it after a minute.
 const REPEAT_EVERY: Duration = Duration::from_secs(5);
 
-/// What a front has last told one tiler, and when.
+/// How long a call may be without the standby that it asks for, before that is a problem.
+const STANDBY_WAIT: Duration = Duration::from_secs(20);
+const NO_STANDBY: &str =
+    "it has no standby, since no other ingest of the pool has the cores to spare";
+
+/// What a front tells one tiler.
 #[derive(Default)]
-pub struct Notices(Option<(Instant, String)>);
+pub struct Notices {
+    /// What it has last told it, and when.
+    told: Option<(Instant, String)>,
+    lacking_since: Option<Instant>,
+}
 
 impl Notices {
-    /// Tells the tiler what is wrong with the `camera`'s connection or its `log`, without waiting for an answer.
+    /// Tells the tiler what is wrong with the `camera`'s connection or its `log`, and if the call
+    /// `lacks_standby` that its owner has asked for. It does not wait for an answer.
     pub fn review(
         &mut self,
         camera: &Closer,
         log: &StreamLog,
+        lacks_standby: bool,
         tiler: &Peer,
         keys: &Keys,
         call: &CallName,
     ) {
         let broken = camera.is_broken_off().then(|| BROKEN_OFF.to_owned());
-        let problems = Vec::from_iter(broken.into_iter().chain(spool_problem(log)));
+        self.lacking_since = lacks_standby.then(|| self.lacking_since.unwrap_or_else(Instant::now));
+        let lack =
+            self.lacking_since.filter(|it| it.elapsed() > STANDBY_WAIT).map(|_| NO_STANDBY.into());
+        let problems = Vec::from_iter(broken.into_iter().chain(spool_problem(log)).chain(lack));
         let notice = problems.join("; ");
         let is_told =
             |(at, last): &(Instant, String)| *last == notice && at.elapsed() < REPEAT_EVERY;
-        if notice.is_empty() || self.0.as_ref().is_some_and(is_told) {
+        if notice.is_empty() || self.told.as_ref().is_some_and(is_told) {
             return;
         }
-        self.0 = Some((Instant::now(), notice.clone()));
+        self.told = Some((Instant::now(), notice.clone()));
         let (client, tiler, call) = (client_of(tiler, keys), tiler.address, call.clone());
         tokio::spawn(async move {
             let path = format!("/notices/{call}");

@@ -13,7 +13,8 @@ use tokio::time::sleep;
 use super::backlog::{Backlogs, LOOK_EVERY, PEERS_TRIED};
 use super::link::{self, Declined, Link};
 use super::notices::Notices;
-use super::wire::Purpose;
+use super::standby::front::Standby;
+use super::wire::{BEAT, Live, Purpose};
 use crate::closer::Verdict;
 use crate::connection::{self, Closer, Connection, Content, DRAINING, Fit, NO_ROOM, Offer, Writer};
 use crate::feed::SILENCE_TIMEOUT;
@@ -27,6 +28,8 @@ const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
 /// what comes meanwhile.
 const TILER_WAIT: Duration = Duration::from_secs(10);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
+/// A camera that was heard this recently is sending.
+const JUST_HEARD: Duration = Duration::from_millis(100);
 const NO_KEYFRAME: &str = "its tiler has gone, and the stream has had no keyframe for too long";
 const ENDED_BY_CAMERA: &str = "the stream has ended";
 const UNANSWERED: &str = "no ingest of the pool that has room answers";
@@ -84,8 +87,19 @@ fn accept(
     let arrivals = camera.arrivals();
     log.accept(protocol.container(), camera, arrivals);
     let registry = registry.clone();
-    let route =
-        Route { registry, admission, protocol, address, log, closer, offer, may_move, hold: None };
+    let (hold, standby) = (None, Standby::new(registry.clone(), log.clone()));
+    let route = Route {
+        registry,
+        admission,
+        protocol,
+        address,
+        log,
+        closer,
+        offer,
+        may_move,
+        hold,
+        standby,
+    };
     route.registry.add_route(call, route.closer.clone(), &route.log);
     // Without a choice, a camera that is refused hears of that before it sends anything.
     let is_decided = !may_move && claim.is_none();
@@ -112,6 +126,7 @@ struct Route {
     may_move: bool,
     /// The draining tiler that has let the stream go, until another has accepted it.
     hold: Option<link::Hold>,
+    standby: Standby,
 }
 
 /// A tiler to try: a peer, or else this ingest.
@@ -142,6 +157,8 @@ struct Search {
     choices: VecDeque<Choice>,
     /// How many pieces had come when the last tiler let go. None while the stream has had none.
     lost_at: Option<u64>,
+    /// That tiler, until its standby has been turned to.
+    left: Option<Peer>,
     /// Whether any tiler might have had room, and has not answered.
     is_unanswered: bool,
 }
@@ -161,13 +178,14 @@ impl Route {
             self.closer.close(&reason);
             self.log.end_reservation();
             self.hold = None;
+            self.standby.dismiss();
             over.send_replace(true);
         };
         tokio::join!(live, backlogs.run());
         self.registry.note_stream(&self.closer, &self.log);
         // A drain's last step waits only for logs that have begun to close.
-        let Self { registry, closer, log, .. } = self;
-        drop((log, backlogs));
+        let Self { registry, closer, log, standby, .. } = self;
+        drop((log, backlogs, standby));
         registry.remove_route(&closer);
     }
 
@@ -204,11 +222,13 @@ impl Route {
                     self.offer.moved_ms = Some(link::lost_ms(&link.tiler));
                     self.offer.misdated_take =
                         self.offer.misdated_take.max(link.tiler.misdated_take());
-                    search.choices = self.choices(Fit::Any, Some(peer));
+                    search.choices = self.choices(Fit::Any, Some(peer.clone()));
+                    search.left = Some(peer);
                     search.lost_at = Some(self.log.received());
                 }
                 (Parting::Erased | Parting::Moved, _) => {
                     self.offer.moved_ms = None;
+                    self.standby.dismiss();
                     search.choices = self.choices(Fit::Any, None);
                     search.lost_at = Some(self.log.received());
                 }
@@ -261,6 +281,16 @@ impl Route {
             }
             // The old stream of a camera that has since connected anew must not take the call over.
             let is_sending = search.lost_at != Some(self.log.received());
+            if (is_sending || self.closer.silence() < JUST_HEARD)
+                && let Some(left) = search.left.take()
+            {
+                let offer = Offer { fit: Fit::Any, is_unchecked: false, ..self.offer };
+                let terms = Live { key: key.clone(), protocol: self.protocol, offer };
+                if let Some((peer, link)) = self.standby.promote(&left, &terms) {
+                    tracing::info!(%call, tiler = %peer.address, "its standby takes over");
+                    return Ok(Tiler::Peer(peer, link));
+                }
+            }
             let Some(loan) = is_sending.then(|| self.log.lend_live()).flatten() else {
                 if has_ended || began.elapsed() > SILENCE_TIMEOUT {
                     return Err(ENDED_BY_CAMERA.into());
@@ -293,7 +323,7 @@ impl Route {
             };
             // A peer checks the key by its own copy of the calls.
             let offer = Offer { is_unchecked: false, ..offer };
-            let purpose = Purpose::Live { key, protocol: self.protocol, offer };
+            let purpose = Purpose::Live(Live { key, protocol: self.protocol, offer });
             match link::open(&self.registry, Some(&peer), call, purpose, loan).await {
                 Ok(link) => return Ok(Tiler::Peer(peer, link)),
                 Err(how) => search.is_unanswered |= how == Declined::Unanswered,
@@ -322,7 +352,8 @@ impl Route {
     }
 
     /// First all who might tile it at full width, this ingest before the others. Then the same by their room,
-    /// with a `looser` fit. The tiler that has just `left` it comes last.
+    /// with a `looser` fit. The tiler that has just `left` it comes last. No standby could take over from this
+    /// ingest, which has the camera's connection, so a call that asks for one goes to a peer if there are two.
     fn choices(&self, looser: Fit, left: Option<Peer>) -> VecDeque<Choice> {
         if !self.may_move {
             return [(None, looser)].into();
@@ -340,17 +371,27 @@ impl Route {
         let mut tilers = Vec::from_iter(peers.into_iter().map(Some));
         tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
         tilers.truncate(PEERS_TRIED);
-        tilers.insert(0, None);
+        let goes_to_peer = self.asks_for_standby() && tilers.len() > 1;
+        tilers.insert(if goes_to_peer { tilers.len() } else { 0 }, None);
         let mut choices = VecDeque::from_iter(tilers.iter().map(|it| (it.clone(), Fit::Full)));
         tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
         choices.extend(tilers.into_iter().chain(last.into_iter().map(Some)).map(|it| (it, looser)));
         choices
     }
 
+    fn asks_for_standby(&self) -> bool {
+        (self.registry.config.terms)(&self.admission.key.call).standby == Some(true)
+    }
+
     /// Waits until a tiler lets go of the live stream.
     async fn follow(&mut self, tiler: &mut Tiler) -> Parting {
         let (closer, mut notices) = (tiler.closer().clone(), Notices::default());
         loop {
+            if let Tiler::Peer(peer, link) = tiler
+                && closer.verdict() == Verdict::Accepted
+            {
+                self.standby.tend(&mut self.admission, peer, link);
+            }
             let (reason, verdict) = (closer.reason(), closer.verdict());
             if self.registry.take_erasure(&self.closer) {
                 return Parting::Erased;
@@ -362,7 +403,8 @@ impl Route {
                 Tiler::Own(_, loan) => self.look_at_own(loan, reason.clone(), verdict),
                 Tiler::Peer(peer, link) => {
                     let (keys, call) = (&self.registry.config.keys, &self.admission.key.call);
-                    notices.review(&self.closer, &self.log, peer, keys, call);
+                    let lacks_standby = self.asks_for_standby() && !self.standby.is_warm();
+                    notices.review(&self.closer, &self.log, lacks_standby, peer, keys, call);
                     self.look_at_peer(peer, link, reason.clone(), verdict).await
                 }
             };
@@ -370,7 +412,7 @@ impl Route {
                 return parting;
             }
             tokio::select! {
-                () = sleep(LOOK_EVERY) => {}
+                () = sleep(if self.standby.is_warm() { BEAT / 2 } else { LOOK_EVERY }) => {}
                 _ = closer.closed(), if reason.is_none() => {}
             }
         }

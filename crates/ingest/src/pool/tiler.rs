@@ -21,8 +21,13 @@ use panorelay_publisher::new_take_id;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 
-use super::wire::{Answer, Purpose, Request, TIMEOUT, WORDS, Word, read_line, write_line};
+use super::standby::tiler::Standing;
+use super::wire::{
+    Answer, BEAT, Live, Purpose, Request, TIMEOUT, WORDS, Word, read_line, write_line,
+};
 use crate::connection::{self, Connection, Content, DRAINING, Offer, REPLACED, Writer};
+use crate::key::Admission;
+use crate::params::params;
 use crate::registry::{Protocol, Refusal, Registry};
 
 /// Where a tiler takes streams.
@@ -86,10 +91,11 @@ pub async fn serve(
     let Request { purpose, share } =
         timeout(CUT_TIMEOUTS * TIMEOUT, read_line(&mut records, &mut Vec::new())).await??;
     let taken = match purpose {
-        Purpose::Live { key, protocol, offer } => {
+        Purpose::Live(Live { key, protocol, offer }) => {
             registry.await_key(&key).await;
             take_live(&registry, front, &share, &key, protocol, offer)
         }
+        Purpose::Standby { key } => take_standby(&registry, front, &share, &key),
         Purpose::Backlog { call } => take_backlog(&registry, call, share),
     };
     let answer: Answer = taken.as_ref().map(drop).map_err(Refusal::to_string);
@@ -113,21 +119,48 @@ fn take_live(
     offer: Offer,
 ) -> Result<(Borrower, Writer), Refusal> {
     let admission = registry.check_key(key)?;
-    let call = admission.key.call.clone();
     let offer = Offer { is_unchecked: offer.is_unchecked || registry.is_unchecked(), ..offer };
+    let (borrower, writer, stream) = borrow(registry, &admission, share, offer.is_unchecked)?;
+    let content = Content::Read(stream.into());
+    let connection = Connection::new(admission, offer, content, writer.closer.clone());
+    registry.take_in(connection, key, protocol, front)?;
+    Ok((borrower, writer))
+}
+
+fn take_standby(
+    registry: &Arc<Registry>,
+    front: SocketAddr,
+    share: &Share,
+    key: &str,
+) -> Result<(Borrower, Writer), Refusal> {
+    let admission = registry.check_key(key)?;
+    if registry.is_unchecked() || registry.status().free_cores() == 0.0 {
+        return Err(Refusal::Busy);
+    }
+    let (borrower, writer, stream) = borrow(registry, &admission, share, false)?;
+    let (registry, closer) = (registry.clone(), writer.closer.clone());
+    Standing { registry, admission, front, closer }.spawn(stream).map_err(|_| Refusal::Busy)?;
+    Ok((borrower, writer))
+}
+
+/// Starts to read a share that is, or may become, live.
+fn borrow(
+    registry: &Arc<Registry>,
+    admission: &Admission,
+    share: &Share,
+    is_unchecked: bool,
+) -> Result<(Borrower, Writer, Sequel), Refusal> {
+    let call = admission.key.call.clone();
     // The numbers that the front gives to backlogs before any take all have the parity of its first.
     let (now, fronts) = (new_take_id().0, share.setup.first_take.0);
     let first_take = TakeId(now + u64::from(now % 2 == fronts % 2));
     let setup = LogSetup { first_take, ..setup(registry, &admission.key.call, share) };
-    let log = registry.open_log(&admission, setup, offer.is_unchecked)?;
+    let log = registry.open_log(admission, setup, is_unchecked)?;
     let (writer, reader) = connection::pipe();
     writer.closer.allow_moving();
-    writer.closer.note_word();
-    let watch = log.watch();
-    let content = Content::Read(Sequel::of_link(share, reader, log).into());
-    let connection = Connection::new(admission, offer, content, writer.closer.clone());
-    registry.take_in(connection, key, protocol, front)?;
-    Ok((Borrower { registry: registry.clone(), call, watch, is_live: true }, writer))
+    writer.closer.note_word(TIMEOUT);
+    let borrower = Borrower { registry: registry.clone(), call, watch: log.watch(), is_live: true };
+    Ok((borrower, writer, Sequel::of_link(share, reader, log)))
 }
 
 fn take_backlog(
@@ -177,7 +210,12 @@ impl Borrower {
         loop {
             let now_ms = clock::wall_time().ms().max(closer.sent_until_ms().unwrap_or(0));
             let (is_whole, closed) = (receiving.is_finished(), closer.reason());
-            closer.note_word();
+            let (standing, is_tiled) =
+                (self.registry.standing_of(&closer), self.is_live && closed.is_none());
+            let wants_standby = self.is_live && self.registry.wants_standby(&self.call);
+            let is_watched = is_tiled && (wants_standby || standing.is_some());
+            let patience = clock::duration(params().standby_patience);
+            closer.note_word(if is_watched { patience } else { TIMEOUT });
             open_ms = if closed.is_none() { now_ms } else { open_ms };
             let is_own = self.is_live && closed.as_deref() != Some(REPLACED);
             let misdated_take =
@@ -188,14 +226,16 @@ impl Borrower {
             let is_awaited =
                 !is_over || (is_kept && (self.is_live || !self.registry.is_draining()));
             let is_last = receipt.is_final() || self.watch.folder().is_none() || !is_awaited;
-            let word = Word { verdict: closer.verdict(), closed, open_ms, misdated_take, receipt };
+            let (verdict, is_warm) = (closer.verdict(), standing == Some(true));
+            let word =
+                Word { verdict, closed, open_ms, misdated_take, receipt, wants_standby, is_warm };
             write_line(&mut words, &word).await?;
             unreported.take_if(|_| is_over || is_last);
             if is_whole && word.closed.is_some() && is_last {
                 return words.shutdown().await;
             }
             tokio::select! {
-                () = sleep(TIMEOUT / WORDS) => {}
+                () = sleep(if is_watched { BEAT } else { TIMEOUT / WORDS }) => {}
                 _ = &mut receiving, if !is_whole => {}
                 _ = closer.closed(), if word.closed.is_none() => {}
             }

@@ -19,6 +19,8 @@ use crate::registry::Protocol;
 /// A tiler is given up after this long without a word. It sends so many in that time.
 pub const TIMEOUT: Duration = crate::closer::WORD_TIMEOUT;
 pub const WORDS: u32 = 5;
+/// How often it sends one if its call has a standby, or it is one.
+pub const BEAT: Duration = Duration::from_millis(25);
 /// Far more than any line has.
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
@@ -32,10 +34,23 @@ pub struct Request {
 /// What a share is lent for.
 #[derive(Serialize, Deserialize)]
 pub enum Purpose {
-    /// To be published, as the camera's with this stream key.
-    Live { key: String, protocol: Protocol, offer: Offer },
+    Live(Live),
+    /// To be decoded, until a promotion comes among its records. The note of that is a [`Live`].
+    Standby {
+        key: String,
+    },
     /// Only to be recorded. Its camera was admitted, whatever has become of its key since.
-    Backlog { call: CallName },
+    Backlog {
+        call: CallName,
+    },
+}
+
+/// That a share is to be published, as the camera's with this stream key.
+#[derive(Serialize, Deserialize)]
+pub struct Live {
+    pub key: String,
+    pub protocol: Protocol,
+    pub offer: Offer,
 }
 
 /// Whether the tiler takes the share, or why not.
@@ -51,6 +66,10 @@ pub struct Word {
     /// The take that it goes into, if that is numbered later than the present.
     pub misdated_take: Option<TakeId>,
     pub receipt: Receipt,
+    /// Whether its call is to have a standby.
+    pub wants_standby: bool,
+    /// Whether it is a standby that has caught up with the camera.
+    pub is_warm: bool,
 }
 
 pub async fn write_line(

@@ -45,7 +45,8 @@ impl Registry {
         let (registry, call) = (self.clone(), connection.admission.key.call.clone());
         let why = if connection.log().is_some() { UNPLAYED } else { TOO_MANY };
         std::thread::spawn(move || {
-            let stream = connection.read();
+            // A standby that has made no take settles nothing, so its front lends all of it again.
+            let Ok(stream) = connection.read() else { return };
             registry.count_unplayed(&call, stream.account(), why);
             stream.skip();
         });

@@ -4,6 +4,7 @@
 mod calls;
 mod drain;
 mod losses;
+mod standbys;
 mod streams;
 #[cfg(test)]
 mod tests;

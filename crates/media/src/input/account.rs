@@ -27,6 +27,11 @@ impl Account {
         self.log.as_ref().filter(|log| log.is_recorded())
     }
 
+    /// The log of its stream, unless ffmpeg opens the input itself.
+    pub fn log(&self) -> Option<&Arc<StreamLog>> {
+        self.log.as_ref()
+    }
+
     /// How its stream is recorded, unless ffmpeg opens the input itself.
     pub fn setup(&self) -> Option<LogSetup> {
         self.log.as_ref().map(|log| log.setup())

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, io};
 
+use panorelay_media::Backlog;
 use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 
@@ -110,7 +111,7 @@ impl Spool {
     pub fn beginnings_ms(&self, call: &CallName) -> Vec<u64> {
         let of_take = |path: &Path| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
         let mut folders = list(&self.folder.join(call.as_str())).unwrap_or_default();
-        folders.retain(|it| !self.foreign.lock().contains(it));
+        folders.retain(|it| !self.foreign.lock().contains(it) && !Backlog::is_ruled_out(it));
         folders.iter().filter_map(|it| of_take(it).or_else(|| stream_began_ms(it))).collect()
     }
 

@@ -65,6 +65,8 @@ struct NewCall {
     width: Option<u16>,
     /// What pictures are that do not say, such as a Theta's of 16:9. Without it, only those of 2:1 are taken.
     projection: Option<CameraProjection>,
+    /// Whether a second ingest decodes the stream, to take over from its tiler at once. Null means if it is large.
+    standby: Option<bool>,
     /// How long after its end a recording is deleted.
     #[schema(minimum = 1, maximum = 315360000)]
     keep_s: Option<u64>,
@@ -82,6 +84,7 @@ impl Default for NewCall {
             max_mbps,
             width,
             projection: None,
+            standby: None,
             keep_s,
         }
     }
@@ -109,6 +112,10 @@ struct CallChange {
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<CameraProjection>)]
     projection: Option<Option<CameraProjection>>,
+    /// It holds at once. Null means if the call is large.
+    #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = Option<bool>)]
+    standby: Option<Option<bool>>,
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<u64>, minimum = 1, maximum = 315360000)]
     keep_s: Option<Option<u64>>,
@@ -146,6 +153,7 @@ impl CallChange {
         call.rules.max_kbps = max_kbps.unwrap_or(call.rules.max_kbps);
         call.width = self.width.unwrap_or(call.width);
         call.projection = self.projection.unwrap_or(call.projection);
+        call.standby = self.standby.unwrap_or(call.standby);
         call.keep_s = self.keep_s.unwrap_or(call.keep_s);
     }
 }
@@ -216,6 +224,7 @@ async fn create_call(
         max_mbps,
         width,
         projection,
+        standby,
         keep_s,
     } = new;
     let request = owner.request.clone().unwrap_or_else(|| format!("{:.20}", Keys::generate()));
@@ -230,6 +239,7 @@ async fn create_call(
         max_mbps: Some(max_mbps),
         width: Some(width),
         projection: Some(projection),
+        standby: Some(standby),
         keep_s: Some(keep_s),
     };
     settings.check()?;

@@ -39,6 +39,8 @@ pub struct Description {
     width: Option<u16>,
     /// What pictures are that do not say.
     projection: Option<CameraProjection>,
+    /// Whether it has a standby tiler. Null means if it is large.
+    standby: Option<bool>,
     /// How long after its end a recording is deleted.
     keep_s: Option<u64>,
     stream_key: String,
@@ -148,6 +150,7 @@ fn of_record(
         max_mbps: call.rules.max_kbps.map(|kbps| f64::from(kbps) / 1000.0),
         width: call.width,
         projection: call.projection,
+        standby: call.standby,
         keep_s: call.keep_s,
         stream_key,
         rtmp_url,

@@ -133,6 +133,7 @@ impl Directory {
             expires_s: Some(call.expires_s),
             width: call.width,
             is_equirectangular: call.projection == Some(CameraProjection::Equirectangular),
+            standby: call.standby,
         })
     }
 

@@ -9,13 +9,13 @@ use super::*;
 use crate::cameras::{ffmpeg, shaded, shades_of};
 
 /// Waits until ingests' spools have nothing of `site`.
-fn await_saving(service: &Service, ingests: &[&str]) {
+pub fn await_saving(service: &Service, ingests: &[&str]) {
     let is_empty = |name: &&str| !service.etcd.folder.path().join(name).join("site").exists();
     eventually("the spools are saved", || ingests.iter().all(is_empty));
 }
 
 impl Service {
-    fn recorded_key(&self, call: &str) -> String {
+    pub(super) fn recorded_key(&self, call: &str) -> String {
         text(&self.ask(0, "POST calls", json!({ "name": call, "record": true }))["stream_key"])
             .into()
     }
@@ -31,13 +31,13 @@ impl Service {
     }
 
     /// The shades of the recording of `site`.
-    fn exported_shades(&self) -> Vec<u8> {
+    pub(super) fn exported_shades(&self) -> Vec<u8> {
         let movie = self.etcd.folder.path().join("site.mp4").display().to_string();
         assert!(self.start(&format!("recording export site -o {movie}"), &self.token).succeeds());
         shades_of(&movie)
     }
 
-    fn pool<const N: usize>(&self, cores: [u32; N]) -> [Ingest; N] {
+    pub(super) fn pool<const N: usize>(&self, cores: [u32; N]) -> [Ingest; N] {
         self.pool_with(cores, 10)
     }
 

@@ -2,6 +2,7 @@
 //! cores it gets. They are handed the time, start no thread, and hand back each connection that will not be played.
 
 mod leaving;
+mod standbys;
 #[cfg(test)]
 mod trials;
 
@@ -12,11 +13,12 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use panorelay_publisher::Report;
 
+pub use self::standbys::Need;
 use crate::capacity::{self, Grant};
 use crate::config::Tiling;
 use crate::connection::{self, Closer, Connection};
 use crate::peers::Peer;
-use crate::status::{CallState, CallStatus, Incoming, Status, Troubles};
+use crate::status::{CallState, CallStatus, Incoming, StandbyStatus, Status, Troubles};
 
 /// How long an ended call stays in the status, so that its owner can read what went wrong.
 const KEEP_ENDED: Duration = Duration::from_secs(3600);
@@ -107,6 +109,8 @@ pub struct Calls<T> {
     pub is_handing_over: bool,
     /// The other ingests of its pool.
     pub peers: Vec<Peer>,
+    /// The links of the streams that it stands by for, oldest first.
+    standbys: Vec<(Closer, StandbyStatus)>,
     /// What has been lost during the drain.
     pub losses: Vec<String>,
     /// The calls whose frames relays have not taken in the time that the drain waits for that.
@@ -121,6 +125,7 @@ impl<T> Calls<T> {
             ended: BTreeMap::new(),
             is_handing_over: false,
             peers: Vec::new(),
+            standbys: Vec::new(),
             losses: Vec::new(),
             timed_out: Vec::new(),
         }
@@ -254,6 +259,7 @@ impl<T> Calls<T> {
                 if is_saving && !progress.has_unlogged_input && progress.frames > status.frames {
                     running.troubles.warning = None;
                 }
+                status.most_viewers = status.most_viewers.max(progress.viewers);
                 (status.frames, status.saved) = (progress.frames, progress.saved);
             }
         }
@@ -312,6 +318,7 @@ impl<T> Calls<T> {
     /// What the ingest says about itself.
     pub fn describe(&self) -> Status {
         let mut status = self.status.clone();
+        status.standbys = self.standbys.iter().map(|it| it.1.clone()).collect();
         status.peers_free_cores = self.peers.iter().fold(0.0, |sum, it| sum + it.free_cores);
         for (name, running) in &self.running {
             let call = status.calls.entry(name.clone()).or_default();

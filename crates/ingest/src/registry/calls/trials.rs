@@ -2,7 +2,8 @@
 //! ingest drains.
 //!
 //! Each connection that was admitted and has brought anything is played or handed back, once and in order. Only a
-//! call's newest connection is open, no more cores are given out than there are, and a drain ends.
+//! call's newest connection is open, no more cores are given out than there are, and a drain ends. Standbys give way
+//! to calls.
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
@@ -38,6 +39,9 @@ struct Trial<'a> {
     handed_back: BTreeSet<usize>,
     /// The calls that have threads, each with the connection that it is playing.
     threads: BTreeMap<CallName, Option<usize>>,
+    /// The standbys' links and needs, oldest first, and how many have had to give way.
+    standbys: Vec<(Closer, Need)>,
+    displaced: u64,
 }
 
 impl Trial<'_> {
@@ -64,6 +68,10 @@ impl Trial<'_> {
             38..55 => self.send(),
             _ => self.work(&call),
         }
+        if self.now.wall_ms.is_multiple_of(7) {
+            self.offer_standby(&call);
+        }
+        self.review_standbys(&call);
         self.now =
             Now { at: self.now.at + Duration::from_millis(100), wall_ms: self.now.wall_ms + 100 };
         self.check();
@@ -85,6 +93,28 @@ impl Trial<'_> {
         }
         assert!(!self.calls.is_handing_over, "a camera is admitted after the last");
         self.admitted.push((call, closer));
+    }
+
+    fn offer_standby(&mut self, call: &CallName) {
+        let mut random = self.random.clone();
+        let width = random.choice([768, 1280, 1920]).unwrap();
+        let incoming = Incoming { size: Size { width, height: width / 2 }, fps: 30.0 };
+        let need = Need { incoming, is_converted: random.bool(), max_width: TILING.max_width };
+        let (link, free_cores) = (Closer::new(Weak::new()), self.calls.status.free_cores());
+        if self.calls.stand_by(call, &link, need, false).is_some() {
+            self.standbys.push((link, need));
+        }
+        assert_eq!(self.calls.status.free_cores(), free_cores, "a standby keeps a call out");
+    }
+
+    /// Has each standby decode a frame.
+    fn review_standbys(&mut self, call: &CallName) {
+        let before = self.standbys.len();
+        self.standbys.retain(|(link, need)| self.calls.stand_by(call, link, *need, true).is_some());
+        self.displaced += (before - self.standbys.len()) as u64;
+        let status = self.calls.describe();
+        assert_eq!(status.standbys.len(), self.standbys.len());
+        assert!(status.standbys.iter().map(|it| it.cores).sum::<f64>() <= status.free_cores());
     }
 
     /// Has an open connection bring some bytes.
@@ -163,7 +193,7 @@ fn every_connection_is_played_or_handed_back_and_a_drain_ends() {
         Admission::new(&key, &keys, &|_| Default::default()).unwrap()
     };
     let admissions = ["hall", "site", "yard"].map(admit);
-    let (mut played, mut handed_back) = (0, 0);
+    let (mut played, mut handed_back, mut displaced) = (0, 0, 0);
     for seed in 0..TRIALS {
         println!("seed {seed}");
         let mut trial = Trial {
@@ -175,6 +205,8 @@ fn every_connection_is_played_or_handed_back_and_a_drain_ends() {
             played: BTreeSet::new(),
             handed_back: BTreeSet::new(),
             threads: BTreeMap::new(),
+            standbys: Vec::new(),
+            displaced: 0,
         };
         (0..200).for_each(|_| trial.step(true));
         trial.calls.status.draining = true;
@@ -188,8 +220,10 @@ fn every_connection_is_played_or_handed_back_and_a_drain_ends() {
             trial.step(step < 20);
         }
         assert!(trial.threads.is_empty() && trial.calls.status.busy_cores() == 0.0);
+        displaced += trial.displaced;
         played += trial.played.len() as u64;
         handed_back += trial.handed_back.len() as u64;
     }
     assert!(played > TRIALS && handed_back > TRIALS, "{played} {handed_back}");
+    assert!(displaced > TRIALS, "{displaced}");
 }

@@ -79,6 +79,12 @@ impl Backlog {
         has_take && Self::find(folder).map_or(true, |all| all.iter().any(is_long))
     }
 
+    /// Whether the log in a folder can have none, as a standby's cannot.
+    pub fn is_ruled_out(folder: &Path) -> bool {
+        let settled = files::read_settled(folder).ok().flatten().unwrap_or_default();
+        settled.contains(&(f64::MIN..f64::MAX))
+    }
+
     /// The take that it follows, if the stream had one yet.
     pub fn earlier_take(&self) -> Option<&Take> {
         self.after.as_ref().map(|it| &it.take)

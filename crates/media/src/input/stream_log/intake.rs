@@ -168,6 +168,10 @@ impl Intake {
                         .filter_map(Weak::upgrade)
                         .for_each(|it| it.end_before(undecoded(picture_s)));
                 }),
+                Record::Promotion(picture_s, note) => self.log.change(|inner| {
+                    inner.state.note_promotion(picture_s);
+                    inner.promotion = Some(note);
+                }),
                 Record::Whole => {
                     self.log.lock().state.note_whole();
                     return Some(());

@@ -33,6 +33,23 @@ impl StreamLog {
         Some(Loan { log: self.clone(), reader, share: share.into() })
     }
 
+    /// Lets a standby decode the reserved stream from its newest keyframe on. None until there is one.
+    pub fn lend_standby(self: &Arc<Self>) -> Option<Loan> {
+        let (reader, share) = self.0.lock().state.lend_standby()?;
+        Some(Loan { log: self.clone(), reader, share: share.into() })
+    }
+
+    /// Whether this is the log of a standby that has been promoted.
+    pub fn is_promoted(&self) -> bool {
+        self.0.lock().promotion.is_some()
+    }
+
+    /// To be asked between a standby's frames. Once it is promoted and has come far enough, the next frames are
+    /// its to publish, and this returns the note that came with the promotion.
+    pub fn take_over(&self) -> Option<Vec<u8>> {
+        self.0.change(|inner| inner.state.take_over().then(|| inner.promotion.clone())?)
+    }
+
     /// Has no more of it go to a live tiler than has been lent. The rest is still read, as a backlog.
     pub fn end_reservation(&self) {
         self.0.change(|inner| inner.state.reserve(false));
@@ -114,6 +131,13 @@ impl Loan {
     /// if that must wait for a keyframe.
     pub fn end_here(&self) -> bool {
         self.log.0.change(|inner| inner.state.end_loan_here(self.reader))
+    }
+
+    /// Makes a standby the live tiler. Returns the record that tells it so, with a short `note`, which may go
+    /// between any two others. None if the stream needs no live tiler, or has been erased since it was lent.
+    pub fn promote(&self, note: &[u8]) -> Option<Vec<u8>> {
+        let from_s = self.log.0.change(|inner| inner.state.promote(Instant::now(), self.reader))?;
+        Some(Record::of_promotion(from_s, note))
     }
 
     /// Takes in what the tiler has made of the share.

@@ -46,6 +46,8 @@ pub(super) struct Inner {
     is_left: bool,
     /// How many frames are kept, and may yet be said to be saved.
     pub unconfirmed: usize,
+    /// What its lender has said when it promoted this standby.
+    pub promotion: Option<Vec<u8>>,
     /// Whether its owners have all let go, and whether its folder has been closed since.
     pub is_dropped: bool,
     is_closed: bool,
@@ -101,6 +103,7 @@ impl Shared {
             hole: None,
             is_left: false,
             unconfirmed: 0,
+            promotion: None,
             is_dropped: false,
             is_closed: false,
             entries,

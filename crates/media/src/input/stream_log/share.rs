@@ -21,6 +21,8 @@ pub struct Share {
     pub(in crate::input) resumes_s: Option<f64>,
     /// For a backlog: the take that it follows.
     pub(super) after: Option<Progress>,
+    /// Whether it is only to be decoded, until its tiler is [promoted](super::Loan::promote).
+    pub(super) is_standby: bool,
 }
 
 /// A take, and where its saved frames end.
@@ -48,6 +50,8 @@ pub struct Receipt {
     pub(super) stream: Option<StreamId>,
     /// The takes of which more has been saved since the last receipt, and new ones.
     pub(super) takes: Vec<Progress>,
+    /// The first picture that a standby has taken over.
+    pub(super) took_over_s: Option<f64>,
     /// The pictures before this time have been given to an encoder.
     pub(super) played_s: Option<f64>,
     /// Those before this time need nothing more: they are saved, or have been named as lost.
@@ -69,6 +73,8 @@ pub(super) enum Record {
     Piece(Timed, bool),
     /// The share ends before this picture. It comes ahead of that, and of any later one.
     EndsAt(f64),
+    /// A standby is to take over at this picture or later. The bytes are its lender's note to it.
+    Promotion(f64, Vec<u8>),
     /// Nothing is missing, and nothing follows.
     Whole,
 }
@@ -78,6 +84,7 @@ const PIECE: u8 = 0;
 const PIECE_OF_STREAM_WITH_SOUND: u8 = 1;
 const ENDS_AT: u8 = 2;
 const WHOLE: u8 = 3;
+const PROMOTION: u8 = 4;
 
 impl Record {
     pub fn of_piece(Timed { piece, fps, jump }: &Timed, announces_sound: bool) -> Vec<u8> {
@@ -88,6 +95,11 @@ impl Record {
 
     pub fn of_end(picture_s: f64) -> Vec<u8> {
         [&[ENDS_AT][..], &picture_s.to_be_bytes()].concat()
+    }
+
+    pub fn of_promotion(picture_s: f64, note: &[u8]) -> Vec<u8> {
+        let len = u16::try_from(note.len()).expect("a note is short");
+        [&[PROMOTION][..], &picture_s.to_be_bytes(), &len.to_be_bytes(), note].concat()
     }
 
     pub fn of_whole() -> Vec<u8> {
@@ -106,6 +118,13 @@ impl Record {
         link.read_exact(&mut head)?;
         if kind == ENDS_AT {
             return Ok(Self::EndsAt(f64::from_be_bytes(head)));
+        }
+        if kind == PROMOTION {
+            let mut len = [0; 2];
+            link.read_exact(&mut len)?;
+            let mut note = vec![0; u16::from_be_bytes(len).into()];
+            link.read_exact(&mut note)?;
+            return Ok(Self::Promotion(f64::from_be_bytes(head), note));
         }
         let len = (u64::from_be_bytes(head) >> 32) as usize;
         if len > MAX_BYTES || kind > WHOLE {

@@ -3,13 +3,16 @@
 use panorelay_proto::unit::TakeId;
 
 use super::super::share::{Progress, Receipt, Share};
+use super::shares::Standing;
 use super::{State, times_of};
 
 impl State {
     /// Begins a share, which is all that this log has to record.
     pub fn borrow(&mut self, share: &Share) {
         self.begin(share.container);
-        if share.pictures_s.start > f64::MIN {
+        if share.is_standby {
+            self.stand_by();
+        } else if share.pictures_s.start > f64::MIN {
             self.settle(f64::MIN..share.pictures_s.start);
         }
         if let Some(after) = share.after.clone().map(Progress::into_stretch) {
@@ -64,6 +67,11 @@ impl State {
 
     /// What its lender has yet to hear. With `is_spool_clear`, its takes and what they had left are all saved.
     pub fn receipt(&mut self, is_spool_clear: bool) -> Receipt {
+        let took_over_s = match self.borrowed.standing {
+            None => None,
+            Some(Standing::TookOver(from_s)) => Some(from_s),
+            Some(Standing::By | Standing::Promoted(_)) => return Receipt::default(),
+        };
         let mut takes = Vec::new();
         for (id, stretch) in &self.coverage.stretches {
             if self.borrowed.reported.insert(*id) {
@@ -78,6 +86,7 @@ impl State {
         Receipt {
             stream: self.setup.stream,
             takes,
+            took_over_s,
             played_s: self.borrowed.played_s,
             settled_s: is_settled.then_some(received_s),
             is_cut_short: self.wanted_until.is_some(),

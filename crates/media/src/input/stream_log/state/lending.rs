@@ -36,8 +36,7 @@ impl State {
     /// a decoder could begin there.
     pub fn lend_live(&mut self, now: Instant) -> Option<(ReaderId, Share)> {
         let (played_s, half_frame_s) = (self.lent.live_from_s?, self.half_frame_s());
-        let old = now.checked_sub(MAX_LIVE_WAIT).and_then(|at| self.segments.shown_by(at));
-        let mut from_s = played_s.max(old.map_or(f64::MIN, |it| decoded_s(it) + half_frame_s));
+        let mut from_s = self.next_live_s(now)?;
         let from = times_of(&(from_s..from_s)).start;
         if from_s > f64::MIN && self.segments.key_for(from).is_none() {
             from_s = decoded_s(self.segments.key_after(from)?.shown) - half_frame_s;
@@ -56,9 +55,17 @@ impl State {
         Some((reader, share))
     }
 
+    /// The oldest picture that the next live tiler may show. None unless the stream is reserved.
+    pub(super) fn next_live_s(&self, now: Instant) -> Option<f64> {
+        let old = now.checked_sub(MAX_LIVE_WAIT).and_then(|at| self.segments.shown_by(at));
+        let fresh_s = old.map_or(f64::MIN, |it| decoded_s(it) + self.half_frame_s());
+        Some(self.lent.live_from_s?.max(fresh_s))
+    }
+
     /// Lends the oldest backlog, if there is one.
     pub fn lend_backlog(&mut self) -> Option<(ReaderId, Share)> {
-        let mut gap = self.backlog()?;
+        // It is lent in one piece, once a standby has said where it ends.
+        let mut gap = self.backlog().filter(|_| self.lent.promoted.is_none())?;
         gap.after
             .iter_mut()
             .for_each(|it| it.skipped_numbers = it.skipped_numbers.max(NUMBER_STEP));
@@ -89,7 +96,7 @@ impl State {
         self.lent.loans.insert(reader, Loan { pictures_s: pictures_s.clone(), is_own: false });
         let after = after.map(|it| Progress::new(&it, it.kept_s));
         let setup = self.setup;
-        Some((reader, Share { setup, container, pictures_s, resumes_s, after }))
+        Some((reader, Share { setup, container, pictures_s, resumes_s, after, is_standby: false }))
     }
 
     /// The oldest pictures that are neither covered, lent nor reserved.
@@ -153,6 +160,7 @@ impl State {
 
     /// Takes in what a tiler has made of a share.
     pub fn note_receipt(&mut self, reader: ReaderId, receipt: Receipt) {
+        receipt.took_over_s.inspect(|&from_s| self.note_takeover(reader, from_s));
         let Some(loan) = self.lent.loans.get(&reader) else { return };
         let Range { start, end } = loan.pictures_s;
         if let Some(played_s) = receipt.played_s.filter(|_| self.lent.live == Some(reader)) {
@@ -178,14 +186,16 @@ impl State {
 
     /// Takes all shares back.
     pub fn end_loans(&mut self) {
-        Vec::from_iter(self.lent.loans.keys().copied())
+        Vec::from_iter(self.lent.loans.keys().chain(&self.lent.standbys).copied())
             .into_iter()
             .for_each(|it| self.end_loan(it));
     }
 
     /// Takes a share back. What is not saved of it becomes a backlog.
     pub fn end_loan(&mut self, reader: ReaderId) {
-        if self.lent.loans.get(&reader).is_some_and(|it| !it.is_own) {
+        self.lent.promoted.take_if(|it| *it == reader);
+        let is_standby = self.lent.standbys.remove(&reader);
+        if is_standby || self.lent.loans.get(&reader).is_some_and(|it| !it.is_own) {
             self.remove_reader(reader);
             self.lent.loans.remove(&reader);
         }

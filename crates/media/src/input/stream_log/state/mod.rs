@@ -3,10 +3,12 @@
 //! A segment stays while a reader has yet to get it, while a decoder that began now would need it, and, if the
 //! stream is recorded, while it has times that are not covered. A log that has accepted its stream lends shares to
 //! tilers (`lending`), and one that has been lent a share says what has become of it (`borrowing`).
+//! A `standby` reads the stream without a share, until it is promoted.
 
 mod borrowing;
 mod lending;
 mod shares;
+mod standby;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -178,7 +180,8 @@ impl State {
     fn trim(&mut self) {
         let (mut needed, margin) = (BTreeSet::new(), ticks(MARGIN_S));
         let newest = self.segments.newest[Kind::Picture as usize].unwrap_or(0);
-        let live_from = self.lent.live_from_s.map(|it| times_of(&(it..it)).start);
+        let standby_s = self.is_standing_by().then(|| self.borrowed.played_s.unwrap_or(f64::MIN));
+        let live_from = self.lent.live_from_s.or(standby_s).map(|it| times_of(&(it..it)).start);
         let from = live_from.unwrap_or(newest).min(newest);
         // Earlier segments have sound that belongs to the keyframe's pictures.
         let key = self.segments.key_for(from).map(|it| it.time - OVERLAP);

@@ -24,6 +24,9 @@ pub struct Lent {
     pub is_lender: bool,
     /// The newest live one.
     pub live: Option<ReaderId>,
+    /// The readers of standbys, and the one that has been promoted and has not said where it has taken over.
+    pub standbys: BTreeSet<ReaderId>,
+    pub promoted: Option<ReaderId>,
     /// From where on the stream is reserved for the next live tiler, while it may need one.
     pub live_from_s: Option<f64>,
     /// The newest backlog and the take that it follows, until its tiler has been heard from.
@@ -34,13 +37,27 @@ impl Lent {
     /// Ends all loans. The stream begins anew at a picture.
     pub fn erase(&mut self, from_s: f64) {
         self.loans.clear();
+        self.standbys.clear();
+        self.promoted = None;
         self.live_from_s = self.live_from_s.and(Some(from_s));
     }
+}
+
+/// How far a standby has come.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    By,
+    /// With the earliest picture that it may show.
+    Promoted(f64),
+    /// With the first that it does.
+    TookOver(f64),
 }
 
 /// How a log's own takes stand.
 #[derive(Default)]
 pub struct Borrowed {
+    /// None unless it has begun as a standby.
+    pub standing: Option<Standing>,
     /// Where its share ends, once that is known.
     pub until_s: Option<f64>,
     /// Whether all of the share has come.

@@ -1,8 +1,9 @@
 //! Seeded trials of the rules of a front's log and of its tilers' logs, while tilers are lost, crash and drain,
-//! links break, relays are away, the recording is deleted and the front crashes.
+//! links break, standbys take over, relays are away, the recording is deleted and the front crashes.
 //!
 //! After every step, each picture that has come is saved, deleted, or waits on the front's own disk. In the end
-//! all are saved. No deleted picture ever is, and no backlog is shown live.
+//! all are saved. No deleted picture ever is, and no backlog is shown live. A standby records nothing, and
+//! shows no picture that the front knew to have been shown.
 
 mod machine;
 mod tiler;
@@ -57,6 +58,12 @@ struct Trial {
     front: Machine,
     /// The loan of the tiler that has the live stream.
     live: Option<ReaderId>,
+    /// Whether the call has standbys, the loan of the present one, and how many have taken over.
+    has_standbys: bool,
+    standby: Option<ReaderId>,
+    takeovers: u64,
+    /// The earliest picture that each promoted standby may show.
+    promoted_s: BTreeMap<ReaderId, f64>,
     tilers: Vec<Tiler>,
     /// The steps until which relays save nothing, and no tiler takes a share.
     relays_away_until: i64,
@@ -95,6 +102,10 @@ impl Trial {
             step: 0,
             front,
             live: None,
+            has_standbys: false,
+            standby: None,
+            takeovers: 0,
+            promoted_s: BTreeMap::new(),
             tilers: Vec::new(),
             relays_away_until: 0,
             tilers_away_until: 0,
@@ -190,6 +201,7 @@ impl Trial {
         if let Some(loan) = tiler.loan.take() {
             self.front.state.end_loan(loan);
             self.live.take_if(|live| *live == loan);
+            self.standby.take_if(|standby| *standby == loan);
         }
     }
 
@@ -199,6 +211,7 @@ impl Trial {
         self.saved.clear();
         self.front.state.erase(setup(self.step));
         self.live = None;
+        self.standby = None;
         self.tilers.iter_mut().for_each(|it| it.loan = None);
     }
 
@@ -221,6 +234,9 @@ impl Trial {
             return;
         }
         let take = TakeId(1000 * (self.step as u64 + 1));
+        if self.has_standbys {
+            self.tend_standby(TakeId(take.0 + 500));
+        }
         if self.live.is_none()
             && let Some((loan, share)) = self.front.state.lend_live(self.now)
         {
@@ -235,6 +251,25 @@ impl Trial {
         if let Some((loan, share)) = self.front.state.lend_backlog() {
             self.backlogs += 1;
             self.tilers.push(Tiler::new(loan, share, false, take));
+        }
+    }
+
+    /// Promotes the standby if the stream has no live tiler, and begins one if it has no standby.
+    fn tend_standby(&mut self, take: TakeId) {
+        if self.live.is_none()
+            && let Some(loan) = self.standby
+            && let Some(from_s) = self.front.state.promote(self.now, loan)
+        {
+            let tiler = self.tilers.iter_mut().find(|it| it.loan == Some(loan)).unwrap();
+            tiler.records.push_back(Record::Promotion(from_s, Vec::new()));
+            self.promoted_s.insert(loan, from_s);
+            self.live = self.standby.take();
+        } else if self.live.is_some()
+            && self.standby.is_none()
+            && let Some((loan, share)) = self.front.state.lend_standby()
+        {
+            self.standby = Some(loan);
+            self.tilers.push(Tiler::new(loan, share, true, take));
         }
     }
 
@@ -256,7 +291,15 @@ impl Trial {
                 .push_back(piece.map_or(Record::Whole, |it| Record::Piece((*it).clone(), true)));
         }
         tiler.receive(self.now, received);
+        let was_standby = tiler.log.state.is_standing_by();
         let shown = tiler.play(played);
+        if tiler.log.state.is_standing_by() {
+            assert!(shown.is_empty() && tiler.log.recoverable().1.is_empty(), "a standby records");
+        } else if was_standby {
+            let from_s = tiler.loan.and_then(|it| self.promoted_s.get(&it));
+            assert!(from_s < Some(&machine::time_s(shown[0])), "a picture is shown again");
+            self.takeovers += 1;
+        }
         assert!(tiler.is_live || shown.is_empty(), "a backlog is shown live");
         tiler.keep(kept);
         let saved = tiler.save(if self.step < self.relays_away_until { 0 } else { saved });
@@ -271,8 +314,11 @@ impl Trial {
                 }
             }
         }
-        let stream = tiler.stream();
+        let (stream, hangs_up) = (tiler.stream(), tiler.has_stood_in_vain());
         self.save(stream, saved);
+        if hangs_up {
+            self.break_link(nth);
+        }
     }
 
     fn check_waiting(&self) {
@@ -311,6 +357,17 @@ fn every_picture_is_saved_waiting_or_deleted_whatever_fails() {
     }
     assert!(faults.len() == FAULTS.len() + 1 && faults.values().all(|&it| it > 50), "{faults:?}");
     assert!(backlogs > TRIALS, "{backlogs}");
+}
+
+#[test]
+fn so_it_is_with_standbys() {
+    let mut takeovers = 0;
+    for seed in (0..TRIALS).map(Seed) {
+        let mut trial = Trial { has_standbys: true, ..Trial::new(seed.0) };
+        trial.run();
+        takeovers += trial.takeovers;
+    }
+    assert!(takeovers > TRIALS, "{takeovers}");
 }
 
 #[test]

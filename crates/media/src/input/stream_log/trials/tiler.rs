@@ -67,6 +67,7 @@ impl Tiler {
             match self.records.pop_front() {
                 Some(Record::Piece(timed, _)) => assert!(self.log.push(now, timed)),
                 Some(Record::EndsAt(picture_s)) => self.log.state.end_share_at(picture_s),
+                Some(Record::Promotion(picture_s, _)) => self.log.state.note_promotion(picture_s),
                 Some(Record::Whole) => {
                     self.log.state.note_whole();
                     self.log.state.has_ended = true;
@@ -97,9 +98,19 @@ impl Tiler {
         let due = self.decoded.len().saturating_sub(held);
         let pictures = std::iter::from_fn(|| self.decoded.pop_first()).take(due);
         let own_s = self.share.pictures_s.start..until_s;
-        let shown = Vec::from_iter(pictures.filter(|it| own_s.contains(&time_s(*it))));
-        shown.iter().for_each(|&picture| self.encode(picture));
-        if has_ended {
+        let mut shown = Vec::from_iter(pictures.filter(|it| own_s.contains(&time_s(*it))));
+        shown.retain(|&picture| {
+            let is_dropped = self.log.state.is_standing_by() && !self.log.state.take_over();
+            if is_dropped {
+                self.log.state.note_played(time_s(picture) + 0.5 / FPS);
+            } else {
+                self.encode(picture);
+            }
+            !is_dropped
+        });
+        if has_ended && self.log.state.is_standing_by() {
+            self.reader = None;
+        } else if has_ended {
             self.log.state.note_played_out();
             self.reader = None;
         }
@@ -143,6 +154,11 @@ impl Tiler {
     pub fn is_done(&self) -> bool {
         let is_played = self.log.state.has_ended && self.reader.is_none();
         is_played && self.in_memory.is_empty() && self.spool.is_empty()
+    }
+
+    /// Whether it is a standby whose stream has ended before it took over.
+    pub fn has_stood_in_vain(&self) -> bool {
+        self.is_done() && self.log.state.is_standing_by()
     }
 
     /// Sends its front a receipt.

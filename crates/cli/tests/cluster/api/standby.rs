@@ -1,0 +1,76 @@
+//! A second tiler that decodes a call's stream, and takes over.
+
+use rustix::process::Signal;
+
+use super::*;
+use crate::cameras::{ffmpeg, shaded};
+
+const PICTURES: usize = 400;
+
+fn await_standby(ingest: &Ingest) {
+    eventually("it stands by", || ingest.status()["standbys"][0]["warm"] == true);
+    assert!(ingest.status()["calls"]["site"].is_null());
+}
+
+#[test]
+fn standbys_take_over_from_tilers_that_die_hang_or_drain_and_each_picture_is_recorded_once() {
+    let service = Service::new();
+    let ([front, tilers @ ..], key) =
+        (service.pool([0, 16, 8, 4, 2]), service.recorded_key("site"));
+    let call = service.ask(0, "PATCH calls/site", json!({ "standby": true }));
+    assert_eq!(call["standby"], true);
+    let picture = format!("{},trim=end_frame={PICTURES}", shaded("20+8*mod(N\\,25)"));
+    let url = front.url("rtmp", &key);
+    let mut viewer = service.watch(&service.token);
+    std::thread::scope(|scope| {
+        let encoding = "-c:v libx264 -preset ultrafast -g 20 -c:a aac -shortest";
+        let arguments =
+            format!("-re -f lavfi -i {picture} -f lavfi -i sine {encoding} -f flv {url}");
+        scope.spawn(move || ffmpeg(&arguments));
+        for (pair, signal) in tilers.windows(2).zip([Signal::KILL, Signal::STOP, Signal::TERM]) {
+            pair[0].saves_more("site");
+            await_standby(&pair[1]);
+            pair[0].process.signal(signal);
+            pair[1].saves_more("site");
+            let shown = viewer.sees_now()["frames"].as_u64().unwrap();
+            viewer.sees("more frames come", |seen| seen["frames"].as_u64() > Some(shown + 5));
+            assert_eq!(pair[1].status()["takeovers"], 1);
+        }
+        tilers[1].process.signal(Signal::CONT);
+    });
+    super::pool::await_saving(&service, &["ingest0", "ingest2", "ingest4"]);
+    let numbers = service.exported_shades().into_iter().map(|it| usize::from(it - 16) / 8);
+    assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..PICTURES).map(|it| it % 25)));
+}
+
+#[test]
+fn a_call_with_many_viewers_has_a_standby_until_its_owner_declines_and_that_records_nothing() {
+    let service = Service::new();
+    let start = |(name, cores)| {
+        service.ingest_with(name, &format!("--cores {cores} --set ingest.standby_viewers=1"))
+    };
+    let [front, tiler, standby] = [("front", 0), ("tiler", 8), ("standby", 2)].map(start);
+    eventually("it knows its peers", || front.status()["peers_free_cores"] == 10.0);
+    let _pushing = camera(PATTERN, &front.url("srt", &service.recorded_key("site")));
+    tiler.saves_more("site");
+    assert_eq!(standby.status()["standbys"], json!([]));
+    let _viewer = service.watch(&service.token);
+    await_standby(&standby);
+    service.ask(0, "PATCH calls/site", json!({ "standby": false }));
+    eventually("it is let go", || standby.status()["standbys"] == json!([]));
+    super::pool::await_saving(&service, &["standby"]);
+    assert!(standby.status()["calls"]["site"].is_null());
+}
+
+#[test]
+fn a_call_that_asks_for_a_standby_is_tiled_away_from_its_camera_and_says_when_it_has_none() {
+    let service = Service::new();
+    let [front, tiler, standby] = service.pool([16, 8, 2]);
+    let asked = json!({ "name": "site", "record": true, "standby": true });
+    let call = service.ask(0, "POST calls", asked);
+    let _pushing = camera(PATTERN, &front.url("rtmp", text(&call["stream_key"])));
+    tiler.saves_more("site");
+    await_standby(&standby);
+    drop(standby);
+    tiler.finds_problem("site", "it has no standby");
+}

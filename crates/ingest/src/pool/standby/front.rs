@@ -1,0 +1,136 @@
+//! Keeps a standby for one stream, and promotes it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use panorelay_media::StreamLog;
+use panorelay_node::clock;
+use parking_lot::Mutex;
+use tokio::sync::oneshot::{self, Receiver, error::TryRecvError};
+
+use super::super::link::{self, Link};
+use super::super::wire::{Live, Purpose};
+use super::rules::{Pulse, Rules};
+use crate::key::Admission;
+use crate::params::params;
+use crate::peers::Peer;
+use crate::registry::Registry;
+
+enum Seat {
+    Empty,
+    Asking(Peer, Receiver<Link>),
+    Taken(Peer, Link),
+}
+
+/// The standby of one stream. Dropping this lets it go.
+pub struct Standby {
+    registry: Arc<Registry>,
+    log: Arc<StreamLog>,
+    rules: Rules,
+    seat: Seat,
+    /// The last tiler that was given up for its silence, and how many words it had said.
+    suspect: Option<(Arc<Mutex<Pulse>>, u64)>,
+}
+
+impl Standby {
+    pub fn new(registry: Arc<Registry>, log: Arc<StreamLog>) -> Self {
+        let rules = Rules::new(clock::duration(params().standby_patience));
+        Self { registry, log, rules, seat: Seat::Empty, suspect: None }
+    }
+
+    /// Whether there is one that could take over at once.
+    pub fn is_warm(&self) -> bool {
+        self.pulse().is_some_and(|it| it.is_warm)
+    }
+
+    fn pulse(&self) -> Option<Pulse> {
+        let Seat::Taken(_, link) = &self.seat else { return None };
+        (!link.tiler.is_closed()).then(|| *link.pulse.lock())
+    }
+
+    /// Finds, replaces or lets go of the standby of a `live` tiler, and gives that up if it is silent.
+    pub fn tend(&mut self, admission: &mut Admission, tiler: &Peer, live: &Link) {
+        let (now, pulse) = (Instant::now(), *live.pulse.lock());
+        if self.suspect.take_if(|(pulse, words)| pulse.lock().words > *words).is_some() {
+            self.rules.note_false_alarm(now);
+        }
+        if !pulse.wants_standby {
+            return self.dismiss();
+        }
+        let is_overdue = self.pulse().is_some_and(|it| self.rules.is_overdue(now, pulse, it));
+        if is_overdue && !live.tiler.is_closed() {
+            self.suspect = Some((live.pulse.clone(), pulse.words));
+            return live.give_up();
+        }
+        self.seat = match std::mem::replace(&mut self.seat, Seat::Empty) {
+            Seat::Empty => self.ask(now, admission, tiler.address).unwrap_or(Seat::Empty),
+            Seat::Asking(peer, mut answer) => match answer.try_recv() {
+                Ok(link) => Seat::Taken(peer, link),
+                Err(TryRecvError::Empty) => Seat::Asking(peer, answer),
+                Err(TryRecvError::Closed) => self.pass_over(&peer),
+            },
+            Seat::Taken(peer, link) if link.tiler.is_closed() || peer.address == tiler.address => {
+                link.give_up();
+                self.pass_over(&peer)
+            }
+            taken => taken,
+        };
+    }
+
+    fn ask(&mut self, now: Instant, admission: &mut Admission, live: SocketAddr) -> Option<Seat> {
+        let peer = self.rules.choose(now, self.registry.peers(), live)?;
+        let config = &self.registry.config;
+        let purpose = Purpose::Standby { key: admission.renew(&*config.keys, &config.terms)? };
+        let (registry, loan) = (self.registry.clone(), self.log.lend_standby()?);
+        let (asked, call) = (peer.clone(), admission.key.call.clone());
+        let (sender, answer) = oneshot::channel();
+        tokio::spawn(async move {
+            if let Ok(link) = link::open(&registry, Some(&asked), &call, purpose, loan).await
+                && let Err(unwanted) = sender.send(link)
+            {
+                unwanted.give_up();
+            }
+        });
+        Some(Seat::Asking(peer, answer))
+    }
+
+    fn pass_over(&mut self, peer: &Peer) -> Seat {
+        self.rules.pass_over(Instant::now(), peer.address);
+        Seat::Empty
+    }
+
+    /// Makes it the live tiler in place of one that has `left`, if it is warm. Either way there is no standby then.
+    pub fn promote(&mut self, left: &Peer, terms: &Live) -> Option<(Peer, Link)> {
+        self.pass_over(left);
+        let is_promoted = match &self.seat {
+            Seat::Taken(_, link) => self.is_warm() && link.promote(terms),
+            _ => false,
+        };
+        if !is_promoted {
+            self.dismiss();
+        }
+        match std::mem::replace(&mut self.seat, Seat::Empty) {
+            Seat::Taken(peer, link) => Some((peer, link)),
+            _ => None,
+        }
+    }
+
+    /// Lets it go.
+    pub fn dismiss(&mut self) {
+        match std::mem::replace(&mut self.seat, Seat::Empty) {
+            Seat::Empty => {}
+            Seat::Asking(_, mut answer) => {
+                answer.close();
+                answer.try_recv().iter().for_each(Link::give_up);
+            }
+            Seat::Taken(_, link) => link.give_up(),
+        }
+    }
+}
+
+impl Drop for Standby {
+    fn drop(&mut self) {
+        self.dismiss();
+    }
+}

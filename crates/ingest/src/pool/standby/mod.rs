@@ -1,0 +1,10 @@
+//! A second tiler that decodes a stream, so that it can take over at once.
+//!
+//! A tiler that starts cold must decode from the last keyframe, which at 8K takes seconds. The `front` keeps a
+//! standby for a call that a peer tiles, by its `rules`. The `tiler` that stands by does so on spare cores alone.
+
+pub mod front;
+mod rules;
+pub mod tiler;
+
+pub use self::rules::Pulse;

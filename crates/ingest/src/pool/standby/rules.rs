@@ -1,0 +1,151 @@
+//! When a front asks which peer to stand by, and when it gives up a silent tiler for that. It is handed the time.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use super::super::wire::TIMEOUT;
+use crate::peers::Peer;
+
+/// How long a peer that has declined or failed is not asked again, and how long the next one waits.
+const PASS_OVER: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// How long a false alarm keeps a front more patient.
+const WARY: Duration = Duration::from_secs(120);
+
+/// What a front has lately heard on a link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pulse {
+    /// How many words have come, and for how long the front has since listened in vain.
+    pub words: u64,
+    pub silence: Duration,
+    /// Whether the tiler's call is to have a standby. The tiler then speaks at every beat.
+    pub wants_standby: bool,
+    /// Whether it is a standby that has caught up with the camera.
+    pub is_warm: bool,
+}
+
+/// The rules for one stream.
+pub struct Rules {
+    least_patience: Duration,
+    /// When a tiler that was given up last turned out to be alive, and the patience from then on.
+    wary: Option<(Instant, Duration)>,
+    passed_over: Vec<(SocketAddr, Instant)>,
+    asked_at: Option<Instant>,
+}
+
+impl Rules {
+    /// A tiler is given up after so long a silence, unless there have been false alarms.
+    pub fn new(least_patience: Duration) -> Self {
+        Self { least_patience, wary: None, passed_over: Vec::new(), asked_at: None }
+    }
+
+    /// The peer to ask now: the roomiest but the `live` tiler that has not lately declined or failed.
+    pub fn choose(&mut self, now: Instant, peers: Vec<Peer>, live: SocketAddr) -> Option<Peer> {
+        if self.asked_at.is_some_and(|at| now - at < ASK_EVERY) {
+            return None;
+        }
+        self.asked_at = Some(now);
+        self.passed_over.retain(|(_, at)| now - *at < PASS_OVER);
+        let is_open = |peer: &Peer| {
+            let is_passed_over = self.passed_over.iter().any(|it| it.0 == peer.address);
+            peer.free_cores > 0.0 && peer.address != live && !is_passed_over
+        };
+        peers.into_iter().filter(is_open).max_by(|a, b| a.free_cores.total_cmp(&b.free_cores))
+    }
+
+    /// Notes that a peer has declined or failed.
+    pub fn pass_over(&mut self, now: Instant, peer: SocketAddr) {
+        self.passed_over.push((peer, now));
+    }
+
+    /// Whether the `live` tiler is to be given up. If the standby is silent too, the fault may be the front's own.
+    pub fn is_overdue(&self, now: Instant, live: Pulse, standby: Pulse) -> bool {
+        let patience = self.patience(now);
+        let is_ready = standby.is_warm && standby.silence < self.least_patience / 2;
+        is_ready && live.wants_standby && live.silence >= patience
+    }
+
+    /// Notes that a tiler which was given up has spoken again within the usual timeout. Each takeover costs a
+    /// take, and on overloaded machines they would otherwise follow each other without end.
+    pub fn note_false_alarm(&mut self, now: Instant) {
+        self.wary = Some((now, (2 * self.patience(now)).min(TIMEOUT)));
+    }
+
+    fn patience(&self, now: Instant) -> Duration {
+        self.wary.filter(|(at, _)| now - *at < WARY).map_or(self.least_patience, |it| it.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+
+    use super::super::super::wire::BEAT;
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_millis(150);
+    const WARM: Pulse =
+        Pulse { words: 1, silence: Duration::ZERO, wants_standby: true, is_warm: true };
+
+    /// Lets a tiler be silent for so long. Returns after how long it is given up, if it is.
+    fn be_silent(
+        rules: &Rules,
+        now: Instant,
+        length: Duration,
+        standby: Pulse,
+    ) -> Option<Duration> {
+        let mut silences = (1..).map(|beats| BEAT * beats).take_while(|it| *it <= length);
+        silences.find(|&silence| rules.is_overdue(now, Pulse { silence, ..WARM }, standby))
+    }
+
+    #[test]
+    fn a_tiler_is_given_up_at_once_but_only_for_a_standby_that_is_warm_and_heard() {
+        let (rules, now) = (Rules::new(PATIENCE), Instant::now());
+        assert_eq!(be_silent(&rules, now, TIMEOUT, WARM), Some(PATIENCE));
+        for standby in [Pulse { is_warm: false, ..WARM }, Pulse { silence: PATIENCE, ..WARM }] {
+            assert_eq!(be_silent(&rules, now, TIMEOUT, standby), None);
+        }
+    }
+
+    #[test]
+    fn tilers_that_keep_stalling_cause_few_takeovers_and_are_forgiven() {
+        for seed in 0..500 {
+            let (mut random, mut now) = (Rng::with_seed(seed), Instant::now());
+            let (mut rules, mut takeovers) = (Rules::new(PATIENCE), 0);
+            let longest_ms = random.u64(100..1000);
+            for _ in 0..100 {
+                now += Duration::from_secs(1);
+                let stall = Duration::from_millis(random.u64(..longest_ms));
+                if be_silent(&rules, now, stall, WARM).is_some() {
+                    takeovers += 1;
+                    rules.note_false_alarm(now);
+                }
+            }
+            assert!(takeovers <= 3, "seed {seed}: {takeovers}");
+            assert_eq!(be_silent(&rules, now + WARY, TIMEOUT, WARM), Some(PATIENCE));
+        }
+    }
+
+    #[test]
+    fn any_willing_peer_is_found_and_none_is_pestered() {
+        for seed in 0..500 {
+            let (mut random, began) = (Rng::with_seed(seed), Instant::now());
+            let peers = Vec::from_iter((0..random.u16(2..16)).map(|port| Peer {
+                address: ([127, 0, 0, 1], port).into(),
+                pin: String::new(),
+                free_cores: 1.0 + random.f64(),
+                calls: Vec::new(),
+            }));
+            let willing = peers[random.usize(1..peers.len())].address;
+            let (mut rules, mut asked) = (Rules::new(PATIENCE), vec![peers[0].address]);
+            let found = (0..400).map(|beat| began + BEAT * beat).any(|now| {
+                let Some(peer) = rules.choose(now, peers.clone(), asked[0]) else { return false };
+                assert!(!asked.contains(&peer.address), "seed {seed}");
+                asked.push(peer.address);
+                rules.pass_over(now, peer.address);
+                peer.address == willing
+            });
+            assert!(found, "seed {seed}");
+        }
+    }
+}
