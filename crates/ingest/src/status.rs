@@ -8,6 +8,8 @@ use panorelay_media::{Fisheye, Size, StreamLog};
 use panorelay_proto::call::CallName;
 use serde::{Serialize, Serializer};
 
+use crate::feed::Holdup;
+
 /// How long the status tells of pictures or sound that were dropped.
 pub const LOSS_NOTICE: Duration = Duration::from_secs(60);
 
@@ -79,6 +81,9 @@ pub struct CallStatus {
     /// The share of real time at which the stream arrives, while that is too little. `problem` says so.
     #[serde(skip)]
     pub slowed_to: Option<f64>,
+    /// What of the camera's own delays the call. `problem` says so.
+    #[serde(skip)]
+    pub holdup: Option<Holdup>,
     /// The latest faults of the camera's timestamps, for people, oldest first.
     pub jumps: Vec<String>,
     /// All that is wrong with it, for people, until that is put right.
@@ -160,6 +165,7 @@ impl Troubles {
                 100.0 * speed
             )
         });
+        let holdup = call.holdup.filter(|_| call.state == CallState::Live && slowness.is_none());
         let thin_if =
             |is_thin, otherwise| if is_thin { ProblemKind::ThinUplink } else { otherwise };
         let problems = [
@@ -169,6 +175,10 @@ impl Troubles {
             (thin_if(call.slowed_to.is_some(), ProblemKind::Connection), loss),
             (ProblemKind::Connection, notice),
             (ProblemKind::ThinUplink, slowness),
+            (
+                thin_if(matches!(holdup, Some(Holdup::Bitrate(_))), ProblemKind::Stream),
+                holdup.map(|it| it.to_string()),
+            ),
             (ProblemKind::Stream, self.fisheye.map(|guess| guess.to_string())),
             (ProblemKind::ShortTiler, narrowing),
         ];

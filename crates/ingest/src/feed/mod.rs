@@ -19,9 +19,11 @@ use panorelay_proto::units::Rate;
 use crate::params::params;
 use crate::registry::{Registry, Stop};
 
+mod holdup;
 mod status;
 mod stream;
 
+pub use self::holdup::Holdup;
 use self::status::FeedStatus;
 pub use self::stream::{SILENCE_TIMEOUT, Stream};
 

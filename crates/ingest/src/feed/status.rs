@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use panorelay_media::{Fisheye, Input, JumpLog, Losses, Size, Source};
 use panorelay_proto::call::CallName;
 
+use super::holdup::{HoldupWatch, Sample};
 use crate::registry::{LOSS_NOTICE, Registry};
 use crate::status::CallState;
 
@@ -25,6 +26,7 @@ pub struct FeedStatus {
     played_s: f64,
     jumps: JumpLog,
     pace: Pace,
+    holdups: HoldupWatch,
 }
 
 /// How fast a stream arrives. What a thin link holds back waits at the camera, where nothing else shows it.
@@ -67,7 +69,15 @@ impl FeedStatus {
         }
         let behind_s = input.behind_s();
         let slowed_to = self.pace.note(Instant::now(), self.played_s + behind_s);
+        let holdup = self.holdups.note(Sample {
+            at: Instant::now(),
+            arrived_s: self.played_s + behind_s,
+            behind_s,
+            slack_s: input.slack_s(),
+            is_near_keyframe: input.is_near_keyframe(),
+        });
         registry.update(call, |status| {
+            status.holdup = holdup;
             (status.behind_s, status.slowed_to) = ((behind_s * 10.0).round() / 10.0, slowed_to);
         });
         for &jump in input.origin().iter().flat_map(|origin| &origin.jumps) {

@@ -152,6 +152,11 @@ impl Playback {
         Some(due)
     }
 
+    /// For how long the frame that was last taken has been whole.
+    pub fn waited(&self) -> Duration {
+        self.arrived.elapsed()
+    }
+
     /// Gives a picture back, to be read into again.
     pub fn recycle(&self, picture: Picture) {
         // The reader may have ended already.

@@ -198,7 +198,18 @@ impl Input {
         self.progress().map_or(0.0, Progress::behind_s)
     }
 
-    /// Whether that is more than viewers should wait for, and this take has room for all of it.
+    /// For how many seconds its present frame was decoded before it was due.
+    pub fn slack_s(&self) -> f64 {
+        self.playback.as_ref().map_or(0.0, |it| it.waited().as_secs_f64())
+    }
+
+    /// Whether that frame is a keyframe of the camera's, or so near to one that it may have had to wait for it.
+    pub fn is_near_keyframe(&self) -> bool {
+        let [from, to] = [-1.5, 2.5].map(|it| undecoded(self.frame.origin.time_s + it / self.fps));
+        self.pump().is_some_and(|pump| pump.tap.has_key_within(from..to))
+    }
+
+    /// Whether more of its stream waits than viewers should wait for, and this take has room for all of it.
     pub fn is_far_behind(&self) -> bool {
         let has_room = self.pump().is_some_and(|pump| pump.changed_s() <= self.frame.origin.time_s);
         self.supply == Supply::Live

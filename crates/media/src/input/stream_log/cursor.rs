@@ -1,6 +1,7 @@
 //! One reader of a log. Any number can read at once, each at its own pace.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -105,6 +106,12 @@ impl Tap {
     /// The time of the newest picture that has arrived.
     pub fn newest(&self) -> Option<i64> {
         self.log.lock().state.segments.newest[Kind::Picture as usize]
+    }
+
+    /// Whether a keyframe is shown within these times.
+    pub fn has_key_within(&self, times: Range<i64>) -> bool {
+        let inner = self.log.lock();
+        inner.state.segments.iter().filter_map(|it| it.key).any(|it| times.contains(&it.shown))
     }
 
     /// Whether the camera is sending.
