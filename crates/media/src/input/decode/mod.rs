@@ -20,7 +20,6 @@ mod pipe;
 mod probe;
 mod process;
 pub mod remux;
-mod shared;
 mod tracks;
 mod warp;
 
@@ -90,7 +89,6 @@ pub struct Decoder {
     frames: nut::Reader<UnixStream>,
     descriptions: Receiver<Description>,
     coded: Option<CodedCopy>,
-    memory: Option<shared::Memory>,
     converter: Converter,
     converted: Arc<OnceLock<()>>,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
@@ -124,7 +122,7 @@ impl Decoder {
             let spawn =
                 |command, log| Process::of_named(command, name, pipe.as_ref(), options, log);
             let (process, decoder) =
-                Self::start(command, spawn, (copy, None), tracks.clone(), optics, timeout)?;
+                Self::start(command, spawn, copy, tracks.clone(), optics, timeout)?;
             Ok((process, Self { choice, ..decoder }))
         };
         // ffmpeg copies no stream whose first keyframe comes after the part that it studies. It is then
@@ -188,9 +186,7 @@ impl Decoder {
         // picture's decoding too.
         let is_in_sounds_way = stream.has_sound && probe.size.area() >= SLOW_KEYFRAME_PIXELS;
         let threads = if is_in_sounds_way { threads.max(2) } else { threads };
-        let (child, memory) = shared::command(stream.container, threads)?.unzip();
-        let command =
-            child.unwrap_or_else(|| command::pushed(stream, threads, probe.ambisonic_order));
+        let command = command::pushed(stream, threads, probe.ambisonic_order);
         let spawn = |command, log| {
             let mut process = Process::spawn(command, Length::new("pipe:0", &[]), log)?;
             let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
@@ -198,14 +194,14 @@ impl Decoder {
             feed(process.ffmpeg.take_stdin().expect("it is piped"));
             Ok(process)
         };
-        Self::start(command, spawn, (None, memory), Arc::default(), optics, timeout)
+        Self::start(command, spawn, None, Arc::default(), optics, timeout)
     }
 
     /// Has `spawn` start a command with a reader of its log. `tracks` is given what that says of the input's.
     fn start(
         mut command: Command,
         spawn: impl FnOnce(Command, ReadLog) -> Result<Process, Error>,
-        (coded_copy, memory): (Option<PipeReader>, Option<shared::Memory>),
+        coded_copy: Option<PipeReader>,
         tracks: Arc<Tracks>,
         optics: Optics,
         timeout: Duration,
@@ -246,7 +242,6 @@ impl Decoder {
             frames,
             descriptions,
             coded,
-            memory,
             converter,
             converted,
             fisheye,
@@ -288,17 +283,13 @@ impl Decoder {
     }
 
     fn read(&mut self, spare: impl FnOnce() -> Option<Picture>) -> Result<Option<Packet>, Error> {
-        let (time_s, len, bytes) = match self.frames.next()? {
+        let (time_s, len, mut bytes) = match self.frames.next()? {
             None => return Ok(None),
             Some((time_s, nut::Frame::Sound(sound))) => {
                 lock(&self.length).see(time_s, Some(sound.len() as f64 / f64::from(SAMPLE_RATE)));
                 return Ok(Some(Packet::Sound(time_s, sound)));
             }
             Some((time_s, nut::Frame::Picture(len, bytes))) => (time_s, len, bytes),
-        };
-        let (len, mut bytes): (_, Box<dyn Read>) = match &self.memory {
-            Some(memory) => memory.borrow(bytes).map(|(len, lent)| (len, Box::new(lent) as _))?,
-            None => (len, Box::new(bytes)),
         };
         lock(&self.length).see(time_s, None);
         // It was logged before the picture was written.
@@ -343,8 +334,7 @@ mod tests {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
         let spawn = |command, log| Process::spawn(command, Length::new("input", &[]), log);
-        Decoder::start(command, spawn, (None, None), Arc::default(), Optics::default(), timeout)
-            .err()
+        Decoder::start(command, spawn, None, Arc::default(), Optics::default(), timeout).err()
     }
 
     #[test]
