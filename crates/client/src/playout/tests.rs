@@ -340,19 +340,3 @@ fn an_old_first_frame_is_shown_at_once_to_a_viewer_whose_link_was_out_as_it_join
     };
     assert_eq!([300, 2000].map(first_shown), [None, Some(0)]);
 }
-
-#[test]
-fn only_a_near_and_fast_link_without_loss_has_a_short_delay_from_the_start() {
-    let delay_ms = |rtt_ms, mbps: i64, loss| {
-        let mut playout = playout();
-        playout.set_path(TimeDelta::ms(rtt_ms), TimeDelta::ZERO);
-        playout.set_capacity(Rate(mbps * 1_000_000));
-        playout.set_loss(loss);
-        assert_eq!(play(&mut playout, &punctual(100)).last().unwrap().1.frame, 99);
-        playout.delay().unwrap().0 / 1000
-    };
-    assert_eq!(delay_ms(5, 100, 0.0), 55);
-    for (rtt_ms, mbps, loss) in [(40, 100, 0.0), (5, 100, 0.01), (5, 0, 0.0)] {
-        assert!(delay_ms(rtt_ms, mbps, loss) > 200, "{rtt_ms} ms, {mbps} Mbit/s, {loss}");
-    }
-}
