@@ -55,7 +55,7 @@ const MEMORY_BYTES: usize = 1792 << 20;
 const BYTES_A_PIXEL: usize = 128;
 const BYTES_A_PIXEL_AND_THREAD: usize = 8;
 /// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
-const PIXELS_A_THREAD: f64 = 150e6;
+const PIXELS_A_THREAD: f64 = 120e6;
 /// A keyframe of so many pixels takes one thread about as long as a frame lasts.
 const SLOW_KEYFRAME_PIXELS: usize = 1_000_000;
 
