@@ -46,7 +46,7 @@ impl Standing {
         let mut push = Push::resume(stream)?;
         let incoming = Incoming { size: push.found().size, fps: push.found().fps };
         let fps = self.reserve(incoming, None)?;
-        push.set_lenses(self.registry.config.tiling.fisheye_fov_deg);
+        push.set_optics(self.registry.optics(&self.admission.key.call));
         push.set_recorded(self.admission.records());
         let mut input = push.decode(fps)?;
         tracing::info!(call = %self.admission.key.call, "standing by");
