@@ -16,13 +16,6 @@ pub(super) struct Audience {
     pub wanted: Tracks,
 }
 
-impl super::Camera {
-    /// How many viewers are being sent the most watched tile.
-    pub fn viewers(&self) -> u32 {
-        self.tracks.popularity.viewers.iter().copied().max().unwrap_or(0)
-    }
-}
-
 impl Audience {
     pub fn merge(&mut self, other: &Self) {
         self.watched.merge(&other.watched);

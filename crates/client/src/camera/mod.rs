@@ -268,6 +268,11 @@ impl Camera {
         self.cache.take().id
     }
 
+    /// How many viewers are being sent the most watched tile.
+    pub fn viewers(&self) -> u32 {
+        self.tracks.popularity.viewers.iter().copied().max().unwrap_or(0)
+    }
+
     /// What the encoder should make, so that it encodes nothing that cannot be sent.
     pub fn budget(&self) -> Budget {
         self.tracks.budget()
