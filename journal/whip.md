@@ -20,8 +20,8 @@ It enters the log as FLV, so the spool and the pool's links keep their formats. 
 
 The [counting clock](one-clock.md) holds a packet for up to 1.2 s when its timestamp leaves the count, and a browser skips pictures whenever it is short. So WHIP has a clock that believes timestamps, and never waits after the first 0.19 s.
 
-**A wrong guess:** it first passed timestamps on as they were. A stream is divided between tilers half a frame after a picture, and a webcam's pictures can be closer than that. One run lost the picture at a tiler's death.
-Pictures are now put a whole number of frames apart.
+It still puts pictures a whole number of frames apart, since a stream is divided between tilers half a frame after a picture, and a webcam's can be closer than that.
+**A wrong guess:** that was blamed for a picture which the browser's test missed at a tiler's death, in about one run of four. In both runs whose logs were kept, the test had exported before the dead tiler's backlog was saved. It now drains the ingests first.
 
 Sound and pictures begin at their arrival, since the first sender report takes seconds, and the early track is then slowed by 1.5%. From ffmpeg 9, a flash and a beep were 3 ms apart in the export.
 

@@ -85,9 +85,10 @@ export class Pool {
   /** Ends the call, and returns the file of its one recording. */
   async export(): Promise<string> {
     await this.api("POST", `calls/${CALL}/close`);
-    for (const port of TILERS.filter((it) => this.ingests.has(it))) {
-      const camera = async () => (await this.status(port)).calls[CALL];
-      await expect.poll(camera, PATIENT).toMatchObject({ state: "ended", spooled: 0 });
+    // What the dead tiler had not saved is a backlog, which a drain waits for. The front goes first.
+    for (const ingest of [...this.ingests.values()].reverse()) {
+      ingest.signal("SIGTERM");
+      await ingest.ended();
     }
     const { recordings } = await this.api<{ recordings: Recording[] }>("GET", "recordings");
     expect(recordings).toMatchObject([{ whole: true }]);
