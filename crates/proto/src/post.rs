@@ -88,6 +88,8 @@ pub enum Content {
     Note {
         /// The note's id.
         id: String,
+        /// Its version, or the highest number if it has been deleted.
+        version: u64,
         /// The take that it is pinned to. Only the viewers of that take are told.
         take: TakeId,
         /// When it was first written, in milliseconds since 1970.

@@ -60,6 +60,13 @@ impl Board {
         number <= self.last.get(&(from, page)).map_or(0, |&(last, _)| last)
     }
 
+    /// Whether it has later news of the note that this tells of.
+    pub fn has_later_than(&self, news: &Content) -> bool {
+        let Content::Note { id, version, .. } = news else { return false };
+        let is_later = |it: &Content| matches!(it, Content::Note { id: own, version: later, .. } if own == id && later > version);
+        self.posts().any(|it| is_later(&it.post.content))
+    }
+
     /// Adds a post unless it has had it, and says whether it did.
     pub fn add(&mut self, new: Arc<Encoded>) -> bool {
         let Post { from, turn, at_ms, .. } = new.post;

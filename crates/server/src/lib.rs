@@ -30,6 +30,7 @@ mod replay;
 mod retention;
 mod rooms;
 mod server;
+mod shared_reads;
 mod site;
 mod spools;
 mod stored;

@@ -2,32 +2,32 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use axum::body::Bytes;
 use panorelay_control::events::noted::{ListedNote, NamedNote, NoteState};
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::note::{NoteId, NotePart};
 use panorelay_proto::recording::Key;
 use panorelay_reader::{Notebook, Version};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::Instant;
 
 use crate::recordings::Recordings;
+use crate::shared_reads::SharedReads;
 
 /// How many requests a node has under way at the recorders. Each takes threads and connections of its own.
 const AT_ONCE: usize = 16;
 /// How much a node keeps in memory of what it has read.
 const CACHE_BYTES: usize = 64 << 20;
 
-/// A call's last listing, and when that began.
-type Latest = tokio::sync::Mutex<Option<(Instant, Result<Arc<Notebook>, String>)>>;
-
 pub struct Notes {
     turns: Semaphore,
-    listings: Mutex<BTreeMap<CallName, Weak<Latest>>>,
+    listings: SharedReads<Notebook>,
+    /// The calls' decisions, by which viewers' rights are judged.
+    pub rooms: SharedReads<Decisions>,
     cache: Mutex<Cache>,
 }
 
@@ -56,8 +56,8 @@ impl Cache {
 
 impl Default for Notes {
     fn default() -> Self {
-        let (listings, cache) = Default::default();
-        Self { turns: Semaphore::new(AT_ONCE), listings, cache }
+        let (listings, rooms, cache) = Default::default();
+        Self { turns: Semaphore::new(AT_ONCE), listings, rooms, cache }
     }
 }
 
@@ -73,26 +73,8 @@ impl Notes {
 
     /// A call's notes, by a listing that began after this was called. All who wait share the next.
     pub async fn list(&self, recordings: Recordings, call: &CallName) -> io::Result<Arc<Notebook>> {
-        let (asked, latest) = (Instant::now(), self.latest_of(call));
-        let mut latest = latest.lock().await;
-        let listed = match latest.as_ref().filter(|(began, _)| *began > asked) {
-            Some((_, listed)) => listed.clone(),
-            None => {
-                let (began, call) = (Instant::now(), call.clone());
-                let listed = self.run(move || recordings.notebook(&call)).await;
-                let listed = listed.map(Arc::new).map_err(|it| it.to_string());
-                latest.insert((began, listed)).1.clone()
-            }
-        };
-        listed.map_err(io::Error::other)
-    }
-
-    fn latest_of(&self, call: &CallName) -> Arc<Latest> {
-        let mut listings = self.listings.lock();
-        listings.retain(|_, it| it.strong_count() > 0);
-        let latest = listings.get(call).and_then(Weak::upgrade).unwrap_or_default();
-        listings.insert(call.clone(), Arc::downgrade(&latest));
-        latest
+        let name = call.clone();
+        self.listings.get(call, self.run(move || recordings.notebook(&name))).await
     }
 
     /// One part of each of these versions, as far as they are within reach.

@@ -7,7 +7,7 @@ import type { Message, MessageFailure } from "../room/types";
 import { reword, worded } from "../strings";
 
 /** Beyond so many viewers, only guides write to everyone. */
-const SMALL_CALL = 40;
+export const SMALL_CALL = 40;
 const FAILURES: Record<MessageFailure, string> = {
   malformed: "That message cannot be sent.",
   empty: "That message is empty.",
@@ -70,9 +70,8 @@ export function bindChat(tab: HTMLElement, room: Room): void {
     const messages = room.posts.filter((it) => it.kind === "message");
     list.show(messages);
     // A guide who is choosing among a tour's questions must not have them move under a finger.
-    const last = messages.at(-1);
-    if (isAtEnd && (last?.to !== "guide" || last.from === room.view?.you))
-      log.scrollTop = log.scrollHeight;
+    const isChoosing = room.view?.role === "guide" && room.view.audience > SMALL_CALL;
+    if (isAtEnd && !isChoosing) log.scrollTop = log.scrollHeight;
     find(tab, ".empty").hidden = messages.length > 0;
   };
   const submit = async () => {

@@ -7,7 +7,7 @@ import { reword, worded } from "../strings";
 import type { Viewer } from "../viewer";
 import type { Note } from "./api";
 import { Book } from "./book";
-import { bindChat, senderOf } from "./chat";
+import { bindChat, SMALL_CALL, senderOf } from "./chat";
 import { NoteTab } from "./list";
 import style from "./panel.css?inline";
 import markup from "./panel.html?raw";
@@ -134,7 +134,9 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
   const refresher = setInterval(
     () => {
       if (!panel.isConnected || book.isAbsent) return clearInterval(refresher);
-      const isWatched = plays || (!panel.hidden && tab === "notes");
+      // A tour's viewers are too many to keep asking.
+      const isSmall = Number(viewer.room.view?.audience) <= SMALL_CALL;
+      const isWatched = plays || (isSmall && !panel.hidden && tab === "notes");
       if (isWatched && !document.hidden && viewer.status === "live") void book.refresh();
     },
     plays ? REFRESH_MS.replay : REFRESH_MS.live,

@@ -152,6 +152,9 @@ impl ViewerActor {
                 Output::Room(RoomEvent::LookHere(_, spot)) => {
                     self.stop = Some(stop_of_look_here(self.clock.local(now), spot));
                 }
+                Output::Room(event @ (RoomEvent::Said(_) | RoomEvent::Post(_))) => {
+                    tracing::debug!(target: "posts", "{now} viewer {}: {event:?}", self.log.viewer());
+                }
                 Output::Room(RoomEvent::Voice(voice)) => self.log.heard(now, &voice),
                 Output::Refused(_) => self.log.note(now, Note::Refused),
                 Output::Dropped(_) => self.log.note(now, Note::Dropped),

@@ -56,6 +56,10 @@ impl CallRouter {
         if is_of_other_take || homes.ended || self.keeper.decisions.is_ended() {
             return OwnerAnswer::Refused(PostRefusal::NotLive);
         }
+        // Two relays of the API may tell of one note's changes in the wrong order.
+        if self.posts.board.has_later_than(&content) {
+            return OwnerAnswer::Posts(Vec::new());
+        }
         let post = Post { from: ParticipantId::OWNER, turn, at_ms: clock.ms(cx.now), content };
         match self.submit(post.clone(), None, cx) {
             None => OwnerAnswer::Pending,

@@ -7,6 +7,8 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::post::{Content, Draft, OwnerAnswer, Post, PostRefusal, Readers};
 use panorelay_proto::room::{Ruling, Turn};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::TimeDelta;
 
 use crate::calls::{ingest, running};
 use crate::room::{act, join, room, watched};
@@ -44,7 +46,7 @@ fn outcomes(world: &World, node: usize) -> Vec<&str> {
 fn say_and_wait(world: &mut World, node: usize, text: &str, to: Readers) -> String {
     let before = outcomes(world, node).len();
     say(world, node, text, to);
-    let deadline = world.now() + panorelay_proto::units::TimeDelta::secs(11.0);
+    let deadline = world.now() + TimeDelta::secs(11.0);
     while outcomes(world, node).len() == before {
         assert!(world.now() < deadline, "the sender of {text:?} is told nothing");
         world.run(20);
@@ -152,10 +154,55 @@ fn the_owner_writes_and_reads_at_the_ingest_and_a_repeat_is_read_once() {
         matches!(ask_as_owner(&mut world, home, None), OwnerAnswer::Posts(it) if it.len() == 2)
     );
     assert_eq!(read(&world, lea), ["hi", "why?"]);
-    let (id, note) = (String::new(), Default::default());
-    let note = Content::Note { id, take: panorelay_proto::unit::TakeId(9), made_ms: 0, note };
-    let refused = OwnerAnswer::Refused(PostRefusal::NotLive);
-    assert_eq!(ask_as_owner(&mut world, home, Some((Turn(8, 1), note))), refused);
+}
+
+#[test]
+fn only_the_latest_news_of_a_note_on_the_live_take_is_kept() {
+    let mut world = running(3, 1000.0, 0);
+    let home = ingest(&world);
+    let mut tell = |page, take, version| {
+        let (id, take, note) = (String::new(), TakeId(take), Default::default());
+        let news = Content::Note { id, version, take, made_ms: 0, note };
+        let answer = ask_as_owner(&mut world, home, Some((Turn(page, 1), news)));
+        world.run(300);
+        answer
+    };
+    assert_eq!(tell(1, 9, 1), OwnerAnswer::Refused(PostRefusal::NotLive));
+    for (page, version) in [(2, 1), (3, 3), (4, 2)] {
+        tell(page, 1, version);
+    }
+    let OwnerAnswer::Posts(kept) = ask_as_owner(&mut world, home, None) else { panic!("no posts") };
+    assert!(
+        matches!(kept[..], [Post { content: Content::Note { version: 3, .. }, .. }]),
+        "{kept:?}"
+    );
+}
+
+#[test]
+fn a_crowd_that_asks_at_once_is_answered_and_the_guide_gets_all_that_are_confirmed() {
+    let mut world = running(4, 10_000.0, 0);
+    let gus = join(&mut world, "guide", "gus");
+    let crowd = Vec::from_iter((0..300).map(|nth| join(&mut world, "listener", &nth.to_string())));
+    world.run(4000);
+    let question = "Why? ".repeat(80);
+    crowd
+        .iter()
+        .for_each(|&node| say(&mut world, node, &format!("{node} {question}"), Readers::Guide));
+    world.run(25);
+    world.kill(ingest(&world));
+    world.run(25_000);
+    let count = |outcome| crowd.iter().filter(|&&node| outcomes(&world, node) == [outcome]).count();
+    assert!(count("sent") >= 40 && count("busy") >= 150, "{} {}", count("sent"), count("busy"));
+    assert_eq!(count("sent") + count("busy"), crowd.len());
+    let asked = read(&world, gus);
+    for &node in &crowd {
+        let copies = asked.iter().filter(|it| it.starts_with(&format!("{node} "))).count();
+        assert!(
+            copies == 1 || copies == 0 && outcomes(&world, node) == ["busy"],
+            "{node}: {copies}"
+        );
+        assert_eq!(read(&world, node).len(), copies, "{node} has read another's question");
+    }
 }
 
 #[test]

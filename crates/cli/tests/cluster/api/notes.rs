@@ -192,6 +192,20 @@ fn notes_go_with_their_recording_when_it_is_fetched_imported_deleted_or_expired(
     ["Damp", "Unrecorded"].into_iter().for_each(|text| await_erased(&service, text));
 }
 
+#[test]
+fn a_calls_own_time_to_keep_erases_its_notes_be_they_recorded_or_not() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let take = record(&service, "site");
+    service.ask(0, "POST calls/site/notes", note(take, "Soon gone"));
+    service.ask(0, "POST calls/site/notes", note(take + 500, "Soon gone, and never recorded"));
+    service.ask(0, "POST calls/other/notes", note(take, "Kept"));
+    service.ask(0, "PATCH calls/site", json!({ "keep_s": 1 }));
+    eventually("they have expired", || texts(&service, 1, "site").is_empty());
+    await_erased(&service, "Soon gone");
+    assert_eq!(texts(&service, 1, "other"), ["Kept"]);
+}
+
 fn await_safe(service: &Service) {
     eventually("the recordings are safe", || {
         let status = service.cluster.get(0, "/status").unwrap_or_default();

@@ -83,7 +83,7 @@ async fn rights(
         if let Some(why) = keys.withdrawal(token, call, Right::Watch).filter(|it| !is_excused(it)) {
             return Err(unauthorized(why.to_string()));
         }
-        let room = rooms::read_one(&site.directory, call).await?;
+        let room = site.notes.rooms.get(call, rooms::read_one(&site.directory, call)).await?;
         return NoteRights::of_viewer(&pass, &room, has(Right::Note).is_ok()).map_err(forbidden);
     }
     has(Right::Replay).map_err(|why| match has(Right::Watch) {

@@ -1,6 +1,7 @@
 //! Adding, changing and deleting notes.
 
 use std::io;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -11,12 +12,13 @@ use base64::prelude::BASE64_STANDARD;
 use panorelay_control::note_rights::Reach;
 use panorelay_proto::access::Authority;
 use panorelay_proto::note::{Author, MAX_NOTE_CHARS, MAX_PICTURE_BYTES, Note, NoteId, NotePart};
-use panorelay_proto::post::{Content, plain_name, plain_text};
+use panorelay_proto::post::{Content, PostRefusal, plain_name, plain_text};
 use panorelay_proto::recording::Extent;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Notebook;
 use serde::{Deserialize, Deserializer};
-use serde_json::{Value, json};
+use serde_json::json;
+use tokio::time::sleep;
 use utoipa::{IntoParams, ToSchema};
 
 use super::asker::{Asker, AskerHeaders};
@@ -28,6 +30,8 @@ use crate::api::owner::{IdempotencyKey, Named};
 const MAX_NOTES: usize = 2000;
 /// The most that are written or changed in one call in a minute.
 const MAX_WRITES: usize = 60;
+/// How often the call is told of a note, a second apart, until it has heard.
+const ANNOUNCEMENT_TRIES: usize = 10;
 /// The latest moment of a take.
 const MAX_AT_S: f64 = 366.0 * 86_400.0;
 /// The highest number of a take.
@@ -224,7 +228,7 @@ pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
     // A deletion that is sent again sees to it that the first one lasts.
     let (recordings, take) = (asker.site.recordings(), key.take);
     asker.site.notes.run(move || recordings.erase_note(&key, Extent::Visit)).await?;
-    announce(&asker, (id, take), 0, Value::Null);
+    announce(&asker, (id, take), None);
     if stands { Ok(StatusCode::NO_CONTENT) } else { Err(missing()) }
 }
 
@@ -269,17 +273,25 @@ async fn confirm(asker: &Asker, id: NoteId) -> Answer<Shown> {
         StatusCode::NOT_FOUND => io::Error::other("the note is not saved").into(),
         _ => failure,
     })?;
-    let Found { version, note, .. } = &found;
-    announce(asker, (id, version.key.take), note.made_ms, json!(Shown::public(&book, &found)));
+    announce(asker, (id, found.version.key.take), Some(Shown::public(&book, &found)));
     Ok(asker.show(&book, &found))
 }
 
-/// Tells those who are in the call, if it is live. They also list the notes from time to time.
-fn announce(asker: &Asker, (id, take): (NoteId, TakeId), made_ms: u64, note: Value) {
+/// Tells those who are in the call how a note stands, if that is live. A call may be changing its homes.
+fn announce(asker: &Asker, (id, take): (NoteId, TakeId), shown: Option<Shown>) {
     let (site, call) = (asker.site.clone(), asker.call.clone());
-    let made_ms = if note.is_null() { u64::MAX } else { made_ms };
-    let news = Content::Note { id: id.to_string(), take, made_ms, note };
-    tokio::spawn(async move { site.cluster.post(&call, Some((None, news))).await.ok() });
+    let (version, made_ms) =
+        shown.as_ref().map_or((u64::MAX, u64::MAX), |it| (it.version, it.made_ms));
+    let news = Content::Note { id: id.to_string(), version, take, made_ms, note: json!(shown) };
+    let request = fastrand::u64(..).to_string();
+    tokio::spawn(async move {
+        for _ in 0..ANNOUNCEMENT_TRIES {
+            match site.cluster.post(&call, Some((Some(&request), news.clone()))).await {
+                Err(_) | Ok(Err(PostRefusal::Busy)) => sleep(Duration::from_secs(1)).await,
+                Ok(_) => break,
+            }
+        }
+    });
 }
 
 impl Asker {
