@@ -55,6 +55,7 @@ export function bindReplay(
       queueMicrotask(() => player.isConnected && find(player, "#back").click());
   });
   bindButtons(player, replay);
+  showHeader(player, replay);
   bindTimeLine(player, replay);
   bindKeys(player, replay);
   bindMoment(find(player, "#moment"), element.getAttribute("link"), replay, toast);
@@ -167,12 +168,41 @@ function bindMoment(button: HTMLElement, link: string | null, replay: Replay, to
       url.searchParams.delete(name);
       settings.set(name, String(Number(value)));
     }
+    url.searchParams.delete("paused");
+    if (replay.paused) settings.set("paused", "");
+    else settings.delete("paused");
     url.hash = String(settings);
+    const copied = `A link to ${clock(replay.currentTime)} and this direction is copied.`;
+    const expiry = expiryOf(settings.get("token") ?? url.searchParams.get("token"));
     navigator.clipboard.writeText(url.href).then(
-      () => toast(`A link to ${clock(replay.currentTime)} and this direction is copied.`),
+      () => toast(expiry ? `${copied} It works until ${date(expiry)}.` : copied),
       () => prompt("Copy this link.", url.href),
     );
   };
+}
+
+const date = (ms: number) =>
+  new Date(ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/** When a token expires, in milliseconds since 1970, if it can be read. */
+function expiryOf(token: string | null): number | undefined {
+  try {
+    const claims = String(token?.split(".")[1]).replaceAll("-", "+").replaceAll("_", "/");
+    return 1000 * JSON.parse(atob(claims)).exp;
+  } catch {
+    return undefined;
+  }
+}
+
+/** Says beside a recording's title when it began. In a call, the mark that this is not live never fades. */
+function showHeader(player: HTMLElement, replay: Replay): void {
+  find(player, ".live").classList.toggle("mark", replay.isInCall);
+  if (replay.isInCall) return;
+  const when = find(player, "header").appendChild(document.createElement("time"));
+  replay.on("time", () => {
+    const beganMs = replay.takes[0]?.beganMs;
+    if (beganMs && !when.textContent) when.textContent = date(beganMs);
+  });
 }
 
 /** Says why the picture stands, when the user has not paused it. */

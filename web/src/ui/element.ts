@@ -159,6 +159,7 @@ export class ViewerElement extends HTMLElement {
       this.find(".microphone-cut").hidden = !hasCutMicrophone;
       if (before.room.presence.hand) viewer.room.raiseHand(true);
       viewer.eye.gaze = before.eye.gaze;
+      viewer.eye.zoom(Math.max(...viewer.eye.fov) / Math.max(...before.eye.fov));
       if (hadSound) this.find("#sound").click();
       this.focus();
     }

@@ -147,6 +147,9 @@ class SeatSearch {
   }
 }
 
+/** The seats whose knock this page has declined. Relays call that a removal. */
+const declined = new Set<number>();
+
 /** A row is changed in place, so that taps land and the keyboard keeps its focus. */
 class Row implements View<Person> {
   readonly element: HTMLElement;
@@ -161,11 +164,13 @@ class Row implements View<Person> {
   show(person: Person): void {
     const { element, room } = this;
     const { id, state, role, hand = false, microphone, muted } = person;
+    if (state === "here") declined.delete(id);
     const notes = [
       numberOf(id),
       id === room.view?.you && "you",
       role === "guide" && "guide",
-      (state === "away" || state === "removed") && state,
+      state === "away" && state,
+      state === "removed" && (declined.has(id) ? "declined" : state),
       muted && role !== "speaker" && "muted",
       hand && "hand up",
       microphone && "mic on",
@@ -184,7 +189,8 @@ class Row implements View<Person> {
       setText(button, "span", text);
       Object.assign(button, {
         hidden: !act,
-        onclick: act,
+        // The second tap of a double one would land on the action that has taken this one's place.
+        onclick: ({ detail: clicks }: MouseEvent) => void (clicks < 2 && act?.()),
         ariaLabel: `${text}: ${labelOf(person)}`,
       });
     }
@@ -198,7 +204,7 @@ class Row implements View<Person> {
     if (state === "knocking") {
       return [
         ["Let in", admit],
-        ["Decline", () => room.rule(id, "removed")],
+        ["Decline", () => declined.add(id) && room.rule(id, "removed")],
       ];
     }
     const remove: Action = ["Remove", () => this.confirmRemoval(person)];

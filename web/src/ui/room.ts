@@ -38,11 +38,9 @@ export function bindRoom(
     const { status, link } = viewer;
     // In any other status a notice says how the camera stands.
     find(panel, ".camera").hidden = room.view?.role !== "guide" || status !== "live";
-    setText(
-      panel,
-      ".camera slot",
-      `Camera: ${link.uplink ? describeUplink(link.uplink) : "sending"}`,
-    );
+    const thin = link.uplink?.levels.some((it) => it !== "whole") && describeUplink(link.uplink);
+    const state = thin ? `the uplink limits the picture (${thin})` : "sending";
+    setText(panel, ".camera slot", `Camera: ${state}`);
   });
   const timer = setInterval(() => {
     if (!panel.isConnected) clearInterval(timer);
@@ -65,7 +63,9 @@ function bindButtons(player: HTMLElement, viewer: Viewer, toast: Toast): void {
     room.setMicrophone(!room.presence.microphone).catch((error) => toast(explainFailure(error)));
   part("#hand").onclick = () => room.raiseHand(!room.presence.hand);
   part("#look-here").onclick = () => room.lookHere(eye.gaze);
-  part("#lock").onclick = () => room.lock(!room.view?.locked);
+  // The second tap of a double one would undo the first.
+  part("#lock").onclick = ({ detail: clicks }) =>
+    void (clicks < 2 && room.lock(!room.view?.locked));
   part("#end").onclick = async () => (await askIn(find(player, ".ending"))) && room.end();
   part(".map").onclick = (event) => {
     const [x, y] = pointIn(part(".map"), event);
@@ -96,7 +96,10 @@ function bindPointer(player: HTMLElement, viewer: Viewer, toast: Toast): void {
   for (const type of ["change", "call"] as const) {
     room.on(type, () => (room.isOut || !room.maySpeak) && arm(false));
   }
-  bindPointing(find(player, ".markers"), viewer, () => arm(false));
+  bindPointing(find(player, ".markers"), viewer, () => {
+    arm(false);
+    canvas.focus({ preventScroll: true });
+  });
 }
 
 function bindName(input: HTMLInputElement, room: Room, onName: (name: string) => void): void {

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::Path;
 use axum::http::HeaderMap;
 use panorelay_node::http::bearer;
-use panorelay_node::keys::{Scope, claimed_call};
+use panorelay_node::keys::{Scope, claimed_call, claimed_recording};
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use serde::{Deserialize, Serialize};
@@ -125,7 +125,7 @@ async fn replace_link_for_guide(Guided(target): Guided) -> Answer<Json<Descripti
     replace_link(target).await
 }
 
-/// Gives a call's title to anyone who may watch it, or once could. It does not need the catalog.
+/// Gives a call's title to anyone who may watch it or play a recording of it, or once could watch. It does not need the catalog.
 #[utoipa::path(get, path = "/api/viewer/{name}", params(Named),
     responses((status = OK, body = Summary), Failure))]
 async fn show_to_viewer(
@@ -135,11 +135,14 @@ async fn show_to_viewer(
 ) -> Answer<Json<Summary>> {
     let token = bearer(&headers);
     // Someone who stays on a token that has expired or been replaced may still reload.
-    if claimed_call(token).as_ref() != Some(&name) || !site.keys.has_signed(token) {
+    let has_stayed = claimed_call(token).as_ref() == Some(&name) && site.keys.has_signed(token);
+    let plays = site.keys.verify(token, Some(&name), Right::Replay).is_ok();
+    if !has_stayed && !plays {
         site.keys.verify(token, Some(&name), Right::Watch).map_err(unauthorized)?;
     }
     let call = site.directory.cached(&name).ok_or(not_found("there is no such call"))?;
-    if call.rules.deleted {
+    // A deleted call's recordings stay.
+    if call.rules.deleted && !(plays && claimed_recording(token).is_some()) {
         return Err(unauthorized(DELETED));
     }
     let is_guide = site.keys.verify(token, Some(&name), Right::Guide).is_ok();
