@@ -39,12 +39,29 @@ A change copies the pictures into its new version. Leaving them in the first wou
 Flooding in order keeps a sender's order only if its next message enters where the last one already is. After a failover that may not be so, and a viewer would then drop the earlier message as a repeat.
 So a message names its sender's last confirmed one, and a relay ignores it until it has that.
 
-A guide cannot read 20,000 questions, and they would be 5 MB on a link that has 230 kbit/s. Queueing them would confirm what is never read, so all but about 200 are refused, at their own relays.
+A guide cannot read 20,000 questions, and they would be 5 MB on a link that has 230 kbit/s. Queueing them would confirm what is never read, so all but about 150 are refused, at their own relays.
 
 Notes are written by HTTP and not on the call's connection. A photograph on that stream would hold up the guide's decisions, a replay has no room, and the player's WebAssembly would grow.
 
+## What was measured
+
+Each figure is of one run on a busy machine.
+
+On three relays on loopback, the API confirmed a note without pictures in 0.7 s, and one with two of 3 MB in 1.2 s. It listed four notes in 42 ms. A notebook of 2,000 has not been tried.
+
+`tour-questions`, cut to 2,000 viewers, at seed 611. The busiest relay dies 50 ms after all have asked.
+
+| | All ask | Nobody asks |
+|---|---|---|
+| Frames displayed | 100.00% | 100.00% |
+| Longest freeze | 103 ms | 120 ms |
+| Turns sharp in 150 ms | 98.75% | 98.68% |
+
+133 questions were confirmed, and the guide read each of them once, the last after 10 s. The other 1,866 were refused as `busy`. All 2,000 got the one that the guide showed.
+
 ## What went wrong
 
+- News of a note was sent to the ingest once, and was lost if the homes were changing just then. Repeating it let old news overtake new, so it now has its version.
 - An import names a take by its number and its first frame. Notes on one take that had the same snapshot, or none, so became one note, and the import said that all had been saved.
 - A viewer that was put out stopped its timers, so its message under way was never answered. The test of removals waited for ever.
 - Relays refuse a viewer's JSON that has over 320 commas and brackets, even within strings. A message of 500 commas would have cut its sender off, so the page escapes them.
