@@ -59,6 +59,9 @@ On three relays on loopback, the API confirmed a note without pictures in 0.7 s,
 
 133 questions were confirmed, and the guide read each of them once, the last after 10 s. The other 1,866 were refused as `busy`. All 2,000 got the one that the guide showed.
 
+With all 20,000, at a tenth of the bitrate and ten gazes a second (seed 612), the relay died 20 ms after the questions. 100.00% of frames were displayed, and the longest freeze was 141 ms.
+Every asker was answered: 133 were confirmed and 19,866 refused. The run ended 6 s later, when the guide had been sent 88, and all 19,999 others the one that it showed. At the full bitrate, only the 2,000 were run.
+
 ## What went wrong
 
 - News of a note was sent to the ingest once, and was lost if the homes were changing just then. Repeating it let old news overtake new, so it now has its version.

@@ -27,6 +27,8 @@ test("the keys stay with the picture after pointing, and going back keeps the zo
   expect(await span()).toBeGreaterThan(zoomed);
   await page.keyboard.press("+");
   await page.keyboard.press("b");
+  await page.locator(".live.mark").waitFor();
+  await page.mouse.move(210, 210);
   await page.locator(".idle .live.mark").waitFor();
   expect(await span()).toBe(zoomed);
   await page.close();
