@@ -181,6 +181,8 @@ impl Feed {
             window,
             limits: self.predictor.view().limits,
             link: self.sender.payload_rate(),
+            keyframe_rate: self.sender.payload_rate().min(cap),
+            is_roomy: self.is_roomy(cache.take().base_rate, cap),
             allowed: cap.min(self.budget.rate()),
             burst_bytes: self.budget.room(),
         };

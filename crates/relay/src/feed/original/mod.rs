@@ -65,6 +65,10 @@ pub(super) struct Conditions<'a> {
     pub limits: Limits,
     /// The rate at which the link carries units. On a fast link that no burst fills, it is only a lower bound.
     pub link: Rate,
+    /// The same within the viewer's share of its relay, and whether it has most of the link to itself. All viewers
+    /// get a keyframe at the same moment.
+    pub keyframe_rate: Rate,
+    pub is_roomy: bool,
     /// The mean that the viewer's budget and its share of the relay allow, and the burst that its budget does.
     pub allowed: Rate,
     pub burst_bytes: usize,
@@ -81,8 +85,10 @@ impl Conditions<'_> {
 
     /// Whether the link carries the stream and its keyframes, with the limits eased by a factor.
     fn link_carries(&self, info: OriginalInfo, ease: f64) -> bool {
-        self.with_base(info) * params().link_headroom <= self.link * ease
-            && self.link.time_for(info.largest_bytes as usize) <= params().longest_unit * ease
+        self.is_roomy
+            && self.with_base(info) * params().link_headroom <= self.link * ease
+            && self.keyframe_rate.time_for(info.largest_bytes as usize)
+                <= params().longest_unit * ease
     }
 
     fn with_base(&self, info: OriginalInfo) -> Rate {

@@ -68,8 +68,17 @@ impl Call {
         let window =
             PlayoutWindow { wanted: first, first, newest, slack: TimeDelta::ZERO, frame_interval };
         let Self { ref cache, link, allowed, limits, .. } = *self;
-        let conditions =
-            Conditions { now, cache, window, limits, link, allowed, burst_bytes: usize::MAX };
+        let conditions = Conditions {
+            now,
+            cache,
+            window,
+            limits,
+            link,
+            keyframe_rate: link,
+            is_roomy: true,
+            allowed,
+            burst_bytes: usize::MAX,
+        };
         let mut burst = Burst::default();
         self.passthrough.review(&conditions, &mut burst);
         self.passthrough.fill(cache, link.bytes_in(frame_interval), &mut burst);
