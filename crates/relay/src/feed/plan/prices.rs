@@ -74,7 +74,7 @@ panorelay_proto::params! {
         /// A link keeps falling if it has just fallen for this share of the time.
         erratic_share: f32 = 0.5,
         /// So many seconds of a budget are kept for the next turn.
-        budget_kept_s: f32 = 0.6,
+        budget_kept_s: f32 = 0.2,
         /// An idle link carries the chains that will be needed within so many seconds.
         ahead_s: f32 = 0.65,
         /// A link that may fall carries the low level's keyframes of tiles with this share of the viewport.

@@ -247,7 +247,7 @@ fn a_link_that_keeps_falling_is_not_trusted_at_its_peaks() {
 
 #[test]
 fn a_budget_on_a_fast_link_is_used_and_more_so_while_it_has_room_for_a_burst() {
-    let [short, ample] = [250_000, 600_000].map(|burst_bytes| {
+    let [short, ample] = [30_000, 350_000].map(|burst_bytes| {
         let mut viewer = Viewer { budget: Rate::mbps(5.0), burst_bytes, ..Viewer::new() };
         viewer.watch(100.0, 200);
         viewer.mbps()
