@@ -35,6 +35,21 @@ So even a viewer who got all 6.5 Mbit/s as units, on a link that never fell, was
 **A wrong guess:** that the unused sixth of the budget was the bucket's doing. Headers and parity are 6% of it, the link is under the budget for a sixth of the time, and the window won back only 2%.
 It stays because it doubles the burst, which [a camera's own keyframes](passing-the-original-on.md) need.
 
+The second design was [the planner of courses](courses.md), which knows each unit's size and treats the room as a stock. On the same runs:
+
+| With courses | Mbit/s of units | dB | Turns in time, % | Flicker a minute |
+|---|---|---|---|---|
+| 0.6 s of the budget is kept for a turn | 5.35 | 34.01 | 95.1 | 1.4 |
+| 0.3 s | 5.50 | 34.18 | 95.5 | 1.9 |
+| 0.15 s | 5.57 | 34.21 | 96.1 | 2.0 |
+| 0.6 s, with all three oracles | 6.41 | 35.20 | 94.2 | 2.2 |
+
+It keeps 0.2 s. Against 0.6 that gains 0.5 dB on `snap`, 14 points of a storm's turns (45 to 59%), and 0.1 to 0.2 dB on `park` and `cliff`, whose flicker rises by a quarter.
+It also delays a change-over to a camera's own stream under a tight budget, which showed that for 83% of frames in place of 97.
+
+**The aims are missed.** On fresh seeds the hall has 34.3 dB and 96.5% with 6.5 Mbit/s, and 35.3 dB takes about 7.1 Mbit/s of units. Now 51% of the bytes reach the screen, 10% are chains and 12% are never used.
+Only the oracles pass 35 dB, and neither headers nor falls of the link can be had for nothing. The largest part that is left is the 24% that lie beside the screen in shown tiles, which needs [finer tiles](grids.md), or else cheaper tracks.
+
 **In a browser.** Two Chromium viewers of `lean` had a budget of 0.8 Mbit/s on links of 10, and their relay was killed. In their fullest 10 s they received 0.67 Mbit/s of units, by WebTransport and by a WebSocket alike.
 The first try showed 4 Mbit/s: the player copies only the options that it knows into its worker, and the new one was not among them.
 `web/test/browser/bytes.test.ts` sets a budget on a running server, and counts the bytes at the browser's network interface.

@@ -68,6 +68,9 @@ The fourth row had keyframes of 600 kB on an uplink of 53 Mbit/s. They reached t
 All viewers get a keyframe at the same moment, which is why the last two are worst. Giving up once short waits add up to 150 ms took their stalls from 233 and 82, and that of far viewers from 210.
 Giving up at a lateness of 50 ms, not 100, cured more of that, but took the stream from viewers on 19 to 25 Mbit/s for a seventh of the time and quadrupled their stalls.
 
+So a viewer now changes over only if it has most of its link to itself. With that and [the planner of courses](courses.md), those who share a link stay on tiles and have no stall, and those behind a policer show the original for 71% of frames.
+Counting a keyframe's time at the viewer's share of its relay did not help the short relays (22%, a flicker of 5.1 and 49 ms).
+
 ## The archive
 
 It has tiles, since replays and exports are made of those. The 4K camera of 7.93 Mbit/s takes 1.40 times its bytes in the base and the top level, and 1.62 with the low level that replays need.
