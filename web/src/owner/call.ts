@@ -4,6 +4,7 @@ import { copyOnClick, find, instantiate, setText, type View } from "../dom";
 import type { GoLive } from "../live/go-live";
 import { type Call, type Limits, sentence } from "./api";
 import { refreshAll } from "./refresh";
+import { visitLink } from "./visit";
 
 type Protocol = "rtmp" | "rtmps" | "srt" | "whip";
 
@@ -80,6 +81,7 @@ export class CallCard implements View<Call> {
     find(element, ".sphere").onclick = () => this.declareSphere(true);
     find(element, ".send").onclick = () => this.goLive().catch(() => alert(NOT_LOADED));
     find(element, ".limits").hidden = !actions.owner;
+    find(element, ".visits").hidden = !actions.owner;
     find(element, ".talk").hidden = Boolean(actions.owner);
     find(element, ".replace").onclick = actions.replaceLink;
     // One button does both, so that the keyboard's focus stays on it.
@@ -172,6 +174,7 @@ export class CallCard implements View<Call> {
     const distrusted = ["rtmps", "whip"].includes(protocol) && call.self_signed;
     const warning = distrusted ? " A camera may refuse this server's self-signed certificate." : "";
     setText(element, ".protocol", PROTOCOLS[protocol] + warning);
+    find<HTMLAnchorElement>(element, ".visits").href = visitLink(call.name);
     find<HTMLAnchorElement>(element, ".talk").href = call.talk_link;
     for (const who of ["guide", "viewer"] as const) {
       find<HTMLAnchorElement>(element, `.${who} a`).href = call[`${who}_link`];

@@ -19,16 +19,23 @@ import { type Actions, CallCard } from "./call";
 import { Pager } from "./pager";
 import { RecordingRow } from "./recording";
 import { keepFresh, refreshAll } from "./refresh";
+import { report, showVisit } from "./visit";
 
 /** Where the owner's token is kept, so that it need not stay in the address bar for others to see. */
 const STORAGE_KEY = "panorelay-owner";
 
-const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
+const link = new URLSearchParams(location.hash.slice(1));
+const [linkToken, visit] = [link.get("token"), link.get("visit")];
 const calls = find(document, "#calls");
 // A new link that is pasted into this tab differs only after the `#`.
 window.onhashchange = () => location.reload();
 if (location.pathname.endsWith("/guide")) showGuide();
+else if (visit) report(showVisit(ownersApi(), visit));
 else showOwner();
+
+function ownersApi(): Api {
+  return new Api(linkToken || (kept("localStorage", STORAGE_KEY) ?? ""));
+}
 
 /** Does what the user has asked for, and shows the result. */
 function act(request: Promise<unknown>): void {
@@ -64,7 +71,7 @@ function showGuide(): void {
 }
 
 function showOwner(): void {
-  const api = new Api(linkToken || (kept("localStorage", STORAGE_KEY) ?? ""));
+  const api = ownersApi();
   const form = find<HTMLFormElement>(document, "form");
   bindNewCall(api, form);
   const cards = new List<Call>(

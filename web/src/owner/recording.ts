@@ -4,6 +4,7 @@ import { find, instantiate, setText, type View } from "../dom";
 import { clock } from "../replay/words";
 import { type Recording, type Share, sentence } from "./api";
 import { bindShares, type ShareActions } from "./shares";
+import { visitLink } from "./visit";
 
 /** For how long the link works that *Watch* makes. */
 const WATCH_S = 86_400;
@@ -47,7 +48,7 @@ export class RecordingRow implements View<Recording> {
   }
 
   show(
-    { title, began_ms, seconds, ended, whole, export: file, shares }: Recording,
+    { call, title, began_ms, seconds, ended, whole, export: file, shares }: Recording,
     isCurrent: boolean,
   ): void {
     const { element } = this;
@@ -56,6 +57,7 @@ export class RecordingRow implements View<Recording> {
       timeStyle: "short",
     });
     setText(element, "strong", title);
+    find<HTMLAnchorElement>(element, ".details").href = visitLink(call, began_ms);
     setText(
       element,
       ".hint",

@@ -4,6 +4,7 @@ mod budgets;
 mod calls;
 mod events;
 mod exports;
+mod history;
 mod imports;
 mod notes;
 mod participants;

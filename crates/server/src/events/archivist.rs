@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::io;
 
 use panorelay_node::store::StoreClient;
-use panorelay_store::MAX_LIST;
+use panorelay_store::{MAX_LIST, Op};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -19,6 +19,8 @@ use crate::duty::Duty;
 use crate::stored;
 
 const ARCHIVED: &str = "ledger/archived";
+/// An empty key that is written with it, and wakes a keeper that is at rest.
+pub const UNTRIMMED: &str = "ledger/untrimmed";
 
 /// The value of [`ARCHIVED`].
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -104,7 +106,10 @@ impl Archivist {
             Ok(archived)
         };
         let archived = lease.hold_during(store, work).await?;
-        lease.write(store, vec![stored::put(ARCHIVED, &archived)]).await
+        let wake = (!archived.through.is_empty()).then(|| Op::Put(UNTRIMMED.into(), Vec::new()));
+        lease
+            .write(store, [stored::put(ARCHIVED, &archived)].into_iter().chain(wake).collect())
+            .await
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::archive::EventArchive;
+use super::archivist::UNTRIMMED;
 use super::books::Books;
 use super::copies::Copies;
 use super::host;
@@ -105,8 +106,9 @@ impl Keeper {
         let (books, mut search) = (self.books.take(), self.search.take());
         let is_delayed = std::mem::replace(&mut self.is_delayed, true);
         // A keeper that is not idle always leaves a report.
-        let [has_reports, has_marks] = self.has_keys([reports::PREFIX, ended::PREFIX]).await?;
-        if !has_reports && !has_marks {
+        let [has_reports, has_marks, is_untrimmed] =
+            self.has_keys([reports::PREFIX, ended::PREFIX, UNTRIMMED]).await?;
+        if !has_reports && !has_marks && !is_untrimmed {
             self.lease.rest();
             self.is_delayed = false;
             return Ok(());
@@ -140,6 +142,7 @@ impl Keeper {
         };
         let last = reports::tick_key(self.lease.revision());
         ops.push(stored::put(&last, &tick));
+        ops.extend(is_untrimmed.then(|| Op::Delete(UNTRIMMED.into())));
         if !self.lease.renew(&self.store, ops).await? {
             return Ok(());
         }
@@ -168,10 +171,10 @@ impl Keeper {
         Ok(())
     }
 
-    async fn has_keys(&self, prefixes: [&str; 2]) -> io::Result<[bool; 2]> {
+    async fn has_keys(&self, prefixes: [&str; 3]) -> io::Result<[bool; 3]> {
         let lists = prefixes.map(|prefix| Op::List(List::under(prefix, 1)));
         let outcomes = stored::transact(&self.store, lists.into()).await?.outcomes;
-        Ok([0, 1]
+        Ok([0, 1, 2]
             .map(|nth| matches!(&outcomes[nth], Outcome::Listed(it) if !it.entries.is_empty())))
     }
 

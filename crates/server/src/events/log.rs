@@ -19,6 +19,8 @@ pub(super) const SPAN: &str = "ledger/span";
 pub(super) const DELIVERED: &str = "webhook/delivered";
 /// So many of the largest events take a few megabytes.
 const FIRST_PAGE: usize = MAX_OPS / 8;
+/// A tour's end follows small events with large ones, and so many of those still cross a link in time.
+const LARGEST_PAGE: usize = MAX_OPS / 2;
 
 /// Which events the log has.
 #[derive(Default, Serialize, Deserialize)]
@@ -241,7 +243,8 @@ impl Pages {
         }
         let bytes = entries.iter().map(|it| it.value.len()).sum();
         let is_small = bytes < MAX_REQUEST_BYTES / 2;
-        self.size = if is_small { 2 * self.size } else { self.size / 2 }.clamp(FIRST_PAGE, MAX_OPS);
+        self.size =
+            if is_small { 2 * self.size } else { self.size / 2 }.clamp(FIRST_PAGE, LARGEST_PAGE);
         let events = entries.iter().map(|it| serde_json::from_slice(&it.value));
         let mut events = events.collect::<Result<Vec<Event>, _>>()?;
         events.retain(|event| is_wanted(Class::of(event)));

@@ -82,9 +82,12 @@ impl Snapshot {
         self.archived.is_some()
     }
 
-    /// Whether it is the same as `other`, or from before or after it. That is known only of one in the archive.
+    /// Whether it is the same as `other`, or from before or after it. That is known only of one in the archive, and not
+    /// of two that differ although they have had the same reports.
     pub fn compare(&self, other: &Packed) -> Option<Ordering> {
-        self.archived.as_ref().map(|name| name.cmp(&other.name))
+        let name = self.archived.as_ref()?;
+        let order = progress_of(name).cmp(progress_of(&other.name));
+        (order.is_ne() || *name == other.name).then_some(order)
     }
 
     /// Whether it is in the archive, and is this packed ledger.
@@ -154,11 +157,21 @@ impl Snapshot {
     }
 }
 
+/// The part of a name by which ledgers sort.
+fn progress_of(name: &str) -> &str {
+    name.rsplit_once('-').map_or(name, |(progress, _)| progress)
+}
+
 fn digest(bytes: &[u8]) -> String {
     format!("{:.32}", blake3::hash(bytes).to_hex())
 }
 
 async fn remove_before(archive: EventArchive, name: String) -> io::Result<()> {
-    let earlier = archive.objects.list(LEDGERS.into()).await?.into_iter().filter(|it| *it < name);
+    let earlier = archive
+        .objects
+        .list(LEDGERS.into())
+        .await?
+        .into_iter()
+        .filter(|it| progress_of(it) < progress_of(&name));
     archive.objects.remove(earlier.map(|it| format!("{LEDGERS}/{it}")).collect()).await
 }

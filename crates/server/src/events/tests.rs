@@ -1,7 +1,9 @@
+mod archiving;
 mod bills;
 mod cluster;
 mod copying;
 mod finishing;
+mod load;
 mod storing;
 
 use std::sync::Arc;
