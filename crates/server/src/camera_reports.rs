@@ -71,19 +71,26 @@ pub async fn report_cameras(
     }
 }
 
-/// In how many samples in a row each call's tiler has been behind.
 #[derive(Default)]
-struct Sampler(BTreeMap<CallName, u32>);
+struct Sampler(BTreeMap<CallName, Trend>);
+
+/// What one sample of a call leaves for the next.
+#[derive(Clone, Copy, Default)]
+struct Trend {
+    /// In how many samples in a row its tiler has been behind.
+    times_behind: u32,
+    /// How much of the stream a thin link has held back at the camera, where no queue of ours shows it.
+    held_back_s: Option<f64>,
+}
 
 impl Sampler {
     fn rows(&mut self, ingest: &Ingest) -> Vec<(CallName, Row)> {
         let (earlier, mut rows) = (std::mem::take(&mut self.0), Vec::new());
         for (name, status) in ingest.status().calls {
             if status.state != CallState::Ended {
-                let before = earlier.get(&name).copied().unwrap_or(0);
-                let times_behind = if status.behind_s >= BEHIND_S { before + 1 } else { 0 };
-                self.0.insert(name.clone(), times_behind);
-                rows.push((name, Row::Camera(sample(status, times_behind))));
+                let mut trend = earlier.get(&name).copied().unwrap_or_default();
+                rows.push((name.clone(), Row::Camera(trend.sample(status))));
+                self.0.insert(name, trend);
             }
         }
         for (name, refusals) in ingest.take_refusals() {
@@ -96,12 +103,19 @@ impl Sampler {
     }
 }
 
-fn sample(status: CallStatus, times_behind: u32) -> CameraSample {
-    let CallStatus { state, width, behind_s, mut problems, .. } = status;
-    if times_behind >= SAMPLES_BEHIND {
-        let words = format!("tiling is {behind_s:.0} s behind the camera");
-        problems.push((ProblemKind::ShortTiler, words));
+impl Trend {
+    fn sample(&mut self, status: CallStatus) -> CameraSample {
+        let CallStatus { state, width, behind_s, slowed_to, mut problems, .. } = status;
+        self.times_behind = if behind_s >= BEHIND_S { self.times_behind + 1 } else { 0 };
+        if self.times_behind >= SAMPLES_BEHIND {
+            let words = format!("tiling is {behind_s:.0} s behind the camera");
+            problems.push((ProblemKind::ShortTiler, words));
+        }
+        // An ingest calls a stream slow only once it has been so for two such periods.
+        let shortfall_s = slowed_to.map(|speed| (1.0 - speed) * EVERY.as_secs_f64());
+        self.held_back_s = shortfall_s.map(|more_s| self.held_back_s.unwrap_or(more_s) + more_s);
+        let lag_s = behind_s + self.held_back_s.unwrap_or(0.0);
+        let lag_ms = (state == CallState::Live).then_some((lag_s * 1e3) as u64);
+        CameraSample { width: width as u32, lag_ms, problems }
     }
-    let lag_ms = (state == CallState::Live).then_some((behind_s * 1e3) as u64);
-    CameraSample { width: width as u32, lag_ms, problems }
 }

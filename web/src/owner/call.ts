@@ -37,6 +37,8 @@ export interface Actions {
   /** What only the owner can do. */
   readonly owner?: {
     loadCodes(): void;
+    rename(title: string): void;
+    showRecordings(call: Call): void;
     remove(): void;
     openReport(): void;
     limit(change: Partial<Limits>): void;
@@ -81,7 +83,11 @@ export class CallCard implements View<Call> {
     find(element, ".sphere").onclick = () => this.declareSphere(true);
     find(element, ".send").onclick = () => this.goLive().catch(() => alert(NOT_LOADED));
     find(element, ".limits").hidden = !actions.owner;
-    find(element, ".visits").hidden = !actions.owner;
+    for (const name of ["its-recordings", "rename", "visits"]) {
+      find(element, `.${name}`).hidden = !actions.owner;
+    }
+    find(element, ".rename").onclick = () => actions.owner?.rename(this.call.title);
+    find(element, ".its-recordings").onclick = () => actions.owner?.showRecordings(this.call);
     find(element, ".talk").hidden = Boolean(actions.owner);
     find(element, ".replace").onclick = actions.replaceLink;
     // One button does both, so that the keyboard's focus stays on it.

@@ -16,13 +16,17 @@ import {
   Unauthorized,
 } from "./api";
 import { type Actions, CallCard } from "./call";
-import { Pager } from "./pager";
+import { Pager, pagesFor } from "./pager";
 import { RecordingRow } from "./recording";
 import { keepFresh, refreshAll } from "./refresh";
+import { SEARCHED_PAGES, Search } from "./search";
 import { report, showVisit } from "./visit";
 
 /** Where the owner's token is kept, so that it need not stay in the address bar for others to see. */
 const STORAGE_KEY = "panorelay-owner";
+/** So many calls are shown at first, besides those that have a camera, and each press adds so many. */
+const FIRST_CALLS = 10;
+const MORE_CALLS = 50;
 
 const link = new URLSearchParams(location.hash.slice(1));
 const [linkToken, visit] = [link.get("token"), link.get("visit")];
@@ -30,7 +34,7 @@ const calls = find(document, "#calls");
 // A new link that is pasted into this tab differs only after the `#`.
 window.onhashchange = () => location.reload();
 if (location.pathname.endsWith("/guide")) showGuide();
-else if (visit) report(showVisit(ownersApi(), visit));
+else if (visit) report(showVisit(ownersApi(), visit, (it) => openReport(ownersApi(), it)));
 else showOwner();
 
 function ownersApi(): Api {
@@ -73,34 +77,57 @@ function showGuide(): void {
 function showOwner(): void {
   const api = ownersApi();
   const form = find<HTMLFormElement>(document, "form");
-  bindNewCall(api, form);
+  const search = new Search(find(document, "#search"));
+  bindNewCall(api, form, search);
   const cards = new List<Call>(
     calls,
     (call) => call.name,
-    (call, index) => cardOf(api, call, index === 0),
+    (call, index) => cardOf(api, call, index === 0, search),
   );
-  const pager = new Pager("calls", find(document, "#more-calls"));
+  const [pager, more] = [new Pager("calls"), find(document, "#more-calls")];
+  let wanted = FIRST_CALLS;
+  more.onclick = () => {
+    wanted += MORE_CALLS;
+    refreshAll();
+  };
   let listed: Call[] | undefined;
   keepFresh("#error", async () => {
-    listed = await listCalls(api, pager).catch((error) => {
+    const pages = pagesFor(wanted) * (search.isOn ? SEARCHED_PAGES : 1);
+    listed = await listCalls(api, pager, pages).catch((error) => {
       if (error instanceof Unauthorized) form.hidden = true;
       return withdraw(cards, error);
     });
-    cards.show(listed);
+    const found = listed.filter((call) => search.finds(call.name, call.title));
+    const shown = found.filter((call, index) => index < wanted || hasCamera(call));
+    cards.show(shown);
+    more.hidden = shown.length === found.length && !pager.hasMore;
+    search.field.hidden = listed.length < 2 && !search.isOn;
+    setText(
+      document,
+      "#no-match",
+      search.isOn && found.length === 0 ? "No call has that title." : "",
+    );
     form.hidden = false;
   });
-  showRecordings(api, (name) => {
+  showRecordings(api, search, (name) => {
     const call = listed?.find((it) => it.name === name);
     if (!call) return !listed || pager.hasMore;
-    return Boolean(call.camera && call.camera.state !== "ended");
+    return hasCamera(call);
   });
 }
 
+function hasCamera({ camera }: Call): boolean {
+  return Boolean(camera && camera.state !== "ended");
+}
+
 /** Lists the calls. A link's token replaces the stored one only once the server has accepted it. */
-async function listCalls(api: Api, pager: Pager): Promise<Call[]> {
+async function listCalls(api: Api, pager: Pager, wanted: number): Promise<Call[]> {
   const stored = kept("localStorage", STORAGE_KEY);
   try {
-    const pages = await pager.load<{ calls: Call[] }>(api, STATE_TIMEOUT_MS);
+    const pages = await pager.load<{ calls: Call[] }>(api, {
+      pages: wanted,
+      timeoutMs: STATE_TIMEOUT_MS,
+    });
     if (location.hash && keep("localStorage", STORAGE_KEY, api.token)) {
       history.replaceState(null, "", location.pathname);
     }
@@ -108,7 +135,7 @@ async function listCalls(api: Api, pager: Pager): Promise<Call[]> {
   } catch (error) {
     if (!(error instanceof Unauthorized) || !stored || stored === api.token) throw error;
     api.token = stored;
-    const calls = await listCalls(api, pager);
+    const calls = await listCalls(api, pager, wanted);
     setText(
       document,
       "#fallback",
@@ -119,7 +146,7 @@ async function listCalls(api: Api, pager: Pager): Promise<Call[]> {
 }
 
 /** The title stays in the form until its call has been made. */
-function bindNewCall(api: Api, form: HTMLFormElement): void {
+function bindNewCall(api: Api, form: HTMLFormElement, search: Search): void {
   const title = find<HTMLInputElement>(form, "[name=title]");
   form.onsubmit = async (event) => {
     event.preventDefault();
@@ -129,7 +156,8 @@ function bindNewCall(api: Api, form: HTMLFormElement): void {
     try {
       const body = { title: title.value, record: new FormData(form).has("record") };
       await api.create("calls", body);
-      title.value = "";
+      form.reset();
+      search.choose();
     } catch (error) {
       setText(form, ".problem", (error as Error).message);
     }
@@ -138,25 +166,40 @@ function bindNewCall(api: Api, form: HTMLFormElement): void {
   };
 }
 
-function showRecordings(api: Api, mayHaveCamera: (call: string) => boolean): void {
+function showRecordings(api: Api, search: Search, mayHaveCamera: (call: string) => boolean): void {
   const section = find(document, "#recordings");
   const rows = new List<Recording>(find(section, "ul"), pathOf, (it) => rowOf(api, it));
-  const pager = new Pager("recordings", find(section, "button"));
+  const [pager, more] = [new Pager("recordings"), find(section, "button")];
+  let wanted = 1;
+  more.onclick = () => {
+    wanted += 1;
+    refreshAll();
+  };
   keepFresh("#unlisted", async () => {
     type Listing = { recordings: Recording[]; may_be_short: boolean; keep_s: number | null };
-    const pages = await pager.load<Listing>(api).catch((error) => {
+    const query = search.call ? `&call=${search.call}` : "";
+    const selection = { pages: wanted * (search.isOn ? SEARCHED_PAGES : 1), query };
+    const pages = await pager.load<Listing>(api, selection).catch((error) => {
       section.hidden = error instanceof Unauthorized;
       return withdraw(rows, error);
     });
-    const recordings = pages.flatMap((page) => page.recordings);
+    const recordings = pages
+      .flatMap((page) => page.recordings)
+      .filter((it) => search.finds(it.call, it.title));
+    more.hidden = !pager.hasMore;
     recordings.sort((one, other) => other.began_ms - one.began_ms);
     const [may_be_short, keep_s] = [pages.some((page) => page.may_be_short), pages[0]?.keep_s];
     // A recording that a crash cut short has no end, and yet no camera adds to it.
     rows.show(recordings.map((it) => ({ ...it, ended: it.ended || !mayHaveCamera(it.call) })));
-    section.hidden = recordings.length === 0 && !may_be_short && !pager.hasMore;
+    section.hidden = recordings.length === 0 && !may_be_short && !pager.hasMore && !search.call;
     const warning = "Recordings, or parts of them, may be missing: the archive is down or damaged.";
     setText(section, "#short", may_be_short ? warning : "");
-    setText(section, ".hint", keep_s ? `Each is deleted ${period(keep_s)} after its end.` : "");
+    const life = keep_s ? `Each is deleted ${period(keep_s)} after its end.` : "";
+    setText(
+      section,
+      ".hint",
+      search.call && recordings.length === 0 ? "This call has none." : life,
+    );
   });
 }
 
@@ -173,7 +216,7 @@ function actionsOf(api: Api, { title }: Call, path: string): Actions {
   };
 }
 
-function cardOf(api: Api, call: Call, open: boolean): CallCard {
+function cardOf(api: Api, call: Call, open: boolean, search: Search): CallCard {
   const path = `calls/${call.name}`;
   const question = `Delete "${call.title}"? Everyone is put out, and its key and the guide's and viewers' links stop working. Its recordings stay, and shared links to them go on working until you revoke them.`;
   const owner = {
@@ -184,6 +227,15 @@ function cardOf(api: Api, call: Call, open: boolean): CallCard {
         () => {},
       ),
     openReport: () => openReport(api, { call: call.name }),
+    rename: (title: string) => {
+      const typed = prompt("What should the call be called?", title);
+      if (typed !== null) act(api.request("PATCH", path, { body: { title: typed } }));
+    },
+    showRecordings: (call: Call) => {
+      search.choose(call);
+      card.element.open = false;
+      search.field.scrollIntoView();
+    },
     remove: () => confirm(question) && act(api.request("DELETE", path)),
     limit: (change: Partial<Limits>) => act(api.request("PATCH", path, { body: change })),
   };

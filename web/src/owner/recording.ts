@@ -3,7 +3,7 @@
 import { find, instantiate, setText, type View } from "../dom";
 import { clock } from "../replay/words";
 import { type Recording, type Share, sentence } from "./api";
-import { bindShares, type ShareActions } from "./shares";
+import { bindShares, isOwn, noteOwn, type ShareActions } from "./shares";
 import { visitLink } from "./visit";
 
 /** For how long the link works that *Watch* makes. */
@@ -21,7 +21,6 @@ export class RecordingRow implements View<Recording> {
   private readonly shares: ReturnType<typeof bindShares>;
   /** The link that *Watch* has made, while it is good for the whole recording and for long enough. */
   private own: Share | undefined;
-  private ownId: string | undefined;
 
   constructor(actions: Actions) {
     find(this.element, ".watch").onclick = () => this.watch(actions);
@@ -38,10 +37,10 @@ export class RecordingRow implements View<Recording> {
     const tab = window.open() ?? undefined;
     const share = this.own ? Promise.resolve(this.own) : actions.shareWithOwner(WATCH_S);
     share.then(
-      ({ id, link }) => {
-        this.ownId = id;
+      (made) => {
+        noteOwn(made);
         if (tab) tab.opener = null;
-        (tab ?? window).location.assign(link);
+        (tab ?? window).location.assign(made.link);
       },
       () => tab?.close(),
     );
@@ -68,7 +67,7 @@ export class RecordingRow implements View<Recording> {
     setText(element, ".notes", file?.state === "ready" ? file.notes.map(sentence).join(" ") : "");
 
     const isGood = (it: Share) => !it.partial && it.expires_s > Date.now() / 1000 + WATCH_S / 2;
-    this.own = shares.find((it) => it.id === this.ownId && isGood(it));
+    this.own = shares.find((it) => isOwn(it) && isGood(it));
     setText(element, ".share", shares.length > 0 ? `Shared (${shares.length})` : "Share");
     this.shares.show(shares);
 

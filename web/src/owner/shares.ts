@@ -1,7 +1,22 @@
 /** The part of a recording's row in which it is shared. */
 
 import { copyOnClick, find, instantiate, List, setText, type View } from "../dom";
+import { keep, kept } from "../storage";
 import type { Share } from "./api";
+
+/** Where the ids of the latest links that *Watch* has made are kept, and how many. */
+const OWN_KEY = "panorelay-own-links";
+const MAX_OWN = 200;
+
+const own = kept("localStorage", OWN_KEY)?.split(" ") ?? [];
+
+/** Whether *Watch* has made a link in this browser. */
+export const isOwn = ({ id }: Share) => own.includes(id);
+
+export function noteOwn(share: Share): void {
+  if (!isOwn(share)) own.unshift(share.id);
+  keep("localStorage", OWN_KEY, own.slice(0, MAX_OWN).join(" "));
+}
 
 export interface ShareActions {
   share(validS: number): void;
@@ -31,7 +46,7 @@ function viewOf(share: Share, actions: ShareActions): View<Share> {
   find(element, ".revoke").onclick = () => actions.revoke(share);
   const show = ({ link, expires_s, partial }: Share) => {
     const format = { dateStyle: "medium", timeStyle: "short" } as const;
-    const until = `Until ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`;
+    const until = `${isOwn(share) ? "Yours, from Watch, until" : "Until"} ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`;
     setText(element, "span", partial ? `${until}, without the parts added since` : until);
     setText(element, "code", link);
   };

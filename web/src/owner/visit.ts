@@ -32,7 +32,11 @@ function linkWith(fields: Record<string, string>): string {
   return `#${new URLSearchParams({ ...fields, ...(token && { token }) })}`.replace("%2F", "/");
 }
 
-export async function showVisit(api: Api, path: string): Promise<void> {
+export async function showVisit(
+  api: Api,
+  path: string,
+  openNotes: (which: Record<string, string>) => void,
+): Promise<void> {
   const [call = "", time] = path.split("/").map(encodeURIComponent);
   const element = find(document, "#calls").appendChild(instantiate("visit"));
   find<HTMLAnchorElement>(element, ".back").href = linkWith({});
@@ -64,6 +68,9 @@ export async function showVisit(api: Api, path: string): Promise<void> {
       fromMs = page.next_from_ms ?? 0;
       report(show());
     };
+    const during = { from_ms: String(page.began_ms), to_ms: String(page.end_ms ?? Date.now()) };
+    find(element, ".report").onclick = () => openNotes({ call, ...during });
+    find(element, ".report").hidden = false;
     find(element, ".refresh").hidden = page.end_ms !== null;
     find(element, ".refresh").onclick = () => report(show());
     find(element, ".told").hidden = false;

@@ -257,6 +257,42 @@ test("the owner's form keeps its title until the call is made, and a card says w
   await press(owner, "New call");
   await owner.locator(".call", { hasText: "Block B" }).getByText("Does not record").waitFor();
   expect(await title.inputValue()).toBe("");
+  expect(await owner.getByLabel("Record", { exact: true }).isChecked()).toBe(true);
+});
+
+test("among hundreds of calls, the owner finds an old one and its recordings, and renames it", async () => {
+  const owner = await site.makeCall(TITLE);
+  const camera = await push(owner);
+  await owner.getByText("so far").waitFor();
+  await pressAndAnswer(owner, "End now", "accept");
+  camera.kill();
+  await owner.evaluate(async () => {
+    const Authorization = `Bearer ${localStorage.getItem("panorelay-owner")}`;
+    const headers = { Authorization, "Content-Type": "application/json" };
+    for (let nth = 0; nth < 250; nth++) {
+      const body = JSON.stringify({ title: `Site ${nth}` });
+      await fetch("api/calls", { method: "POST", headers, body });
+    }
+  });
+  await owner.setViewportSize(PHONE);
+  await owner.reload();
+  const cards = () => owner.locator(".call").count();
+  await expect.poll(cards, patiently).toBe(10);
+  await press(owner, "Show earlier calls");
+  await expect.poll(cards, patiently).toBe(60);
+
+  await owner.getByLabel("Search").fill("sud BURO");
+  await expect.poll(cards, patiently).toBe(1);
+  owner.once("dialog", (it) => it.accept("Annex"));
+  await owner.getByLabel("Search").fill("buro");
+  await press(owner, "Rename");
+  await owner.getByRole("heading", { name: "Annex" }).waitFor();
+  await press(owner, "Its recordings");
+  await owner.locator("#recordings li", { hasText: "Annex" }).waitFor();
+  expect(await owner.getByLabel("Search").inputValue()).toBe("Annex");
+  await owner.getByLabel("Search").fill("no such thing");
+  await sees(owner, "No call has that title.");
+  await expect.poll(() => owner.locator("#recordings li").count(), patiently).toBe(0);
 });
 
 test("an owner's link that was cut off leaves the good one in use", async () => {

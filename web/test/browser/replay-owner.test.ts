@@ -60,10 +60,12 @@ test("the only link that Watch gives is listed, and can be revoked", async () =>
   expect(await row.locator("a[href*='recording=']").count()).toBe(0);
   await (await watch(owner)).close();
   await row.getByRole("button", { name: "Shared (1)" }).waitFor();
+  await owner.reload();
   const tab = await watch(owner);
   const player = "document.querySelector('panorelay-viewer')?.viewer";
   await tab.waitForFunction(`${player}?.currentTime > 0.5`);
   await row.getByRole("button", { name: "Shared (1)" }).click();
+  await row.getByText("Yours, from Watch").waitFor();
   await row.getByRole("button", { name: "Revoke" }).click();
   await tab.waitForFunction(`${player}.status === "denied"`);
 });

@@ -109,8 +109,10 @@ fn start_events(site: &Arc<Site>) {
 
 async fn camera_report(site: Shared, headers: HeaderMap, body: String) -> Answer<()> {
     site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
-    let report: CameraReport =
+    let mut report: CameraReport =
         serde_json::from_str(&body).map_err(|why| invalid(why.to_string()))?;
+    // A camera may go on dialling for months, and the owner has done with that call.
+    report.rows.retain(|(name, _)| !site.keys.calls().get(name).is_some_and(|it| it.rules.deleted));
     site.event_parts.reporter.as_ref().ok_or(not_found("this is no relay"))?.pass_on(report);
     Ok(())
 }

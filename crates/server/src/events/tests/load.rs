@@ -31,11 +31,14 @@ fn rows(relay: u64, places: u64, now_s: u64, rng: &mut fastrand::Rng) -> Vec<(Ca
     let name = |call: u64| format!("site-{call}").parse::<CallName>().unwrap();
     let mut rows = Vec::new();
     for call in (relay..calls).step_by(relays as usize).filter(|_| now_s.is_multiple_of(5)) {
-        let sample = CameraSample { width: 3840, lag_ms: Some(rng.u64(..200)), problems: Vec::new() };
+        let sample =
+            CameraSample { width: 3840, lag_ms: Some(rng.u64(..200)), problems: Vec::new() };
         rows.extend([LIVE, Row::Camera(sample)].map(|row| (name(call), row)));
     }
     let first = relay * VIEWERS_A_RELAY;
-    for place in (first..first + VIEWERS_A_RELAY).filter(|it| (it + now_s).is_multiple_of(READ_EVERY_S)) {
+    for place in
+        (first..first + VIEWERS_A_RELAY).filter(|it| (it + now_s).is_multiple_of(READ_EVERY_S))
+    {
         let call = name(if place.is_multiple_of(3) { 0 } else { place % calls });
         let age_s = now_s + place * 61 % STAY_S / READ_EVERY_S * READ_EVERY_S;
         let mut read = |generation: u64, watched_s: u64, left: bool| {
@@ -72,15 +75,18 @@ fn rows(relay: u64, places: u64, now_s: u64, rng: &mut fastrand::Rng) -> Vec<(Ca
 #[tokio::test(start_paused = true)]
 async fn the_catalog_keeps_neither_the_stays_under_way_nor_the_old_events_of_a_busy_cluster() {
     let (places, seconds) = (setting("LOAD_VIEWERS", 20_000), setting("LOAD_SECONDS", 400));
-    let (contents, bucket) = (Arc::new(Mutex::new(MemoryStore::default())), Arc::<Bucket>::default());
+    let (contents, bucket) =
+        (Arc::new(Mutex::new(MemoryStore::default())), Arc::<Bucket>::default());
     let shared = contents.clone();
     let store = StoreClient::simulated(move |ops| shared.lock().transact(&ops));
     let archive = EventArchive::new(bucket.clone());
-    let archive = EventArchive { batch_bytes: archive.batch_bytes / 300_000 * places as usize, ..archive };
+    let archive =
+        EventArchive { batch_bytes: archive.batch_bytes / 300_000 * places as usize, ..archive };
     let keeper = Keeper::new(store.clone(), Arc::new(Closed(false)), diskless());
     tokio::spawn(keeper.run(archive.clone(), Duty::always()));
     tokio::spawn(Archivist::new(store.clone(), diskless(), archive.clone()).run(Duty::always()));
-    let outboxes = Vec::from_iter((0..places / VIEWERS_A_RELAY).map(|it| Outbox::open(it as u32, None)));
+    let outboxes =
+        Vec::from_iter((0..places / VIEWERS_A_RELAY).map(|it| Outbox::open(it as u32, None)));
 
     let prefixes = ["ledger/", "reports/", "events/"];
     let (mut rng, mut most, mut busy) = (fastrand::Rng::with_seed(0), [0; 3], Duration::ZERO);
@@ -104,8 +110,12 @@ async fn the_catalog_keeps_neither_the_stays_under_way_nor_the_old_events_of_a_b
     let log = EventLog { store, liveness: diskless(), archive: archive.clone() };
     let (mut reader, mut joined) = (log.read(Query::events(None), "").await.unwrap(), Vec::new());
     while let Some(events) = reader.next().await.unwrap() {
-        for event in events.iter().map(|it| json!(it)).filter(|it| it["type"] == "participants.joined") {
-            joined.extend(event["participants"].as_array().unwrap().iter().map(|it| it["id"].as_u64()));
+        for event in
+            events.iter().map(|it| json!(it)).filter(|it| it["type"] == "participants.joined")
+        {
+            joined.extend(
+                event["participants"].as_array().unwrap().iter().map(|it| it["id"].as_u64()),
+            );
         }
     }
     let objects = bucket.objects.lock();
@@ -114,7 +124,11 @@ async fn the_catalog_keeps_neither_the_stays_under_way_nor_the_old_events_of_a_b
     });
     println!("In the catalog at most, {prefixes:?}: {most:?} bytes");
     println!("In the archive, the ledger, all events and the calls': {archived:?} bytes");
-    println!("{} stays; the keeper and the archivist took {:?} a second", joined.len(), busy / seconds as u32);
+    println!(
+        "{} stays; the keeper and the archivist took {:?} a second",
+        joined.len(),
+        busy / seconds as u32
+    );
     assert!(archived[0] > archive.snapshot_bytes && most[0] < archive.snapshot_bytes + 1000);
     assert!(archived[1] > 0 && most[2] < 3 * archive.batch_bytes && !reader.may_be_short());
     let count = joined.len();
