@@ -170,12 +170,14 @@ fn a_thin_uplink_a_short_tiler_and_one_bad_link_are_told_apart_from_the_archive(
 fn refusals_of_cameras_and_viewers_are_events_that_are_found_by_time() {
     let mut service = Service::new();
     let (_ingest, url) = service.ingest("spool");
-    let call = service.ask(0, "POST calls", json!({ "name": "site" }));
+    let call = service.ask(0, "POST calls", json!({ "name": "site", "max_viewers": 1 }));
     let _camera = service.publish("site", "");
     eventually("it is live", || service.has_event("site", "type", "call.started"));
-    service.ask(0, "POST calls/site/lock", NONE);
-    let _viewer = service.watch(&service.cluster.token(&[Right::Watch]).unwrap());
-    eventually("the viewer is refused", || service.has_event("site", "reason", "locked"));
+    let mut first = service.watch(&service.cluster.token(&[Right::Watch]).unwrap());
+    first.goes_on();
+    eventually("one has joined", || service.has_event("site", "type", "participants.joined"));
+    let _second = service.watch(&service.cluster.token(&[Right::Watch]).unwrap());
+    eventually("the viewer is refused", || service.has_event("site", "reason", "full"));
     for name in ["stranger", "site"] {
         complaint(camera(PATTERN, &format!("{url}/{name}-7k3m-9xq2-4hd8-tw5c")));
     }
@@ -184,11 +186,11 @@ fn refusals_of_cameras_and_viewers_are_events_that_are_found_by_time() {
     let events = service.events("");
     assert_eq!(
         each(&json!(events), "type"),
-        ["call.started", "participants.refused", "camera.refused"]
+        ["call.started", "participants.joined", "participants.refused", "camera.refused"]
     );
     assert!(!json!(events).to_string().contains(text(&call["stream_key"])));
-    let [from_ms, to_ms] = [1, 2].map(|nth| &events[nth]["time_ms"]);
-    assert_eq!(service.events(&format!("from_ms={from_ms}&to_ms={to_ms}")), events[1..2]);
+    let [from_ms, to_ms] = [2, 3].map(|nth| &events[nth]["time_ms"]);
+    assert_eq!(service.events(&format!("from_ms={from_ms}&to_ms={to_ms}")), events[2..3]);
     assert_eq!(service.retry(0, "GET events?from_ms=2&to_ms=1", &NONE).0, 422);
     assert_eq!(service.retry(0, "GET visits/site/1", &NONE).0, 404);
     service.act_for("acme_*");
