@@ -93,6 +93,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The cluster's id](cluster-id.md) | A folder says whose it is |
 | [Where the owner's orders last](lasting-orders.md) | Locks and ends are rebuilt with the catalog |
 | [Events on two disks](events-on-two-disks.md) | Events state what is stored, call silence unheard, and outlast the catalog |
+| [Events in the archive](events-in-the-archive.md) | Old events and large ledgers leave etcd, and each visit has a page |
+| [Five stewards, and a watch](stewards-and-a-watch.md) | An idle relay makes two requests of etcd a second, and a few relays do the chores |
 | [A full etcd](a-full-etcd.md) | It takes all writes or none, and reads stay out of its log |
 | [Usage by measured time](usage-by-measured-time.md) | Reports count by when they were measured |
 | [Who fills an empty catalog](founding-a-cluster.md) | Only a command, and every transaction is fenced by the cluster's id |

@@ -41,7 +41,18 @@ What that buys is CPU, of which one keeper has enough: see the figures below. Wh
 
 A node that cannot read the snapshot says that it is wanted, and a holder puts its copy in etcd. Snapshots and reports are compressed, and a snapshot is made beside the fold, since a pause of 2.5 s counts as a break in time.
 
-@FIGURES@
+`events::tests::load` ran the real keeper and archivist once at the target's size, for ten minutes of virtual time on stores in memory, on a busy EPYC VM. All 300,000 came in the first minute, and each of the 389,834 stays was told once.
+
+| | Measured |
+|---|---|
+| The ledger in etcd, at most | 148 kB |
+| The ledger in the archive | 17 MB |
+| Reports in etcd, at most | 16 MB, which is their limit |
+| Events and minutes in etcd, at most | 59 MB |
+| Events and minutes in the archive | 35 MB |
+| Folding, packing and archiving | 0.19 s a second |
+
+A real etcd has not had this load. Nor has a whole month been run at this size: a smaller test has 40 days.
 
 ## Minutes
 
@@ -77,4 +88,5 @@ One real call of six minutes had three faults in turn. Its relays were then kill
 
 - An outage of the archive of over about five hours at the target loses the oldest events that wait in etcd, and says so.
 - A lost object is noticed in the listing of all calls. One of a single call's is not, unless it is damaged.
+- One node folds everything. It would be busy at about 1.5 million viewers, by the figure above.
 - A keeper that starts while the archive is down, and before any holder has its snapshot, waits for the archive.
