@@ -152,8 +152,7 @@ export class CallCard implements View<Call> {
     find(element, ".locked").hidden = !locked;
     setText(element, ".problem", camera?.problem && !closed_by ? sentence(camera.problem) : "");
     const isMisfit = !closed_by && !call.projection && camera?.problem?.includes(NOT_A_SPHERE);
-    find(element, ".sphere").hidden =
-      !isMisfit || !this.actions.owner || call.projection === undefined;
+    find(element, ".sphere").hidden = !isMisfit || !this.actions.owner;
     const closed = `The ${closed_by} has ended this call. No camera is let in until ${mayOpen ? "you open" : "the owner opens"} it again.`;
     const lock = "This call is locked. Newcomers must be let in by the guide.";
     setText(element, ".note", closed_by ? closed : locked ? lock : "");

@@ -92,7 +92,7 @@ test("a call that is opened again shows nothing of its last room, and offers no 
   const mutedId = await muted.evaluate(() => viewer.room.view?.you ?? 0);
   await guide.waitForFunction(() => viewer.room.view?.role === "guide");
   await guide.evaluate((id) => viewer.room.rule(id, "muted"), mutedId);
-  await Promise.all([sees(muted, "Muted"), guide.getByText("mic on").waitFor()]);
+  await Promise.all([sees(muted, "Muted"), guide.getByText("mic on").first().waitFor()]);
 
   await pressAndAnswer(owner, "End now", "accept");
   for (const it of [page, muted, guide]) await sees(it, "The call has ended");
