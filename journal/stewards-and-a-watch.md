@@ -37,7 +37,7 @@ Three runs of each, in turn, on an idle 32-core EPYC VM, with 90 relays, three m
 | Cores of etcd | 1.98 to 2.25 | 0.59 to 0.71 |
 
 That was four seconds after the start. Left for half a minute, 120 relays made 230 requests a second, or 1.9 each. The stewards' share is fixed, so 1,000 should make about 1,600. That is calculated.
-The watch and the stewards were not measured apart.
+The watch and the stewards were not measured apart. Relays that are starting, or are so short of CPU that they miss the pulse, make more: 5 a second each, for 120 that had just been started on two busy cores.
 
 ## Saving, when a zone fails and returns
 
