@@ -148,6 +148,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [WHIP](whip.md) | No new port, true timestamps, and a sender that is told of a fall |
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
 | [The camera's delay](camera-delay.md) | Open without decoding twice, forgive no backlog, and keep ffmpeg's pipe for now |
+| [A standby tiler](standby-tiler.md) | It decodes on spare cores, and takes over at its own present |
 | [A pool of ingests](ingest-pool.md) | Offer a stream to one tiler after another |
 | [One log of a stream](one-log.md) | It is kept where it is accepted until it is saved, and lent to tilers |
 | [The tiler's CPU](tiler-cpu.md) | Vector scaling, and a faster loop in OpenH264 |

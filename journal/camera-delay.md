@@ -84,3 +84,59 @@ The first two cells at 1920 are estimates.
 - **A viewer's first 14 s** still have up to 260 ms of playout: it watches its link for 8 s, and then shortens the delay by 3%. That guards its first failover, and was not touched.
 - **A new tiler** must decode from the last keyframe, up to 2 s of pictures, at under twice their speed. A quicker opening did not shorten the freeze. Only a standby that already decodes would, and there is none.
 - HEVC, a call of half an hour, and Chromium were not measured.
+
+## Sound without a wait
+
+The sections above were written before this one. Each frame was traced through the stages, at 1920 on a busy machine, in one run each.
+
+| Ms after its push: median, and most | Before | With the first change |
+|---|---|---|
+| Decoded | 12, 42 | 12, 49 |
+| Has its sound | 78, 108 | 52, 82 |
+| Leaves the jitter buffer | 117 | 82 |
+| Encoded | 124 | 92 |
+| At the viewer | 135 | 99 |
+
+- **A filter held the sound.** `asetnsamples` gave up one short packet for each that it was given, and the rest only when the next picture had been decoded. A bitstream filter gives all at once, which gained 35 ms.
+  Named inputs keep the filter, since the new order changed a recorded pipe's sound where its size changes. Why was not traced.
+- **A keyframe stood in the sound's way.** On one thread, a frame's sound waits behind the next picture. Pictures of a million pixels or more now get two. By the table that gains about 25 ms, but it was not measured alone.
+
+These are from a quiet AMD EPYC of 32 threads, with the same clips and four viewers. A range is of three runs. The first two sizes ran at once beside 8K, on 4 and 8 threads, in turn with fd232922.
+Its 8K had 20 threads. Today's 8K was run afterwards, alone on all 32, which flatters it.
+
+| By RTMP, recorded | | 1920 | 4K | 8K |
+|---|---|---|---|---|
+| Delay after 15 s, ms | fd232922 | 349–379 | 456–474 | 3,184–4,185 |
+| | Now | 148–161 | 223–271 | 525–567 |
+| | Aim | 140 | 220 | 550 |
+| Delay in seconds 5 to 10, ms | Now | 323–333 | 385–409 | 557–578 |
+| First picture, s, good to a quarter | fd232922 | 1.1–1.4 | 1.7–1.9 | 3.3–3.6 |
+| | Now | 0.7–0.8 | 0.8–0.9 | 1.0–1.3 |
+| Threads | fd232922 | 1.0–1.2 | 2.8–3.3 | 10.1–10.7 |
+| | Now | 1.2 | 3.2–3.5 | 10.8–11.0 |
+
+In one run each, in seconds 5 to 10, SRT added 43 ms at 1920 and 40 at 4K, and HEVC by RTMP none and 18. With small keyframes 8K took 414 ms, against an aim of 330.
+SRT and HEVC at 8K were run only on six threads, where they fell behind. The swinging uplink and Chromium were not measured again.
+
+**What bounds it.** A recorded frame needs 60 ms of sound from its own start, or its keyframe's decoding if that is longer. Encoding and sending add about 15 ms at 1920, and playout 80. For a viewer's first 14 s, playout adds up to 180 ms more.
+
+### What failed
+
+- **Six decoding threads at 8K,** in place of eight, hold two pictures fewer. One run had 492 ms, but two stayed 1.4 s behind, and HEVC fell 10 s behind.
+- **A short playout from the start on a near, fast link without loss** (9197c780). With real processes the delay still fell only after 8 s, as before. The likely cause is that a link which is never full has no measured rate. It was removed.
+  A rule that needs no rate would change every viewer's first seconds, and must be tried on the seeded fault tests first.
+- **A child on libavcodec** (fb335467) decodes under seccomp into shared memory, and lets H.264 go as soon as its last row is whole. Each figure is of one or two runs, in seconds 5 to 10, while playout was still long.
+
+  | | 1920 | 4K | 8K | 8K with small keyframes |
+  |---|---|---|---|---|
+  | The pipe, ms | 323–333 | 385–409 | 557–578 | 552 |
+  | The child, ms | 323 | 383 | 543 | 428–433 |
+  | The pipe, threads | 1.2 | 3.2–3.5 | 10.8–11.0 | 9.5 |
+  | The child, threads | 1.1 | 3.1 | 9.8 | 10.0–10.2 |
+
+  It had fewer cores than the pipe at 8K. It gains 120 ms with small keyframes, and little otherwise. It lacks hardware decoding, 10 bits, full range, interlacing, side data, thinning and ambisonics, and needs a build for each version of libavcodec. So the pipe stays.
+
+## Telling the owner
+
+A call's `problem` blames keyframes if, for two windows of 10 s, the call is 0.25 s behind and its latest frame lies at a keyframe while most have 80 ms to spare. It blames the bitrate if arrivals vary by 0.5 s in both.
+A guess from the keyframes' sizes was not built, since what they cost depends on the machine. Only the rule has tests, and no real camera has shown it.
