@@ -50,3 +50,4 @@ While packets queue they arrive at the link's rate, so the ingest measures that 
 - The browser sends 2.4 Mbit/s on a link whose mean is 5, since it rises by 8% a second. Only an estimator of our own, without transport feedback, could change that.
 - str0m asks only for the last 100 packets, which at 26 Mbit/s is 37 ms. So a 4K stream on a long lossy path is repaired by keyframes. No path with a delay of its own was measured.
 - Keyframes are asked for every 4 s, for the sake of another tiler, and each is 50 to 150 ms late on a link of 8 Mbit/s. Asking only when a tiler is lost was not built.
+- The fuzz target `whip` compiles, and has not been run.
