@@ -116,6 +116,7 @@ Its 8K had 20 threads. Today's 8K was run afterwards, alone on all 32, which fla
 | | Now | 1.2 | 3.2–3.5 | 10.8–11.0 |
 
 In one run each, in seconds 5 to 10, SRT added 43 ms at 1920 and 40 at 4K, and HEVC by RTMP none and 18. With small keyframes 8K took 414 ms, against an aim of 330.
+A call of half an hour at 1920, unrecorded and on a busy machine, did not drift: the medians of its six parts were 191, 188, 201, 190, 182 and 158 ms.
 SRT and HEVC at 8K were run only on six threads, where they fell behind. The swinging uplink and Chromium were not measured again.
 
 **What bounds it.** A recorded frame needs 60 ms of sound from its own start, or its keyframe's decoding if that is longer. Encoding and sending add about 15 ms at 1920, and playout 80. For a viewer's first 14 s, playout adds up to 180 ms more.
