@@ -181,7 +181,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The judge](judge.md) | Its own geometry, a recount, and measures for the eye |
 | [Measuring the picture](footage.md) | A loop of real units, tables of error, and rivals |
 | [Real pictures on any link](real-pictures-on-any-link.md) | A turn must beat an ordinary stream by 2 dB, on clips that move, lean and have noise |
-| [Pricing tiles by the error that they save](pricing-tiles.md) | One rate-distortion rule chooses the levels, prefetching and urgency of real pictures |
+| [Courses](courses.md) | Real pictures are planned two seconds ahead, by the bytes that each frame really needs |
+| *[Pricing tiles by the error that they save](pricing-tiles.md)* | One rate-distortion rule chooses the levels, prefetching and urgency of real pictures |
 | [The planner, the quantisers and the encoder together](sharp-together.md) | Their gains and costs on fresh seeds, and on two clips that no tuning used |
 | [A budget for each viewer](a-budget-for-each-viewer.md) | A bucket that forgets after 10 s holds a viewer to its `max_mbps`, and lets a turn burst |
 | [Bytes between zones](bytes-between-zones.md) | With an archive, the third replica stays in the second home's zone |

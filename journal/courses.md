@@ -42,6 +42,9 @@ Each cell has 605af8db and then courses, on the fresh seed 701. The second also 
 | hall | swing, 8 decoders | 95.3, 94.4 | 96.9, 96.5 | 36.29, 37.22 | 29.44, 30.10 | 11.92, 11.62 | 23.2, 17.7 | 3.59, 2.85 |  |
 | hall | swing, 6.5 Mbit/s | 93.5, 95.7 | 99.6, 99.6 | 33.42, 34.15 | 30.04, 30.34 | 5.45, 5.31 | 17.0, 12.4 | 3.57, 1.55 |  |
 
+On seed 702 the hall's `swing` had 97.8 and 97.4%, its `storm` 71.5 and 66.5%, `lean`'s `storm` 65.4 and 72.6%, and `park`'s `mobile` 76.6 and 74.1%, with the same gains in PSNR.
+Over seeds 101 to 103 the hall's `storm` had 65.0 and 66.4%. With `prices.ahead_s=1` and `planner.later_spread_deg=16` it had 69.8%, for 0.23 dB and 4 points more never used.
+
 **CPU.** In the micro-benchmark, a frame takes 26, 33 and 68 µs at 0, 30 and 180 degrees a second, where priced tiles took 19, 23 and 49 (a busy machine at different times, and the build for tests).
 That is about 40% more for planning and scheduling, of which the search takes nearly half. A whole relay's CPU on real pictures was not measured.
 
