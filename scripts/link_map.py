@@ -47,6 +47,10 @@ def each(key: str, values: list[float], **others: object) -> dict[str, Link]:
 HANDOVER = {"gap_every_s": 15, "rtt_swing_s": 15, "gap_loss": 0.5}
 PROPERTIES = {
     "wander": Property("Mean wander, ms", each("wander_ms", [4, 8, 16])),
+    "one-way": Property(
+        "The same on the way forth alone, before the bottleneck",
+        each("wander_ms", [4, 8, 16], wanders_back=False, last_hop=True),
+    ),
     "jitter": Property("Jitter, ms", each("jitter_ms", [8, 15, 30])),
     "batches": Property("Batches, ms", each("batch_ms", [5, 10, 20])),
     "reorder": Property("Share reordered", each("reorder", [0.005, 0.02, 0.1])),

@@ -206,6 +206,9 @@ impl LinkModel {
         let (delay, gap) = (arrived - sent, arrived - before.arrived);
         let (follows, wander) = (sent == before.sent && lost_bytes == 0, self.wander());
         self.jitter.on_arrival(delay - base, gap, service, follows, wander);
+        if sent > before.sent && lost_bytes == 0 {
+            self.wander.on_burst(sent, sent - before.sent, gap - service);
+        }
         self.wander.on_arrival(sent, service, arrived - base);
         let unqueued = base + jitter + wander;
         let queue = (delay - unqueued - service).max(TimeDelta::ZERO);

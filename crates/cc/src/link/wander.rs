@@ -2,7 +2,8 @@
 //!
 //! On the way forth such a delay looks like other flows' queue, or like a capacity that changes. But our
 //! media do not load the way back. So a delay that varies *both* ways is the path's own, and backing off
-//! would not shorten it. Only falls are counted, so that a queue which builds up is never taken for it.
+//! would not shorten it. So is one on the way forth alone, if our own bursts show that no other flow is there
+//! to make it. Only falls are counted, so that a queue which builds up is never taken for it.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -17,6 +18,15 @@ const MOST_SAMPLES: u32 = 100;
 const OUTLIER: f64 = 6.0;
 /// The way forth shows only part of its wander, since the rest passes for changes of the capacity.
 const FORTH_GAIN: f64 = 2.0;
+/// The same where the way forth is the only witness.
+const SOLE_GAIN: f64 = 1.5;
+/// A burst that leaves the link idle for more than this share of the time says little about other flows.
+const MOST_IDLE: f64 = 0.3;
+/// Other feeds send once for each report, at 60 a second. Closer bursts may keep falling between theirs.
+const LEAST_SPACING: TimeDelta = TimeDelta::ms(15);
+/// What other flows take is a mean over the first time of dense bursts, and goes stale in the second.
+const DENSE_MEMORY: TimeDelta = TimeDelta::ms(150);
+const SPARSE_MEMORY: TimeDelta = TimeDelta::ms(40_000);
 /// This share of the jitter's longest hold shows up as wander too, and is not allowed for twice.
 const JITTER_OVERLAP: f64 = 0.6;
 
@@ -47,6 +57,8 @@ pub(crate) struct WanderEstimator {
     back: Falls,
     /// When the newest packet would have left a bottleneck that carried only ours.
     left_alone: Time,
+    /// The share of the link that other flows are known not to take.
+    untaken: f64,
     reach: TimeDelta,
 }
 
@@ -54,6 +66,20 @@ impl WanderEstimator {
     /// The delay that the wander seldom exceeds. It is zero on a steady path.
     pub fn reach(&self) -> TimeDelta {
         self.reach
+    }
+
+    /// Takes in the first packet of a burst, before [`Self::on_arrival`]. It was `sent` so long a `spacing` after the
+    /// last burst, and followed that through the bottleneck after a `gap`.
+    ///
+    /// Whatever other flows have sent between two bursts passes in that gap. So bursts that leave no room
+    /// show how little those take, where others would show only that the link was idle.
+    pub fn on_burst(&mut self, sent: Time, spacing: TimeDelta, gap: TimeDelta) {
+        let idle = (sent - self.left_alone) / spacing;
+        let is_dense = idle < 0.0 || idle < (1.0 - self.untaken).min(MOST_IDLE);
+        let memory =
+            if is_dense && spacing >= LEAST_SPACING { DENSE_MEMORY } else { SPARSE_MEMORY };
+        let untaken = 1.0 - (gap.min(spacing * 2.0).max(-spacing) / spacing);
+        self.untaken += (untaken - self.untaken) * (spacing.min(LAG) / memory);
     }
 
     /// Takes in a packet that the link needed `service` for, and that `arrived` then, less the base delay.
@@ -66,7 +92,10 @@ impl WanderEstimator {
     pub fn on_feedback(&mut self, sent: Time, delay: TimeDelta, jitter: TimeDelta) {
         let params = params();
         self.back.on_delay(sent, delay);
-        let fall = self.back.mean.min(self.forth.mean * FORTH_GAIN);
+        let both_ways = self.back.mean.min(self.forth.mean * FORTH_GAIN);
+        let beyond = (self.untaken - params.sole_from) / (1.0 - params.sole_from);
+        let soleness = if beyond > 0.0 { (beyond * 2.0).min(1.0) } else { 0.0 };
+        let fall = both_ways.max(self.forth.mean * (SOLE_GAIN * soleness));
         let reach = fall * params.wander_gain - params.jitter - jitter * JITTER_OVERLAP;
         // Less is only the noise of measuring a steady path.
         let is_wandering = reach > params.jitter;

@@ -4,6 +4,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::Curve;
 use super::profile::{HEADER_BYTES, Link, MTU_BYTES};
+use super::wander::Wander;
 
 /// A packet that would wait this long for the link to come back is as good as lost.
 const HORIZON: TimeDelta = TimeDelta::ms(120_000);
@@ -21,6 +22,8 @@ pub struct Bottleneck {
     line_free: Time,
     /// How long a packet takes to get here. The times that go in and out leave that out.
     distance: TimeDelta,
+    /// What the delay wanders by before that.
+    wander: Wander,
 }
 
 impl Bottleneck {
@@ -28,9 +31,11 @@ impl Bottleneck {
     pub fn new(link: &Link) -> Self {
         let (bucket, line_free) = (link.bucket, Time(0));
         let distance = if link.last_hop { link.rtt * 0.5 } else { TimeDelta::ZERO };
+        let mean = if link.last_hop { link.wander } else { TimeDelta::ZERO };
+        let wander = Wander { mean, seed: link.seed };
         if !link.policed {
             let queue = Queue::new(link.rate.clone(), link.buffer + bucket);
-            return Self { policer: None, queue, bucket, line_free, distance };
+            return Self { policer: None, queue, bucket, line_free, distance, wander };
         }
         let (rate, depth) = (link.rate.clone(), link.buffer);
         Self {
@@ -39,12 +44,14 @@ impl Bottleneck {
             bucket: TimeDelta::ZERO,
             line_free,
             distance,
+            wander,
         }
     }
 
     /// When a UDP payload that enters `now` leaves. `now` never goes back.
     pub fn admit(&mut self, now: Time, payload_bytes: usize) -> Result<Time, Dropped> {
-        Ok(self.pass(now + self.distance, payload_bytes + HEADER_BYTES)? - self.distance)
+        let reached = now + self.wander.at(now) + self.distance;
+        Ok(self.pass(reached, payload_bytes + HEADER_BYTES)? - self.distance)
     }
 
     fn pass(&mut self, now: Time, bytes: usize) -> Result<Time, Dropped> {

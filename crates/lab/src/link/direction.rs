@@ -161,13 +161,20 @@ impl<P> Shaper<P> {
 impl Link {
     /// The way that media flows: down to a viewer, or up from a camera. It has the bottleneck.
     pub fn forward(&self) -> LinkDirection {
-        LinkDirection::new(self, Some(Bottleneck::new(self)), self.seed)
+        let mut forward = LinkDirection::new(self, Some(Bottleneck::new(self)), self.seed);
+        if self.last_hop {
+            // The delay has wandered before the bottleneck.
+            forward.wander.mean = TimeDelta::ZERO;
+        }
+        forward
     }
 
     /// The way that reports flow: the same delay, jitter and loss, at any rate, and behind any upload.
     pub fn backward(&self) -> LinkDirection {
+        let mean = if self.wanders_back { self.wander } else { TimeDelta::ZERO };
         LinkDirection {
             upload_queue: self.back_queue,
+            wander: Wander { mean, seed: !self.seed },
             ..LinkDirection::new(self, None, !self.seed)
         }
     }

@@ -45,6 +45,8 @@ pub struct Link {
     pub batch: TimeDelta,
     /// Each way, the mean of a delay that wanders.
     pub wander: TimeDelta,
+    /// Whether the delay of the way back wanders too.
+    pub wanders_back: bool,
     /// When each gap begins and ends, in order. Nothing arrives in one, either way.
     pub gaps: Vec<[Time; 2]>,
     /// The share of the packets that a gap loses. It holds the others until its end.
@@ -69,6 +71,7 @@ impl Default for Link {
             policed: false,
             bucket: TimeDelta::ZERO,
             last_hop: false,
+            wanders_back: true,
             reorder: 0.0,
             batch: TimeDelta::ZERO,
             wander: TimeDelta::ZERO,
@@ -135,6 +138,7 @@ impl Link {
             policed,
             bucket: TimeDelta::ms(spec.bucket_ms.into()),
             last_hop: spec.last_hop,
+            wanders_back: spec.wanders_back,
             reorder,
             batch,
             wander,

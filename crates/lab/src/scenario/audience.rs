@@ -159,6 +159,8 @@ pub struct Link {
     pub bucket_ms: u32,
     /// Whether the bottleneck is at the receiver's end, as a viewer's radio is, and not at the sender's.
     pub last_hop: bool,
+    /// Whether the delay of the way back wanders too.
+    pub wanders_back: bool,
     /// The share of packets that are held 10 ms longer each way, so that others pass them.
     pub reorder: Range,
     /// Each way, packets are handed over only at multiples of this time.
@@ -191,6 +193,7 @@ impl Default for Link {
             policed: false,
             bucket_ms: 0,
             last_hop: false,
+            wanders_back: true,
             reorder: Range::exactly(0.0),
             batch_ms: Range::exactly(0.0),
             wander_ms: Range::exactly(0.0),

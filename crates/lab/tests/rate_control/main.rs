@@ -195,6 +195,18 @@ fn a_wandering_delay_is_taken_neither_for_a_queue_nor_for_a_changing_link() {
 }
 
 #[test]
+fn a_delay_that_wanders_on_the_way_forth_alone_is_not_taken_for_other_flows() {
+    for (mbps, last_hop) in [(0.4, true), (8.0, true), (8.0, false), (20.0, true)] {
+        let wander = TimeDelta::ms(8);
+        let link = Link { wander, wanders_back: false, last_hop, ..link(&[(0, mbps)]) };
+        let trace = alone(&link, &mut Ours::feed(mbps / 30.0));
+        let rate = trace.target_mbps(5000..END_MS, 25) / mbps;
+        println!("{mbps} Mbit/s, last hop {last_hop}: rate {rate:.2}");
+        assert!(rate > 0.8);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the limit stayed low")]
 fn known_issue_a_policer_whose_rate_rises_is_followed_slowly() {
     let steps = Vec::from_iter((0..30).step_by(4).zip([5.0, 15.0].into_iter().cycle()));
