@@ -65,6 +65,8 @@ pub(crate) struct LinkModel {
     policer: Policer,
     /// When the newest packet to arrive would have left the bottleneck, by the capacity alone.
     expected_to_leave: Time,
+    /// Whether the sender has given up part of the link to other flows.
+    pub has_yielded: bool,
     /// The queue at which the buffer last dropped a packet, unless it has since held a longer one.
     pub buffer: Option<TimeDelta>,
     /// When the capacity was last found to have fallen.
@@ -89,6 +91,7 @@ impl LinkModel {
             wander: WanderEstimator::default(),
             policer: Policer::default(),
             expected_to_leave: Time(i64::MIN),
+            has_yielded: false,
             buffer: None,
             fell_at: Time(i64::MIN),
             cross_traffic: params().shared_from * 2.0,
@@ -230,7 +233,9 @@ impl LinkModel {
     fn measure(&mut self, now: Time, packet: &SentPacket, arrived: Time) {
         let delivery = Delivery { sent: packet.sent, arrived, bytes: packet.bytes.into() };
         let (base, jitter) = (self.delays.base(), self.jitter());
-        let sample = self.trains.add(delivery, &self.capacity, jitter, base);
+        // Other flows' packets lie between two of our bursts, and their time would count as ours.
+        let is_sole = !self.has_yielded && !self.is_shared();
+        let sample = self.trains.add(delivery, &self.capacity, jitter, base.filter(|_| is_sole));
         let wander = self.wander();
         let change =
             sample.and_then(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter, wander));

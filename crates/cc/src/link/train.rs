@@ -64,7 +64,7 @@ impl TrainSampler {
     }
 
     /// Adds the next packet to arrive, on a path with so much `jitter` beyond the usual and this `base` delay.
-    /// Returns some bytes, and how long the bottleneck took over them.
+    /// Without one, no train goes on from one burst to the next. Returns some bytes, and how long the bottleneck took over them.
     pub fn add(
         &mut self,
         packet: Delivery,
