@@ -27,7 +27,7 @@ Each design measures how far a delay typically *falls* within 45 ms. A queue tha
 | An oracle of the wander, with jitter's estimator off | | 96.5 | | | | |
 
 The way forth alone takes neighbours' bursts for wander: three on a link had 2.5 times the flicker. The way back alone would let a rough uplink, which is usual on LTE, blunt a clean way forth.
-So both must show it. The price is that a path which wanders only on the way forth is not helped.
+So both must show it, unless [nobody else is on the link](#on-the-way-forth-alone).
 
 The oracle gains only half a point, so the estimate is not what bounds these figures. Most turns that are still late follow a fall of the link, which shows later through a wander.
 
@@ -47,6 +47,40 @@ The congestion window believes the capacity's word on when a packet left the bot
 Four feeds on one link with 8 ms of wander keep a queue of 38 ms at p95, where they kept 22. Their least share is 0.94, where it was 0.96.
 Beside CUBIC such a path leaves us 16% of the link, as it did before, against 37% on a steady one. The cause is not known: allowing for the reach in the tests of a full and of a draining buffer did not change it.
 
+## On the way forth alone
+
+The simulator gave the event's light viewers 97% with the design above, where they had 9%. With real processes and a wandering path between them, they still had 7 to 11%. We first suspected that the wander came before the bottleneck there,
+and gave the model that case (`last_hop`). It changed nothing. The real path's routing rule had missed the viewers' unbound socket, so only the way forth wandered. A busy host or a tunnel can do the same.
+
+One packet cannot tell such a delay from neighbours' queue. Nor can backing off, since neighbours take what is given up. But a queue is first in, first out: whatever others send between two of our bursts passes in the gap between them.
+Bursts that leave the link hardly any idle time therefore bound what others take. Where that is under a fifth, the way forth's own falls count.
+
+| Percent of turns in time, on two tuning seeds | Light viewers, 8 ms | Full rate, 8 ms | Two on a steady link; least share |
+|---|---|---|---|
+| The way forth never counts alone | 9 | not run | 95.6 to 96.3; 0.71 to 0.77 |
+| It counts where others take under 30% | 98.1 | 96.5 | 87.5; 0.29 |
+| Under 20% | 97.2 | 95.3 | 96.4; 0.70 |
+| That, doubted whenever a queue exceeds the reach | 97.3 | 81.1 | 96.1; 0.67 |
+| **Under 20%, by bursts at least 15 ms apart** | **98.2** | **87.6** | **94.5 to 96.0; 0.63 to 0.79** |
+| That, under 15% | 98.1 | 75.6 | 96.2; 0.72 |
+
+The danger is a loop: the larger of two flows takes the other's bursts for wander, sees less queue, and grows. The third row fell into it with two greedy flows (0.64 of a fair share, for 0.95).
+Each flow sends once for each report, so close pairs of one's bursts kept falling between the other's. Counting only pairs that span a report's interval cured that, and costs full-rate viewers 8 points on such a path.
+
+## What an estimate can gain
+
+The sender's capacity was replaced by the link's true rate, on four tuning seeds with about 2,150 turns. No sender can know a change sooner than an RTT after it. The oracle's code was not kept.
+
+| Percent of turns in time | As it is | The true rate, an RTT late | The true rate at once | Aim |
+|---|---|---|---|---|
+| Links that swing | 98.6 | 98.7 | 99.5 | 99 |
+| LTE | 97.3 | 98.3 | 99.4 | 97.5 |
+| Links that swing, at RTTs of 150 to 280 ms with 1% of loss | 90.2 | 90.7 | 94.9 | 92 |
+| LTE at 100 to 200 ms | 83.1 | 85.8 | 94.5 | |
+
+So no estimator reaches the aims on links that swing, near or far: what is sent in the RTT after a fall makes those turns late. The rest must come from what the planner keeps in reserve, and
+[two such designs](falls-and-runs-of-loss.md#falls) cost more than they gained. On LTE a better estimate could still gain one to three points, since that rate changes all the time and not in steps.
+
 ## Other cliffs on the map
 
 **An office behind a radio.** With jitter, a train may go on from one burst to the next. On a shared link that counted neighbours' packets as our own time, so a capacity of 50 Mbit/s was measured as 17 to 37,
@@ -58,23 +92,25 @@ and the share was then cut as well. We first blamed the estimate of the jitter, 
 | Never | 82.9 | 87.1 | 90.3 | 77.0 |
 | **Only for a sender that has the link to itself** | **83.5** | **89.8** | 92.5 | 90.7 |
 
-Its test in that commit fails: the least of four greedy feeds gets 0.65 of a fair share, where the test asks for 0.7. It was 0.55 without the change, and up to 0.88 in other builds.
+The last is in use. It also raised the least share of four viewers behind batches from 0.40 to 0.68. The least of four greedy feeds gets 0.65 of a fair share, where it got 0.55 and we had hoped for 0.7.
+Their shares are equal, but their capacities are not: they were 60 to 140 Mbit/s on a link of 50. A burst that fits within one batch is never sampled, so an early error stays. That is not mended.
 
 **A congested way back.** Parity was switched on by the least RTT, although a retransmission waits for a report that is behind an upload. It now goes by the way back's present delay.
 With 400 ms of queue there, that took turns from 72.3 to 86.4% and the stall from 668 to 175 ms a minute. With 150 ms it took them from 94.3 to 96.2%.
 
-**Policers: built, and not kept.** A limit holds for up to a minute once the same rate has been found twice, so a policer whose rate rises is followed late. Flows behind one policer also grow in proportion, and never meet.
+**Policers.** A limit held for up to a minute once the same rate had been found three times, so a policer whose rate rose was followed late. Flows behind one policer also grow in proportion, and never meet.
 
 | The limit grows | A rate that swings | A steady one; its flicker | Three on a steady one |
 |---|---|---|---|
-| As it does | 64.0 | 99.2; 1.7 | 89.8 |
+| As it did | 64.0 | 99.2; 1.7 | 89.8 |
 | With a hold that is always 3 s | 88.1 | 99.6; 5.4 | 90.5 |
 | That, by the same bitrate for every flow | 88.3 | 99.2; 6.3 | 92.6 |
 | With a hold that is inverse to the latest changes | 88.4 | 98.8; 4.4 | 92.8 |
 | By the same bitrate, with a hold that grows with the time for which the rate has been steady | 86.5 | 99.3; 3.3 | 93.9 |
+| **In proportion as before, with that hold** (66.4 and 99.2; 2.6 before, on the same seeds) | **85.5** | **99.2; 2.7** | not run |
 
-The last is in the commit "Tell a wandering delay from a queue", and the next removes it. A full buffer can look like a policer, and with that rule the least of twenty greedy flows got 0.07 of a fair share.
+With the last, the least of twenty greedy flows gets 0.52 of a fair share. So it was the equal growth that had starved them, and not the hold. The row before it is in the commit "Tell a wandering delay from a queue", and the next removes it. A full buffer can look like a policer, and with that rule the least of twenty greedy flows got 0.07 of a fair share.
 Comparing each rate with the first of its steady run, and not with the last, gave 0.36, but nearby constants gave 0.19. That build also failed two tests of freezes, and we did not find out which of its changes was at fault.
 The same commit keeps a viewer's meter from measuring the gap after a dropped tail, which made `age` hold behind a swinging policer in one comparison of two.
 
-**Phones on far LTE** have 79.5% at RTTs of 100 to 200 ms. Three late turns in four follow a fall of the link, or have a link too thin for the level. Nothing was tried for them.
+**Phones on far LTE** have 79.5% at RTTs of 100 to 200 ms. Three late turns in four follow a fall of the link, or have a link too thin for the level. Only [an oracle](#what-an-estimate-can-gain) was tried for them.
