@@ -20,6 +20,8 @@ const OUTLIER: f64 = 6.0;
 const FORTH_GAIN: f64 = 2.0;
 /// The same where the way forth is the only witness.
 const SOLE_GAIN: f64 = 1.5;
+/// Rarer falls on the way forth are single events, such as another relay's packets during a failover.
+const LEAST_FREQUENCY: f64 = 0.12;
 /// A burst that leaves the link idle for more than this share of the time says little about other flows.
 const MOST_IDLE: f64 = 0.3;
 /// Other feeds send once for each report, at 60 a second. Closer bursts may keep falling between theirs.
@@ -36,6 +38,8 @@ struct Falls {
     last: Option<(Time, TimeDelta)>,
     samples: u32,
     mean: TimeDelta,
+    /// The share of the samples that fell by more than jitter explains.
+    frequency: f64,
 }
 
 impl Falls {
@@ -47,7 +51,9 @@ impl Falls {
         let most = self.mean * OUTLIER + params().jitter * 2.0;
         let fall = (before - delay).max(TimeDelta::ZERO).min(most);
         self.samples = (self.samples + 1).min(MOST_SAMPLES);
-        self.mean += (fall - self.mean) * f64::from(self.samples.max(FIRST_SAMPLES)).recip();
+        let weight = f64::from(self.samples.max(FIRST_SAMPLES)).recip();
+        self.mean += (fall - self.mean) * weight;
+        self.frequency += (f64::from(fall > params().jitter) - self.frequency) * weight;
     }
 }
 
@@ -94,7 +100,8 @@ impl WanderEstimator {
         self.back.on_delay(sent, delay);
         let both_ways = self.back.mean.min(self.forth.mean * FORTH_GAIN);
         let beyond = (self.untaken - params.sole_from) / (1.0 - params.sole_from);
-        let soleness = if beyond > 0.0 { (beyond * 2.0).min(1.0) } else { 0.0 };
+        let is_witness = beyond > 0.0 && self.forth.frequency > LEAST_FREQUENCY;
+        let soleness = if is_witness { (beyond * 2.0).min(1.0) } else { 0.0 };
         let fall = both_ways.max(self.forth.mean * (SOLE_GAIN * soleness));
         let reach = fall * params.wander_gain - params.jitter - jitter * JITTER_OVERLAP;
         // Less is only the noise of measuring a steady path.
