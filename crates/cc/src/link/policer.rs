@@ -10,15 +10,14 @@ use crate::params::params;
 
 /// Two measured rates that differ by less than this share are of the same policer.
 const SAME_RATE: f64 = 0.15;
-/// How much longer a limit holds for each second in which the rate has been steady, after a first hold.
-const HOLD_GAIN: f64 = 3.0;
+/// Each time that the same rate is found again, the limit holds this many times as long.
+const HOLD_GROWTH: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Limit {
     rate: Rate,
     measured_at: Time,
-    /// The first of the latest measurements that have all found the same rate.
-    first: (Time, Rate),
+    hold: TimeDelta,
 }
 
 #[derive(Debug, Default)]
@@ -26,21 +25,20 @@ pub(crate) struct Policer(Option<Limit>);
 
 impl Policer {
     /// The highest rate to send at. To find out whether the policer is still there, it grows with
-    /// the cube of the time since the last drop, as CUBIC's window does (RFC 9438). It grows the slower
-    /// the longer the rate has been steady, since each try costs a few packets.
+    /// the cube of the time since the last drop, as CUBIC's window does (RFC 9438).
     pub fn limit(&self, now: Time) -> Rate {
-        let Some(Limit { rate, measured_at, first: (since, _) }) = self.0 else {
-            return Rate::UNLIMITED;
-        };
-        let (least, most) = (params().policer_hold, params().max_policer_hold);
-        let hold = ((measured_at - since - least) * HOLD_GAIN).min(most).max(least);
+        let Some(Limit { rate, measured_at, hold }) = self.0 else { return Rate::UNLIMITED };
         (rate * (1.0 + ((now - measured_at) / hold).powi(3))).min(Rate::UNLIMITED)
     }
 
     /// Takes in the `rate` that has passed up to a drop at `measured_at`.
     pub fn on_measured(&mut self, measured_at: Time, rate: Rate) {
-        let is_same = |&(_, first): &(Time, Rate)| (rate / first - 1.0).abs() < SAME_RATE;
-        let first = self.0.map(|old| old.first).filter(is_same).unwrap_or((measured_at, rate));
-        self.0 = Some(Limit { rate, measured_at, first });
+        let hold = match self.0.filter(|old| (rate / old.rate - 1.0).abs() < SAME_RATE) {
+            // The limit has hardly grown yet, so this is no new finding.
+            Some(old) if measured_at - old.measured_at < params().policer_hold * 0.25 => old.hold,
+            Some(old) => (old.hold * HOLD_GROWTH).min(params().max_policer_hold),
+            None => params().policer_hold,
+        };
+        self.0 = Some(Limit { rate, measured_at, hold });
     }
 }

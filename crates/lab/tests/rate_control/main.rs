@@ -213,6 +213,5 @@ fn known_issue_a_policer_whose_rate_rises_is_followed_slowly() {
     let link = Link { policed: true, buffer: TimeDelta::ms(100), ..link(&steps) };
     let mbps = alone(&link, &mut Ours::new(4.0)).mbps(12_000..28_000);
     println!("{mbps:.1} Mbit/s of a mean of 10");
-    assert!(mbps > 6.0, "the limit never rose");
     assert!(mbps > 7.5, "the limit stayed low");
 }
