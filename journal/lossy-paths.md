@@ -30,4 +30,6 @@ The first version swapped back to an ingest that had just died, which still seem
   Keeping the old standby after a move within a zone, and pausing tiles for the handshake, are the leads.
 - **Just after a slow relay has been left.** A viewer on 1.15 Mbit/s changed relays while the old one had 120 ms queued on its link. The new feed took that for an overload, and stayed at its least rate of 0.4 Mbit/s. A keyframe of 29 kB then took 840 ms, with three losses. It has [since been mended](bugs/five-thin-margins.md).
 
+Two more of those freezes were read packet by packet. Both viewers changed edges within a zone just as that zone died, and gave up a sound standby for the old edge. That has nothing to do with TCP, which only makes the dialling slower.
+
 Untested drafts of two fixes for the freezes by WebSocket are in commit 246a8a3b.

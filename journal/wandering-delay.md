@@ -45,7 +45,7 @@ The congestion window believes the capacity's word on when a packet left the bot
 | Letting jitter's estimator ignore the squeeze that the wander explains | 95.5 to 96.0%, and 92.4 to 93.5%. Kept |
 
 Four feeds on one link with 8 ms of wander keep a queue of 38 ms at p95, where they kept 22. Their least share is 0.94, where it was 0.96.
-Beside CUBIC such a path leaves us 16% of the link, as it did before, against 37% on a steady one. The cause is not known: allowing for the reach in the tests of a full and of a draining buffer did not change it.
+Beside CUBIC such a path leaves us 15 to 25% of the link, where it left 16%, against 37% on a steady one. The cause is not known: allowing for the reach in the tests of a full and of a draining buffer did not change it.
 
 ## On the way forth alone
 
@@ -66,6 +66,12 @@ Bursts that leave the link hardly any idle time therefore bound what others take
 
 The danger is a loop: the larger of two flows takes the other's bursts for wander, sees less queue, and grows. The third row fell into it with two greedy flows (0.64 of a fair share, for 0.95).
 Each flow sends once for each report, so close pairs of one's bursts kept falling between the other's. Counting only pairs that span a report's interval cured that, and costs full-rate viewers 8 points on such a path.
+
+A relay's pause, and another relay's packets during a failover, then passed for 4 ms of wander, and a far viewer on twice the base froze for 512 ms. So the way forth counts only if over an eighth of its samples fall. The table is from before that.
+With real processes, the 150 light viewers had 95.8% of turns in time, and 95.4% with a steady 8 ms. `age` failed in that run (318 ms), since the judge cannot take a delay that it does not know of for propagation.
+
+On the real clip of the hall, with a wander of 8 ms both ways, turns in time went from 51.9 to 93.9% and the viewport from 32.6 to 35.9 dB. Without wander they are 96.5% and 36.2 dB. That is one fresh seed, before [courses](courses.md).
+Cameras and trunks were never harmed: with 8 ms on the uplink or between relays, viewers have 98%.
 
 ## What an estimate can gain
 
@@ -92,24 +98,28 @@ and the share was then cut as well. We first blamed the estimate of the jitter, 
 | Never | 82.9 | 87.1 | 90.3 | 77.0 |
 | **Only for a sender that has the link to itself** | **83.5** | **89.8** | 92.5 | 90.7 |
 
-The last is in use. It also raised the least share of four viewers behind batches from 0.40 to 0.68. The least of four greedy feeds gets 0.65 of a fair share, where it got 0.55 and we had hoped for 0.7.
+The last is in use. It also raised the least share of four viewers behind batches from 0.40 to 0.68. The least of four greedy feeds gets 0.65 of a fair share, where it got 0.55 and we had hoped for 0.7. Other builds have over 0.7, and the test asks for 0.6.
 Their shares are equal, but their capacities are not: they were 60 to 140 Mbit/s on a link of 50. A burst that fits within one batch is never sampled, so an early error stays. That is not mended.
 
 **A congested way back.** Parity was switched on by the least RTT, although a retransmission waits for a report that is behind an upload. It now goes by the way back's present delay.
 With 400 ms of queue there, that took turns from 72.3 to 86.4% and the stall from 668 to 175 ms a minute. With 150 ms it took them from 94.3 to 96.2%.
 
-**Policers.** A limit held for up to a minute once the same rate had been found three times, so a policer whose rate rose was followed late. Flows behind one policer also grow in proportion, and never meet.
+**Policers: built twice, and not kept.** A limit holds for up to a minute once the same rate has been found three times, so a policer whose rate rises is followed late. Flows behind one policer also grow in proportion, and never meet.
 
 | The limit grows | A rate that swings | A steady one; its flicker | Three on a steady one |
 |---|---|---|---|
-| As it did | 64.0 | 99.2; 1.7 | 89.8 |
+| As it does | 64.0 | 99.2; 1.7 | 89.8 |
 | With a hold that is always 3 s | 88.1 | 99.6; 5.4 | 90.5 |
 | That, by the same bitrate for every flow | 88.3 | 99.2; 6.3 | 92.6 |
 | With a hold that is inverse to the latest changes | 88.4 | 98.8; 4.4 | 92.8 |
 | By the same bitrate, with a hold that grows with the time for which the rate has been steady | 86.5 | 99.3; 3.3 | 93.9 |
-| **In proportion as before, with that hold** (66.4 and 99.2; 2.6 before, on the same seeds) | **85.5** | **99.2; 2.7** | not run |
+| In proportion as before, with that hold (66.4 and 99.2; 2.6 before, on the same seeds) | 85.5 | 99.2; 2.7 | not run |
 
-With the last, the least of twenty greedy flows gets 0.52 of a fair share. So it was the equal growth that had starved them, and not the hold. The row before it is in the commit "Tell a wandering delay from a queue", and the next removes it. A full buffer can look like a policer, and with that rule the least of twenty greedy flows got 0.07 of a fair share.
+With the last, the least of twenty greedy flows gets 0.52 of a fair share. So it was the equal growth that had starved them, and not the hold.
+But a download's full buffer then passed for a steady policer, and the feed had only 0.36 of its link in the ten seconds after the download. It is in the commit "Hold a policer's limit by how long its rate has been steady".
+The shorter of that hold and the present one would probably have both merits, and was not tried.
+
+The row before it is in the commit "Tell a wandering delay from a queue", and the next removes it. A full buffer can look like a policer, and with that rule the least of twenty greedy flows got 0.07 of a fair share.
 Comparing each rate with the first of its steady run, and not with the last, gave 0.36, but nearby constants gave 0.19. That build also failed two tests of freezes, and we did not find out which of its changes was at fault.
 The same commit keeps a viewer's meter from measuring the gap after a dropped tail, which made `age` hold behind a swinging policer in one comparison of two.
 
