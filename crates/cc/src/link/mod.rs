@@ -115,9 +115,11 @@ impl LinkModel {
         params().jitter + self.jitter() + self.wander()
     }
 
-    /// Takes in the one-way `delay` of a feedback that was `sent` then.
-    pub fn on_feedback(&mut self, sent: Time, delay: TimeDelta) {
-        self.wander.on_feedback(sent, delay, self.jitter());
+    /// Takes in the one-way `delay` of a feedback that was `sent` then, for media that need `min_rate`.
+    pub fn on_feedback(&mut self, sent: Time, delay: TimeDelta, min_rate: Rate) {
+        // On a thinner link there is little rate to lose, and a hidden queue would hold up the base.
+        let has_room = self.capacity.rate() > min_rate * params().modest_rate;
+        self.wander.on_feedback(sent, delay, self.jitter(), has_room);
     }
 
     /// The one-way delay that a packet of a train typically has after the bottleneck.

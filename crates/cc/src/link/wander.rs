@@ -95,12 +95,13 @@ impl WanderEstimator {
     }
 
     /// Takes in the one-way `delay` of a feedback, on a path with so much `jitter` beyond the usual.
-    pub fn on_feedback(&mut self, sent: Time, delay: TimeDelta, jitter: TimeDelta) {
+    /// The way forth is an unsure witness by itself, and is heard only on a link that `has_room`.
+    pub fn on_feedback(&mut self, sent: Time, delay: TimeDelta, jitter: TimeDelta, has_room: bool) {
         let params = params();
         self.back.on_delay(sent, delay);
         let both_ways = self.back.mean.min(self.forth.mean * FORTH_GAIN);
         let beyond = (self.untaken - params.sole_from) / (1.0 - params.sole_from);
-        let is_witness = beyond > 0.0 && self.forth.frequency > LEAST_FREQUENCY;
+        let is_witness = has_room && beyond > 0.0 && self.forth.frequency > LEAST_FREQUENCY;
         let soleness = if is_witness { (beyond * 2.0).min(1.0) } else { 0.0 };
         let fall = both_ways.max(self.forth.mean * (SOLE_GAIN * soleness));
         let reach = fall * params.wander_gain - params.jitter - jitter * JITTER_OVERLAP;
