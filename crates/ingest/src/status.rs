@@ -7,6 +7,7 @@ use panorelay_control::events::event::ProblemKind;
 use panorelay_media::{Fisheye, Size, StreamLog};
 use panorelay_proto::call::CallName;
 use serde::{Serialize, Serializer};
+use utoipa::ToSchema;
 
 use crate::feed::Holdup;
 
@@ -51,13 +52,15 @@ pub struct StandbyStatus {
 }
 
 /// One call.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
+#[schema(as = Camera)]
 pub struct CallStatus {
     /// How it stands.
     pub state: CallState,
     /// The latest connection's protocol: `rtmp`, `rtmps` or `srt`.
     pub protocol: &'static str,
     /// The size and frame rate of the camera's stream, once they are known.
+    #[schema(value_type = Option<String>)]
     pub input: Option<Incoming>,
     /// The pixels around the horizon that it is tiled at now. 0 until it is.
     pub width: usize,
@@ -112,7 +115,8 @@ impl Serialize for Incoming {
 }
 
 /// How a call stands.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+#[schema(as = CameraState)]
 #[serde(rename_all = "lowercase")]
 pub enum CallState {
     /// A camera is connected, and no relay has had its picture yet.

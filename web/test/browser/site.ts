@@ -138,6 +138,11 @@ export class Site extends Lan {
     return camera;
   }
 
+  /** A command that runs on the host of the cameras and the browser. */
+  onClient(command: string[]): string[] {
+    return [...this.hosts.client.enter, ...command];
+  }
+
   override async stop(): Promise<void> {
     for (const camera of this.cameras) camera.kill("SIGKILL");
     await this.server.stop();

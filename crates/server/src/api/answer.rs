@@ -12,8 +12,8 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
-use utoipa::openapi::{self, Content, RefOr, ResponseBuilder};
-use utoipa::{IntoResponses, PartialSchema, ToSchema};
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
+use utoipa::{IntoResponses, ToSchema};
 
 use crate::site::Site;
 
@@ -27,7 +27,8 @@ pub type Answer<T = StatusCode> = Result<T, Failure>;
 pub struct Failure(pub StatusCode, pub String);
 
 #[derive(Serialize, ToSchema)]
-struct ErrorBody {
+#[schema(as = Error)]
+pub struct ErrorBody {
     /// The cause, for people. It names any field that is at fault.
     error: String,
 }
@@ -45,7 +46,7 @@ impl IntoResponses for Failure {
             ("503", "The request may have taken effect. Send it again, to any relay."),
         ];
         let describe = |(status, text): (&str, &str)| {
-            let content = Content::new(Some(ErrorBody::schema()));
+            let content = Content::new(Some(Ref::from_schema_name(ErrorBody::name())));
             let response =
                 ResponseBuilder::new().description(text).content("application/json", content);
             (status.into(), response.build().into())

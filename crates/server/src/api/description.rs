@@ -57,7 +57,7 @@ pub struct Description {
     /// Whether browsers will warn of the certificate.
     self_signed: bool,
     /// Its camera as in its ingest's status, if it has had one.
-    #[schema(value_type = Option<Object>)]
+    #[schema(value_type = Option<panorelay_ingest::CallStatus>)]
     camera: Option<Value>,
     /// The viewers' link as a QR code, in SVG. Lists leave it out.
     #[serde(skip_serializing_if = "Option::is_none")]
