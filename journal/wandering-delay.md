@@ -69,7 +69,7 @@ Each flow sends once for each report, so close pairs of one's bursts kept fallin
 
 On steady links of twice the base, a start, a relay's pauses and another relay's packets then passed for 4 to 15 ms of wander, and a far viewer's gap grew from 456 to 512 ms. Asking that over an eighth of the samples fall did not cure that, though it is kept.
 The way forth now counts alone only on a link of over five times the base. A thinner one has few tiles to lose, and needs every millisecond for its base. The figures here are from before those two rules.
-With real processes, the 150 light viewers had 95.8% of turns in time, and 95.4% with a steady 8 ms. `age` failed in that run (318 ms), since the judge cannot take a delay that it does not know of for propagation.
+With real processes, the 150 light viewers had 95.8% of turns in time, and 95.4% with a steady 8 ms. `age` failed in that run (318 ms), since the judge cannot take a delay that it does not know of for propagation. A second run, with both rules, had 96.6% and every guard.
 
 On the real clip of the hall, with a wander of 8 ms both ways, turns in time went from 51.9 to 93.9% and the viewport from 32.6 to 35.9 dB. Without wander they are 96.5% and 36.2 dB. That is one fresh seed, before [courses](courses.md).
 Cameras and trunks were never harmed: with 8 ms on the uplink or between relays, viewers have 98%.

@@ -11,7 +11,7 @@ None of the five was caused by the change that showed it.
 | A slow relay is left | 600 runs | Seed 143 had a gap of 553 ms | It has 221 ms, and none freezes |
 | Trial 6002271 | 40 timings | 23 froze, and all had a gap of over 300 ms | None froze, and 2 had such a gap |
 | Trial 9166 | 24 timings | 2 froze | None |
-| Ingests behind a long queue | 16 seeds | Saving paused for over 2 s in 4 | For at most 1.5 s |
+| Ingests behind a long queue | 15 seeds | Saving paused for over 2 s in 3 | For at most 1.5 s |
 
 ## Lists for a camera that was out
 
