@@ -214,6 +214,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Recorded pipes](recorded-pipes.md) | Why a pipe is opened by the usual decoder before it is logged, and its sound is PCM |
 | [A check of the input](check-of-the-input.md) | Numbered pictures through pipes, kills, drains and outages |
 | [A check of whole clusters](check-of-whole-clusters.md) | What clients sent and got under load and faults, on quiet cores |
+| [A check of notes, messages and Go live](check-of-notes-and-whip.md) | What clients sent and got under faults, and a verdict on the fault tests that changed since 605af8db |
 
 ## Bugs
 
