@@ -69,3 +69,6 @@ Every asker was answered: 133 were confirmed and 19,866 refused. The run ended 6
 - A viewer that was put out stopped its timers, so its message under way was never answered. The test of removals waited for ever.
 - Relays refuse a viewer's JSON that has over 320 commas and brackets, even within strings. A message of 500 commas would have cut its sender off, so the page escapes them.
 - A browser prints a page's address on each sheet, and the report's had the owner's token. The page now takes it out.
+- Reading a change back did not show that it would last. Two relays both wrote version 2, one was confirmed before the other was saved, and the greater key won: both got 200 in 8 of 30 tries, even with `version`.
+  Changes now take turns by a claim in the catalog. A plain lock would let a paused holder save over its successor, so the claim also has the number being saved, and whoever takes it over saves a higher one.
+- A change counted as a repeat only if the note already had its words, so a delayed request undid a later change. A note now keeps hashes of its last 32 requests.

@@ -60,6 +60,9 @@ pub struct Note {
     pub has_snapshot: bool,
     /// Whether it has a photograph.
     pub has_photo: bool,
+    /// Hashes of the latest requests that have changed it and bore a key, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub requests: Vec<String>,
 }
 
 /// Who has written a note.

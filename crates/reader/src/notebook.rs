@@ -12,12 +12,12 @@ use crate::listing::Listing;
 /// One version of a note.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Version {
-    /// It counts from 1. Of two changes that were made at once and have one number, the greater key stands.
+    /// It counts from 1. Two have one number only if the catalog was lost between them, and then the later stands.
     pub number: u64,
-    /// The take that holds it. That has the number of the take which the note is pinned to.
-    pub key: Key,
     /// When it was written, in milliseconds since 1970.
     pub written_ms: u64,
+    /// The take that holds it. That has the number of the take which the note is pinned to.
+    pub key: Key,
     /// The id of its visit in the notebook, once it has one. No other note is in that.
     pub visit: Option<u64>,
 }

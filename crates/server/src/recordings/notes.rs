@@ -88,7 +88,7 @@ impl Recordings {
             .map_err(io::Error::other)?;
         if !Publisher::save_spool(config).unwrap_or(false) {
             return Err(io::Error::other(
-                "the note is not saved: that takes two relays that keep recordings, and the catalog",
+                "saving a note takes two relays that keep recordings, and the catalog",
             ));
         }
         Ok(())

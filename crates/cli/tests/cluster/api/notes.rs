@@ -109,6 +109,64 @@ fn a_note_is_added_once_changed_and_erased_and_events_say_so() {
     eventually("all is told once", || note_events(&service) == all.map(|it| (it.0.into(), it.1)));
 }
 
+/// Adds a note to the call `site`, and returns its path.
+fn add(service: &Service, take: u64) -> String {
+    let added = service.ask(0, "POST calls/site/notes", note(take, "Old"));
+    format!("calls/site/notes/{}", text(&added["id"]))
+}
+
+#[test]
+fn of_two_changes_at_once_none_is_confirmed_and_then_lost() {
+    let service = &Service::new();
+    let take = record(service, "site");
+    for (delay_ms, version) in
+        [0, 40, 80, 120].into_iter().flat_map(|it| [(it, None), (it, Some(1))])
+    {
+        let path = add(service, take);
+        let change = |relay, body| service.retry(relay, &format!("PATCH {path}"), &body).0;
+        let statuses = std::thread::scope(|scope| {
+            let first = scope.spawn(|| change(0, json!({ "text": "New", "version": version })));
+            std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+            let second = change(1, json!({ "photo": JPEG.0, "version": version }));
+            [first.join().unwrap(), second]
+        });
+        match version {
+            None => assert_eq!(statuses, [200, 200]),
+            Some(_) => assert!(matches!(statuses, [200, 409] | [409, 200]), "{statuses:?}"),
+        }
+        let stands = service.ask(2, &format!("GET {path}"), NONE);
+        let are_made = [stands["text"] == "New", stands["has_photo"] == true];
+        assert_eq!(are_made, statuses.map(|it| it == 200), "{stands}");
+    }
+}
+
+#[test]
+fn a_change_that_is_sent_again_does_not_undo_a_later_one() {
+    let service = Service::new();
+    let path = add(&service, record(&service, "site"));
+    let change = |relay, key, words| {
+        service.ask(relay, &format!("PATCH {path} {key}"), json!({ "text": words }))
+    };
+    change(0, "a", "Old");
+    change(0, "b", "First");
+    let last = change(1, "c", "Second");
+    for again in [change(2, "a", "Old"), change(2, "b", "First")] {
+        assert_eq!((text(&again["text"]), &again["version"]), ("Second", &last["version"]));
+    }
+}
+
+#[test]
+fn a_change_outranks_the_version_that_a_silent_relay_may_yet_save() {
+    let service = Service::new();
+    let path = add(&service, record(&service, "site"));
+    let id = path.rsplit('/').next().unwrap();
+    service.etcd.etcdctl(&format!("put /panorelay/catalog/note-claims/site/{id} 2"));
+    for (words, version) in [("Old", 3), ("New", 4)] {
+        let changed = service.ask(1, &format!("PATCH {path}"), json!({ "text": words }));
+        assert_eq!((text(&changed["text"]), &changed["version"]), (words, &json!(version)));
+    }
+}
+
 #[test]
 fn bad_notes_are_refused_and_a_link_reaches_only_its_own_recordings() {
     let mut service = Service::new();

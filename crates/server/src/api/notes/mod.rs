@@ -1,6 +1,7 @@
 //! The requests about notes. Unlike the rest of the API, they also come from players on any site.
 
 mod asker;
+mod claim;
 mod shown;
 mod table;
 mod writing;

@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use utoipa::{IntoParams, ToSchema};
 
 use super::asker::{Asker, AskerHeaders};
+use super::claim::{Claim, overtaken};
 use super::shown::{Found, Shown};
 use crate::api::answer::{Answer, Failure, check_range, conflict, forbidden, invalid, not_found};
 use crate::api::owner::{IdempotencyKey, Named};
@@ -30,6 +31,8 @@ use crate::api::owner::{IdempotencyKey, Named};
 const MAX_NOTES: usize = 2000;
 /// The most that are written or changed in one call in a minute.
 const MAX_WRITES: usize = 60;
+/// How many of the requests that have changed it a note recognises.
+const KEPT_REQUESTS: usize = 32;
 /// How often the call is told of a note, a second apart, until it has heard.
 const ANNOUNCEMENT_TRIES: usize = 10;
 /// The latest moment of a take.
@@ -147,6 +150,7 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
         changed_ms: made_ms,
         has_snapshot,
         has_photo,
+        requests: Vec::new(),
     };
     if !asker.reaches(&book, take) {
         return Err(forbidden("take is not one that this token can show"));
@@ -161,7 +165,8 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
     if book.notes.len() >= MAX_NOTES {
         return Err(conflict(format!("a call can have {MAX_NOTES} notes: delete some")));
     }
-    save(&asker, &book, (id, 1, take), note, pictures).await?;
+    check_pace(&book, made_ms)?;
+    save(&asker, (id, 1, take), note, pictures).await?;
     Ok((StatusCode::CREATED, Json(confirm(&asker, id).await?)))
 }
 
@@ -181,35 +186,87 @@ fn present(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)>
 }
 
 /// Changes a note's text or its photograph.
-#[utoipa::path(patch, path = "/api/calls/{name}/notes/{id}", params(Named, NotePath, AskerHeaders),
+#[utoipa::path(patch, path = "/api/calls/{name}/notes/{id}", params(Named, NotePath, IdempotencyKey, AskerHeaders),
     request_body = NoteChange, responses((status = OK, body = Shown), Failure))]
 pub async fn change_note(
     asker: Asker,
     Path(path): Path<NotePath>,
     Json(change): Json<NoteChange>,
 ) -> Answer<Json<Shown>> {
-    let (book, found) = asker.find_one(path.id()?).await?;
-    asker.rights.check_change(&found.note).map_err(forbidden)?;
-    let text = change.text.as_deref().map_or(Ok(found.note.text.clone()), check_text)?;
-    let old_photo = asker.picture(&found, NotePart::Photo).await?;
-    let photo = change.photo.map_or(Ok(old_photo.clone()), |it| check_picture("photo", it))?;
-    // A request that is sent again finds its change made.
-    if text != found.note.text || photo != old_photo {
-        if change.version.is_some_and(|it| it != found.version.number) {
-            return Err(conflict("someone has changed the note meanwhile"));
+    let (_, Found { id, note, .. }) = asker.find_one(path.id()?).await?;
+    asker.rights.check_change(&note).map_err(forbidden)?;
+    let request = asker.request.as_ref().map(|key| {
+        let whole = json!([key, asker.rights.key, change.text, change.photo, change.version]);
+        format!("{:.16}", blake3::hash(whole.to_string().as_bytes()).to_hex())
+    });
+    let change = CheckedChange {
+        text: change.text.as_deref().map(check_text).transpose()?,
+        photo: change.photo.map(|it| check_picture("photo", it)).transpose()?,
+        version: change.version,
+        request,
+    };
+    let mut claim = Claim::take(&asker.site.directory.store, &asker.call, id).await?;
+    let (standing, outcome) = match asker.find_one(id).await {
+        Ok((book, found)) => {
+            (found.version.number, change.make(&asker, &book, found, &mut claim).await)
         }
-        let (changed_ms, has_photo) = (asker.site.keys.now().ms(), photo.is_some());
+        Err(failure) => (0, Err(failure)),
+    };
+    let released = claim.release(outcome.as_ref().map_or(standing, |it| it.version)).await;
+    let shown = outcome?;
+    released?;
+    Ok(Json(shown))
+}
+
+/// A [`NoteChange`] that is valid.
+struct CheckedChange {
+    text: Option<String>,
+    photo: Option<Option<Bytes>>,
+    version: Option<u64>,
+    /// A hash of the request, if that has a key.
+    request: Option<String>,
+}
+
+impl CheckedChange {
+    /// Makes it to a note that was read under this claim.
+    async fn make(
+        self,
+        asker: &Asker,
+        book: &Notebook,
+        found: Found,
+        claim: &mut Claim,
+    ) -> Answer<Shown> {
+        let (standing, mut note) = (found.version.number, found.note.clone());
+        let old_photo = asker.picture(&found, NotePart::Photo).await?;
+        let mut photo = old_photo.clone();
+        if !self.request.as_ref().is_some_and(|it| note.requests.contains(it)) {
+            note.text = self.text.unwrap_or(note.text);
+            photo = self.photo.unwrap_or(photo);
+            let differs = note.text != found.note.text || photo != old_photo;
+            if differs && self.version.is_some_and(|it| it != standing) {
+                return Err(conflict("someone has changed the note meanwhile"));
+            }
+            // A request that changes nothing now could undo a later change, unless its version prevents that.
+            if differs || self.version.is_none() {
+                note.requests.extend(self.request);
+                note.requests.drain(..note.requests.len().saturating_sub(KEPT_REQUESTS));
+            }
+        }
+        if note == found.note && photo == old_photo && claim.is_settled(standing) {
+            return confirm(asker, found.id).await;
+        }
+        let changed_ms = asker.site.keys.now().ms();
+        check_pace(book, changed_ms)?;
+        let note = Note { changed_ms, has_photo: photo.is_some(), ..note };
         let pictures = [asker.picture(&found, NotePart::Snapshot).await?, photo];
-        let note = Note { text, changed_ms, has_photo, ..found.note };
-        let name = (found.id, found.version.number + 1, found.version.key.take);
-        save(&asker, &book, name, note.clone(), pictures).await?;
-        let shown = confirm(&asker, found.id).await?;
-        if (&shown.text, shown.changed_ms) != (&note.text, note.changed_ms) {
-            return Err(conflict("someone has changed the note at the same time"));
+        let number = claim.reserve(standing).await?;
+        save(asker, (found.id, number, found.version.key.take), note, pictures).await?;
+        let shown = confirm(asker, found.id).await?;
+        if (shown.version, shown.changed_ms) != (number, changed_ms) {
+            return Err(overtaken().into());
         }
-        return Ok(Json(shown));
+        Ok(shown)
     }
-    Ok(Json(confirm(&asker, found.id).await?))
 }
 
 /// Erases a note and its pictures for good.
@@ -232,18 +289,21 @@ pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
     if stands { Ok(StatusCode::NO_CONTENT) } else { Err(missing()) }
 }
 
-async fn save(
-    asker: &Asker,
-    book: &Notebook,
-    (id, version, take): (NoteId, u64, TakeId),
-    note: Note,
-    pictures: [Option<Bytes>; 2],
-) -> Answer<()> {
-    let last_minute = note.changed_ms.saturating_sub(60_000)..=note.changed_ms;
+fn check_pace(book: &Notebook, now_ms: u64) -> Answer<()> {
+    let last_minute = now_ms.saturating_sub(60_000)..=now_ms;
     if book.writes_ms.iter().filter(|it| last_minute.contains(it)).count() >= MAX_WRITES {
         let why = format!("a call takes {MAX_WRITES} notes and changes a minute: try again later");
         return Err(Failure(StatusCode::TOO_MANY_REQUESTS, why));
     }
+    Ok(())
+}
+
+async fn save(
+    asker: &Asker,
+    (id, version, take): (NoteId, u64, TakeId),
+    note: Note,
+    pictures: [Option<Bytes>; 2],
+) -> Answer<()> {
     let (recordings, call) = (asker.site.cluster.as_camera(), asker.call.clone());
     let save = move || recordings.save_note((&call, take), (id, version), (&note, pictures));
     Ok(asker.site.notes.run(save).await?)
