@@ -92,8 +92,15 @@ impl Meter {
     }
 
     /// Notes the tracks that the viewer is being sent. The base alone counts as 0, and the levels from 1.
+    /// The camera's own stream, once it has replaced the tiles, counts as the top level.
     pub fn sample_sharpness(&mut self, tracks: impl Iterator<Item = Track>) {
-        let mut tiles = Vec::from_iter(tracks.filter_map(Track::tile));
+        let tracks = Vec::from_iter(tracks);
+        if tracks == [Track::ORIGINAL] {
+            self.sharpness =
+                self.sharpness.map(|sum| sum + (CENTRAL_TILES * Level::ALL.len()) as u64);
+            return;
+        }
+        let mut tiles = Vec::from_iter(tracks.into_iter().filter_map(Track::tile));
         tiles.sort_unstable_by_key(|&(tile, level)| (tile.0, Reverse(level)));
         tiles.dedup_by_key(|it| it.0);
         tiles.sort_unstable_by_key(|it| Reverse(it.1));
@@ -129,5 +136,20 @@ impl Meter {
             self.due_at = interval.map(|interval| now + interval);
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cameras_own_stream_is_as_sharp_as_can_be_and_the_base_alone_not_at_all() {
+        let share = |tracks: &[Track]| {
+            let mut meter = Meter::default();
+            meter.sample_sharpness(tracks.iter().copied());
+            meter.sharpness[0] as f64 / meter.sharpness[1] as f64
+        };
+        assert_eq!([share(&[Track::ORIGINAL]), share(&[])], [1.0, 0.0]);
     }
 }
