@@ -63,6 +63,22 @@ By reading, the meter counts only tiles, and a viewer who is passed the camera's
 - The player said "The note is not saved: the note is not saved: that takes two relays…".
 - In the report, a note without pictures still keeps to a narrow column, so a long one takes more than a page.
 
+## After the fixes
+
+ad048cf3 has the changes of a note take turns and know their repeats, and mends the doubled words. The races and the second run under faults were repeated on a build with it.
+
+| Check | Result |
+|---|---|
+| Two changes with one `version` | One got 409 in all 36 tries, and the other stood |
+| The text and the photograph at once | Both stood, in all three |
+| A change that is sent again, by hand or by a relay that wakes | The later change stood, in all four |
+| The run under faults | Held for 122 notes from the API, 24 from a browser and 311 messages, of which six were refused aloud |
+| `note.deleted` after a lost catalog | Still missing, for 14 notes |
+
+The fix's author found one gap by reading, which nobody has run. Claims are lost with the catalog, so a change that is paused across that loss can still replace a later one. It is not itself confirmed.
+
+3dd6286e counts the camera's own stream as sharp. It was read, and not run.
+
 ## Not tried
 
 An archive, expiry, importing notes, webhooks, locks and mutes, network partitions, more than 45 viewers, other browsers, OBS, and a real camera.
@@ -70,7 +86,7 @@ Go live's first try failed, since Chromium sends no media from a network namespa
 
 ## Fault tests that have changed since 605af8db
 
-These verdicts come from reading the differences up to 7c121fde. No test was run for them.
+These verdicts come from reading the differences up to 3dd6286e. No test was run for them.
 
 | Test | Change | Verdict |
 |---|---|---|
