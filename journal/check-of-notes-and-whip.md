@@ -103,7 +103,7 @@ These verdicts come from reading the differences up to 3dd6286e. No test was run
 | `owner.test.ts`, of a call that is opened again | Waits for the first "mic on" | Slightly less strict. It used to fail on two, which was a race. Polling for a count of one would be as strict |
 | Tests of the relay, media, ingest and transport that build changed types | New fields and arguments | As strict |
 
-The old test of standbys also bounded the pace from above, at 190 to 230 in two seconds. `a_shard_answers_all_who_ask_at_once_at_the_pace_that_handshakes_allow` has only the lower bound, so it would pass with no pace at all.
+The old test of standbys also bounded the pace from above, at 190 to 230 in two seconds. `a_shard_answers_all_who_ask_at_once_at_the_pace_that_handshakes_allow` has only the lower bound, so it would pass with no pace at all. It has since been given an upper bound too.
 What now protects a home is `session.seat_changes_per_second`, which no test names. `large_ledgers.rs` tests that a slow report gives no wrong answer.
 
 Three changes are not to fault tests:

@@ -108,3 +108,58 @@ With a budget of 6.5 Mbit/s:
 | yard | mobile | 16 | 87.4 (86.9) | 97.0 | 37.11 | 34.03 | +2.38 | 1.05 | 34 | 28 | 5.0 |  |
 | yard | snap | 16 | 69.5 (66.7) | 97.1 | 41.38 | 38.55 | +2.91 | 3.61 | 34 | 35 | 0.4 |  |
 | yard | storm | 16 | 22.1 (20.5) | 59.3 | 39.21 | 34.91 | +2.61 | 2.08 | 33 | 36 | 1.7 |  |
+
+## With courses, errors as they are seen, and wander
+
+This is [the planner of courses](courses.md), [the weighed errors](errors-as-seen.md) and [the allowance for wander](wandering-delay.md) together, on a dev build of 2245170b and the fresh seeds 801 and 802.
+The seeds differ from those above, which moves a clip's PSNR by up to half a dB. The gain over the rival moves far less.
+
+- The gain on `swing` rose by 0.4 to 1.0 dB on every clip, for 5 to 9% fewer bytes. The weakest clips gained about 7 points of turns.
+- Storms gained up to 9 points on some clips, and nothing on the hall.
+- **The hall's `mobile` lost 2 points, and `stall` fails on the `mobile` of all four clips that are 1920 wide,** newly on `room`. Their stalls are within the limit, but only 98.1 to 98.7% of their pictures have an even age.
+- **The rule for a delay that wanders only on the way forth misfires on thin LTE.** Without it (`cc.sole_from=0.9999`), `lean`'s `mobile` had 93.7% in place of 91.8, 0.6 dB more at the 5th percentile, and a sixth less flicker. `park` gained 0.4 points. `stall` failed either way.
+
+| Clip | Scenario | Decoders | In time, % | At 0 dB, % | PSNR, dB | 5th percentile | Gain, dB | Mbit/s | On screen, % | Never used, % | Flicker | Fails |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| cliff | swing | 16 | 89.7 (88.6) | 98.2 | 37.45 | 28.71 | +4.19 | 2.00 | 46 | 20 | 2.3 |  |
+| cliff | mobile | 16 | 91.4 (91.3) | 95.1 | 34.96 | 26.77 | +3.43 | 1.10 | 43 | 19 | 6.5 |  |
+| cliff | snap | 16 | 86.8 (86.7) | 97.9 | 38.25 | 30.68 | +3.45 | 3.37 | 34 | 33 | 0.2 |  |
+| cliff | storm | 16 | 79.1 (78.9) | 92.6 | 37.86 | 29.43 | +4.09 | 2.07 | 39 | 27 | 1.8 |  |
+| park | swing | 16 | 90.2 (89.7) | 96.5 | 36.40 | 30.83 | +3.86 | 1.35 | 51 | 15 | 2.7 |  |
+| park | mobile | 16 | 82.5 (82.2) | 90.0 | 33.28 | 26.46 | +2.86 | 0.73 | 46 | 15 | 13.7 | stall |
+| park | snap | 16 | 88.2 (87.6) | 99.1 | 37.99 | 34.55 | +3.28 | 2.23 | 39 | 28 | 0.1 |  |
+| park | storm | 16 | 75.3 (70.5) | 85.7 | 36.01 | 30.30 | +3.54 | 1.40 | 47 | 21 | 2.6 |  |
+| lean | swing | 16 | 95.2 (94.8) | 98.3 | 33.75 | 27.09 | +4.70 | 1.39 | 46 | 19 | 2.7 |  |
+| lean | mobile | 16 | 91.8 (91.7) | 94.0 | 29.79 | 23.54 | +3.31 | 0.75 | 43 | 18 | 12.8 | stall |
+| lean | snap | 16 | 98.3 (98.0) | 99.8 | 35.86 | 32.42 | +4.15 | 2.35 | 34 | 32 | 0.0 |  |
+| lean | storm | 16 | 71.8 (71.6) | 83.6 | 33.62 | 26.13 | +4.39 | 1.43 | 42 | 24 | 2.6 |  |
+| tripod | swing | 16 | 95.3 (94.1) | 97.2 | 49.79 | 43.47 | +5.94 | 1.26 | 41 | 22 | 2.6 |  |
+| tripod | mobile | 16 | 85.3 (84.2) | 90.0 | 46.09 | 39.01 | +5.07 | 0.73 | 36 | 22 | 10.7 | stall |
+| tripod | snap | 16 | 99.9 (99.8) | 99.9 | 51.37 | 48.86 | +4.77 | 1.96 | 31 | 34 | 0.0 |  |
+| tripod | storm | 16 | 90.1 (89.6) | 90.7 | 49.50 | 42.62 | +5.30 | 1.30 | 37 | 25 | 2.4 | storm |
+| steep | swing | 16 | 97.3 (97.0) | 98.7 | 35.29 | 28.30 | +5.33 | 4.02 | 45 | 19 | 1.8 |  |
+| steep | mobile | 16 | 96.9 (96.9) | 97.6 | 31.31 | 26.26 | +4.07 | 2.16 | 43 | 19 | 5.4 |  |
+| steep | snap | 16 | 98.9 (98.6) | 99.6 | 37.46 | 33.48 | +4.68 | 6.78 | 34 | 33 | 0.0 |  |
+| steep | storm | 16 | 75.7 (75.4) | 87.9 | 35.18 | 27.49 | +4.94 | 4.12 | 41 | 25 | 1.6 |  |
+| room | swing | 16 | 96.3 (95.2) | 98.4 | 41.02 | 35.35 | +4.42 | 1.33 | 49 | 18 | 2.7 |  |
+| room | mobile | 16 | 93.5 (93.2) | 94.8 | 37.67 | 31.75 | +3.33 | 0.72 | 46 | 18 | 12.4 | stall |
+| room | snap | 16 | 99.7 (99.5) | 99.9 | 42.68 | 40.09 | +4.30 | 2.13 | 39 | 29 | 0.1 |  |
+| room | storm | 16 | 83.1 (81.4) | 96.4 | 40.83 | 35.17 | +4.14 | 1.36 | 45 | 22 | 2.7 |  |
+| yard | swing | 16 | 95.0 (94.4) | 98.3 | 40.91 | 35.98 | +4.28 | 2.07 | 53 | 15 | 2.3 |  |
+| yard | mobile | 16 | 94.3 (93.7) | 96.9 | 37.99 | 34.20 | +3.32 | 1.11 | 49 | 16 | 7.2 |  |
+| yard | snap | 16 | 97.6 (97.5) | 99.5 | 42.53 | 39.91 | +4.08 | 3.31 | 42 | 27 | 0.1 |  |
+| yard | storm | 16 | 60.6 (57.4) | 94.9 | 40.62 | 35.64 | +4.10 | 2.13 | 50 | 19 | 2.2 |  |
+| hall | swing | 16 | 96.9 (96.2) | 98.5 | 37.79 | 30.58 | +5.56 | 11.82 | 48 | 17 | 2.4 |  |
+| hall | mobile | 16 | 95.9 (95.6) | 96.8 | 33.30 | 28.95 | +4.14 | 6.20 | 43 | 19 | 4.5 |  |
+| hall | snap | 16 | 95.3 (95.2) | 98.4 | 40.72 | 35.67 | +5.30 | 19.81 | 38 | 29 | 0.1 |  |
+| hall | storm | 16 | 68.1 (66.7) | 88.9 | 37.15 | 29.99 | +5.07 | 12.07 | 45 | 22 | 2.4 |  |
+| hall | swing | 8 | 95.8 (95.6) | 97.4 | 37.52 | 30.42 | +5.30 | 11.78 | 48 | 18 | 2.5 |  |
+| hall | mobile | 8 | 96.1 (96.0) | 97.2 | 33.16 | 28.76 | +4.01 | 6.19 | 43 | 20 | 5.0 |  |
+| hall | snap | 8 | 95.3 (95.2) | 98.4 | 40.26 | 34.72 | +4.84 | 19.80 | 38 | 29 | 0.1 |  |
+| hall | storm | 8 | 68.5 (65.0) | 89.2 | 36.58 | 29.52 | +4.51 | 12.05 | 45 | 22 | 2.4 |  |
+
+With a budget of 6.5 Mbit/s:
+
+| Clip | Scenario | Decoders | In time, % | At 0 dB, % | PSNR, dB | 5th percentile | Gain, dB | Mbit/s | On screen, % | Never used, % | Flicker | Fails |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| hall | swing | 16 | 97.5 (97.2) | 99.5 | 34.48 | 30.53 | +6.05 | 5.56 | 51 | 12 | 1.9 |  |

@@ -93,6 +93,7 @@ test("a call that is opened again shows nothing of its last room, and offers no 
   await guide.waitForFunction(() => viewer.room.view?.role === "guide");
   await guide.evaluate((id) => viewer.room.rule(id, "muted"), mutedId);
   await Promise.all([sees(muted, "Muted"), guide.getByText("mic on").first().waitFor()]);
+  await expect.poll(() => guide.getByText("mic on").count(), { timeout: 60_000 }).toBe(1);
 
   await pressAndAnswer(owner, "End now", "accept");
   for (const it of [page, muted, guide]) await sees(it, "The call has ended");

@@ -43,7 +43,17 @@ impl Crowd {
 
     /// Has every viewer ask for a standby at once, and avoid so many relays of a zone. Returns its edge and
     /// the relay that it is given within so long.
-    fn ask(&mut self, (zone, failures): (u32, u32), within_ms: i64) -> Vec<[RelayId; 2]> {
+    fn ask(&mut self, avoided: (u32, u32), within_ms: i64) -> Vec<[RelayId; 2]> {
+        let answers = self.try_to_ask(avoided, within_ms).into_iter();
+        answers.map(|it| it.expect("it is answered in time")).collect()
+    }
+
+    /// The same, with none for a viewer that is not answered by then.
+    fn try_to_ask(
+        &mut self,
+        (zone, failures): (u32, u32),
+        within_ms: i64,
+    ) -> Vec<Option<[RelayId; 2]>> {
         let mut told = Vec::new();
         for (nth, &(edge, viewer)) in (0..).zip(&self.viewers) {
             let avoid = (nth..nth + failures).map(|it| RelayId((it * self.zones + zone) % RELAYS));
@@ -59,7 +69,7 @@ impl Crowd {
                     Message::Assignment { endpoints, .. } => Some(endpoints[0].relay),
                     _ => None,
                 });
-            [edge, standby.expect("it is answered in time")]
+            Some([edge, standby?])
         };
         self.viewers.iter().zip(told).map(answer).collect()
     }
@@ -91,6 +101,10 @@ fn a_shard_answers_all_who_ask_at_once_at_the_pace_that_handshakes_allow() {
     crowd.run(1000);
     crowd.viewers.retain(|&(edge, _)| edge == RelayId(0));
     assert_eq!(crowd.ask((1, 1), 1100).len(), 270);
+    crowd.run(3000);
+    // A shard answers one in 4 ms.
+    let answered = crowd.try_to_ask((1, 1), 400).iter().flatten().count();
+    assert!((75..=125).contains(&answered), "{answered}");
 }
 
 #[test]
