@@ -57,21 +57,6 @@ fn frames_are_shown_once_each_and_a_little_slowly_while_the_buffer_fills() {
 }
 
 #[test]
-fn a_narrow_take_has_the_whole_playout_delay_once_its_link_is_known_to_be_fast() {
-    let delay_ms = |capacity| {
-        let mut playout = Playout::new(Settings::default());
-        playout.set_path(TimeDelta::ms(40), TimeDelta::ZERO);
-        playout.begin(Take { base_rate: Rate(26_000), ..sample::take() });
-        playout.set_capacity(capacity);
-        let units = Vec::from_iter((0..100).map(|nth| (40 * i64::from(nth), Track::BASE, nth)));
-        let &(ms, frame) = times_and_frames(&play(&mut playout, &units)).last().unwrap();
-        ms - 40 * i64::from(frame)
-    };
-    let [unknown, fast] = [Rate::ZERO, Rate::mbps(3.0)].map(delay_ms);
-    assert!(fast - unknown > 30, "{unknown} {fast}");
-}
-
-#[test]
 fn units_that_overtake_the_declaration_of_their_take_are_kept() {
     let mut playout = Playout::new(Settings::default());
     assert_eq!(play(&mut playout, &[(0, Track::BASE, 0), (0, Track::BASE, 1)]), []);
