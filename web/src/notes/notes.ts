@@ -33,7 +33,8 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
   reword(player);
   const [panel, button] = [find(player, ".written"), find(player, "#written")];
   const [book, plays] = [new Book(element, viewer), isReplay(viewer)];
-  find(player, plays ? "#snapshot" : "#people").after(button);
+  if (plays) find(player, "#snapshot").after(button);
+  else find(player, ".room-bar").append(button);
   find(panel, "#show-chat").hidden = plays;
   if (plays) button.title = worded(button, "Notes (T)");
 

@@ -86,6 +86,16 @@ test("a tap on faded buttons only brings them back, and the recording mark never
   expect(await tracks()).toEqual(["ended"]);
 });
 
+test("the button for messages moves no other when it arrives", async () => {
+  const { join } = await startCall();
+  const page = await join("name=Ann", true);
+  const [messages, microphone] = [page.locator("#written"), page.getByTitle("Microphone")];
+  await Promise.all([messages.waitFor(), microphone.waitFor()]);
+  const beside = await microphone.boundingBox();
+  await messages.evaluate((it) => it.remove());
+  expect(await microphone.boundingBox()).toEqual(beside);
+});
+
 test("a microphone outlasts a new take, but not one that began while the browser slept", async () => {
   const { cluster, guide, join } = await startCall();
   const page = await join("name=Ann");
