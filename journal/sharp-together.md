@@ -163,3 +163,20 @@ With a budget of 6.5 Mbit/s:
 | Clip | Scenario | Decoders | In time, % | At 0 dB, % | PSNR, dB | 5th percentile | Gain, dB | Mbit/s | On screen, % | Never used, % | Flicker | Fails |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | hall | swing | 16 | 97.5 (97.2) | 99.5 | 34.48 | 30.53 | +6.05 | 5.56 | 51 | 12 | 1.9 |  |
+
+### A longer playout delay for narrow takes: built, and not kept
+
+Commit dc02635d reckons a packet's time by the measured link. On the same seeds, `mobile` gained 1.2 to 1.8 points on `lean`, `park` and the tripod, 0.3 to 0.7 dB at the 5th percentile, and had a quarter less flicker. `stall` still failed.
+Then survival's seed 151 froze a viewer, and overload trial 17000000092 ended with a frame unsaved. Both pass without it, and neither was traced. The next commit removes it.
+
+### The synthetic source, beside fd232922
+
+This is `scripts/turns.py sim` on one seed, 801. Each cell is the share of turns in time, and the stall in ms a minute. **LTE and crowded links have lost more than the half point that was allowed,** and `mixed` fails `stall` where it failed `quality`.
+
+| | fd232922 | Now | Without the rule for the way forth |
+|---|---|---|---|
+| `mobile` | 97.2, 12 | 96.4, 34 | 96.9, 24 |
+| The phones of `mixed` | 88.3, 71 | 88.0, 151 | 88.8, 116 |
+| Eight on a link | 98.6, 3 | 97.9, 2 | 97.8, 6 |
+
+All rows were run only with commit dc02635d's change. There `swing`, `snap`, `hands`, `storm`, `failover`, `far`, `still`, `15fps` and `12x6` were within 0.1 points of fd232922, and busy Wi-Fi was a point lower.
