@@ -735,3 +735,4 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A hang-up dropped pictures that were not yet sent](a-hang-up-dropped-unsent-pictures.md)
 - [An export ended with its last picture twice](an-export-ended-with-its-last-picture-twice.md)
 - [A front's full disk went unnamed](a-fronts-full-disk-went-unnamed.md)
+- [A feed never measured its link](a-feed-never-measured-its-link.md)

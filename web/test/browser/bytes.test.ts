@@ -10,8 +10,6 @@ import { linkOf, Site } from "./site";
 const CAMERA =
   "-re -f lavfi -i smptehdbars=s=768x384:r=15,noise=alls=14:allf=t -c:v libx264 -preset veryfast " +
   "-tune zerolatency -pix_fmt yuv420p -g 15 -b:v 250k -maxrate 250k -bufsize 200k";
-/** On a busy machine a feed gives the stream up, and may then wait two minutes before each new try. */
-const PATIENCE_MS = 900_000;
 const BUDGET_MBPS = 0.24;
 const ETHERNET_HEADER_BYTES = 14;
 
@@ -41,39 +39,32 @@ function colours(page: Page, isOriginal: boolean): Promise<number[]> {
   }, isOriginal);
 }
 
-test(
-  "a browser changes over to the camera's own stream, and back to tiles within a budget",
-  async () => {
-    const site = await Site.start("--keep-size");
-    onTestFinished(() => site.stop());
-    const owner = await site.makeCall("Thin");
-    const guide = await site.open(await linkOf(owner, "Open"));
-    const page = await site.open(await linkOf(guide, "Watch"));
-    const camera = await site.push(guide, "RTMP", CAMERA, { stdio: "ignore" });
-    await guide.close();
-    const original = await colours(page, true);
+test("a browser changes over to the camera's own stream, and back to tiles within a budget", async () => {
+  const site = await Site.start("--keep-size");
+  onTestFinished(() => site.stop());
+  const owner = await site.makeCall("Thin");
+  const guide = await site.open(await linkOf(owner, "Open"));
+  const page = await site.open(await linkOf(guide, "Watch"));
+  const camera = await site.push(guide, "RTMP", CAMERA, { stdio: "ignore" });
+  await guide.close();
+  const original = await colours(page, true);
 
-    const saved = owner.waitForResponse((response) => response.request().method() === "PATCH");
-    await owner.locator("input[name=max_mbps]").fill(String(BUDGET_MBPS));
-    await owner.locator("input[name=max_mbps]").blur();
-    expect((await (await saved).json()).max_mbps).toBe(BUDGET_MBPS);
-    await owner.close();
-    const tiled = await colours(page, false);
-    expect(Math.max(...original) - Math.min(...original)).toBeGreaterThan(100);
-    for (const [index, value] of tiled.entries())
-      expect(Math.abs(value - Number(original[index]))).toBeLessThan(25);
+  const saved = owner.waitForResponse((response) => response.request().method() === "PATCH");
+  await owner.locator("input[name=max_mbps]").fill(String(BUDGET_MBPS));
+  await owner.locator("input[name=max_mbps]").blur();
+  expect((await (await saved).json()).max_mbps).toBe(BUDGET_MBPS);
+  await owner.close();
+  const tiled = await colours(page, false);
+  expect(Math.max(...original) - Math.min(...original)).toBeGreaterThan(100);
+  for (const [index, value] of tiled.entries())
+    expect(Math.abs(value - Number(original[index]))).toBeLessThan(25);
 
-    // This counts every packet with its IP header, and the camera's acknowledgements too.
-    const [beganMs, before] = [performance.now(), receivedBytes(camera.pid)];
-    await sleep(10_000);
-    const bytes = receivedBytes(camera.pid) - before;
-    const mbps = (8 * bytes) / (performance.now() - beganMs) / 1000;
-    expect(mbps).toBeGreaterThan(0.3 * BUDGET_MBPS);
-    expect(mbps).toBeLessThan(BUDGET_MBPS);
-    expect(await page.evaluate(() => [viewer.status, viewer.showsOriginal])).toEqual([
-      "live",
-      false,
-    ]);
-  },
-  PATIENCE_MS,
-);
+  // This counts every packet with its IP header, and the camera's acknowledgements too.
+  const [beganMs, before] = [performance.now(), receivedBytes(camera.pid)];
+  await sleep(10_000);
+  const bytes = receivedBytes(camera.pid) - before;
+  const mbps = (8 * bytes) / (performance.now() - beganMs) / 1000;
+  expect(mbps).toBeGreaterThan(0.3 * BUDGET_MBPS);
+  expect(mbps).toBeLessThan(BUDGET_MBPS);
+  expect(await page.evaluate(() => [viewer.status, viewer.showsOriginal])).toEqual(["live", false]);
+});

@@ -3,14 +3,20 @@
 use std::ops::Range;
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Fec, Fragment, Media, Parity};
 
 use super::{Pace, Sender};
 use crate::fec::MAX_GROUP;
 use crate::history::Run;
-use crate::{JUMBO_MTU_BYTES, PACKET_OVERHEAD_BYTES};
+use crate::{JUMBO_MTU_BYTES, MTU_BYTES, PACKET_OVERHEAD_BYTES};
 
+/// A feed whose bursts have all been single packets for this long makes a pair of the next.
+const PAIR_AFTER: TimeDelta = TimeDelta::ms(1000);
+/// It does so only if the link seems to take longer than this over a packet. Otherwise a frame can fill two.
+const SLOW_PACKET: TimeDelta = TimeDelta::ms(20);
+/// The room for fragments in the first packet of that pair.
+const LEADING_BYTES: usize = 96;
 /// The last parity that covers a packet is numbered at most this much higher.
 const PARITY_REACH: u64 = (MAX_GROUP as u64 + 1) * Parity::GROUPS as u64;
 
@@ -76,6 +82,7 @@ impl<T: Clone> Sender<T> {
         let (count, mut runs) = (runs.size_hint().0, runs.filter(|it| it.1.len > 0).peekable());
         let Some((mut unit, mut rest)) = runs.next() else { return };
         let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, JUMBO_MTU_BYTES), self.pace());
+        let mut lead = self.needs_pair(now).then_some(LEADING_BYTES);
         let mut media = Media::empty(0);
         media.fragments.reserve(count);
         while rest.len > 0 {
@@ -88,6 +95,7 @@ impl<T: Clone> Sender<T> {
                 Fec::None => Media::overhead(media.number, take),
                 _ => Media::overhead(media.number + PARITY_REACH, take) + Parity::HEADER_BYTES,
             };
+            let max_bytes = lead.take().map_or(max_bytes, |it| header_bytes + it);
             let mut free = max_bytes - header_bytes;
             while free > 0 && rest.len > 0 && rest.header.take == take {
                 let overhead = rest.overhead_within(free, media.fragments.last());
@@ -114,6 +122,14 @@ impl<T: Clone> Sender<T> {
             self.transmit(now, max_bytes - free, &media, pace, conn, net);
         }
         self.end_burst(now);
+    }
+
+    /// Whether the next burst must have two packets, since single ones say nothing about the link's capacity.
+    /// A feed sends no more than its estimate allows, so an estimate of under a packet a frame would never rise.
+    fn needs_pair(&self, now: Time) -> bool {
+        now - self.last_train > PAIR_AFTER
+            && self.has_essentials()
+            && self.link.capacity.time_for(MTU_BYTES) > SLOW_PACKET
     }
 
     /// Sends a packet of so many bytes, and then the parity of a group that it fills.

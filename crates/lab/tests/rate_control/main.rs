@@ -47,6 +47,16 @@ fn a_fall_is_seen_within_about_a_round_trip_of_the_news() {
 }
 
 #[test]
+fn a_feed_that_begins_at_under_a_packet_a_frame_finds_the_rate_of_its_link() {
+    for mbps in [0.1, 1.0, 20.0] {
+        let mut feed = Ours::feed(0.012);
+        feed.usage = Some(0.8);
+        let found = alone(&link(&[(0, mbps)]), &mut feed).target_mbps(5000..END_MS, 50);
+        assert!((0.7..1.3).contains(&(found / mbps)), "it takes {mbps} Mbit/s for {found:.2}");
+    }
+}
+
+#[test]
 fn bursts_that_are_sized_for_a_gap_are_not_taken_for_another_flows() {
     let steps = Vec::from_iter((0..30).step_by(3).zip([1.2, 0.5, 0.8, 0.4].into_iter().cycle()));
     for gap_ms in [45, 50, 80] {
