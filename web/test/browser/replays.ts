@@ -42,12 +42,18 @@ export async function recordedFor(cluster: Cluster, call: string, seconds: numbe
 }
 
 /** Makes a request of the API, as the owner. */
-export async function ask(cluster: Cluster, method: string, path: string, body?: object) {
+export async function ask(
+  cluster: Cluster,
+  method: string,
+  path: string,
+  body?: object,
+  moreHeaders: Record<string, string> = {},
+) {
   const { origin, hash } = new URL(cluster.link(""));
   const headers = { Authorization: `Bearer ${hash.slice(7)}`, "Content-Type": "application/json" };
   const answer = await fetch(`${origin}/api/${path}`, {
     method,
-    headers,
+    headers: { ...headers, ...moreHeaders },
     body: JSON.stringify(body),
   });
   expect(answer.ok, await answer.clone().text()).toBe(true);
