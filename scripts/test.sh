@@ -61,10 +61,14 @@ for suite in "$@"; do
   fi
   [ "$suite" != bench ] || finish_simulations
   began=$SECONDS
-  run "$suite" || failed+=("$suite")
+  run "$suite" > >(tee "target/$suite.out") 2>&1 || failed+=("$suite")
   echo "The suite $suite took $((SECONDS - began)) s."
 done
 finish_simulations
 
+# The suites print thousands of lines, so the end names what failed.
+for suite in "${failed[@]}"; do
+  grep -aE 'FAIL|TIMEOUT|SIG[A-Z]+ |Unhandled|originated in' "target/$suite.out" | cut -c1-200 | uniq | tail -n 8 >&2
+done
 [ ${#failed[@]} -eq 0 ] || echo "FAILED: ${failed[*]}" >&2
 exit ${#failed[@]}
