@@ -35,6 +35,21 @@ The same cause dropped the sound from before the first picture, if the kill came
 
 **Wrong guess.** The first picture comes twice in fragmented MP4 with B-frames, and in Matroska with AAC at 60 frames/s. That has nothing to do with a kill: in those files the sound begins over a frame before the pictures, and it is kept.
 
+## Nothing to export
+
+A `publish` had once been killed while its pipe of MP4 had sent one fragment, and nothing was recorded. We wrote the start of 22 kinds of pipe, left each open, killed `publish` after 2.5 to 22 s, and ran `--spool-only`. That showed three causes.
+
+| Cause | What it cost | Fix |
+|---|---|---|
+| ffmpeg searches 2,500 packets of SMPTE 302M for a compressed codec before it passes any packet on. Ours have 256 samples | Every pipe with sound that was put in MPEG-TS had no take until 13 s of it had come. Tests missed that, since their pipes ended, which ends the search | The decoder of PCM is told to search one packet |
+| A log without a take was removed when its input failed | After 15 s without a picture, `publish` gave up and erased all that it had logged: 7 s of 7 | Only a refusal drops the log. A stall leaves it as a backlog |
+| The log began only once ffmpeg had studied the pipe and given a picture | A kill lost, in silence, 3 s of bare H.264 or MPEG-PS, and half a second of MP4 or NUT. MPEG-2 in MPEG-TS was named as lost | The log has the pipe's own bytes until its first take, up to 32 MiB. The next process makes its pieces of those |
+
+The first two together give just what was reported, if the kill came after `publish` had given up. The pipe's own bytes need no parser here, since they are only ever read from their start.
+A shorter study was no cure: `-analyzeduration` of one second changed nothing for MP4, and any study has a length.
+
+**Wrong guess.** We took the third cause for the report's. But a fragment of 3.5 s gets through ffmpeg's study at any frame rate that we tried, and was recorded whole after an early kill.
+
 ## What is still not the same
 
 The log's times are whole milliseconds, so sound can lie up to 1 ms otherwise against its picture. It has 16 bits.

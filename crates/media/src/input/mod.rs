@@ -19,7 +19,9 @@ mod playback;
 mod pull;
 mod push;
 mod reader;
+mod reopen;
 mod retime;
+mod sequel;
 mod soundtrack;
 mod stream_log;
 mod take;
@@ -33,7 +35,8 @@ pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::{NewLog, Push};
 pub use self::push::Balance;
 pub use self::stream_log::{
-    Backlog, Claim, Loan, LogFolder, LogSetup, LogWatch, Receipt, Share, StreamLog, Unconfirmed,
+    Backlog, Claim, Loan, LogFolder, LogSetup, LogWatch, Opening, Receipt, Share, StreamLog,
+    Unconfirmed,
 };
 pub use self::take::{Input, Sequel};
 pub use self::takes::InputTakes;

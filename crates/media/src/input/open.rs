@@ -1,7 +1,7 @@
 //! Starts an input: one that has a name, or a stream whose bytes pass through our hands.
 
+use std::cell::Cell;
 use std::io::{self, Read};
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,16 +15,15 @@ use super::decode::{
 };
 use super::demux::Container;
 use super::jitter_buffer::JitterBuffer;
-use super::ledger::{Handover, Ledger, ROUNDING_S};
+use super::ledger::{Handover, Ledger};
 use super::local::{Local, Supply, other_options, repeats};
 use super::playback::Playback;
 use super::pull::Pull;
-use super::push::{
-    Books, Pump, Remainder, Study, Thinning, TimedPieces, Window, decoded_s, undecoded,
-};
+use super::push::{Pump, Remainder, Study, Thinning, decoded_s};
 use super::reader::Timing;
 use super::retime::Retimer;
-use super::stream_log::{Backlog, Cursor, Loan, LogSetup, Share, StreamLog};
+use super::sequel::Part;
+use super::stream_log::{Backlog, StreamLog};
 use super::take::{Input, Sequel};
 use super::timeline::Plan;
 use crate::{Error, Lineage, Picture};
@@ -58,6 +57,25 @@ impl Input {
         timeout: Duration,
         new_log: Option<NewLog>,
     ) -> Result<Self, Error> {
+        let last_log = Cell::new(None);
+        let begin_log = |new_log: NewLog| new_log().inspect(|log| last_log.set(Some(log.clone())));
+        let new_log = new_log.map(|new_log| move || begin_log(new_log));
+        let new_log = new_log.as_ref().map(|it| it as NewLog);
+        Self::open_any(name, options, fps, optics, timeout, new_log).inspect_err(|error| {
+            // Only what is refused is not recorded. Too little may have come for a decoder that waits for more.
+            let is_kept = matches!(error, Error::Stalled(_) | Error::Io(_));
+            last_log.take().iter().filter(|_| is_kept).for_each(|log| log.leave_rest());
+        })
+    }
+
+    fn open_any(
+        name: &str,
+        options: &[String],
+        fps: Option<f64>,
+        optics: Optics,
+        timeout: Duration,
+        new_log: Option<NewLog>,
+    ) -> Result<Self, Error> {
         // ffmpeg takes whatever precedes a colon for a protocol.
         let is_ambiguous =
             name.contains(':') && Path::new(name).is_relative() && Path::new(name).exists();
@@ -78,6 +96,10 @@ impl Input {
         let log = || new_log.filter(|_| !is_lasting).map(|new_log| new_log()).transpose();
         let is_live = is_live(name);
         let open = |name: &str, pipe: Option<Arc<Pipe>>, options: &[String]| {
+            let pipes_log = pipe.as_ref().map(|_| log()).transpose()?.flatten();
+            if let Some((log, pipe)) = pipes_log.as_ref().zip(pipe.as_ref()) {
+                log.keep_opening(pipe, options.into(), false);
+            }
             let input = Named { name, pipe, options, timeout };
             let opened = input.decode(optics)?;
             // A file on a web server can be published again too.
@@ -85,7 +107,9 @@ impl Input {
             if new_log.is_none() || is_lasting || is_file {
                 return Self::retimed(opened, fps, is_live, began, timeout);
             }
-            decode(Push::resume(Sequel::of_remuxed(input.remux(opened)?, is_live, log()?))?)
+            let bytes = input.remux(opened)?;
+            let log = if pipes_log.is_some() { pipes_log } else { log()? };
+            decode(Push::resume(Sequel::of_remuxed(bytes, is_live, log))?)
         };
         let pipe = Pipe::named(name);
         let names_format =
@@ -95,8 +119,17 @@ impl Input {
         let others =
             local.as_ref().map(|it| other_options(options, it.container)).unwrap_or_default();
         let more = repeats(&others).filter(|_| is_mpegts && pipe.is_none());
+        let following = FOLLOW_PIDS.map(String::from).into_iter().filter(|_| is_mpegts);
+        let all_options = Vec::from_iter(following.chain(options.iter().cloned()));
+        let direct_log = || {
+            let log = log()?;
+            if let Some((log, pipe)) = log.as_ref().zip(pipe.as_ref()) {
+                log.keep_opening(pipe, all_options.clone(), true);
+            }
+            io::Result::Ok(log)
+        };
         if let Some(local) = local.filter(|_| others.is_empty() || more.is_some())
-            && let Ok(push) = Push::resume(Sequel::of_local(local, log()?))
+            && let Ok(push) = Push::resume(Sequel::of_local(local, direct_log()?))
         {
             pipe.inspect(|pipe| _ = pipe.limit_keeping());
             // One pass is probed first, since an endless stream without pictures would be probed for ever.
@@ -105,8 +138,7 @@ impl Input {
             return decode(Push::resume(Sequel::of_local(Local::repeated(name, more)?, None))?);
         }
         let Some(pull) = Pull::start(name, options, timeout)? else {
-            let following = FOLLOW_PIDS.map(String::from).into_iter().filter(|_| is_mpegts);
-            return open(name, pipe, &Vec::from_iter(following.chain(options.iter().cloned())));
+            return open(name, pipe, &all_options);
         };
         if let Some(container) = pull.container()
             && let Ok(push) = Push::probe_timed(container, pull.bytes(), pull.arrivals(), log()?)
@@ -182,100 +214,6 @@ impl Input {
         playback.live_at = is_live.then_some(began);
         playback.waited = (!is_live && !streams.has_length).then(|| began.elapsed());
         Ok(Self::new(playback, Picture::new(streams.size), streams.has_sound))
-    }
-}
-
-/// The pictures of a stream that one reader is to play, and where the frames end that it goes straight on from.
-struct Part {
-    pictures_s: Range<f64>,
-    resumes_s: Option<f64>,
-}
-
-impl Sequel {
-    /// Starts to read a whole stream, as [`Push::probe_timed`] does, and waits for none of it.
-    pub fn of_stream(
-        container: Container,
-        stream: impl Read + Send + 'static,
-        arrived: impl Fn() -> Option<Duration> + Send + 'static,
-        log: Option<Arc<StreamLog>>,
-    ) -> Self {
-        Self::of_pieces(
-            container,
-            TimedPieces::new(container, Box::new(stream), Box::new(arrived)),
-            log,
-        )
-    }
-
-    /// The same for a file or a pipe.
-    fn of_local(local: Local, log: Option<Arc<StreamLog>>) -> Self {
-        let (longest_gap_s, Local { container, supply, bytes }) = (local.longest_gap_s(), local);
-        let pieces =
-            TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(longest_gap_s);
-        log.iter().for_each(|log| log.note_piped());
-        let mut whole = Self::of_pieces(container, pieces, log);
-        // A file's sound is played from its start, however late its pictures begin.
-        whole.remainder.window.owed = (supply == Supply::File).then_some(i64::MIN);
-        Self { supply, ..whole }
-    }
-
-    /// The same for an input that ffmpeg puts in MPEG-TS. It has a pace of its own if it `is_live`.
-    fn of_remuxed(bytes: Box<dyn Read + Send>, is_live: bool, log: Option<Arc<StreamLog>>) -> Self {
-        let (container, began) = (Container::MpegTs, Instant::now());
-        if is_live {
-            return Self::of_stream(container, bytes, move || Some(began.elapsed()), log);
-        }
-        // Its gaps and its first sound are kept, as they would be without a log.
-        let pieces = TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(f64::MAX);
-        log.iter().for_each(|log| log.note_piped());
-        let mut whole = Self::of_pieces(container, pieces, log);
-        whole.remainder.window.owed = Some(i64::MIN);
-        Self { supply: Supply::Pipe, ..whole }
-    }
-
-    fn of_pieces(container: Container, pieces: TimedPieces, log: Option<Arc<StreamLog>>) -> Self {
-        let log = log.unwrap_or_else(|| StreamLog::in_memory(LogSetup::default()));
-        let (cursor, stream) =
-            (log.receive(container, pieces), Lineage::of(log.setup().provenance));
-        let all = Part { pictures_s: f64::MIN..f64::MAX, resumes_s: None };
-        Self::of_part(container, cursor, log, stream, all)
-    }
-
-    /// Starts to read a share that another process lends over a `link`, into a `log` of its own.
-    pub fn of_link(share: &Share, link: impl Read + Send + 'static, log: Arc<StreamLog>) -> Self {
-        Self::of_share(share, log.borrow(share, link), log)
-    }
-
-    /// A share that a log of this process lends.
-    pub fn of_loan(loan: &Loan) -> Self {
-        Self::of_share(loan.share(), loan.cursor(), loan.log().clone())
-    }
-
-    fn of_share(share: &Share, cursor: Cursor, log: Arc<StreamLog>) -> Self {
-        let part = Part { pictures_s: share.pictures_s.clone(), resumes_s: share.resumes_s };
-        Self::of_part(share.container, cursor, log, Lineage::of(share.setup.provenance), part)
-    }
-
-    fn of_part(
-        container: Container,
-        cursor: Cursor,
-        log: Arc<StreamLog>,
-        stream: Lineage,
-        Part { pictures_s, resumes_s }: Part,
-    ) -> Self {
-        let from_s = Some(pictures_s.start).filter(|&it| it > 0.0);
-        let start = from_s.map_or(i64::MIN, |it| undecoded(it + ROUNDING_S));
-        let books = Arc::new(Books::of(start..undecoded(pictures_s.end - ROUNDING_S)));
-        cursor.tap().enter_in(&books);
-        let mut ledger = Ledger::of_stream(stream.into());
-        ledger.from_s = from_s;
-        ledger.resumes_s = resumes_s;
-        let remainder = Remainder::new(Window::new(container, cursor, books.clone()), 0, ledger);
-        Self { remainder, account: Account::new(books, log), supply: Supply::Live }
-    }
-
-    /// Reads it to its end, into its account and its log, without decoding it.
-    pub fn skip(mut self) {
-        while self.remainder.window.cursor.next().is_some() {}
     }
 }
 
@@ -366,13 +304,14 @@ impl Push {
         let (container, thinning) = (window.container, Thinning::new(probe.fps, fps));
         let from_s = decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0));
         let has_true_times = window.kept().any(|piece| piece.codec.has_true_times());
+        let has_pcm = window.kept().any(|piece| container.is_pcm(&piece.codec));
         let pump = Arc::new(Pump::new(&window, thinning, from_s, self.handover));
         let feed = |decoder| {
             let pump = pump.clone();
             std::thread::spawn(move || pump.run(start, window, decoder));
         };
         let thinning = &thinning.map(Thinning::filter).unwrap_or_default();
-        let stream = Pushed { container, has_sound, analysis_s, thinning };
+        let stream = Pushed { container, has_sound, has_pcm, analysis_s, thinning };
         let decoder = Decoder::pushed(&stream, &probe, self.optics, feed, START_TIMEOUT)?;
         let streams = decoder.1.streams;
         let plan = Plan {

@@ -9,8 +9,8 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{
-    Backlog, Claim, Container, Event, Input, InputTakes, LogFolder, LogSetup, Push, Sequel, Step,
-    StreamLog, VoiceInbox,
+    Backlog, Claim, Container, Error, Event, Input, InputTakes, LogFolder, LogSetup, Opening, Push,
+    Sequel, Source, Step, StreamLog, VoiceInbox,
 };
 use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
@@ -124,9 +124,7 @@ impl Process {
         assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
         let (path, clip) = (pipe.clone(), clip.to_vec());
         std::thread::spawn(move || std::fs::write(path, clip));
-        let (name, new_log) = (pipe.to_str().unwrap(), || Ok(self.log.clone()));
-        let input =
-            Input::open_with_optics(name, &[], None, Default::default(), TIMEOUT, Some(&new_log));
+        let input = open(pipe.to_str().unwrap(), &self.log, TIMEOUT);
         eventually(|| self.log.has_ended());
         input.unwrap()
     }
@@ -150,6 +148,10 @@ impl Process {
         drop(self.log);
         self.closed.recv_timeout(TIMEOUT).unwrap();
         damage();
+        if let Some(opening) = Opening::find(self.folder.path()).unwrap() {
+            let log = StreamLog::start(self.folder.clone(), opening.setup).unwrap();
+            opening.restore(self.folder.path(), log).unwrap();
+        }
         let record = |backlog: Backlog| {
             let log = StreamLog::start(self.folder.clone(), SETUP).unwrap();
             let source = InputTakes::of_backlog(
@@ -220,7 +222,6 @@ fn a_pipe_has_as_many_frames_whether_or_not_its_process_crashes() {
         let sources = "-v error -f lavfi -i testsrc2=s=384x192:r=30 -f lavfi -i sine=r=48000";
         let arguments = format!("{sources} -t 2 -c:v libx264 -bf 2 -g 30 -c:a aac -f {format} -");
         let clip = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout;
-        let frames = |takes: &Recording| takes.iter().map(|it| it.1.len()).sum::<usize>();
         let whole = frames(&first_take_of(Process::new().read_pipe(&clip), usize::MAX, now).0);
         for kept in [0, 40] {
             let process = Process::new();
@@ -230,6 +231,80 @@ fn a_pipe_has_as_many_frames_whether_or_not_its_process_crashes() {
             assert_eq!(frames(&own) + frames(&process.crash()), whole, "{format}, {kept} kept");
         }
     }
+}
+
+/// A pipe that stays open, and whose sender has written so many pictures, at ten a second.
+struct OpenPipe {
+    name: String,
+    clip: Vec<u8>,
+    _sender: (std::fs::File, TempDir),
+}
+
+impl OpenPipe {
+    fn new(encoding: &str, pictures: usize) -> Self {
+        let sources = "-v error -f lavfi -i testsrc2=s=384x192:r=10 -f lavfi -i sine=r=48000";
+        let arguments = format!("{sources} -t {} {encoding} -", pictures as f64 / 10.0);
+        let clip = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout;
+        let folder = TempDir::new().unwrap();
+        let name = folder.path().join("pipe").display().to_string();
+        assert!(Command::new("mkfifo").arg(&name).status().unwrap().success());
+        let sender = std::fs::File::options().read(true).write(true).open(&name).unwrap();
+        let (mut writer, bytes) = (sender.try_clone().unwrap(), clip.clone());
+        std::thread::spawn(move || writer.write_all(&bytes));
+        Self { name, clip, _sender: (sender, folder) }
+    }
+}
+
+fn open(name: &str, log: &Arc<StreamLog>, timeout: Duration) -> Result<Input, Error> {
+    let new_log = || Ok(log.clone());
+    Input::open_with_optics(name, &[], None, Default::default(), timeout, Some(&new_log))
+}
+
+fn frames(takes: &Recording) -> usize {
+    takes.iter().map(|it| it.1.len()).sum()
+}
+
+#[test]
+fn a_recorded_pipe_with_sound_begins_with_its_first_seconds() {
+    for format in ["matroska", "mp4 -movflags frag_keyframe+empty_moov"] {
+        let pipe = OpenPipe::new(&format!("-c:v libx264 -bf 0 -c:a aac -f {format}"), 70);
+        assert!(
+            open(&pipe.name, &Process::new().log, 9 * TIMEOUT).unwrap().has_sound(),
+            "{format}"
+        );
+    }
+}
+
+#[test]
+fn a_crash_loses_nothing_of_a_pipe_that_is_still_being_studied() {
+    for (encoding, pictures) in [
+        ("-c:v libx264 -bf 0 -c:a pcm_s16le -f mov -movflags frag_keyframe+empty_moov", 5),
+        ("-c:v libx264 -an -f h264", 30),
+        ("-c:v mpeg2video -an -f vob", 30),
+        ("-c:v mpeg2video -an -f mpegts", 10),
+    ] {
+        let (pipe, live, crashed) =
+            (OpenPipe::new(encoding, pictures), Process::new(), Process::new());
+        let (name, log) = (pipe.name.clone(), live.log.clone());
+        std::thread::spawn(move || open(&name, &log, 9 * TIMEOUT).map(drop));
+        eventually(|| {
+            std::fs::read(live.folder.path().join("opening")).is_ok_and(|it| it == pipe.clip)
+        });
+        for file in std::fs::read_dir(live.folder.path()).unwrap().flatten() {
+            _ = std::fs::copy(file.path(), crashed.folder.path().join(file.file_name()));
+        }
+        assert_eq!(frames(&crashed.crash()), pictures, "{encoding}");
+    }
+}
+
+#[test]
+fn a_pipe_that_stalls_before_it_has_been_opened_is_left_to_its_log() {
+    let (pipe, process) = (OpenPipe::new("-c:v libx264 -an -f h264", 10), Process::new());
+    let opened = open(&pipe.name, &process.log, Duration::from_secs(5));
+    assert!(matches!(opened, Err(Error::Stalled(_))));
+    let is_spent = process.folder.is_spent.clone();
+    assert_eq!(frames(&process.crash()), 10);
+    assert!(!is_spent.load(Ordering::Relaxed));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use panorelay_client::camera::{self, Uploader};
 use panorelay_media::{
     Backlog, Codec, Error, Format, Input, InputTakes, LiveEncoder, LogFolder, LogSetup, Notice,
-    Settings, Source, Step, StreamLog, VoiceInbox,
+    Opening, Settings, Source, Step, StreamLog, VoiceInbox,
 };
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
@@ -202,6 +202,15 @@ fn encode_log(
         return Ok(false);
     }
     let cluster = cluster_of(spool, folder)?;
+    if let Some(opening) = Opening::find(folder)? {
+        let log = StreamLog::start(LeftLog(folder.into()), opening.setup)?;
+        match opening.restore(folder, log) {
+            Err(Error::Unreadable(why)) => (config.report)(Report::Notice(format!(
+                "Nothing can be recorded of the start of a pipe: {why}"
+            ))),
+            restored => restored?,
+        }
+    }
     let mut backlogs = Backlog::find(folder)?;
     let encoded = backlogs.iter_mut().try_for_each(|backlog| {
         backlog.take = claim_number(numbers, backlog.take);

@@ -43,6 +43,8 @@ const CONFINEMENT: [&str; 8] = [
 pub struct Pushed<'a> {
     pub container: Container,
     pub has_sound: bool,
+    /// Whether that is the PCM of SMPTE 302M.
+    pub has_pcm: bool,
     /// How much of it ffmpeg may study before it decodes any. It decodes for that too, on one thread.
     pub analysis_s: Option<f64>,
     /// A filter that leaves pictures out, with a comma after it; or nothing.
@@ -109,6 +111,8 @@ pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -
     command.args(pushed_options(stream.container, stream.analysis_s.unwrap_or(0.0)));
     command.args(["-fpsprobesize", "0"]);
     command.args(stream.analysis_s.is_none().then_some("-nofind_stream_info"));
+    // ffmpeg would search 2,500 packets of it for some compressed codec, and pass nothing on meanwhile.
+    command.args(["-max_probe_packets", "1"].iter().filter(|_| stream.has_pcm));
     command.args(hardware_options()).args(QUICK_CONCEALMENT);
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
     add_logging(&mut command, "info");

@@ -14,6 +14,9 @@ const MAX_KEPT_BYTES: usize = 32 << 20;
 const SOCKET_SCHEME: &str = "unix:";
 const STANDARD_INPUT: [&str; 4] = ["-", "pipe:", "pipe:0", "/dev/stdin"];
 
+/// Is given a pipe's bytes as they are read, and None once it is given no more.
+type Tap = Box<dyn Fn(Option<&[u8]>) + Send>;
+
 /// The standard input, a named pipe, or a local socket that is listening.
 pub struct Pipe {
     name: String,
@@ -21,6 +24,7 @@ pub struct Pipe {
     source: Mutex<Option<File>>,
     kept: Mutex<Vec<u8>>,
     max_kept_bytes: AtomicUsize,
+    tap: Mutex<Option<Tap>>,
     /// How many readers it has had. Only the last is fed.
     readers: AtomicUsize,
 }
@@ -31,9 +35,40 @@ impl Pipe {
         let is_named_pipe = Path::new(name).metadata().is_ok_and(|it| it.file_type().is_fifo());
         let socket = name.strip_prefix(SOCKET_SCHEME).and_then(|it| Path::new(it).metadata().ok());
         let is_socket = socket.is_some_and(|it| it.file_type().is_socket());
-        let ((source, kept, readers), max_kept_bytes) = (Default::default(), usize::MAX.into());
         (is_named_pipe || is_socket || STANDARD_INPUT.contains(&name))
-            .then(|| Arc::new(Self { name: name.into(), source, kept, max_kept_bytes, readers }))
+            .then(|| Self::new(name, None))
+    }
+
+    /// One that gives a file's bytes.
+    pub fn of_file(file: File) -> Arc<Self> {
+        Self::new("", Some(file))
+    }
+
+    fn new(name: &str, source: Option<File>) -> Arc<Self> {
+        let ((kept, tap, readers), max_kept_bytes) = (Default::default(), usize::MAX.into());
+        Arc::new(Self {
+            name: name.into(),
+            source: source.into(),
+            kept,
+            max_kept_bytes,
+            tap,
+            readers,
+        })
+    }
+
+    /// Has its start go to a `tap` too, in place of any earlier one.
+    pub fn tap(&self, tap: Tap) {
+        let kept = self.kept();
+        *self.tap.lock().expect("nothing panics with it") = Some(tap);
+        self.pass_on(&kept, 0);
+    }
+
+    /// Gives the tap what is `kept` from some byte on.
+    fn pass_on(&self, kept: &[u8], from: usize) {
+        let mut tap = self.tap.lock().expect("nothing panics with it");
+        let is_short = kept.len() < MAX_KEPT_BYTES;
+        tap.iter().for_each(|tap| tap(is_short.then(|| &kept[from..])));
+        tap.take_if(|_| !is_short);
     }
 
     /// Its first bytes.
@@ -85,7 +120,11 @@ impl Pipe {
             }
             match source.read(&mut buffer)? {
                 0 => return Ok(()),
-                len => self.kept().extend(&buffer[..len]),
+                len => {
+                    let mut kept = self.kept();
+                    kept.extend(&buffer[..len]);
+                    self.pass_on(&kept, kept.len() - len);
+                }
             }
         }
     }

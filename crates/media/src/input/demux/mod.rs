@@ -50,6 +50,11 @@ impl Container {
         self == Self::MpegTs && id == mpegts::LATM
     }
 
+    /// Whether a codec is the PCM of SMPTE 302M.
+    pub(super) fn is_pcm(self, codec: &Codec) -> bool {
+        self == Self::MpegTs && mpegts::is_pcm(codec)
+    }
+
     /// Writes a piece's `time` and `shown_after` into its bytes.
     pub(super) fn restamp(self, piece: &mut Piece) {
         let Some(time) = piece.time else { return };

@@ -157,7 +157,7 @@ impl MpegTs {
         piece.length = match piece.codec.id {
             0x03 | 0x04 => duration::mpeg(data),
             0x0f => duration::adts(data),
-            PRIVATE if is_named(&piece.codec, PCM) => duration::smpte_302m(data),
+            _ if is_pcm(&piece.codec) => duration::smpte_302m(data),
             PRIVATE => duration::opus_in_mpegts(data),
             _ => None,
         };
@@ -265,6 +265,11 @@ fn rank(kind: Kind, codec: &Codec) -> Option<u8> {
         (Kind::Sound, 0x81 | 0x82 | 0x87) => Some(1),
         _ => None,
     }
+}
+
+/// Whether a track is of SMPTE 302M.
+pub fn is_pcm(codec: &Codec) -> bool {
+    codec.id == PRIVATE && is_named(codec, PCM)
 }
 
 /// Whether a track's descriptors register it under a name.

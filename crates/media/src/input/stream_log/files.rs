@@ -27,6 +27,8 @@ pub const SETTLED: &str = "settled.json";
 /// Logs of fd232922 name the times that a deletion covers in this file.
 const DELETED: &str = "deleted";
 pub const SETUP: &str = "setup.json";
+pub const OPENING: &str = "opening.json";
+pub const OPENING_BYTES: &str = "opening";
 pub const STRETCH: &str = "take";
 
 /// What another process must know in order to record a logged stream.
@@ -75,7 +77,7 @@ pub fn read_setup(folder: &Path) -> io::Result<Option<(Container, LogSetup)>> {
     Ok((!bytes.is_empty()).then(|| serde_json::from_slice(&bytes)).transpose()?)
 }
 
-fn read_or_empty(path: &Path) -> io::Result<Vec<u8>> {
+pub fn read_or_empty(path: &Path) -> io::Result<Vec<u8>> {
     if path.try_exists()? { fs::read(path) } else { Ok(Vec::new()) }
 }
 

@@ -13,11 +13,13 @@ use panorelay_proto::units::Rate;
 use super::backlog::Backlog;
 use super::bitrate::BitrateMeter;
 use super::files::LogSetup;
+use super::opening::Opening;
 use super::segments::Place;
 use super::share::Receipt;
 use super::state::State;
 use super::writer::{Entry, LogFolder, Writer};
 use crate::Provenance;
+use crate::input::decode::Pipe;
 use crate::input::push::{Books, MAX_BYTES};
 
 /// How far the disk may be behind before that is a problem, and how long a process that ends waits for it.
@@ -234,6 +236,24 @@ impl StreamLog {
     /// Notes, before its stream begins, that this [is piped](LogSetup::is_piped).
     pub(in crate::input) fn note_piped(&self) {
         self.0.lock().state.setup.is_piped = true;
+    }
+
+    /// Has its folder keep the start of a pipe that is being opened with these options.
+    pub(in crate::input) fn keep_opening(
+        &self,
+        pipe: &Pipe,
+        options: Vec<String>,
+        is_direct: bool,
+    ) {
+        let opening = Opening { setup: self.setup(), options, is_direct };
+        self.0.lock().write(Entry::Opening(opening.into()));
+        let log = Arc::downgrade(&self.0);
+        pipe.tap(Box::new(move |bytes| {
+            let entry = bytes.map_or(Entry::Opened, |it| Entry::OpeningBytes(it.into()));
+            if let Some(log) = log.upgrade() {
+                log.lock().write(entry);
+            }
+        }));
     }
 
     /// Notes that a kept frame carries the oldest of its voices that none did.

@@ -10,6 +10,7 @@
 //! stretch of the stream a take has, `settled.json` which times are none of this log's concern, and `voices` has
 //! those that no kept frame carries. The folder is removed once takes have kept the stream. A crash or a failure
 //! leaves a `backlog` wherever none has. Segments that fit neither the memory nor the folder go to `scratch` files.
+//! Until its first take, the log of a pipe has that pipe's `opening` too.
 
 mod backlog;
 mod bitrate;
@@ -20,6 +21,7 @@ mod files;
 mod intake;
 mod loan;
 mod log;
+mod opening;
 mod position;
 mod scratch;
 mod segments;
@@ -36,5 +38,6 @@ pub use self::cursor::{Cursor, Tap};
 pub use self::files::LogSetup;
 pub use self::loan::Loan;
 pub use self::log::{LogWatch, StreamLog};
+pub use self::opening::Opening;
 pub use self::share::{Receipt, Share};
 pub use self::writer::LogFolder;

@@ -10,7 +10,10 @@ use std::sync::Arc;
 use panorelay_proto::unit::TakeId;
 use serde::Serialize;
 
-use super::files::{self, Label, LogSetup, SETTLED, SETUP, STRETCH, Stretch, VOICES};
+use super::files::{
+    self, Label, LogSetup, OPENING, OPENING_BYTES, SETTLED, SETUP, STRETCH, Stretch, VOICES,
+};
+use super::opening::Opening;
 use super::syncer::Syncer;
 use crate::input::demux::Container;
 use crate::input::push::Timed;
@@ -35,6 +38,12 @@ pub trait LogFolder: Send + Sync + 'static {
 
 /// Something to write.
 pub enum Entry {
+    /// A pipe is being opened.
+    Opening(Box<Opening>),
+    /// More of it has been read. These are few enough not to count towards a queue's limit.
+    OpeningBytes(Vec<u8>),
+    /// Its pieces alone are kept from now on.
+    Opened,
     /// The stream begins, or has another name from now on.
     Begin(Container, LogSetup),
     /// The segment with this name begins.
@@ -71,6 +80,8 @@ pub struct Writer {
     /// What `setup.json` and `settled.json` are to hold, until they do.
     setup: Option<(Container, LogSetup)>,
     settled: Option<Vec<Range<f64>>>,
+    /// The file of a pipe's opening, while that has all that has been read.
+    opening: Option<File>,
     /// The size of each segment's file, by its name.
     segments: BTreeMap<i64, u64>,
     /// The name and the file of the last, while it lacks nothing.
@@ -104,6 +115,7 @@ impl Writer {
             syncer,
             setup: None,
             settled: None,
+            opening: None,
             segments: BTreeMap::new(),
             open: None,
             whole: None,
@@ -117,6 +129,13 @@ impl Writer {
     /// Fails if a crash would now lose what the entry holds. Pieces are then left out up to the next segment.
     pub fn write(&mut self, entry: Entry) -> io::Result<()> {
         match entry {
+            Entry::Opening(opening) => self.begin_opening(&opening),
+            Entry::OpeningBytes(bytes) => {
+                let Some(file) = &mut self.opening else { return Ok(()) };
+                self.syncer.add(&self.folder.path().join(OPENING_BYTES));
+                file.write_all(&bytes).inspect_err(|_| _ = self.end_opening())
+            }
+            Entry::Opened => self.end_opening(),
             Entry::Begin(container, setup) => {
                 self.setup = Some((container, setup));
                 // Pieces may wait for the clock before the first has a time.
@@ -139,10 +158,10 @@ impl Writer {
                 _ = fs::remove_file(files::segment_path(self.folder.path(), name));
                 Ok(())
             }
-            Entry::Stretch(stretch) => self.note_take(&stretch),
+            Entry::Stretch(stretch) => self.note_take(&stretch).and(self.end_opening()),
             Entry::Settled(all) => {
                 self.settled = Some(all);
-                self.write_notes()
+                self.end_opening().and(self.write_notes())
             }
             Entry::Voice(record) => {
                 self.voices += 1;
@@ -173,6 +192,18 @@ impl Writer {
     /// The name of the segment whose file the last entry has completed.
     pub fn take_whole(&mut self) -> Option<i64> {
         self.whole.take()
+    }
+
+    fn begin_opening(&mut self, opening: &Opening) -> io::Result<()> {
+        self.prepare()?;
+        let file = File::create(self.folder.path().join(OPENING_BYTES))?;
+        self.replace(OPENING, opening)?;
+        self.opening = Some(file);
+        self.sync_whole_folder()
+    }
+
+    fn end_opening(&mut self) -> io::Result<()> {
+        self.opening.take().map_or(Ok(()), |_| Opening::remove(self.folder.path()))
     }
 
     fn add_piece(&mut self, label: Label, Timed { piece, fps, jump }: &Timed) -> io::Result<()> {
@@ -211,11 +242,16 @@ impl Writer {
         }
         if let Some(setup) = &self.setup {
             self.replace(SETUP, setup)?;
-            let folder = self.folder.path();
-            fs::read_dir(folder)?.flatten().for_each(|file| self.syncer.add(&file.path()));
-            folder.ancestors().take(3).for_each(|above| self.syncer.add(above));
+            self.sync_whole_folder()?;
             self.setup = None;
         }
+        Ok(())
+    }
+
+    fn sync_whole_folder(&self) -> io::Result<()> {
+        let folder = self.folder.path();
+        fs::read_dir(folder)?.flatten().for_each(|file| self.syncer.add(&file.path()));
+        folder.ancestors().take(3).for_each(|above| self.syncer.add(above));
         Ok(())
     }
 

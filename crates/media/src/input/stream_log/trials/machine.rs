@@ -138,7 +138,12 @@ impl Machine {
                 }
                 Entry::Settled(all) => self.coverage.settled = Some(all),
                 Entry::Erase => self.coverage.stretches.clear(),
-                Entry::Skipped | Entry::Voice(_) | Entry::VoiceKept => unreachable!(),
+                Entry::Opening(_)
+                | Entry::OpeningBytes(_)
+                | Entry::Opened
+                | Entry::Skipped
+                | Entry::Voice(_)
+                | Entry::VoiceKept => unreachable!(),
             }
         }
     }
