@@ -77,6 +77,14 @@ ad048cf3 has the changes of a note take turns and know their repeats, and mends 
 
 The fix's author found one gap by reading, which nobody has run. Claims are lost with the catalog, so a change that is paused across that loss can still replace a later one. It is not itself confirmed.
 
+Both were mended later.
+
+- **`note.deleted`.** A record was marked only when it turned into a tombstone. A rebuilt catalog is given the tombstone with no record before it, so the lost mark was never made again. Any new tombstone is now marked, and the keeper already tells nothing twice.
+- **The late change.** Its number was reserved only in the claim. It is now reserved by a take, which outlasts the catalog, at the cost of a second save for each change.
+  Ordering versions by the catalog's epoch would have been cheaper, but epochs are random numbers, and none is known to be later once the catalog is lost. Ordering them by their dates would have trusted clocks.
+
+A later check found that a client which hung up left its claim behind, and that each of its retries began the ten seconds anew. A change now runs in a task of its own, and is dropped only if its client has gone when its turn comes.
+
 3dd6286e counts the camera's own stream as sharp. It was read, and not run.
 
 ## Not tried

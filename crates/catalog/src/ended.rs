@@ -49,7 +49,8 @@ pub(crate) fn mark_change(key: &Key, old: Option<&Record>, new: &Record) -> Opti
     let is_news = if new.deleted {
         // Any other deletion takes the whole recording, which has no event. A note has.
         let is_told = new.belonging.extent == Some(Extent::Take) || key.call.is_notebook();
-        is_told && old.is_some_and(|it| !it.deleted)
+        // A tombstone that comes back to a rebuilt catalog may have lost its mark with the old one.
+        is_told && old.is_none_or(|it| !it.deleted)
     } else {
         outline(new).is_some_and(|it| old.and_then(outline) != Some(it))
     };

@@ -12,7 +12,7 @@ use crate::listing::Listing;
 /// One version of a note.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Version {
-    /// It counts from 1. Two have one number only if the catalog was lost between them, and then the later stands.
+    /// It counts from 1. No two whole versions of a change have one number, since each is [reserved](Notebook::next_number).
     pub number: u64,
     /// When it was written, in milliseconds since 1970.
     pub written_ms: u64,
@@ -50,6 +50,8 @@ pub struct Notebook {
     pub replaced: Vec<(NoteId, Key)>,
     /// When each version was written, be it deleted or unfinished.
     pub writes_ms: Vec<u64>,
+    /// The numbers of each note's versions and reservations, in order, be they deleted or unfinished.
+    numbers: BTreeMap<NoteId, Vec<u64>>,
 }
 
 impl Notebook {
@@ -69,6 +71,21 @@ impl Notebook {
         book
     }
 
+    /// The number for a note's next version, which outranks any that is being saved.
+    ///
+    /// A change first saves a *reservation* of it, which is a take without words, and lists the notebook again.
+    /// It goes on only if that [is the last](Self::is_last). So whoever reads the note later finds the reservation,
+    /// even if the catalog has been lost in between.
+    pub fn next_number(&self, id: NoteId) -> u64 {
+        self.numbers.get(&id).and_then(|all| all.last()).map_or(1, |last| last + 1)
+    }
+
+    /// Whether one take alone has this number of a note, and none has a higher.
+    pub fn is_last(&self, id: NoteId, number: u64) -> bool {
+        let all = self.numbers.get(&id).into_iter().flatten();
+        all.filter(|&&it| it >= number).eq([&number])
+    }
+
     fn add<'a>(&mut self, manifests: impl Iterator<Item = &'a Manifest>) {
         let mut by_note = BTreeMap::<NoteId, Vec<(Version, &Manifest)>>::new();
         for manifest in manifests {
@@ -81,12 +98,14 @@ impl Notebook {
             let version =
                 Version { number, key: manifest.key(), written_ms, visit: manifest.visit_id() };
             if manifest.take == note_take(take) {
-                self.writes_ms.push(written_ms);
                 by_note.entry(id).or_default().push((version, manifest));
             }
         }
         for (id, mut versions) in by_note {
             versions.sort_by(|one, other| one.0.cmp(&other.0));
+            let writes = versions.chunk_by(|one, other| one.0.number == other.0.number);
+            self.writes_ms.extend(writes.filter_map(|it| Some(it.last()?.0.written_ms)));
+            self.numbers.insert(id, versions.iter().map(|it| it.0.number).collect());
             // A deletion covers a change that was saved at the same time, whose take may not be a tombstone yet.
             let is_deleted = versions.iter().any(|(version, manifest)| {
                 manifest.extent == Some(Extent::Visit)
@@ -138,6 +157,35 @@ mod tests {
         assert_eq!(standing(&book), [2]);
         assert_eq!(book.replaced, [(NoteId::new(b"a"), all[0].key())]);
         assert!(book.deleted.is_empty());
+    }
+
+    /// Three changes take their steps in every order, as if nothing had them take turns.
+    #[test]
+    fn of_the_changes_that_go_ahead_each_has_a_higher_number_than_the_last() {
+        let (id, mut contests) = (NoteId::new(b"a"), 0);
+        for order in 0..3_u32.pow(12) {
+            let turns = (0..12).map(|nth| (order / 3_u32.pow(nth) % 3) as usize);
+            if (0..3).any(|writer| turns.clone().filter(|&it| it == writer).count() != 4) {
+                continue;
+            }
+            let (mut all, mut steps) = (vec![version("a", 1, 3)], [0; 3]);
+            let (mut numbers, mut checked) = ([None; 3], Vec::new());
+            for writer in turns {
+                let mut book = Notebook::default();
+                book.add(all.iter());
+                steps[writer] += 1;
+                match (steps[writer], numbers[writer]) {
+                    (1, _) => numbers[writer] = Some(book.next_number(id)),
+                    (2, Some(number)) => all.push(version("a", number, 1)),
+                    (3, Some(number)) if book.is_last(id, number) => checked.push(number),
+                    (4, Some(number)) => all.push(version("a", number, 3)),
+                    _ => numbers[writer] = None,
+                }
+            }
+            assert!(checked.is_sorted_by(|earlier, later| earlier < later), "{order}: {checked:?}");
+            contests += usize::from(checked.len() > 1);
+        }
+        assert!(contests > 0);
     }
 
     #[test]

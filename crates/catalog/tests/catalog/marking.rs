@@ -38,6 +38,25 @@ fn a_take_is_marked_when_it_is_sealed_ends_or_is_deleted_alone_and_not_when_it_i
 }
 
 #[test]
+fn a_deletion_whose_mark_is_lost_with_the_store_is_marked_again() {
+    for (call, extent) in [("hall@notes", Extent::Visit), ("hall", Extent::Take)] {
+        for (has_archive, lost_after_s) in [(false, 1.0), (true, 1.0), (true, 60.0)] {
+            let mut cluster = Cluster::unstarted("aaa", has_archive);
+            cluster.run(1.0);
+            let mut take = cluster.record(call, [0, 1]);
+            cluster.end(&mut take, 1);
+            marks_after(&mut cluster, 10.0);
+            cluster.relays[2].catalog.delete(cluster.now, take.key(), extent);
+            cluster.run(lost_after_s);
+            cluster.lose_store();
+            let marked = marks_after(&mut cluster, 30.0).into_iter().map(|it| (it.call, it.take));
+            let context = format!("{call} {has_archive} {lost_after_s}");
+            assert_eq!(Vec::from_iter(marked), [(take.call, take.take.id)], "{context}");
+        }
+    }
+}
+
+#[test]
 fn a_relay_that_fails_is_down_and_one_that_is_stopped_in_order_is_gone() {
     let (mut cluster, mut reader) = (Cluster::new("aaa"), LivenessReader::default());
     let mut read = |cluster: &mut Cluster| loop {

@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use panorelay_node::recording::operate;
 use panorelay_proto::call::CallName;
 use panorelay_proto::note::{Note, NoteId, NotePart};
-use panorelay_proto::recording::{Extent, Key, RecordMode};
+use panorelay_proto::recording::{Extent, Key, Manifest, RecordMode, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{Config, Publisher, Saving, Spool, spool_note};
@@ -61,22 +61,45 @@ impl Recordings {
 
     /// Saves one version of a note as a camera would, and returns once the catalog has confirmed it. The entries must
     /// be shards, and the token must have the right to publish.
-    pub(crate) fn save_note(
+    pub fn save_note(
         &self,
         (call, take): (&CallName, TakeId),
         name: (NoteId, u64),
         (note, pictures): (&Note, [Option<Bytes>; 2]),
+    ) -> io::Result<()> {
+        self.save_take(name.0, note.manifest(call, take, name), note.frames(take, pictures))
+    }
+
+    /// The same for the [reservation](Notebook::next_number) of that version's number.
+    pub fn reserve_note(
+        &self,
+        (call, take): (&CallName, TakeId),
+        name: (NoteId, u64),
+        note: &Note,
+    ) -> io::Result<()> {
+        // So it sorts before its version, and is erased as one that this has replaced.
+        let manifest = Manifest { span_ms: Some(0), ..note.manifest(call, take, name) };
+        let mut frames = note.frames(take, [None, None]);
+        frames.truncate(1);
+        self.save_take(name.0, manifest, frames)
+    }
+
+    fn save_take(
+        &self,
+        id: NoteId,
+        manifest: Manifest,
+        frames: Vec<RecordedFrame>,
     ) -> io::Result<()> {
         let scratch = tempfile::Builder::new().prefix("panorelay-note-").tempdir()?;
         let spool = Spool::open(scratch.path().into(), u64::MAX).map_err(io::Error::other)?;
         let config = Config {
             entries: self.entries.clone().into(),
             trust: self.trust.clone(),
-            call: call.notebook(),
+            call: manifest.call.clone(),
             token: self.token.clone(),
             renew_token: Box::new(|| None),
             record: RecordMode::Fit,
-            stream: name.0,
+            stream: id,
             age: TimeDelta::ZERO,
             on_superseded: None,
             saving: Saving { spool: Some(spool), patience: PATIENCE },
@@ -84,8 +107,7 @@ impl Recordings {
             should_stop: Box::new(|| false),
             report: Box::new(|_| ()),
         };
-        spool_note(&config, note.manifest(call, take, name), note.frames(take, pictures))
-            .map_err(io::Error::other)?;
+        spool_note(&config, manifest, frames).map_err(io::Error::other)?;
         if !Publisher::save_spool(config).unwrap_or(false) {
             return Err(io::Error::other(
                 "saving a note takes two relays that keep recordings, and the catalog",

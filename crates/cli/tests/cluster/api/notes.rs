@@ -4,6 +4,11 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
+use panorelay_node::tls::Trust;
+use panorelay_proto::note::Note;
+use panorelay_proto::unit::TakeId;
+use panorelay_server::recordings::Recordings;
+
 use super::*;
 
 /// The start of a JPEG, in base64, and as bytes. Whole groups of three bytes may follow.
@@ -155,16 +160,81 @@ fn a_change_that_is_sent_again_does_not_undo_a_later_one() {
     }
 }
 
+fn lose_catalog(service: &mut Service) {
+    // Relays that restart have no note in memory either.
+    (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
+    service.etcd.process = None;
+    service.etcd.lose_and_restore(3);
+    (0..3).for_each(|relay| service.cluster.restart(relay).unwrap());
+}
+
 #[test]
 fn a_change_outranks_the_version_that_a_silent_relay_may_yet_save() {
+    for is_catalog_lost in [false, true] {
+        let mut service = Service::new();
+        let take = record(&service, "site");
+        let path = add(&service, take);
+        let id = path.rsplit('/').next().unwrap();
+        // The test is that relay, whose clock is ahead.
+        let silent =
+            Recordings::new(service.cluster.entries(), Trust::loopback(), service.token.clone());
+        let late = Note {
+            text: "Unconfirmed".into(),
+            at_s: 0.5,
+            yaw_deg: 0.0,
+            pitch_deg: 0.0,
+            author: Default::default(),
+            made_ms: take,
+            changed_ms: take + 3_600_000,
+            has_snapshot: false,
+            has_photo: false,
+            requests: Vec::new(),
+        };
+        let (place, name) = ((&"site".parse().unwrap(), TakeId(take)), (id.parse().unwrap(), 2));
+        service.etcd.etcdctl(&format!("put /panorelay/catalog/note-claims/site/{id} held"));
+        eventually("it has its number", || silent.reserve_note(place, name, &late).is_ok());
+        if is_catalog_lost {
+            lose_catalog(&mut service);
+            await_safe(&service);
+        }
+        for (words, version) in [("Old", 3), ("New", 4)] {
+            let changed = service.ask(1, &format!("PATCH {path}"), json!({ "text": words }));
+            assert_eq!((text(&changed["text"]), &changed["version"]), (words, &json!(version)));
+            eventually("it is saved", || {
+                silent.save_note(place, name, (&late, [None, None])).is_ok()
+            });
+            assert_eq!(texts(&service, 2, "site"), [words]);
+        }
+    }
+}
+
+#[test]
+fn a_client_that_waits_only_briefly_gets_past_a_claim_that_was_left() {
     let service = Service::new();
     let path = add(&service, record(&service, "site"));
     let id = path.rsplit('/').next().unwrap();
-    service.etcd.etcdctl(&format!("put /panorelay/catalog/note-claims/site/{id} 2"));
-    for (words, version) in [("Old", 3), ("New", 4)] {
-        let changed = service.ask(1, &format!("PATCH {path}"), json!({ "text": words }));
-        assert_eq!((text(&changed["text"]), &changed["version"]), (words, &json!(version)));
-    }
+    service.etcd.etcdctl(&format!("put /panorelay/catalog/note-claims/site/{id} held"));
+    eventually("the note is changed", || {
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", "--max-time", "8", "--oauth2-bearer", &service.token]);
+        curl.args(["-XPATCH", "-HContent-Type: application/json", "-d", r#"{"text":"New"}"#]);
+        curl.arg(format!("http://{}/api/{path}", service.cluster.http(0))).output().unwrap();
+        texts(&service, 1, "site") == ["New"]
+    });
+}
+
+#[test]
+fn deletions_are_told_of_though_the_catalog_is_lost_before_their_events() {
+    let mut service = Service::new();
+    let take = record(&service, "site");
+    let alone = add(&service, take);
+    service.ask(0, "POST calls/site/notes", note(take, "With its recording"));
+    eventually("both are told of", || note_events(&service).len() == 2);
+    service.ask(0, &format!("DELETE {alone}"), NONE);
+    service.ask(0, &format!("DELETE recordings/site/{take}"), NONE);
+    lose_catalog(&mut service);
+    let all = ["note.saved", "note.saved", "note.deleted", "note.deleted"];
+    eventually("all is told once", || note_events(&service) == all.map(|it| (it.into(), 1)));
 }
 
 #[test]
@@ -333,13 +403,7 @@ fn trial(seed: u64) {
                 service.cluster.wipe(victim).and_then(|()| service.cluster.restart(victim)).unwrap()
             }
             "pause" => service.cluster.resume(victim).unwrap(),
-            "catalog" => {
-                // Relays that restart have no note in memory either.
-                (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
-                service.etcd.process = None;
-                service.etcd.lose_and_restore(3);
-                (0..3).for_each(|relay| service.cluster.restart(relay).unwrap());
-            }
+            "catalog" => lose_catalog(&mut service),
             _ => {}
         }
         let listed = service.ask(victim, "GET calls/site/notes", NONE)["notes"].clone();

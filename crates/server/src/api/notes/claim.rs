@@ -1,8 +1,8 @@
 //! Lets one change of a note go ahead at a time, on whichever relays they are asked for.
 //!
-//! A change takes the note's claim, reads the note, reserves a version's number, saves that version, and gives the
-//! claim back. It is confirmed only if it has held the claim throughout. A claim that stands still is taken over. Its
-//! former holder may yet save what it has reserved, so the new one saves a higher number.
+//! A change takes the note's claim, reads the note, saves a version, and gives the claim back. It is confirmed only if
+//! it has held the claim throughout. A claim that stands still is taken over, and any is lost with the catalog. Its
+//! former holder may yet save a version, which the next [outranks](panorelay_reader::Notebook::next_number).
 
 use std::io;
 use std::time::Duration;
@@ -25,8 +25,6 @@ pub struct Claim {
     store: StoreClient,
     key: String,
     revision: Revision,
-    /// The highest number that this holder or an earlier one may be saving, or zero.
-    reserved: u64,
 }
 
 impl Claim {
@@ -40,10 +38,9 @@ impl Claim {
                 (seen, seen_since) = (revision, Instant::now());
             }
             if entry.is_none() || seen_since.elapsed() >= LAPSE {
-                let reserved = stored::value(entry.as_ref())?.unwrap_or(0);
-                let put = vec![stored::put(&key, &reserved)];
+                let put = vec![Op::Put(key.clone(), Vec::new())];
                 if let Some(revision) = stored::swap(store, (key.clone(), revision), put).await? {
-                    return Ok(Self { store: store.clone(), key, revision, reserved });
+                    return Ok(Self { store: store.clone(), key, revision });
                 }
             }
             sleep(POLL).await;
@@ -51,24 +48,14 @@ impl Claim {
         Err(io::Error::other("others are changing the note: try again"))
     }
 
-    /// Whether nothing that is being saved can replace the version with this number.
-    pub fn is_settled(&self, standing: u64) -> bool {
-        self.reserved <= standing
+    /// Keeps it for longer. Fails if it has been taken over.
+    pub async fn renew(&mut self) -> io::Result<()> {
+        self.write(Op::Put(self.key.clone(), Vec::new())).await
     }
 
-    /// The number of the version that is to replace this one.
-    pub async fn reserve(&mut self, standing: u64) -> io::Result<u64> {
-        self.reserved = self.reserved.max(standing) + 1;
-        self.write(stored::put(&self.key, &self.reserved)).await?;
-        Ok(self.reserved)
-    }
-
-    /// Gives the claim back, unless the next change must know of its number. Fails if it has been taken over.
-    pub async fn release(mut self, standing: u64) -> io::Result<()> {
-        if self.is_settled(standing) {
-            self.write(Op::Delete(self.key.clone())).await?;
-        }
-        Ok(())
+    /// Gives it back. Fails if it has been taken over.
+    pub async fn release(mut self) -> io::Result<()> {
+        self.write(Op::Delete(self.key.clone())).await
     }
 
     async fn write(&mut self, op: Op) -> io::Result<()> {

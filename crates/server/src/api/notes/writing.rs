@@ -18,6 +18,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_reader::Notebook;
 use serde::{Deserialize, Deserializer};
 use serde_json::json;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 use utoipa::{IntoParams, ToSchema};
 
@@ -205,17 +206,13 @@ pub async fn change_note(
         version: change.version,
         request,
     };
-    let mut claim = Claim::take(&asker.site.directory.store, &asker.call, id).await?;
-    let (standing, outcome) = match asker.find_one(id).await {
-        Ok((book, found)) => {
-            (found.version.number, change.make(&asker, &book, found, &mut claim).await)
-        }
-        Err(failure) => (0, Err(failure)),
-    };
-    let released = claim.release(outcome.as_ref().map_or(standing, |it| it.version)).await;
-    let shown = outcome?;
-    released?;
-    Ok(Json(shown))
+    // A client that hangs up must leave no claim behind, nor cut short the wait for one that has been left.
+    let (reply, answer) = oneshot::channel();
+    tokio::spawn(async move {
+        let outcome = change.make_in_turn(&asker, id, || !reply.is_closed()).await;
+        _ = reply.send(outcome);
+    });
+    Ok(Json(answer.await.map_err(io::Error::other)??))
 }
 
 /// A [`NoteChange`] that is valid.
@@ -228,6 +225,24 @@ struct CheckedChange {
 }
 
 impl CheckedChange {
+    /// Makes it under the note's claim, if it `is_awaited` still when its turn has come.
+    async fn make_in_turn(
+        self,
+        asker: &Asker,
+        id: NoteId,
+        is_awaited: impl Fn() -> bool,
+    ) -> Answer<Shown> {
+        let mut claim = Claim::take(&asker.site.directory.store, &asker.call, id).await?;
+        let outcome = match asker.find_one(id).await {
+            Ok((book, found)) if is_awaited() => self.make(asker, &book, found, &mut claim).await,
+            Ok(_) => Err(io::Error::other("its client has gone").into()),
+            Err(failure) => Err(failure),
+        };
+        let released = claim.release().await;
+        let shown = outcome?;
+        Ok(released.map(|()| shown)?)
+    }
+
     /// Makes it to a note that was read under this claim.
     async fn make(
         self,
@@ -252,15 +267,19 @@ impl CheckedChange {
                 note.requests.drain(..note.requests.len().saturating_sub(KEPT_REQUESTS));
             }
         }
-        if note == found.note && photo == old_photo && claim.is_settled(standing) {
+        let (number, take) = (book.next_number(found.id), found.version.key.take);
+        // A version that is being saved could otherwise replace the one that is confirmed here.
+        let is_settled = number == standing + 1;
+        if note == found.note && photo == old_photo && is_settled {
             return confirm(asker, found.id).await;
         }
         let changed_ms = asker.site.keys.now().ms();
         check_pace(book, changed_ms)?;
         let note = Note { changed_ms, has_photo: photo.is_some(), ..note };
         let pictures = [asker.picture(&found, NotePart::Snapshot).await?, photo];
-        let number = claim.reserve(standing).await?;
-        save(asker, (found.id, number, found.version.key.take), note, pictures).await?;
+        reserve(asker, (found.id, number, take), note.clone()).await?;
+        claim.renew().await?;
+        save(asker, (found.id, number, take), note, pictures).await?;
         let shown = confirm(asker, found.id).await?;
         if (shown.version, shown.changed_ms) != (number, changed_ms) {
             return Err(overtaken().into());
@@ -296,6 +315,21 @@ fn check_pace(book: &Notebook, now_ms: u64) -> Answer<()> {
         return Err(Failure(StatusCode::TOO_MANY_REQUESTS, why));
     }
     Ok(())
+}
+
+/// Saves a reservation of a version's number, and fails if another change has come as far.
+async fn reserve(
+    asker: &Asker,
+    (id, number, take): (NoteId, u64, TakeId),
+    note: Note,
+) -> Answer<()> {
+    let (recordings, call) = (asker.site.cluster.as_camera(), asker.call.clone());
+    asker
+        .site
+        .notes
+        .run(move || recordings.reserve_note((&call, take), (id, number), &note))
+        .await?;
+    if asker.notebook().await?.is_last(id, number) { Ok(()) } else { Err(overtaken().into()) }
 }
 
 async fn save(
