@@ -77,6 +77,19 @@ One real call of six minutes had three faults in turn. Its relays were then kill
 | The camera's link had half of its bitrate | 185 to 215 | `thin_uplink` | 180 to 240 |
 | The ingest shared one core with 14 busy loops | 305 to 345 | `short_tiler` | 300 to 360 |
 
+## A call's lost objects
+
+The objects of all calls adjoin, so a lost one shows. A call's objects have gaps anyway, so its listing was short in silence if something else had deleted one.
+
+| Option | Verdict |
+|---|---|
+| Read each batch's list of objects | 30 days at the target are thousands of reads for one page |
+| Have the archivist inspect the archive | A page is wrong until it next gets there |
+| Each object names its call's previous one | The last is named by none, and neither is any if all are gone |
+| **That, and etcd has each call's latest** | Chosen. It costs a key for each call of the last 30 days, and a write for each call in each batch |
+
+After a loss of the catalog, the archivist reads those keys back from the batches' lists, newest first, 16 batches in each turn of three seconds. Until then a call's page that needs the archive says `may_be_short`.
+
 ## Wrong guesses
 
 - I took a home's lag to show a thin uplink. It was 100 ms while the picture was 15 s behind, since an ingest stamps frames as it tiles them. The ingest now adds what its slow stream has left at the camera.
@@ -87,6 +100,5 @@ One real call of six minutes had three faults in turn. Its relays were then kill
 ## What is left
 
 - An outage of the archive of over about five hours at the target loses the oldest events that wait in etcd, and says so.
-- A lost object is noticed in the listing of all calls. One of a single call's is not, unless it is damaged.
 - One node folds everything. It would be busy at about 1.5 million viewers, by the figure above.
 - A keeper that starts while the archive is down, and before any holder has its snapshot, waits for the archive.

@@ -1,14 +1,17 @@
 //! Events in the archive. Each object is gzip of one JSON event a line, and never changes.
 //!
 //! ```text
-//! batches/AFTER-LAST.json                   the paths of one batch's objects, by which they expire
-//! calls/CALL/AFTER-LAST-RUNS.jsonl.gz       one call's events and minutes, of which RUNS start or end it
-//! all/DAY/AFTER-LAST-EARLIEST.jsonl.gz      every call's events, whose least `time_ms` is EARLIEST
-//! ledgers/                                  large snapshots of the ledger
+//! batches/AFTER-LAST.json                        the paths of one batch's objects, by which they expire
+//! calls/CALL/AFTER-LAST-RUNS-PREVIOUS.jsonl.gz   one call's events and minutes, of which RUNS start or end it
+//! all/DAY/AFTER-LAST-EARLIEST.jsonl.gz           every call's events, whose least `time_ms` is EARLIEST
+//! ledgers/                                       large snapshots of the ledger
 //! ```
 //!
 //! An object has all that is its own of the ids above `AFTER`, up to `LAST`. A try that has failed may leave objects
 //! which overlap the next try's, and they then have the same events.
+//!
+//! A lost object of all calls leaves a gap between ids. A call's objects have gaps anyway, so each names the `LAST` of
+//! its `PREVIOUS` one, if there is one, and the catalog has the call's [latest](super::latest).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,6 +19,7 @@ use std::sync::Arc;
 
 use panorelay_control::events::event::Event;
 use panorelay_proto::call::CallName;
+use serde::{Deserialize, Serialize};
 
 use super::host::blocking;
 use super::log::Class;
@@ -25,6 +29,7 @@ use super::params::params;
 
 const BATCHES: &str = "batches";
 const ALL: &str = "all";
+const CALLS: &str = "calls";
 /// A page of the API is about this large, and so reads one or two objects.
 const PIECE_BYTES: usize = 1 << 20;
 
@@ -51,26 +56,48 @@ pub struct Piece {
     pub last: String,
     /// The third number of its name.
     pub hint: u64,
+    /// The last id of its call's previous object, or an empty one.
+    pub previous: String,
 }
 
+/// The last ids of one of a call's objects, and of the one before that.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub last: String,
+    pub previous: String,
+}
+
+/// One of those for each of some calls.
+pub type Links = BTreeMap<CallName, Link>;
+
 impl Piece {
-    fn new(folder: &str, after: &str, last: &str, hint: u64) -> Self {
+    fn new(folder: &str, after: &str, last: &str, hint: u64, previous: &str) -> Self {
         let after = after.max(&Event::id_of(0)).to_owned();
+        let dash = if previous.is_empty() { "" } else { "-" };
         Self {
-            path: format!("{folder}/{after}-{last}-{hint}.jsonl.gz"),
+            path: format!("{folder}/{after}-{last}-{hint}{dash}{previous}.jsonl.gz"),
             after,
             last: last.into(),
             hint,
+            previous: previous.into(),
         }
     }
 
     fn named(folder: &str, name: &str) -> Option<Self> {
-        let [after, last, hint] = *Vec::from_iter(name.strip_suffix(".jsonl.gz")?.split('-'))
-        else {
-            return None;
-        };
-        Some(Self::new(folder, after, last, hint.parse().ok()?))
+        let mut parts = name.strip_suffix(".jsonl.gz")?.splitn(4, '-');
+        let (after, last, hint) = (parts.next()?, parts.next()?, parts.next()?.parse().ok()?);
+        Some(Self::new(folder, after, last, hint, parts.next().unwrap_or_default()))
     }
+}
+
+/// What the paths of a batch's objects say of each call.
+fn links(paths: &[String]) -> Links {
+    let link = |path: &String| {
+        let (call, name) = path.strip_prefix(CALLS)?.strip_prefix('/')?.split_once('/')?;
+        let Piece { last, previous, .. } = Piece::named("", name)?;
+        Some((call.parse().ok()?, Link { last, previous }))
+    };
+    paths.iter().filter_map(link).collect()
 }
 
 /// The day on which the event with this id was made, as a name that sorts.
@@ -84,19 +111,25 @@ impl EventArchive {
         Self { objects, batch_bytes, snapshot_bytes }
     }
 
-    /// Stores all the events of one day that follow the id `after`, up to the last of them.
-    pub async fn write_batch(&self, after: String, events: Vec<Event>) -> io::Result<()> {
-        let Some(last) = events.last().map(|it| it.id.clone()) else { return Ok(()) };
+    /// Stores all the events of one day that follow the id `after`, up to the last of them. It is given the
+    /// `latest` objects of their calls, and returns the new ones.
+    pub async fn write_batch(
+        &self,
+        after: String,
+        events: Vec<Event>,
+        latest: Links,
+    ) -> io::Result<Links> {
+        let Some(last) = events.last().map(|it| it.id.clone()) else { return Ok(Links::new()) };
         let manifest = format!("{BATCHES}/{}-{last}.json", after.as_str().max(&Event::id_of(0)));
-        let (of_calls, of_all) = blocking(move || divide(&after, &last, &events)).await?;
-        let paths = Vec::from_iter(of_calls.iter().chain(&of_all).map(|it| &it.0));
+        let (of_calls, of_all) = blocking(move || divide(&after, &last, &events, &latest)).await?;
+        let paths = Vec::from_iter(of_calls.iter().chain(&of_all).map(|it| it.0.clone()));
         self.objects.write(vec![(manifest, serde_json::to_vec(&paths)?)]).await?;
         self.objects.write(of_calls).await?;
         // One of these thus shows that the archive has all up to its end.
         for piece in of_all {
             self.objects.write(vec![piece]).await?;
         }
-        Ok(())
+        Ok(links(&paths))
     }
 
     /// The id up to which it has all events, or an empty one.
@@ -118,7 +151,7 @@ impl EventArchive {
     }
 
     pub async fn pieces_of_call(&self, call: &CallName) -> io::Result<Vec<Piece>> {
-        self.pieces(format!("calls/{call}")).await
+        self.pieces(format!("{CALLS}/{call}")).await
     }
 
     async fn pieces(&self, folder: String) -> io::Result<Vec<Piece>> {
@@ -149,9 +182,18 @@ impl EventArchive {
         Ok(self.objects.list(BATCHES.into()).await?.into_iter().filter_map(batch).collect())
     }
 
+    async fn paths(&self, manifest: &str) -> io::Result<Vec<String>> {
+        let listed = self.objects.read(manifest.into()).await?.unwrap_or_default();
+        Ok(serde_json::from_slice(&listed).unwrap_or_default())
+    }
+
+    /// A batch's object of each of its calls.
+    pub async fn links_of(&self, manifest: &str) -> io::Result<Links> {
+        Ok(links(&self.paths(manifest).await?))
+    }
+
     pub async fn remove_batch(&self, manifest: String) -> io::Result<()> {
-        let listed = self.objects.read(manifest.clone()).await?.unwrap_or_default();
-        self.objects.remove(serde_json::from_slice(&listed).unwrap_or_default()).await?;
+        self.objects.remove(self.paths(&manifest).await?).await?;
         self.objects.remove(vec![manifest]).await
     }
 }
@@ -159,7 +201,12 @@ impl EventArchive {
 type Object = (String, Vec<u8>);
 
 /// A batch's objects for each call, and those for all calls in order.
-fn divide(after: &str, last: &str, events: &[Event]) -> io::Result<(Vec<Object>, Vec<Object>)> {
+fn divide(
+    after: &str,
+    last: &str,
+    events: &[Event],
+    latest: &Links,
+) -> io::Result<(Vec<Object>, Vec<Object>)> {
     let (mut calls, mut of_all) = (BTreeMap::<&CallName, (Vec<u8>, u64)>::new(), Vec::new());
     let (day, mut piece_after) = (format!("{ALL}/{}", day_of(last)), after);
     let (mut piece, mut earliest_ms) = (Vec::new(), u64::MAX);
@@ -174,12 +221,18 @@ fn divide(after: &str, last: &str, events: &[Event]) -> io::Result<(Vec<Object>,
             earliest_ms = earliest_ms.min(event.time_ms);
         }
         if piece.len() >= PIECE_BYTES || event.id == last {
-            of_all.push((Piece::new(&day, piece_after, &event.id, earliest_ms).path, gzip(&piece)));
+            of_all.push((
+                Piece::new(&day, piece_after, &event.id, earliest_ms, "").path,
+                gzip(&piece),
+            ));
             (piece, earliest_ms, piece_after) = (Vec::new(), u64::MAX, &event.id);
         }
     }
     let object = |(call, (lines, runs)): (&CallName, (Vec<u8>, u64))| {
-        (Piece::new(&format!("calls/{call}"), after, last, runs).path, gzip(&lines))
+        // The latest may be of an earlier try at this very batch.
+        let earlier = latest.get(call).into_iter().flat_map(|it| [&*it.last, &*it.previous]);
+        let previous = earlier.filter(|&it| it <= after).max().unwrap_or_default();
+        (Piece::new(&format!("{CALLS}/{call}"), after, last, runs, previous).path, gzip(&lines))
     };
     Ok((calls.into_iter().map(object).collect(), of_all))
 }

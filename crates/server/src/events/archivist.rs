@@ -2,6 +2,7 @@
 //!
 //! It only says how far it has got. The keeper then drops those events from the catalog.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 
@@ -12,6 +13,7 @@ use tokio::time::sleep;
 
 use super::archive::{EventArchive, day_of};
 use super::copies::Copies;
+use super::latest;
 use super::lease::{LIFE, Lease};
 use super::liveness::AskLiveness;
 use super::log::{self, Span};
@@ -21,6 +23,9 @@ use crate::stored;
 const ARCHIVED: &str = "ledger/archived";
 /// An empty key that is written with it, and wakes a keeper that is at rest.
 pub const UNTRIMMED: &str = "ledger/untrimmed";
+
+/// Of so many batches the objects are noted again in one turn.
+const NOTED_A_TURN: usize = 16;
 
 /// The value of [`ARCHIVED`].
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +38,9 @@ pub struct Archived {
     reviewed: (String, String),
     /// The epoch in which it has looked for what the archive has.
     epoch: Option<u64>,
+    /// The catalog may have lost the [`latest`] objects of the batches up to this id.
+    #[serde(default)]
+    unnoted: String,
 }
 
 impl Archived {
@@ -42,6 +50,11 @@ impl Archived {
             .ok()
             .flatten()
             .unwrap_or_default())
+    }
+
+    /// Whether the catalog of this epoch may lack a call's [`latest`] object, if that goes beyond an id.
+    pub fn may_lack_latest(&self, epoch: Option<u64>, after: &str) -> bool {
+        self.epoch != epoch || *self.unnoted > *after
     }
 }
 
@@ -81,7 +94,8 @@ impl Archivist {
             before.through <= span.moved && span.all_bytes() > self.archive.batch_bytes / 2 * 3;
         let limits = (span.expires.clone(), span.removed.clone());
         let may_expire = !before.through.is_empty() && before.reviewed != limits;
-        let has_work = is_full || may_expire || before.epoch != liveness.epoch;
+        let is_new_epoch = before.epoch != liveness.epoch;
+        let has_work = is_full || may_expire || is_new_epoch || !before.unnoted.is_empty();
         if !has_work || !copies.is_whole(&liveness) {
             self.lease.rest();
             return Ok(());
@@ -90,22 +104,24 @@ impl Archivist {
         if !lease.is_available(store).await? || !lease.renew(store, Vec::new()).await? {
             return Ok(());
         }
-        let work = async {
-            let mut archived = Archived { epoch: liveness.epoch, ..before.clone() };
-            if before.epoch != liveness.epoch {
-                // A catalog that was lost along with all copies knows nothing of the archive's events.
-                archived.through = archive.last_id().await?.max(before.through);
-            } else if may_expire {
-                archived.expired = expire(archive, &span).await?.max(before.expired);
-                archived.reviewed = limits;
-            } else {
-                let after = span.moved.clone().max(span.removed.clone());
-                let through = copy_batch(store, archive, after, &copies.published).await?;
-                archived.through = through.max(before.through);
-            }
-            Ok(archived)
-        };
-        let archived = lease.hold_during(store, work).await?;
+        let mut archived = Archived { epoch: liveness.epoch, ..before.clone() };
+        if is_new_epoch {
+            // A catalog that was lost along with all copies knows nothing of the archive's events.
+            archived.through =
+                lease.hold_during(store, archive.last_id()).await?.max(before.through);
+            archived.unnoted.clone_from(&archived.through);
+        } else if may_expire {
+            archived.expired = expire(store, archive, lease, &span).await?.max(before.expired);
+            archived.reviewed = limits;
+        } else if is_full {
+            let after = span.moved.clone().max(span.removed.clone());
+            let copying = copy_batch(store, archive, after, &copies.published);
+            let (through, notes) = lease.hold_during(store, copying).await?;
+            lease.write_all(store, notes).await?;
+            archived.through = through.max(before.through);
+        } else {
+            archived.unnoted = note_again(store, archive, lease, &before.unnoted).await?;
+        }
         let wake = (!archived.through.is_empty()).then(|| Op::Put(UNTRIMMED.into(), Vec::new()));
         lease
             .write(store, [stored::put(ARCHIVED, &archived)].into_iter().chain(wake).collect())
@@ -113,13 +129,14 @@ impl Archivist {
     }
 }
 
-/// Copies a batch of the events after an id, of one day. Returns its last id, or an empty one.
+/// Copies a batch of the events after an id, of one day. Returns its last id, or an empty one, and the writes that note
+/// its objects.
 async fn copy_batch(
     store: &StoreClient,
     archive: &EventArchive,
     after: String,
     published: &str,
-) -> io::Result<String> {
+) -> io::Result<(String, Vec<Op>)> {
     let (mut events, mut bytes) = (Vec::new(), 0);
     let (mut pages, mut day) = (log::Pages::default(), None);
     let mut cursor = after.clone();
@@ -136,16 +153,46 @@ async fn copy_batch(
         cursor = page.through;
     }
     let last = events.last().map(|it| it.id.clone()).unwrap_or_default();
-    archive.write_batch(after, events).await?;
-    Ok(last)
+    let calls = BTreeSet::from_iter(events.iter().map(|it| it.call.clone()));
+    let earlier = latest::read(store, calls.into_iter().collect()).await?;
+    Ok((last, latest::note(store, archive.write_batch(after, events, earlier).await?).await?))
+}
+
+/// Notes the objects of the last few batches up to an id. Returns the last id of the batch before those, if any.
+async fn note_again(
+    store: &StoreClient,
+    archive: &EventArchive,
+    lease: &mut Lease,
+    through: &str,
+) -> io::Result<String> {
+    let mut batches = lease.hold_during(store, archive.batches()).await?;
+    batches.retain(|(last, _)| **last <= *through);
+    batches.sort();
+    let newest = batches.split_off(batches.len().saturating_sub(NOTED_A_TURN));
+    for (_, manifest) in newest.iter().rev() {
+        let noting = async { latest::note(store, archive.links_of(manifest).await?).await };
+        let notes = lease.hold_during(store, noting).await?;
+        lease.write_all(store, notes).await?;
+    }
+    Ok(batches.pop().map(|(last, _)| last).unwrap_or_default())
 }
 
 /// Removes the batches that the log no longer has. Returns the last id of those that are old enough to be next.
-async fn expire(archive: &EventArchive, span: &Span) -> io::Result<String> {
+async fn expire(
+    store: &StoreClient,
+    archive: &EventArchive,
+    lease: &mut Lease,
+    span: &Span,
+) -> io::Result<String> {
     let mut expired = String::new();
-    for (last, manifest) in archive.batches().await? {
+    for (last, manifest) in lease.hold_during(store, archive.batches()).await? {
         if last <= span.removed {
-            archive.remove_batch(manifest).await?;
+            let forgetting =
+                async { latest::forget(store, archive.links_of(&manifest).await?).await };
+            let removals = lease.hold_during(store, forgetting).await?;
+            lease.write_all(store, removals).await?;
+            lease.hold_during(store, archive.remove_batch(manifest)).await?;
+            lease.hold_on(store).await?;
         } else if last <= span.expires && last <= span.moved {
             expired = expired.max(last);
         }

@@ -17,6 +17,7 @@ mod gauges;
 #[cfg_attr(test, path = "tests/host.rs")]
 mod host;
 pub mod keeper;
+mod latest;
 mod lease;
 pub mod liveness;
 mod log;

@@ -1,6 +1,6 @@
 //! Reads events in order, first from the archive and then from the catalog.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 
 use panorelay_control::events::event::Event;
@@ -10,7 +10,9 @@ use panorelay_store::{MAX_LIST, MAX_REQUEST_BYTES};
 use tokio::time::{Instant, sleep};
 
 use super::archive::{EventArchive, Piece, day_of};
+use super::archivist::Archived;
 use super::copies::Copies;
+use super::latest;
 use super::lease::PERIOD;
 use super::liveness::AskLiveness;
 use super::log::{Class, Pages, Span};
@@ -53,7 +55,11 @@ impl EventLog {
             let liveness = (self.liveness)().await?;
             let (copies, _, span) = Copies::read(&self.store).await?;
             if copies.is_whole(&liveness) {
-                let reader = Reader::new(&self.store, &self.archive, query, after, span);
+                let mut reader = Reader::new(&self.store, &self.archive, query, after, span);
+                if reader.query.call.is_some() && reader.through < reader.span.moved {
+                    let archived = Archived::read(&self.store).await?;
+                    reader.has_met_gap = archived.may_lack_latest(liveness.epoch, &reader.through);
+                }
                 return Ok(reader.up_to(copies.published));
             }
             if Instant::now() > deadline {
@@ -210,11 +216,23 @@ impl Reader {
         Ok((events.unwrap_or_default(), piece.last))
     }
 
+    /// Lists a call's objects, and notes whether any that it has yet to read is gone.
+    async fn pieces_of_call(&mut self, call: CallName) -> io::Result<Vec<Piece>> {
+        // An object is written before the catalog names it.
+        let latest = latest::read(&self.store, vec![call.clone()]).await?;
+        let pieces = self.archive.pieces_of_call(&call).await?;
+        let present = BTreeSet::from_iter(pieces.iter().map(|it| &it.last));
+        let mut named =
+            latest.values().map(|it| &it.last).chain(pieces.iter().map(|it| &it.previous));
+        self.has_met_gap |= named.any(|last| *last > self.through && !present.contains(last));
+        Ok(pieces)
+    }
+
     /// The first object that goes beyond what it has looked at.
     async fn next_piece(&mut self) -> io::Result<Option<Piece>> {
         if self.listed_for != self.span.moved {
             (self.pieces, self.days) = match &self.query.call {
-                Some(call) => (self.archive.pieces_of_call(call).await?.into(), VecDeque::new()),
+                Some(call) => (self.pieces_of_call(call.clone()).await?.into(), VecDeque::new()),
                 None => (VecDeque::new(), self.archive.days().await?.into()),
             };
             let first_day = day_of(&self.through);

@@ -1,6 +1,6 @@
 //! Events and ledgers in an archive, while that fails too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -99,6 +99,10 @@ async fn no_fault_of_the_catalog_or_the_archive_changes_the_bill_or_takes_back_a
         let cluster =
             film(Cluster::with(seed, 1 + seed as usize % 5, archive), seed, of_catalog).await;
         assert_exact(&cluster, seed).await;
+        for call in BTreeSet::from_iter(cluster.followed.iter().map(|it| &it.call)) {
+            let (_, may_be_short) = cluster.read_of(Some(call.clone()), "").await.unwrap();
+            assert!(!may_be_short, "seed {seed}");
+        }
         assert!(bucket.count("all/") > 0 && bucket.count("ledgers/") <= 3, "seed {seed}");
     }
 }
@@ -253,6 +257,46 @@ async fn the_archive_keeps_what_the_webhook_lacks_and_a_lost_object_is_noticed()
     shelf.bucket.objects.lock().remove(&piece.unwrap());
     let (rest, may_be_short) = shelf.read(Query::events(None), 1000).await;
     assert!(rest.len() < 96 && rest.last() == events.last() && may_be_short);
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_lost_object_of_a_call_is_noticed_and_the_catalog_forgets_calls_that_have_expired() {
+    let mut shelf = Shelf::new().await;
+    shelf.add_day(100).await;
+    for call in (0..7).map(|nth| format!("site{nth}")) {
+        let query = Query::events(Some(call.parse().unwrap()));
+        let (all, folder) = (shelf.bucket.objects.lock().clone(), format!("calls/{call}/"));
+        let own = Vec::from_iter(all.keys().filter(|it| it.starts_with(&folder)));
+        assert!(!own.is_empty() && !shelf.read(query.clone(), 1000).await.1, "{call}");
+        for lost in own.chunks(1).chain([&own[..]]) {
+            shelf.bucket.objects.lock().retain(|path, _| !lost.contains(&path));
+            assert!(shelf.read(query.clone(), 1000).await.1, "{lost:?}");
+            shelf.bucket.objects.lock().clone_from(&all);
+        }
+    }
+    shelf.settle(200).await;
+    let keys = stored::list(&shelf.log.store, "archived-events/", Revision::ABSENT).await.unwrap();
+    assert_eq!((keys.len(), shelf.bucket.count("calls/")), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_calls_lost_objects_are_noticed_after_a_loss_of_the_catalog_too() {
+    let (bucket, archive) = archive();
+    let mut cluster = Cluster::with(0, 3, archive);
+    cluster.calls.push(Call::draw(&mut fastrand::Rng::with_seed(0), 1, 5, 3));
+    cluster.run(120).await;
+    let (call, all) = (Some(cluster.followed[0].call.clone()), bucket.objects.lock().clone());
+    bucket.objects.lock().retain(|path, _| !path.starts_with("calls/"));
+    cluster.suffer(Fault::Lose(None), 5).await;
+    for _ in 0..30 {
+        let read = cluster.read_of(call.clone(), "").await;
+        assert!(read.ok().is_none_or(|(_, may_be_short)| may_be_short));
+        cluster.run(1).await;
+    }
+    let (rest, may_be_short) = cluster.read_of(call.clone(), "").await.unwrap();
+    assert!(rest.len() < cluster.followed.len() && may_be_short);
+    bucket.objects.lock().extend(all);
+    assert_eq!(cluster.read_of(call, "").await.unwrap(), (cluster.followed.clone(), false));
 }
 
 #[tokio::test(start_paused = true)]

@@ -322,9 +322,18 @@ impl Cluster {
     }
 
     async fn read(&self, after: &str) -> io::Result<(Vec<Event>, bool)> {
+        self.read_of(None, after).await
+    }
+
+    /// What the API gives of one call or of all after an id, and whether that may be short.
+    pub async fn read_of(
+        &self,
+        call: Option<CallName>,
+        after: &str,
+    ) -> io::Result<(Vec<Event>, bool)> {
         let (store, liveness) = self.connect(None);
         let log = EventLog { store, liveness, archive: self.archive.clone() };
-        let mut reader = log.read(Query::events(None), after).await?;
+        let mut reader = log.read(Query::events(call), after).await?;
         Ok((reader.page(1000, || false).await?, reader.may_be_short()))
     }
 
