@@ -40,7 +40,18 @@ Four calls with sound each went through three kills, pauses or drains. Their exp
 - A standby's first take passed for the stream's first, if the live tiler had reported nothing yet, so earlier pictures counted as undecodable and were lost. The seeded trials found that at seed 19.
 - With six decoding threads at 8K and 22 cores for both tilers, freezes were 1 to 3.6 s in spite of a standby. Decoders could not catch up.
 
+## A tiler without relays
+
+A tiler that was cut off from its relays still spoke to its front, and so was kept. It now says that no relay answers. Its front then asks the standby every two seconds to dial the relays, and gives the tiler up a second after one has answered.
+
+| Option | Verdict |
+|---|---|
+| Take over as soon as the tiler says so | When all relays are down, tilers would take turns, and each turn encodes the backlog again |
+| Have every standby keep dialling | Thousands of handshakes a second at the target's 3,000 calls |
+| **Ask the standby only then** | Chosen. Each such takeover doubles the next one's second, in case relays answer the question and fail every camera |
+
 ## Not solved
 
-- A tiler that is cut off from its relays, or whose decoder hangs, still speaks to its front, and is not given up.
+- A tiler whose decoder hangs still speaks to its front, so no standby takes over. By reading, it closes the connection after about ten seconds, and says why.
+- A call without a standby stays with a tiler that reaches no relay. Its `problem` says so.
 - Several standbys on one ingest count on the same spare cores.

@@ -16,6 +16,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tokio::net::TcpListener;
 
+use crate::pool::standby::probe;
 use crate::pool::{notices, tiler};
 use crate::registry::Registry;
 use crate::status::{CallState, Status};
@@ -32,6 +33,7 @@ pub async fn serve(listener: TcpListener, registry: Arc<Registry>) {
         .route(tiler::PATH, get(tiler::accept))
         .route(tiler::HOLD_PATH, get(tiler::accept_hold))
         .route(notices::PATH, post(notices::accept))
+        .route(probe::PATH, get(probe::answer))
         .route("/status", get(async |it: Shared, headers| status(&it, &headers).map(Json)))
         .route("/metrics", get(async |it: Shared, headers| status(&it, &headers).map(metrics)));
     let identity = registry.config.identity.clone();

@@ -148,14 +148,17 @@ impl Service {
     }
 
     fn ingest_at(&self, port: &str, name: &str, more: &str) -> Ingest {
+        self.ingest_dialling(&entries(&self.cluster), port, name, more)
+    }
+
+    fn ingest_dialling(&self, relays: &str, port: &str, name: &str, more: &str) -> Ingest {
         let (keys, spool) =
             (self.cluster.plan().keys_file().unwrap(), self.etcd.folder.path().join(name));
         let process = Process::start(&format!(
             "ingest --rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port {port} --keep-size --keys {} \
-             --spool {} --relay {} --etcd {} {} {more}",
+             --spool {} --relay {relays} --etcd {} {} {more}",
             keys.display(),
             spool.display(),
-            entries(&self.cluster),
             self.etcd.url(),
             self.etcd.arguments()
         ));

@@ -182,10 +182,19 @@ impl Listener {
     }
 
     fn hear(&self, word: Word) {
-        let Word { verdict, closed, open_ms, misdated_take, receipt, wants_standby, is_warm } =
-            word;
+        let Word {
+            verdict,
+            closed,
+            open_ms,
+            misdated_take,
+            receipt,
+            wants_standby,
+            is_warm,
+            is_cut_off,
+        } = word;
         let words = self.pulse.lock().words + 1;
-        *self.pulse.lock() = Pulse { words, silence: Duration::ZERO, wants_standby, is_warm };
+        *self.pulse.lock() =
+            Pulse { words, silence: Duration::ZERO, wants_standby, is_warm, is_cut_off };
         if let Verdict::Deleted(stream) = verdict {
             self.registry.erase_stream(&self.call, stream);
         }

@@ -10,6 +10,6 @@ mod backlog;
 mod link;
 pub mod notices;
 pub mod route;
-mod standby;
+pub mod standby;
 pub mod tiler;
 mod wire;

@@ -227,8 +227,17 @@ impl Borrower {
                 !is_over || (is_kept && (self.is_live || !self.registry.is_draining()));
             let is_last = receipt.is_final() || self.watch.folder().is_none() || !is_awaited;
             let (verdict, is_warm) = (closer.verdict(), standing == Some(true));
-            let word =
-                Word { verdict, closed, open_ms, misdated_take, receipt, wants_standby, is_warm };
+            let is_cut_off = is_tiled && self.registry.is_cut_off(&self.call);
+            let word = Word {
+                verdict,
+                closed,
+                open_ms,
+                misdated_take,
+                receipt,
+                wants_standby,
+                is_warm,
+                is_cut_off,
+            };
             write_line(&mut words, &word).await?;
             unreported.take_if(|_| is_over || is_last);
             if is_whole && word.closed.is_some() && is_last {

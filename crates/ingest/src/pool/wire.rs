@@ -70,6 +70,8 @@ pub struct Word {
     pub wants_standby: bool,
     /// Whether it is a standby that has caught up with the camera.
     pub is_warm: bool,
+    /// Whether no relay answers its call.
+    pub is_cut_off: bool,
 }
 
 pub async fn write_line(

@@ -35,6 +35,11 @@ impl Registry {
         self.calls().standing_of(link)
     }
 
+    /// Whether no relay answers a call that is tiled here.
+    pub fn is_cut_off(&self, call: &CallName) -> bool {
+        self.calls().is_cut_off(call)
+    }
+
     /// Whether a call that is tiled here is to have a standby.
     pub fn wants_standby(&self, call: &CallName) -> bool {
         (self.config.terms)(call).standby.unwrap_or_else(|| self.calls().is_large(call))

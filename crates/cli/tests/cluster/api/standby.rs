@@ -74,3 +74,19 @@ fn a_call_that_asks_for_a_standby_is_tiled_away_from_its_camera_and_says_when_it
     drop(standby);
     tiler.finds_problem("site", "it has no standby");
 }
+
+#[test]
+fn a_standby_takes_over_from_a_tiler_that_reaches_its_front_and_no_relay() {
+    let service = Service::new();
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let silent = silent.local_addr().unwrap().to_string();
+    let tiler = service.ingest_dialling(&silent, "0", "tiler", "--cores 8");
+    let [front, standby] = [("front", "--cores 0"), ("standby", "--cores 2")]
+        .map(|(name, cores)| service.ingest_with(name, cores));
+    eventually("it knows its peers", || front.status()["peers_free_cores"] == 10.0);
+    let asked = json!({ "name": "site", "record": true, "standby": true });
+    let call = service.ask(0, "POST calls", asked);
+    let _pushing = camera(PATTERN, &front.url("rtmp", text(&call["stream_key"])));
+    standby.saves_more("site");
+    assert!(tiler.status()["calls"]["site"].is_object(), "it has had the call");
+}

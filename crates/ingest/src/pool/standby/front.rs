@@ -11,6 +11,7 @@ use tokio::sync::oneshot::{self, Receiver, error::TryRecvError};
 
 use super::super::link::{self, Link};
 use super::super::wire::{Live, Purpose};
+use super::probe;
 use super::rules::{Pulse, Rules};
 use crate::key::Admission;
 use crate::params::params;
@@ -31,12 +32,14 @@ pub struct Standby {
     seat: Seat,
     /// The last tiler that was given up for its silence, and how many words it had said.
     suspect: Option<(Arc<Mutex<Pulse>>, u64)>,
+    /// The answer to whether the standby reaches a relay.
+    probe: Option<Receiver<()>>,
 }
 
 impl Standby {
     pub fn new(registry: Arc<Registry>, log: Arc<StreamLog>) -> Self {
         let rules = Rules::new(clock::duration(params().standby_patience));
-        Self { registry, log, rules, seat: Seat::Empty, suspect: None }
+        Self { registry, log, rules, seat: Seat::Empty, suspect: None, probe: None }
     }
 
     /// Whether there is one that could take over at once.
@@ -49,7 +52,7 @@ impl Standby {
         (!link.tiler.is_closed()).then(|| *link.pulse.lock())
     }
 
-    /// Finds, replaces or lets go of the standby of a `live` tiler, and gives that up if it is silent.
+    /// Finds, replaces or lets go of the standby of a `live` tiler, and gives that up if it is silent or stranded.
     pub fn tend(&mut self, admission: &mut Admission, tiler: &Peer, live: &Link) {
         let (now, pulse) = (Instant::now(), *live.pulse.lock());
         if self.suspect.take_if(|(pulse, words)| pulse.lock().words > *words).is_some() {
@@ -61,6 +64,10 @@ impl Standby {
         let is_overdue = self.pulse().is_some_and(|it| self.rules.is_overdue(now, pulse, it));
         if is_overdue && !live.tiler.is_closed() {
             self.suspect = Some((live.pulse.clone(), pulse.words));
+            return live.give_up();
+        }
+        if self.is_stranded(now, pulse) && !live.tiler.is_closed() {
+            tracing::warn!(call = %admission.key.call, tiler = %tiler.address, "it reaches no relay, and its standby does");
             return live.give_up();
         }
         self.seat = match std::mem::replace(&mut self.seat, Seat::Empty) {
@@ -76,6 +83,26 @@ impl Standby {
             }
             taken => taken,
         };
+    }
+
+    /// Whether the `live` tiler has reached no relay for too long, while its standby does.
+    fn is_stranded(&mut self, now: Instant, live: Pulse) -> bool {
+        let standby = match &self.seat {
+            Seat::Taken(peer, _) if live.is_cut_off && self.is_warm() => peer,
+            _ => {
+                self.probe = None;
+                self.rules.forget_reach();
+                return false;
+            }
+        };
+        if self.probe.as_mut().is_some_and(|it| it.try_recv().is_ok()) {
+            self.probe = None;
+            self.rules.note_reach(now);
+        }
+        if self.rules.should_probe(now) {
+            self.probe = Some(probe::ask(standby, &self.registry.config.keys));
+        }
+        self.rules.gives_up_stranded(now)
     }
 
     fn ask(&mut self, now: Instant, admission: &mut Admission, live: SocketAddr) -> Option<Seat> {

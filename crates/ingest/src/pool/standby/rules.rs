@@ -1,4 +1,5 @@
-//! When a front asks which peer to stand by, and when it gives up a silent tiler for that. It is handed the time.
+//! When a front asks which peer to stand by, and when it gives up a tiler for that, which is silent or cut off
+//! from its relays. It is handed the time.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -11,6 +12,10 @@ const PASS_OVER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// How long a false alarm keeps a front more patient.
 const WARY: Duration = Duration::from_secs(120);
+/// How often a standby is asked whether it reaches a relay, while its tiler reaches none.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// How long that tiler then has to reach one too, since all relays may just have come back.
+const GRACE: Duration = Duration::from_secs(1);
 
 /// What a front has lately heard on a link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,6 +27,8 @@ pub struct Pulse {
     pub wants_standby: bool,
     /// Whether it is a standby that has caught up with the camera.
     pub is_warm: bool,
+    /// Whether no relay answers its call.
+    pub is_cut_off: bool,
 }
 
 /// The rules for one stream.
@@ -31,12 +38,18 @@ pub struct Rules {
     wary: Option<(Instant, Duration)>,
     passed_over: Vec<(SocketAddr, Instant)>,
     asked_at: Option<Instant>,
+    /// When the standby was last asked to try the relays, and when it reached one that its tiler does not.
+    probed_at: Option<Instant>,
+    reached_at: Option<Instant>,
+    /// When a tiler was last given up for that, and the grace from then on.
+    stranded: Option<(Instant, Duration)>,
 }
 
 impl Rules {
     /// A tiler is given up after so long a silence, unless there have been false alarms.
     pub fn new(least_patience: Duration) -> Self {
-        Self { least_patience, wary: None, passed_over: Vec::new(), asked_at: None }
+        let (wary, passed_over, asked_at, probed_at, reached_at, stranded) = Default::default();
+        Self { least_patience, wary, passed_over, asked_at, probed_at, reached_at, stranded }
     }
 
     /// The peer to ask now: the roomiest but the `live` tiler that has not lately declined or failed.
@@ -65,6 +78,33 @@ impl Rules {
         is_ready && live.wants_standby && live.silence >= patience
     }
 
+    /// Whether to ask the standby now if it reaches a relay, given that its tiler reaches none.
+    pub fn should_probe(&mut self, now: Instant) -> bool {
+        let is_due =
+            self.reached_at.is_none() && self.probed_at.is_none_or(|at| now - at >= PROBE_EVERY);
+        self.probed_at = is_due.then_some(now).or(self.probed_at);
+        is_due
+    }
+
+    /// Notes that it does.
+    pub fn note_reach(&mut self, now: Instant) {
+        self.reached_at = Some(now);
+    }
+
+    /// Notes that the tiler reaches a relay, or that no standby is ready.
+    pub fn forget_reach(&mut self) {
+        self.reached_at = None;
+    }
+
+    /// Whether that tiler is to be given up now. The next gets twice as long, since relays may fail every tiler.
+    pub fn gives_up_stranded(&mut self, now: Instant) -> bool {
+        let grace =
+            self.stranded.filter(|(at, grace)| now - *at < WARY + *grace).map_or(GRACE, |it| it.1);
+        let is_overdue = self.reached_at.take_if(|at| now - *at >= grace).is_some();
+        self.stranded = is_overdue.then_some((now, 2 * grace)).or(self.stranded);
+        is_overdue
+    }
+
     /// Notes that a tiler which was given up has spoken again within the usual timeout. Each takeover costs a
     /// take, and on overloaded machines they would otherwise follow each other without end.
     pub fn note_false_alarm(&mut self, now: Instant) {
@@ -84,8 +124,13 @@ mod tests {
     use super::*;
 
     const PATIENCE: Duration = Duration::from_millis(150);
-    const WARM: Pulse =
-        Pulse { words: 1, silence: Duration::ZERO, wants_standby: true, is_warm: true };
+    const WARM: Pulse = Pulse {
+        words: 1,
+        silence: Duration::ZERO,
+        wants_standby: true,
+        is_warm: true,
+        is_cut_off: false,
+    };
 
     /// Lets a tiler be silent for so long. Returns after how long it is given up, if it is.
     fn be_silent(
@@ -124,6 +169,27 @@ mod tests {
             assert!(takeovers <= 3, "seed {seed}: {takeovers}");
             assert_eq!(be_silent(&rules, now + WARY, TIMEOUT, WARM), Some(PATIENCE));
         }
+    }
+
+    /// Has every tiler be cut off for so many seconds. Returns how often a standby is asked, and when it takes over.
+    fn be_cut_off(seconds: u32, standby_reaches: bool) -> (u32, Vec<Duration>) {
+        let (mut rules, began, mut probes) = (Rules::new(PATIENCE), Instant::now(), 0);
+        let takeovers = (0..seconds * 40).map(|beat| BEAT * beat).filter(|&after| {
+            if rules.should_probe(began + after) {
+                probes += 1;
+                standby_reaches.then(|| rules.note_reach(began + after));
+            }
+            rules.gives_up_stranded(began + after)
+        });
+        let takeovers = takeovers.collect();
+        (probes, takeovers)
+    }
+
+    #[test]
+    fn a_tiler_without_relays_is_given_up_only_for_a_standby_that_has_one_and_ever_more_slowly() {
+        assert_eq!(be_cut_off(60, false), (30, Vec::new()));
+        let (_, takeovers) = be_cut_off(3600, true);
+        assert!(takeovers[0] == GRACE && takeovers.len() <= 12, "{takeovers:?}");
     }
 
     #[test]

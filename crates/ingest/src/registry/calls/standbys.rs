@@ -55,6 +55,10 @@ impl<T> Calls<T> {
         Some(self.standbys.iter().find(|it| it.0 == *link)?.1.is_warm)
     }
 
+    pub fn is_cut_off(&self, call: &CallName) -> bool {
+        self.running.get(call).is_some_and(|it| it.troubles.is_carried == Some(false))
+    }
+
     /// Whether a call that is tiled here is large, and so has a standby unless its owner decides otherwise.
     pub fn is_large(&self, call: &CallName) -> bool {
         self.status.calls.get(call).is_some_and(|it| {
