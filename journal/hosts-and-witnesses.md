@@ -41,6 +41,7 @@ A take costs one more write and one deletion. In the simulator a call's first pi
 
 **What is left.** Three cases need a take that began without the catalog, and whose hosts have never reached it since.
 All its witnesses on the other side restart before they reach the catalog either; or relays are added during the partition and displace witnesses; or the camera of another take acknowledges the order on this side.
+We found no rule that fails aloud there. A witness that has restarted cannot tell a take that it has forgotten from none. If it had to hear every relay before it counted again, one dead relay would hold up all orders after a rolling restart. If it kept the hosts on a disk, an empty disk would bring the case back.
 An edge that has just been cut off can still show the last pictures that it had before the order. The trials first counted those too, but no rule can recall them.
 A camera that dies together with a host still leaves orders pending until that relay is back or given up, since the two may be cut off together.
 

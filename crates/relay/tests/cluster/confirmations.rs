@@ -137,6 +137,25 @@ fn an_order_waits_for_the_hosts_of_a_take_that_began_while_the_catalog_was_down(
     assert_eq!(knock(&mut world, alone.0, LINK).refusal(&world), Some(Reason::Ended));
 }
 
+/// A witness that has restarted cannot tell this from a call that has no take.
+#[test]
+#[should_panic(expected = "the lock is confirmed, and does not hold")]
+fn known_issue_an_order_overlooks_a_take_whose_witnesses_restart_before_the_catalog_returns() {
+    let mut world = World::new(7, 1000.0).without_catalog();
+    world.add_camera(0, take(1));
+    world.run(4000);
+    let alone = ingest(&world);
+    world.island = (0..7).map(RelayId).filter(|&it| it != alone).collect();
+    world.run(60_000);
+    let others = Vec::from_iter(world.island.iter().map(|it| it.0));
+    restart(&mut world, &others);
+    world.catalog.cut_off = vec![alone];
+    world.run(5000);
+    let is_pending = order(&mut world, others[0], Some(Order::Lock)).pending;
+    let holds = !knock(&mut world, alone.0, LINK).is_assigned(&world);
+    assert!(is_pending || holds, "the lock is confirmed, and does not hold");
+}
+
 #[test]
 fn a_few_relays_that_are_cut_off_show_no_new_take_to_viewers_of_a_call_that_the_others_have_ended()
 {
