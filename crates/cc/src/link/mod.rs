@@ -65,6 +65,7 @@ pub(crate) struct LinkModel {
     policer: Policer,
     /// When the newest packet to arrive would have left the bottleneck, by the capacity alone.
     expected_to_leave: Time,
+    head_at: Time,
     /// Whether the sender has given up part of the link to other flows.
     pub has_yielded: bool,
     /// The queue at which the buffer last dropped a packet, unless it has since held a longer one.
@@ -92,6 +93,7 @@ impl LinkModel {
             policer: Policer::default(),
             expected_to_leave: Time(i64::MIN),
             has_yielded: false,
+            head_at: Time(0),
             buffer: None,
             fell_at: Time(i64::MIN),
             cross_traffic: params().shared_from * 2.0,
@@ -210,11 +212,15 @@ impl LinkModel {
         };
         let (delay, gap) = (arrived - sent, arrived - before.arrived);
         let (follows, wander) = (sent == before.sent && lost_bytes == 0, self.wander());
-        self.jitter.on_arrival(delay - base, gap, service, follows, wander);
+        self.jitter.on_arrival(delay - base, gap, service, follows, self.wander.train_reach);
         if sent > before.sent && lost_bytes == 0 {
-            self.wander.on_burst(sent, sent - before.sent, gap - service);
+            self.wander.on_burst(sent, sent - before.sent, gap - service, delay - base - service, before.arrived - self.head_at);
         }
-        self.wander.on_arrival(sent, service, arrived - base);
+        if sent != before.sent { self.head_at = arrived - service; }
+        self.wander.on_arrival(sent, service, arrived - base, (sent == before.sent).then_some(gap));
+        if params().x19 > 0.0 && sent != before.sent {
+            eprintln!("D {} {} {} {} {} {} {} {} {}", self.wander.dump(), sent.0, (delay - base).0, gap.0, service.0, lost_bytes, self.capacity.rate().0, u8::from(self.has_yielded), u8::from(self.is_shared()));
+        }
         let unqueued = base + jitter + wander;
         let queue = (delay - unqueued - service).max(TimeDelta::ZERO);
         let occupied = gap.min(delay - unqueued).max(TimeDelta::ZERO);
@@ -236,9 +242,9 @@ impl LinkModel {
         let delivery = Delivery { sent: packet.sent, arrived, bytes: packet.bytes.into() };
         let (base, jitter) = (self.delays.base(), self.jitter());
         // Other flows' packets lie between two of our bursts, and their time would count as ours.
-        let is_sole = !self.has_yielded && !self.is_shared();
+        let is_sole = params().x10 > 0.0 || !self.has_yielded && !self.is_shared();
         let sample = self.trains.add(delivery, &self.capacity, jitter, base.filter(|_| is_sole));
-        let wander = self.wander();
+        let wander = self.wander.train_reach;
         let change =
             sample.and_then(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter, wander));
         let bound = base

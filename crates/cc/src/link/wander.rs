@@ -66,6 +66,14 @@ pub(crate) struct WanderEstimator {
     /// The share of the link that other flows are known not to take.
     untaken: f64,
     reach: TimeDelta,
+    heads: Falls,
+    own_left: Time,
+    train_error: TimeDelta,
+    pub train_reach: TimeDelta,
+    quiet: f64,
+    n: f64,
+    m: [f64; 4],
+    pub id: u32,
 }
 
 impl WanderEstimator {
@@ -79,17 +87,43 @@ impl WanderEstimator {
     ///
     /// Whatever other flows have sent between two bursts passes in that gap. So bursts that leave no room
     /// show how little those take, where others would show only that the link was idle.
-    pub fn on_burst(&mut self, sent: Time, spacing: TimeDelta, gap: TimeDelta) {
+    pub fn on_burst(&mut self, sent: Time, spacing: TimeDelta, gap: TimeDelta, wait: TimeDelta, own: TimeDelta) {
         let idle = (sent - self.left_alone) / spacing;
         let is_dense = idle < 0.0 || idle < (1.0 - self.untaken).min(MOST_IDLE);
         let memory =
             if is_dense && spacing >= LEAST_SPACING { DENSE_MEMORY } else { SPARSE_MEMORY };
         let untaken = 1.0 - (gap.min(spacing * 2.0).max(-spacing) / spacing);
+        let p = params();
+        if p.x5 > 0.0 && wait.as_ms() > p.x5 && spacing.as_ms() > p.x15 && spacing.as_ms() < p.x16 {
+            let (x, y) = (own / spacing, gap / spacing);
+            let (x, y) = (x.min(p.x17), y.min(p.x17));
+            self.n = (self.n + 1.0).min(p.x6);
+            let w = self.n.recip();
+            let (dx, dy) = (x - self.m[0], y - self.m[1]);
+            self.m[0] += dx * w;
+            self.m[1] += dy * w;
+            self.m[2] += (dx * (x - self.m[0]) - self.m[2]) * w;
+            self.m[3] += (dx * (y - self.m[1]) - self.m[3]) * w;
+        }
         self.untaken += (untaken - self.untaken) * (spacing.min(LAG) / memory);
     }
 
     /// Takes in a packet that the link needed `service` for, and that `arrived` then, less the base delay.
-    pub fn on_arrival(&mut self, sent: Time, service: TimeDelta, arrived: Time) {
+    pub fn dump(&mut self) -> String {
+        static N: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(1);
+        if self.id == 0 { self.id = N.fetch_add(1, std::sync::atomic::Ordering::Relaxed); }
+        format!("{} {} {} {} {} {:.3} {:.3}", self.id, self.reach.0, self.forth.mean.0, self.heads.mean.0, self.train_error.0, self.untaken, self.quiet)
+    }
+    pub fn on_arrival(&mut self, sent: Time, service: TimeDelta, arrived: Time, in_train: Option<TimeDelta>) {
+        self.own_left = match in_train {
+            Some(gap) => {
+                let error = (gap - service).max(service - gap).min(service);
+                self.train_error += (error - self.train_error) * 0.02;
+                self.own_left + gap
+            }
+            None => self.own_left.max(sent) + service,
+        }.min(arrived);
+        self.heads.on_delay(sent, arrived - self.own_left);
         self.left_alone = (self.left_alone.max(sent) + service).min(arrived);
         self.forth.on_delay(sent, arrived - self.left_alone);
     }
@@ -100,13 +134,26 @@ impl WanderEstimator {
         let params = params();
         self.back.on_delay(sent, delay);
         let both_ways = self.back.mean.min(self.forth.mean * FORTH_GAIN);
-        let beyond = (self.untaken - params.sole_from) / (1.0 - params.sole_from);
-        let is_witness = has_room && beyond > 0.0 && self.forth.frequency > LEAST_FREQUENCY;
+        let mut beyond = (self.untaken - params.sole_from) / (1.0 - params.sole_from);
+        if params.x5 > 0.0 {
+            let slope = self.m[3] / (self.m[2] + 1e-4);
+            let taken = self.m[1] + slope.max(-1.0).min(0.0) * (1.0 - self.m[0]).max(0.0);
+            let b = if self.n < params.x7 { -1.0 } else if params.x9 == 0.0 { (-slope - params.x8) * 5.0 } else { 1.0 - taken / params.x8 };
+            self.quiet = slope;
+            beyond = if params.x9 == 1.0 { b } else { beyond.max(b) };
+        }
+        if params.x4 > 0.0 { beyond = 1.0; }
+        let witness = if params.x0 > 0.0 { self.heads } else { self.forth };
+        let is_witness = has_room && beyond > 0.0 && witness.frequency > LEAST_FREQUENCY;
         let soleness = if is_witness { (beyond * 2.0).min(1.0) } else { 0.0 };
-        let fall = both_ways.max(self.forth.mean * (SOLE_GAIN * soleness));
-        let reach = fall * params.wander_gain - params.jitter - jitter * JITTER_OVERLAP;
-        // Less is only the noise of measuring a steady path.
-        let is_wandering = reach > params.jitter;
-        self.reach = if is_wandering { reach.min(params.max_wander) } else { TimeDelta::ZERO };
+        let doubt = (self.train_error - params.jitter * 0.33).max(TimeDelta::ZERO) * params.x1;
+        let sole = (witness.mean - doubt) * ((SOLE_GAIN + params.x3) * soleness);
+        let reach = |fall: TimeDelta| {
+            let reach = fall * params.wander_gain - params.jitter - jitter * JITTER_OVERLAP;
+            // Less is only the noise of measuring a steady path.
+            if reach > params.jitter { reach.min(params.max_wander) } else { TimeDelta::ZERO }
+        };
+        self.reach = reach(both_ways.max(sole));
+        self.train_reach = reach(both_ways.max(sole * (1.0 - params.x2)));
     }
 }
