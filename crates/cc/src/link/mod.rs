@@ -9,6 +9,7 @@ pub(crate) mod bandwidth;
 mod delay;
 mod drops;
 mod jitter;
+mod neighbours;
 mod policer;
 mod receive_queue;
 #[cfg(test)]
@@ -26,7 +27,7 @@ use self::jitter::JitterEstimator;
 use self::policer::Policer;
 use self::receive_queue::ReceiveQueueDetector;
 use self::train::{Delivery, TrainSampler};
-use self::wander::WanderEstimator;
+use self::wander::{Arrival, WanderEstimator};
 use crate::MTU_BYTES;
 use crate::history::{LOST_RUN, SentPacket};
 use crate::params::params;
@@ -65,7 +66,6 @@ pub(crate) struct LinkModel {
     policer: Policer,
     /// When the newest packet to arrive would have left the bottleneck, by the capacity alone.
     expected_to_leave: Time,
-    head_at: Time,
     /// Whether the sender has given up part of the link to other flows.
     pub has_yielded: bool,
     /// The queue at which the buffer last dropped a packet, unless it has since held a longer one.
@@ -93,7 +93,6 @@ impl LinkModel {
             policer: Policer::default(),
             expected_to_leave: Time(i64::MIN),
             has_yielded: false,
-            head_at: Time(0),
             buffer: None,
             fell_at: Time(i64::MIN),
             cross_traffic: params().shared_from * 2.0,
@@ -211,17 +210,18 @@ impl LinkModel {
             return None;
         };
         let (delay, gap) = (arrived - sent, arrived - before.arrived);
-        let (follows, wander) = (sent == before.sent && lost_bytes == 0, self.wander());
-        self.jitter.on_arrival(delay - base, gap, service, follows, self.wander.train_reach);
-        if sent > before.sent && lost_bytes == 0 {
-            self.wander.on_burst(sent, sent - before.sent, gap - service, delay - base - service, before.arrived - self.head_at);
-        }
-        if sent != before.sent { self.head_at = arrived - service; }
-        self.wander.on_arrival(sent, service, arrived - base, (sent == before.sent).then_some(gap));
-        if params().x19 > 0.0 && sent != before.sent {
-            eprintln!("D {} {} {} {} {} {} {} {} {}", self.wander.dump(), sent.0, (delay - base).0, gap.0, service.0, lost_bytes, self.capacity.rate().0, u8::from(self.has_yielded), u8::from(self.is_shared()));
-        }
-        let unqueued = base + jitter + wander;
+        let (spacing, follows_loss) = (sent - before.sent, lost_bytes > 0);
+        let follows = sent == before.sent && !follows_loss;
+        self.jitter.on_arrival(delay - base, gap, service, follows, self.wander.reach_in_trains());
+        self.wander.on_arrival(Arrival {
+            sent,
+            arrived: arrived - base,
+            spacing,
+            gap,
+            service,
+            follows_loss,
+        });
+        let unqueued = base + jitter + self.wander();
         let queue = (delay - unqueued - service).max(TimeDelta::ZERO);
         let occupied = gap.min(delay - unqueued).max(TimeDelta::ZERO);
         self.drops.on_delivered(packet, || {
@@ -230,7 +230,7 @@ impl LinkModel {
                 < params().overload_loss_queue.max(self.peak_queue * NEARLY_FULL)
         });
         if sent != before.sent {
-            self.on_burst(sent - before.sent, gap - service, queue, lost_bytes);
+            self.on_burst(spacing, gap - service, queue, lost_bytes);
         }
         self.buffer = self.buffer.map(|it| it.max(queue));
         self.peak_queue = self.peak_queue.max(queue);
@@ -242,9 +242,9 @@ impl LinkModel {
         let delivery = Delivery { sent: packet.sent, arrived, bytes: packet.bytes.into() };
         let (base, jitter) = (self.delays.base(), self.jitter());
         // Other flows' packets lie between two of our bursts, and their time would count as ours.
-        let is_sole = params().x10 > 0.0 || !self.has_yielded && !self.is_shared();
+        let is_sole = !self.has_yielded && !self.is_shared();
         let sample = self.trains.add(delivery, &self.capacity, jitter, base.filter(|_| is_sole));
-        let wander = self.wander.train_reach;
+        let wander = self.wander.reach_in_trains();
         let change =
             sample.and_then(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter, wander));
         let bound = base

@@ -94,7 +94,7 @@ impl Controller {
     fn undo_spurious_overload(&mut self, packet: &Passage) {
         let Some(hindsight) = &mut self.hindsight else { return };
         let Some(is_spurious) = hindsight.verdict(packet) else { return };
-        if is_spurious && params().x11 == 0.0 && self.overload.is_none() {
+        if is_spurious && self.overload.is_none() {
             self.share = self.share.max(hindsight.overload.share_before);
             self.yielded = 1.0;
         }

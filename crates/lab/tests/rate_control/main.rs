@@ -217,8 +217,20 @@ fn a_delay_that_wanders_on_the_way_forth_alone_is_not_taken_for_other_flows() {
 }
 
 #[test]
-#[should_panic(expected = "the limit stayed low")]
-fn known_issue_a_policer_whose_rate_rises_is_followed_slowly() {
+fn a_feed_that_has_backed_off_for_a_wander_on_the_way_forth_finds_that_it_is_alone() {
+    for (mbps, seed) in [(8.0, 0), (8.0, 1), (20.0, 2), (20.0, 3)] {
+        let (wander, steady) = (TimeDelta::ms(16), link(&[(0, mbps)]));
+        let link = Link { wander, wanders_back: false, last_hop: true, seed, ..steady };
+        let mut feed = Ours::feed(mbps / 30.0);
+        feed.usage = Some(0.85);
+        let rate = alone(&link, &mut feed).target_mbps(10_000..END_MS, 25) / mbps;
+        println!("{mbps} Mbit/s, seed {seed}: rate {rate:.2}");
+        assert!(rate > 0.8);
+    }
+}
+
+#[test]
+fn a_policer_whose_rate_swings_is_followed_upward() {
     let steps = Vec::from_iter((0..30).step_by(4).zip([5.0, 15.0].into_iter().cycle()));
     let link = Link { policed: true, buffer: TimeDelta::ms(100), ..link(&steps) };
     let mbps = alone(&link, &mut Ours::new(4.0)).mbps(12_000..28_000);
