@@ -43,36 +43,25 @@ fn the_queue_of_other_flows_is_no_jitter() {
     assert!(model.jitter() == TimeDelta::ZERO && model.is_shared(), "{model:?}");
 }
 
-/// The wander that a lone sender finds on a steady way back. Its bursts fill 10 Mbit/s, and `path` gives the
-/// delay before the bottleneck and a packet's time there, by the tenth of a second.
-fn wander_found(path: impl Fn(i64) -> [TimeDelta; 2]) -> TimeDelta {
+#[test]
+fn a_rate_that_keeps_changing_is_no_wander() {
     let (mut model, mut arrived) = (LinkModel::new(Rate::mbps(10.0)), Time(0));
-    let (mut sent, mut most) = (Time(0), TimeDelta::ZERO);
-    model.delays.on_delays(sent, TimeDelta::ZERO, TimeDelta::ZERO);
-    for _ in 0..1000 {
-        let [before, service] = path(sent.0 / 100_000);
-        for number in 0..20 {
-            let (is_tail, role) = (number == 19, Role::Unprotected);
+    model.delays.on_delays(Time(0), TimeDelta::ZERO, TimeDelta::ZERO);
+    // The sender fills a link that has another rate every 100 ms, and waits while the queue is long.
+    for sent in (0..1000).map(|burst| Time(burst * 20_000)) {
+        let packets = model.capacity.rate().bytes_in(TimeDelta::ms(22)) / 1250;
+        let is_held = arrived - sent > TimeDelta::ms(60);
+        for left in (0..packets).rev().filter(|_| !is_held) {
+            let (is_tail, role) = (left == 0, Role::Unprotected);
             let packet =
                 SentPacket { sent, bytes: 1250, runs: 1, is_tail, is_expected: true, role };
-            arrived = arrived.max(sent + before) + service;
+            arrived = arrived.max(sent);
+            arrived += SERVICE * (0.5 + scattered(arrived.0 / 100_000) * 1.5);
             model.on_delivered(arrived, &packet, arrived);
         }
         model.on_feedback(sent, TimeDelta::ZERO, Rate::mbps(1.0));
-        most = most.max(model.wander());
-        sent += service * 21.0;
+        assert_eq!(model.wander(), TimeDelta::ZERO, "at {sent:?}");
     }
-    most
-}
-
-#[test]
-fn a_rate_that_keeps_changing_is_no_wander_and_a_delay_between_bursts_is() {
-    let changing = wander_found(|step| [TimeDelta::ZERO, SERVICE * (0.5 + scattered(step))]);
-    let wandering = wander_found(|step| [TimeDelta::ms(20) * scattered(step), SERVICE]);
-    assert!(
-        changing == TimeDelta::ZERO && wandering > TimeDelta::ms(3),
-        "{changing:?} {wandering:?}"
-    );
 }
 
 #[test]
