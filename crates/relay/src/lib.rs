@@ -250,7 +250,8 @@ impl Shard {
         if std::mem::replace(&mut self.state.config.member.draining, drains) || !drains {
             return;
         }
-        let admitted = self.viewers.sessions.iter().filter(|(_, session)| session.admitted);
+        let admitted =
+            self.viewers.sessions.iter().filter(|(_, session)| session.access.has_ticket);
         admitted.for_each(|(&conn, _)| net.send(conn, Message::Leave));
         let cx = &mut Context { now, net, shard: &mut self.state };
         self.calls.with_all(|router| router.drain(cx));
@@ -258,8 +259,9 @@ impl Shard {
 
     /// Whether no camera or viewer depends on the shard any longer.
     pub fn is_drained(&self) -> bool {
-        let needs_it =
-            |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
+        let needs_it = |session: &session::ViewerSession| {
+            session.access.has_ticket && session.is_present(self.tick_at)
+        };
         !self.viewers.sessions.values().any(|session| needs_it(session))
             && self.replays.playing(self.tick_at) == 0
             && !self

@@ -125,13 +125,13 @@ impl Viewers {
 
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
         let Some(session) = self.sessions.get_mut(&conn) else { return };
-        if !matches!(answer.outcome, AssignOutcome::Assigned(..)) && !session.admitted {
+        if !matches!(answer.outcome, AssignOutcome::Assigned(..)) && !session.access.has_ticket {
             // Nothing has been reserved, and a viewer that waits or knocks soon asks again.
             self.last_join.remove(&(session.call.clone(), session.credentials.viewer));
         }
-        session.assign_pending = false;
+        session.placement.assign_pending = false;
         let has_call = self.by_call.contains_key(&session.call);
-        if session.admitted {
+        if session.access.has_ticket {
             session.on_move_answered(conn, answer, cx);
         } else if let Err(refusal) = session.on_admission_answered(conn, answer, has_call, cx) {
             refuse_viewer(conn, &session.call, refusal, cx);
@@ -144,11 +144,11 @@ impl ViewerSession {
     pub fn introduce(&mut self, mut presence: Presence) {
         presence.tidy();
         presence.guide &= self.credentials.role() == Role::Guide;
-        self.newcomer = Some(Box::new(presence));
+        self.access.newcomer = Some(Box::new(presence));
     }
 
     fn on_move_answered(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
-        let relocation = self.relocation.take();
+        let relocation = self.placement.relocation.take();
         let AssignOutcome::Assigned(endpoints, _) = answer.outcome else { return };
         if let Some(constraints) = relocation {
             if let Some(endpoint) = endpoints.into_iter().next() {
@@ -185,7 +185,7 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) {
         // `assign_pending` stays set, so that one connection cannot be admitted twice.
-        (self.assign_pending, self.is_assigned) = (true, true);
+        (self.placement.assign_pending, self.access.is_assigned) = (true, true);
         cx.shard.counters.admitted += 1;
         let during = (&self.call, take.as_ref().map(|take| take.id));
         let ticket = self.credentials.first_ticket(during, seat, decisions, cx);
@@ -205,7 +205,7 @@ impl ViewerSession {
     ) -> Result<(), Refusal> {
         let live = homes.as_ref().filter(|homes| !homes.ended).map(|homes| homes.take.id);
         self.credentials.check_newcomer((&self.call, live), &decisions, cx)?;
-        self.heard = cx.now;
+        self.reports.heard = cx.now;
         match outcome {
             AssignOutcome::Assigned(endpoints, Some(seat)) => {
                 let take = homes.map(|homes| homes.take.clone());
@@ -219,7 +219,8 @@ impl ViewerSession {
                 return Err(full("the call is full", cx));
             }
             AssignOutcome::Barred(entry)
-                if self.newcomer.is_none() || matches!(entry, Entry::Removed | Entry::Ended) =>
+                if self.access.newcomer.is_none()
+                    || matches!(entry, Entry::Removed | Entry::Ended) =>
             {
                 return Err(barred(entry, cx));
             }
@@ -227,7 +228,7 @@ impl ViewerSession {
             AssignOutcome::Barred(_) => {
                 self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
                 cx.net.send(conn, Message::Knocking);
-                self.knock_at = Some(cx.now + room_params().refresh_interval);
+                self.access.knock_at = Some(cx.now + room_params().refresh_interval);
             }
             AssignOutcome::Nobody(_) if !cx.shard.seeks_calls() => {
                 return Err(no_room_for_call(cx));

@@ -49,11 +49,11 @@ impl Shard {
         let interval_s = (viewers.sessions.len() as u64 / 20).clamp(5, 60);
         let read = |conn: Option<ConnId>, session: &mut ViewerSession| {
             let subscribers = viewers.by_call.get(&session.call);
-            let is_edge = session.beside.is_none()
+            let is_edge = session.placement.beside.is_none()
                 || session.active_feed(now).is_some()
                 || conn.is_some_and(|conn| self.replays.is_playing(now, conn));
-            let is_present = !is_last && pauses.is_recent(now, session.heard);
-            let is_here = conn.is_some() && session.is_in && is_present && is_edge;
+            let is_present = !is_last && pauses.is_recent(now, session.reports.heard);
+            let is_here = conn.is_some() && session.access.is_in && is_present && is_edge;
             let has_call = session.meter.has_call(now, subscribers.is_some_and(|it| it.is_live()));
             let has_ended =
                 subscribers.is_some_and(|it| session.meter.has_seen_end(it.ends) || it.has_ended());
@@ -70,7 +70,7 @@ impl Shard {
                     session.feed.as_mut().map(|feed| feed.take_packet_counts()).unwrap_or_default();
                 conn.inspect(|conn| session.meter.id = conn.0 << 8 | shard);
                 let counts = std::mem::take(&mut session.meter.counts);
-                let heard = pauses.surely(session.heard);
+                let heard = pauses.surely(session.reports.heard);
                 let reading = Reading {
                     silent_ms: (now - heard).as_ms() as u64,
                     watched_ms: session.meter.take_watched(heard).as_ms() as u64,

@@ -35,33 +35,33 @@ impl ViewerSession {
     pub fn review_placement(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         // Half of the bucket is left to viewers who have no standby at all.
         let has_turn = cx.shard.moves.is_rested(cx.now + params().move_burst * 0.5);
-        if cx.now < self.review_placement_at
-            || self.assign_pending
+        if cx.now < self.placement.review_at
+            || self.placement.assign_pending
             || !has_turn
             || cx.shard.peers.overload.holds(cx.now)
         {
             return;
         }
-        self.review_placement_at = cx.now + params().migration_rest;
+        self.placement.review_at = cx.now + params().migration_rest;
         let wanted = match self.active_feed(cx.now) {
             Some(_) => self.better_edge(cx.shard),
             None => self.better_standby(cx.shard).filter(|_| self.is_present(cx.now)),
         };
         if let Some(constraints) = wanted {
             cx.shard.moves.spend(cx.now, params().move_interval * 2.0);
-            self.relocation = Some(Box::new(constraints.clone()));
+            self.placement.relocation = Some(Box::new(constraints.clone()));
             self.ask(conn, constraints, cx);
         }
     }
 
     fn better_edge(&self, shard: &ShardState) -> Option<Constraints> {
-        let first = shard.member(self.credentials.referrer().or(self.first_edge)?)?;
+        let first = shard.member(self.credentials.referrer().or(self.placement.first_edge)?)?;
         let constraints = Constraints { only_near: Some(first.id), ..Constraints::default() };
         (!first.shares_region_with(&shard.config.member)).then_some(constraints)
     }
 
     fn better_standby(&self, shard: &ShardState) -> Option<Constraints> {
-        let (this, edge) = (&shard.config.member, shard.member(self.beside?)?);
+        let (this, edge) = (&shard.config.member, shard.member(self.placement.beside?)?);
         let is_misplaced = !this.shares_region_with(edge)
             || (this.shares_zone_with(edge) && edge.has_other_zones(&shard.members));
         let (edge, avoid) = (Some(edge.id), Vec::new());
@@ -77,7 +77,7 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) {
         let (beside, cause) = (constraints.edge, MigrationCause::Placement);
-        if beside.is_none_or(|edge| self.beside == Some(edge)) {
+        if beside.is_none_or(|edge| self.placement.beside == Some(edge)) {
             let kind = EventKind::Migration(cause);
             cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(cx.shard.id())));
             cx.net.send(conn, Message::Migrate(Migration { endpoint, beside, cause }));

@@ -111,8 +111,9 @@ impl Shard {
         (after, limit): (ParticipantId, usize),
     ) -> Vec<Occupant> {
         let mut sessions = Vec::from_iter(self.viewers.sessions.iter().filter(|(_, it)| {
-            let is_here = (it.is_in && it.is_present(now))
-                || (!it.admitted && (it.credentials.has_seat() || it.knock_at.is_some()));
+            let is_here = (it.access.is_in && it.is_present(now))
+                || (!it.access.has_ticket
+                    && (it.credentials.has_seat() || it.access.knock_at.is_some()));
             it.call == *call && it.credentials.seat() > after && is_here
         }));
         sessions.sort_by_key(|(_, it)| (it.credentials.seat(), it.active_feed(now).is_none()));
@@ -121,8 +122,9 @@ impl Shard {
         let has_ended = self.viewers.by_call.get(call).is_some_and(|it| it.has_ended());
         let describe = |(&conn, session): (&ConnId, &ViewerSession)| {
             let id = session.credentials.seat();
-            let presence = room.and_then(|it| it.presence(conn)).or(session.newcomer.as_deref());
-            let knocks = session.knock_at.is_some();
+            let presence =
+                room.and_then(|it| it.presence(conn)).or(session.access.newcomer.as_deref());
+            let knocks = session.access.knock_at.is_some();
             Occupant {
                 seat: Seat {
                     id,

@@ -31,15 +31,17 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         let (decided, is_held) =
-            (&subscribers.room.decided, self.is_in.then_some(true).or(is_held));
+            (&subscribers.room.decided, self.access.is_in.then_some(true).or(is_held));
         if decided.clock.is_none() && !decided.decisions.is_ended() {
             return Ok(());
         }
-        if !self.is_in {
-            self.entrance = Entrance::new(decided.decisions.let_in_ms(self.credentials.seat()));
+        if !self.access.is_in {
+            self.access.entrance =
+                Entrance::new(decided.decisions.let_in_ms(self.credentials.seat()));
         }
-        self.is_in = self.credentials.check_viewer(&self.call, &decided.decisions, is_held, cx)?;
-        let mut deferred = std::mem::take(&mut self.deferred).into_iter();
+        self.access.is_in =
+            self.credentials.check_viewer(&self.call, &decided.decisions, is_held, cx)?;
+        let mut deferred = std::mem::take(&mut self.access.deferred).into_iter();
         deferred.try_for_each(|request| self.on_request(conn, request, subscribers, cx))
     }
 
@@ -52,7 +54,7 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) {
         self.meter.has_left = true;
-        if std::mem::take(&mut self.is_in) {
+        if std::mem::take(&mut self.access.is_in) {
             subscribers.leases.give_up(self.credentials.seat());
         }
         subscribers.room.forget(conn);
@@ -96,17 +98,17 @@ impl ViewerSession {
                 }
             }
             Message::Standby { beside } => {
-                (self.beside, self.review_placement_at) = (Some(beside), cx.now);
+                (self.placement.beside, self.placement.review_at) = (Some(beside), cx.now);
                 let Subscribers { fallbacks, homes, conns, .. } = subscribers;
                 let call = (&self.call, homes.as_deref());
                 let told = fallbacks.choose(call, conns.len(), beside, cx.shard);
-                if let Some(message) = self.fallbacks.insert(told).message() {
+                if let Some(message) = self.placement.fallbacks.insert(told).message() {
                     cx.net.send(conn, message);
                 }
             }
             Message::Switched { from, cause, first } => {
-                self.first_edge = first.or(Some(from));
-                self.review_placement_at = cx.now + params().migration_rest;
+                self.placement.first_edge = first.or(Some(from));
+                self.placement.review_at = cx.now + params().migration_rest;
                 self.meter.counts.relay_changes += 1;
                 let kind = EventKind::Failover(cause);
                 cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
@@ -155,7 +157,7 @@ impl ViewerSession {
         let Subscribers { room, cache, snapshots, .. } = subscribers;
         match (Request::of(&request), request) {
             (_, Message::FindSeats(query)) => {
-                if self.is_in && room.is_guide(conn) {
+                if self.access.is_in && room.is_guide(conn) {
                     let find = ShardMessage::Find(
                         self.call.clone(),
                         (cx.shard.config.shard, conn.0),
@@ -165,21 +167,25 @@ impl ViewerSession {
                 }
             }
             (_, Message::Say { turn, after, draft }) => {
-                if self.is_in {
+                if self.access.is_in {
                     room.on_say((conn, &self.call), (turn, after), &draft, cx);
                 }
             }
-            (Some(request), _) if self.is_in => room.on_request(conn, &self.call, request, cx),
-            (_, Message::Snapshot(request)) if self.is_in => {
+            (Some(request), _) if self.access.is_in => {
+                room.on_request(conn, &self.call, request, cx)
+            }
+            (_, Message::Snapshot(request)) if self.access.is_in => {
                 self.snapshot = snapshots.ask(conn, (request, first), cache.as_ref(), cx);
             }
-            _ if self.deferred.len() >= MAX_DEFERRED => {
+            _ if self.access.deferred.len() >= MAX_DEFERRED => {
                 return Err(for_now(
                     Refusal::new(Reason::Full, "the relay cannot find the call"),
                     cx,
                 ));
             }
-            (Some(_), request) | (_, request @ Message::Snapshot(_)) => self.deferred.push(request),
+            (Some(_), request) | (_, request @ Message::Snapshot(_)) => {
+                self.access.deferred.push(request)
+            }
             _ => return Err(out_of_turn()),
         }
         Ok(())

@@ -19,13 +19,13 @@ impl ViewerSession {
         subscribers: &mut Subscribers,
         cx: &mut Context<'_>,
     ) {
-        if self.assign_pending {
+        if self.placement.assign_pending {
             return;
         }
         if subscribers.standbys.waiting.is_empty() && cx.shard.allows_move(cx.now) {
             return self.give_standby(conn, avoid, subscribers, cx);
         }
-        self.assign_pending = true;
+        self.placement.assign_pending = true;
         subscribers.standbys.waiting.push_back((conn, avoid));
     }
 
@@ -39,7 +39,7 @@ impl ViewerSession {
         let (mut random, shard) = (cx.shard.random.fork(), &*cx.shard);
         let (partners, edge) = (&subscribers.standbys.partners, (&self.call, &shard.config.member));
         let standby = draw_standby(partners, edge, &avoid, |it| shard.member(it), &mut random);
-        let Some(standby) = standby.filter(|_| self.is_in) else {
+        let Some(standby) = standby.filter(|_| self.access.is_in) else {
             let edge = Some(shard.id());
             return self.ask(conn, Constraints { edge, avoid, only_near: None }, cx);
         };
@@ -57,7 +57,7 @@ impl Viewers {
             waiting.retain(|(conn, _)| self.sessions.contains_key(conn));
             while let Some((conn, avoid)) = waiting.pop_front_if(|_| cx.shard.allows_move(cx.now)) {
                 let session = self.sessions.get_mut(&conn).expect("it is present");
-                session.assign_pending = false;
+                session.placement.assign_pending = false;
                 session.give_standby(conn, avoid, subscribers, cx);
             }
             subscribers.standbys.waiting = waiting;

@@ -95,7 +95,8 @@ impl Viewers {
             .conns
             .range((credentials.viewer, ConnId(0))..=(credentials.viewer, ConnId(u64::MAX)));
         if same.clone().count() >= SESSIONS_PER_TICKET {
-            let heard = |conn: &ConnId| self.sessions.get(conn).map(|session| session.heard);
+            let heard =
+                |conn: &ConnId| self.sessions.get(conn).map(|session| session.reports.heard);
             if let Some(quietest) = same.map(|&(_, conn)| conn).min_by_key(heard) {
                 // A window that is still open would dial again, and put out the next.
                 if heard(&quietest).is_some_and(|at| cx.now - at < STILL_OPEN) {
@@ -125,7 +126,7 @@ impl Viewers {
         cx: &mut Context<'_>,
     ) -> Option<Event<'a>> {
         let Some(session) = self.sessions.get_mut(&conn) else { return Some(event) };
-        let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
+        let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.access.has_ticket);
         match (event, subscribers) {
             (Event::Datagram(Datagram::Report(report)), Some(subscribers)) => {
                 session.on_report(conn, &report, subscribers, cx);
@@ -134,19 +135,19 @@ impl Viewers {
                     subscribers.told.viewers = 1;
                     tell(&session.call, subscribers, cx);
                 }
-                if session.turn.is_some() {
+                if session.pacing.turn.is_some() {
                     session.wait(conn, Some(subscribers), cx);
                 }
                 let next = session.deadline(cx);
-                self.timers.set(&conn, &mut session.alarm, next);
+                self.timers.set(&conn, &mut session.pacing.alarm, next);
             }
             (Event::Datagram(Datagram::Signal(signal)), Some(subscribers)) => {
-                if session.is_in && !subscribers.has_ended() {
+                if session.access.is_in && !subscribers.has_ended() {
                     subscribers.room.on_signal(conn, &session.call, signal, cx);
                 }
             }
             (event @ Event::Message(Message::Join { ticket: Some(_), .. }), None)
-                if session.is_assigned =>
+                if session.access.is_assigned =>
             {
                 return Some(event);
             }
@@ -225,7 +226,7 @@ impl Viewers {
         let Some(Subscribers { room, conns, .. }) = self.by_call.get(call) else { return };
         for &(_, conn) in conns {
             let credentials =
-                self.sessions.get(&conn).filter(|it| it.is_in).map(|it| &it.credentials);
+                self.sessions.get(&conn).filter(|it| it.access.is_in).map(|it| &it.credentials);
             if let Some(guide) = credentials.filter(|it| it.role() == Role::Guide) {
                 let ticket = guide.ticket(call, &room.decided.decisions);
                 cx.net.send(conn, Message::Ticket { ticket, pass_on: false });
@@ -250,7 +251,8 @@ impl Viewers {
     }
 
     pub fn forget(&mut self, now: Time, conn: ConnId) {
-        let Some(session) = self.sessions.remove(&conn).filter(|session| session.admitted) else {
+        let Some(session) = self.sessions.remove(&conn).filter(|session| session.access.has_ticket)
+        else {
             return;
         };
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
@@ -273,7 +275,7 @@ impl Viewers {
 
     pub fn wake(&mut self, cx: &mut Context<'_>) {
         while let Some((turn, conn)) = cx.shard.pacer.next(cx.now) {
-            if self.sessions.get(&conn).is_some_and(|session| session.turn == Some(turn)) {
+            if self.sessions.get(&conn).is_some_and(|session| session.pacing.turn == Some(turn)) {
                 self.serve(conn, cx);
             }
         }
@@ -281,12 +283,12 @@ impl Viewers {
         self.prefetch_for_bursts(&due, cx);
         for (at, conn) in due {
             let Some(session) = self.sessions.get_mut(&conn) else { continue };
-            if !session.alarm.rings(at) || session.turn.is_some() {
+            if !session.pacing.alarm.rings(at) || session.pacing.turn.is_some() {
                 continue;
             }
             let due = session.deadline(cx);
             if due > cx.now {
-                self.timers.set(&conn, &mut session.alarm, due);
+                self.timers.set(&conn, &mut session.pacing.alarm, due);
             } else if cx.shard.pacer.has_room(cx.now) {
                 self.throttle.on_served(cx.now - at);
                 self.serve(conn, cx);
@@ -313,7 +315,7 @@ impl Viewers {
             self.prefetch_for_reports(&due.iter().map(|&(_, conn)| conn).collect::<Batch<_>>());
         }
         for &(at, conn) in due {
-            if let Some(session) = self.sessions.get(&conn).filter(|it| it.alarm.is_for(at))
+            if let Some(session) = self.sessions.get(&conn).filter(|it| it.pacing.alarm.is_for(at))
                 && let Some(cache) =
                     self.by_call.get(&session.call).and_then(|it| it.cache.as_ref())
                 && session.feed.as_ref().is_some_and(|it| it.prefetch_for_burst(cx.now, cache))
@@ -330,7 +332,7 @@ impl Viewers {
         let sent = session.serve(conn, subscribers, (self.cap, is_cpu_scarce), cx);
         cx.shard.pacer.spend(cx.now, sent);
         let due = session.deadline(cx);
-        self.timers.set(&conn, &mut session.alarm, due);
+        self.timers.set(&conn, &mut session.pacing.alarm, due);
     }
 
     pub fn deadline(&self) -> Time {

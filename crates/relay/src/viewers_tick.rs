@@ -28,7 +28,7 @@ use crate::feed::Feed;
 use crate::params::cpu::params as cpu_params;
 
 /// What has been counted so far in one tick.
-struct Tally {
+struct Count {
     usage: Usage,
     /// What each feed would take.
     demands: Vec<Rate>,
@@ -47,7 +47,7 @@ impl Viewers {
             self.hold_to_capacity(cx);
         }
         self.serve_standbys(cx);
-        let Tally { mut usage, demands, .. } = self.count(cx);
+        let Count { mut usage, demands, .. } = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard];
         let egress = cx.shard.pacer.set_budget(cx.now, egress);
         let budget = egress.min(self.throttle.step(&usage));
@@ -128,9 +128,9 @@ impl Viewers {
         }
     }
 
-    fn count(&mut self, cx: &mut Context<'_>) -> Tally {
+    fn count(&mut self, cx: &mut Context<'_>) -> Count {
         let unleased = capacity::unleased(cx.shard);
-        let mut tally = Tally {
+        let mut count = Count {
             usage: Usage::default(),
             demands: Vec::new(),
             standbys: 0,
@@ -140,33 +140,34 @@ impl Viewers {
         for (call, subscribers) in &self.by_call {
             let cache = subscribers.cache.as_ref();
             let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
-            tally.usage.calls.entry(call.clone()).or_default().stake = stake;
+            count.usage.calls.entry(call.clone()).or_default().stake = stake;
         }
         for (&conn, session) in prefetched(&mut self.sessions) {
-            let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
+            let subscribers =
+                self.by_call.get_mut(&session.call).filter(|_| session.access.has_ticket);
             if session.is_gone(cx.now) {
                 cx.close(conn);
-            } else if session.knock_at.take_if(|at| cx.now >= *at).is_some() {
+            } else if session.access.knock_at.take_if(|at| cx.now >= *at).is_some() {
                 session.ask(conn, Constraints::default(), cx);
             } else if let Some(subscribers) = subscribers {
                 match session.credentials.review(Right::Watch, cx) {
                     Ok(()) => {
                         session.tend(conn, subscribers, cx);
-                        tally.add(conn, session, subscribers, cx);
+                        count.add(conn, session, subscribers, cx);
                     }
                     Err(refusal) => session.put_out(conn, refusal, subscribers, cx),
                 }
             }
         }
         // One failure seldom brings a shard more than half of its standbys.
-        tally.usage.work = tally.usage.viewers + tally.standbys / 2;
-        tally
+        count.usage.work = count.usage.viewers + count.standbys / 2;
+        count
     }
 }
 
 impl ViewerSession {
     fn tend(&mut self, conn: ConnId, subscribers: &mut Subscribers, cx: &mut Context<'_>) {
-        if self.is_in {
+        if self.access.is_in {
             let homes = subscribers.homes.as_ref().filter(|_| !subscribers.early.contains(&conn));
             // No finish voids a ticket without a take, so even an early guide's names one that is under way.
             let run = subscribers.room.decided.decisions.run();
@@ -179,7 +180,11 @@ impl ViewerSession {
                 && homes.record.is_on()
                 && cache.take().id == homes.take.id
                 && self.credentials.role() != Role::Guide
-                && self.entrance.may_go_back(cx.now, &subscribers.room.decided.decisions, cache)
+                && self.access.entrance.may_go_back(
+                    cx.now,
+                    &subscribers.room.decided.decisions,
+                    cache,
+                )
             {
                 let is_fresh = subscribers.is_live() && !subscribers.is_stale();
                 self.credentials.witness((cx.now, clock.ms(cx.now)), &homes.take, newest, is_fresh);
@@ -193,7 +198,7 @@ impl ViewerSession {
         self.expire_snapshot(conn, cx);
         self.review_placement(conn, cx);
         let call = (&self.call, subscribers.homes.as_deref());
-        if let Some((told, edge)) = self.fallbacks.as_mut().zip(self.beside)
+        if let Some((told, edge)) = self.placement.fallbacks.as_mut().zip(self.placement.beside)
             && let Some(news) = subscribers.fallbacks.renew(call, told, edge, cx.shard)
         {
             cx.net.send(conn, news);
@@ -215,7 +220,7 @@ impl ViewerSession {
     }
 }
 
-impl Tally {
+impl Count {
     fn add(
         &mut self,
         conn: ConnId,
@@ -231,7 +236,7 @@ impl Tally {
         let reservation = reservation + room.reservation(cx.now, conn);
         let of_call = usage.calls.get_mut(&session.call).expect("it has subscribers");
         let Some(feed) = session.active_feed(cx.now) else {
-            if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
+            if let Some(edge) = session.placement.beside.filter(|_| session.is_present(cx.now)) {
                 *usage.handovers.entry(edge).or_default() += reservation;
                 *usage.cpu.handovers.entry(edge).or_default() += cpu::viewer_cost(reservation);
                 usage.cpu.peers += cpu_params().standby;
@@ -244,7 +249,7 @@ impl Tally {
         };
         let (seat, demand) = (session.credentials.seat(), feed.demand().max(base));
         let mut has_lease = leases.covers(seat, conn);
-        if !has_lease && session.is_in && cache.is_some() && self.unleased > Rate::ZERO {
+        if !has_lease && session.access.is_in && cache.is_some() && self.unleased > Rate::ZERO {
             leases.offer_lease(cx.now, seat);
             has_lease = leases.covers(seat, conn);
             self.unleased -= if has_lease { reservation } else { Rate::ZERO };
