@@ -15,7 +15,7 @@ built=$(date -u -d "@${SOURCE_DATE_EPOCH:-$(stat -c %Y "$program")}" +%Y%m%d%H%M
 
 name=panorelay-$version-linux-$(uname -m)
 install -D --strip "$program" "$work/$name/panorelay"
-cp -r README.md CHANGELOG.md LICENSE deploy docs "$work/$name"
+cp -r ./*.md LICENSE deploy docs "$work/$name"
 tar -C "$work" --owner=0 --group=0 -czf "$out/$name.tar.gz" "$name"
 
 root=$work/debian/panorelay
@@ -24,7 +24,7 @@ install -D -m 644 -t "$root/lib/systemd/system" deploy/*.service
 install -D -m 644 deploy/sysctl.conf "$root/usr/lib/sysctl.d/60-panorelay.conf"
 install -D -m 644 <(echo tcp_bbr) "$root/usr/lib/modules-load.d/panorelay.conf"
 install -D -m 644 LICENSE "$root/usr/share/doc/panorelay/copyright"
-cp -r README.md CHANGELOG.md deploy docs "$root/usr/share/doc/panorelay"
+cp -r ./*.md deploy docs "$root/usr/share/doc/panorelay"
 install -d "$root/etc/panorelay"
 install -D deploy/postinst "$root/DEBIAN/postinst"
 touch "$work/debian/control"

@@ -22,8 +22,8 @@ pub struct Args {
     #[arg(long)]
     call: String,
     /// One or more, with commas: publish, watch, speak (watch, talk and point), guide (speak, and
-    /// lead the call), replay (play recordings), read (play and fetch them), monitor (status and
-    /// metrics, for '*'), administer (read, monitor, and delete recordings)
+    /// lead the call), note (add notes), replay (play recordings), read (play and fetch them), monitor
+    /// (status and metrics, for '*'), administer (read, monitor, and delete recordings)
     #[arg(long, required_unless_present = "stream_key", value_delimiter = ',', value_parser = right)]
     right: Vec<Right>,
     /// For how long it admits its bearer, as in 90s, 2h or 30days. Who is in by then may stay

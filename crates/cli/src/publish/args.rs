@@ -49,7 +49,8 @@ pub struct Args {
     /// the polar rows are 37 degrees high [default: 6,12,6:45; 6x4 for a cube; 8x4 if synthetic]
     #[arg(long)]
     pub grid: Option<Layout>,
-    /// The codec: h264, which every browser decodes, or av1, which looks better and takes more CPU
+    /// The codec: h264, which every browser decodes, or av1, which takes several times the CPU and, on a
+    /// processor with AVX2, looks little or no better
     #[arg(long, default_value = "h264", conflicts_with_all = ["pre_encoded", "synthetic"])]
     pub codec: panorelay_media::Codec,
     /// Frames a second [default: the input's, or 30]
