@@ -57,6 +57,21 @@ fn frames_are_shown_once_each_and_a_little_slowly_while_the_buffer_fills() {
 }
 
 #[test]
+fn a_small_base_does_not_shorten_the_delay_of_a_take_whose_tiles_need_a_faster_link() {
+    let delay_ms = |top_mbps: f64| {
+        let mut playout = Playout::new(Settings::default());
+        playout.set_path(TimeDelta::ms(40), TimeDelta::ZERO);
+        let level_rates = [1.0 / 9.0, 1.0 / 3.0, 1.0].map(|share| Rate::mbps(top_mbps * share));
+        playout.begin(Take { base_rate: Rate(26_000), level_rates, ..sample::take() });
+        let units = Vec::from_iter((0..100).map(|nth| (40 * i64::from(nth), Track::BASE, nth)));
+        let &(ms, frame) = times_and_frames(&play(&mut playout, &units)).last().unwrap();
+        ms - 40 * i64::from(frame)
+    };
+    let [thin, rich] = [1.0, 5.6].map(delay_ms);
+    assert!(rich - thin > 30, "{thin} {rich}");
+}
+
+#[test]
 fn units_that_overtake_the_declaration_of_their_take_are_kept() {
     let mut playout = Playout::new(Settings::default());
     assert_eq!(play(&mut playout, &[(0, Track::BASE, 0), (0, Track::BASE, 1)]), []);
