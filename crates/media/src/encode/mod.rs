@@ -153,6 +153,7 @@ impl SphereEncoder {
                 codec: settings.codec,
                 fps: format.fps,
                 is_base: tile.is_none(),
+                is_low: track.tile().is_some_and(|(_, level)| level == Level::Low),
                 rows: tile.map(|tile| Rows::of(take.layout, tile)).unwrap_or_default(),
                 phase: tile.map_or(0.0, |tile| ((tile.index() + 1) as f64 * GOLDEN_RATIO).fract()),
                 keyframe_interval: settings.keyframe_interval,

@@ -43,6 +43,9 @@ panorelay_proto::params! {
         /// How much finer a frame of a moving tile is quantised for each doubling of the frames that
         /// inherit it. x264 has 2, but its references are not sent again to each viewer who turns.
         inherited_qp: f64 = 1.3,
+        /// The share of that which the low level has. It is entered in haste, and on links that it all but
+        /// fills, so its keyframes must be small: see journal/where-a-turns-time-goes.md.
+        low_inherited_share: f64 = 0.65,
         /// How much finer a frame of the base or of a still tile is quantised for each temporal layer
         /// above its own.
         layer_qp: f64 = 2.0,
