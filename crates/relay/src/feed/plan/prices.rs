@@ -36,11 +36,13 @@ panorelay_proto::params! {
         /// What a tile counts for that the viewer will probably have no decoder for.
         undecoded: f32 = 0.15,
         /// The cost of a fall of the whole of a resting viewport to a lower level.
-        fall: f32 = 4.0,
+        fall: f32 = 8.0,
         /// The cost of its rise from one level to another, which may have to be undone.
         rise: f32 = 0.5,
-        /// The same on a link that has just fallen.
-        fallen_rise: f32 = 2.5,
+        /// The same on a link that has lately fallen, and so may well do so again.
+        unsteady_rise: f32 = 1.5,
+        /// The same on one that has just fallen. A view that sinks and soon rises again flickers.
+        fallen_rise: f32 = 16.0,
         /// The share of those costs that counts while the view moves.
         moving: f32 = 0.2,
         /// The cost of a second of the link's time, even if the link is idle.
@@ -48,7 +50,7 @@ panorelay_proto::params! {
         /// The cost of each second for which frames arrive later than they could, by the square of that delay.
         risk: f32 = 12.0,
         /// The same on a link that keeps falling.
-        erratic_risk: f32 = 65.0,
+        erratic_risk: f32 = 120.0,
         /// The same in the plan's last slot, which stands for all that follows.
         last_risk: f32 = 25.0,
         /// A delay of over so many seconds leaves too little time for a fall or a loss.
@@ -70,7 +72,7 @@ panorelay_proto::params! {
         /// How long a bandwidth must last before it is counted on for those frames.
         trust_after: TimeDelta = TimeDelta::ms(400),
         /// The same on a link that keeps falling.
-        erratic_trust_after: TimeDelta = TimeDelta::ms(700),
+        erratic_trust_after: TimeDelta = TimeDelta::ms(1500),
         /// A link keeps falling if it has just fallen for this share of the time.
         erratic_share: f32 = 0.5,
         /// So many seconds of a budget are kept for the next turn.
@@ -79,8 +81,8 @@ panorelay_proto::params! {
         ahead_s: f32 = 0.65,
         /// A link that may fall carries the low level's keyframes of tiles with this share of the viewport.
         fallback_share: f32 = 0.05,
-        /// One that has just fallen for this share of the time carries their whole chains, and the
-        /// keyframes beside the view.
+        /// One that has lately fallen carries their whole chains, unless a budget or a short relay makes its idle
+        /// time dear. One that has just fallen for this share of the time always does, and the keyframes beside the view.
         fallback_from: f32 = 0.25,
         /// A plan in which nothing unforeseen has happened is kept for this long.
         kept: TimeDelta = TimeDelta::ms(100),

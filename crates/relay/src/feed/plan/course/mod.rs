@@ -118,7 +118,8 @@ impl Courses {
             self.add_legs(item, tile, grades, &slots, it);
             self.add_overlap(item, tile, grades, (&slots, &spare_s), it);
         }
-        if link.fallen_share > params().fallback_from {
+        let is_idle_time_free = it.budget.min(it.cap) > it.bandwidth;
+        if link.fallen_share > params().fallback_from || (link.is_unsteady && is_idle_time_free) {
             self.legs.extend(exposed(items, it).map(|tile| Leg {
                 tile,
                 level: Level::Low,

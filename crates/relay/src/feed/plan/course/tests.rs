@@ -236,6 +236,20 @@ fn the_low_levels_keyframes_are_sent_until_a_link_has_proved_steady() {
 }
 
 #[test]
+fn a_link_that_has_fallen_once_carries_the_low_levels_chains_unless_a_budget_pays_for_them() {
+    let [free, paid] = [Rate::UNLIMITED, Rate::mbps(19.0)].map(|budget| {
+        let mut viewer = Viewer { budget, ..Viewer::new() };
+        viewer.watch(20.0, 60);
+        viewer.watch(12.0, 10);
+        viewer.watch(20.0, 200);
+        let before = viewer.bytes_of(FOCUS[0], Low);
+        viewer.watch(20.0, 96);
+        viewer.bytes_of(FOCUS[0], Low) - before
+    });
+    assert!(paid <= 30_000 && free > 45_000, "{paid} {free}");
+}
+
+#[test]
 fn a_link_that_keeps_falling_is_not_trusted_at_its_peaks() {
     let mut viewer = Viewer::new();
     for _ in 0..12 {

@@ -56,7 +56,11 @@ impl Weights {
         let chance = forecast.target.map_or(0.0, |it| (it.chance * params.target).min(SUREST));
         let stops_s = if soon.dwell < 0.5 { next.after_s * TURN_LEFT } else { -forecast.calm_s };
         let is_resting = forecast.is_resting();
-        let rise = if is_resting && link.has_fallen { params.fallen_rise } else { params.rise };
+        let rise = match () {
+            () if is_resting && link.has_fallen => params.fallen_rise,
+            () if link.is_unsteady => params.unsteady_rise,
+            () => params.rise,
+        };
         let mut weights = Self { rise, ..Self::default() };
         for slot in 0..SLOTS {
             let due_s = slots.due_s[slot].max(0.0);
