@@ -87,6 +87,14 @@ A later check found that a client which hung up left its claim behind, and that 
 
 3dd6286e counts the camera's own stream as sharp. It was read, and not run.
 
+## The order of the owner's messages
+
+A later check sent three messages by the API, moved the call to relays that lacked them, and sent a fourth. Every relay then listed 4, 1, 2, 3 for good. A viewer's message names its previous one, but each request of the API stands alone.
+Boards now keep the owner's messages by date, which mends listings and latecomers once the earlier ones have come.
+
+Until then the new first home lists what it has, and a viewer there reads the fourth first. Relays cannot tell that a board is whole: no message marks its end, and during a partition nobody on that side knows of the others.
+The camera would have to carry the date of the owner's last message to its new homes, which changes the protocol. Waiting for a fixed time would only have made both rarer.
+
 ## Not tried
 
 An archive, expiry, importing notes, webhooks, locks and mutes, network partitions, more than 45 viewers, other browsers, OBS, and a real camera.

@@ -2,6 +2,7 @@
 //!
 //! Every reader of a board, be it another relay or a viewer, is sent its posts in that order from the start. A post
 //! enters only at a relay that has its sender's previous one, so each sender's order is the same on every board.
+//! The owner's messages name no previous one, and a new first home may lack some, so those are kept in order by date.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -34,6 +35,12 @@ impl Encoded {
     /// About what it takes to send.
     pub fn bytes(&self) -> usize {
         self.json.len() + OVERHEAD_BYTES
+    }
+
+    /// Its date, if it is a message of the owner.
+    fn owners_ms(&self) -> Option<u64> {
+        let is_owners = self.post.from == ParticipantId::OWNER && self.note_id().is_none();
+        is_owners.then_some(self.post.at_ms)
     }
 
     fn note_id(&self) -> Option<&str> {
@@ -77,15 +84,26 @@ impl Board {
         if new.note_id().is_some() {
             self.keep_only(|old| old.note_id() != new.note_id());
         }
-        self.bytes += new.bytes();
-        self.posts.push_back((self.end, new));
-        self.end += 1;
+        let later = new.owners_ms().map(|at_ms| self.take_owners_after(at_ms)).unwrap_or_default();
+        for post in [new].into_iter().chain(later) {
+            self.bytes += post.bytes();
+            self.posts.push_back((self.end, post));
+            self.end += 1;
+        }
         while self.bytes > params().board_bytes
             && let Some((_, oldest)) = self.posts.pop_front()
         {
             self.bytes -= oldest.bytes();
         }
         true
+    }
+
+    /// Removes the owner's messages from after a date. A reader that is sent one again drops it.
+    fn take_owners_after(&mut self, at_ms: u64) -> Vec<Arc<Encoded>> {
+        let is_later = |it: &Encoded| it.owners_ms() > Some(at_ms);
+        let later = self.posts().filter(|it| is_later(it)).cloned().collect();
+        self.keep_only(|it| !is_later(it));
+        later
     }
 
     /// Drops the posts from before a time on the call's clock, and forgets senders who have been silent for much longer.

@@ -11,6 +11,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 
 use crate::calls::{ingest, running};
+use crate::locks::not_homes;
 use crate::room::{act, join, room, watched};
 use crate::world::World;
 
@@ -154,6 +155,75 @@ fn the_owner_writes_and_reads_at_the_ingest_and_a_repeat_is_read_once() {
         matches!(ask_as_owner(&mut world, home, None), OwnerAnswer::Posts(it) if it.len() == 2)
     );
     assert_eq!(read(&world, lea), ["hi", "why?"]);
+}
+
+/// The owner writes three messages, and a fourth once a partition has moved the camera to relays that lack those.
+/// Returns the new first home, and a viewer who has come since.
+fn write_across_a_partition() -> (World, RelayId, usize) {
+    let mut world = running(4, 1000.0, 0);
+    let write = |world: &mut World, home, nth: u32| {
+        let draft = draft(&nth.to_string(), Readers::Everyone);
+        let content = Content::Message { name: "Site".into(), leads: true, draft };
+        let is_confirmed = (0..20).any(|_| {
+            world.run(100);
+            let answer = ask_as_owner(world, home, Some((Turn(nth, 1), content.clone())));
+            matches!(answer, OwnerAnswer::Posts(_))
+        });
+        assert!(is_confirmed, "message {nth}");
+    };
+    let (old, others) = (ingest(&world), not_homes(&world));
+    let stays = world.add_viewer(old.0 as usize);
+    world.run(2500);
+    (1..=3).for_each(|nth| write(&mut world, old, nth));
+    world.island = (0..4).map(RelayId).filter(|it| !others.contains(it)).collect();
+    // It keeps the call, and so its board, at the old homes.
+    world.islander = Some(stays);
+    world.run(4000);
+    let is_first_home =
+        |it: &RelayId| matches!(ask_as_owner(&mut world, *it, None), OwnerAnswer::Posts(_));
+    let new = others.into_iter().find(is_first_home).expect("the camera has moved");
+    write(&mut world, new, 4);
+    let lea = join(&mut world, "listener", "lea");
+    world.run(4000);
+    assert_eq!(read(&world, lea), ["4"], "the partition has hidden nothing");
+    (world, new, lea)
+}
+
+fn end_partition(world: &mut World) {
+    (world.island, world.islander) = Default::default();
+    world.run(10_000);
+}
+
+#[test]
+fn the_owners_messages_are_kept_in_order_although_a_new_first_home_lacked_some() {
+    let (mut world, ..) = write_across_a_partition();
+    end_partition(&mut world);
+    let lou = join(&mut world, "listener", "lou");
+    world.run(2500);
+    assert_eq!(read(&world, lou), ["1", "2", "3", "4"]);
+    let home = ingest(&world);
+    let OwnerAnswer::Posts(kept) = ask_as_owner(&mut world, home, None) else { panic!("no posts") };
+    assert_eq!(Vec::from_iter(kept.iter().map(|it| it.turn.0)), [1, 2, 3, 4]);
+}
+
+#[test]
+#[should_panic(expected = "they come out of order")]
+fn known_issue_a_viewer_reads_the_owners_earlier_messages_after_a_partition() {
+    let (mut world, _, lea) = write_across_a_partition();
+    end_partition(&mut world);
+    let mut texts = read(&world, lea);
+    let is_in_order = texts.is_sorted();
+    texts.sort();
+    assert_eq!(texts, ["1", "2", "3", "4"]);
+    assert!(is_in_order, "they come out of order");
+}
+
+#[test]
+#[should_panic(expected = "the listing is short")]
+fn known_issue_a_new_first_home_lists_only_the_messages_that_it_has() {
+    let (mut world, home, _) = write_across_a_partition();
+    let answer = ask_as_owner(&mut world, home, None);
+    assert!(!matches!(answer, OwnerAnswer::Posts(it) if it.len() < 4), "the listing is short");
 }
 
 #[test]

@@ -241,6 +241,8 @@ pub struct World {
     pub deserted: Option<RelayId>,
     /// Relays that hear only each other.
     pub island: Vec<RelayId>,
+    /// A client that is on their side.
+    pub islander: Option<usize>,
     /// The decisions that each relay has saved and when, if relays have disks.
     pub disks: Option<BTreeMap<RelayId, Disk>>,
 }
@@ -292,6 +294,7 @@ impl World {
             isolated,
             deserted,
             island,
+            islander: None,
             disks,
         };
         let list = world.members.clone().into();
@@ -527,8 +530,11 @@ impl World {
         if ends().any(is_deserted) && ends().any(|it| matches!(it, Node::Viewer(..))) {
             return;
         }
-        let is_on_island = |it: &Node| matches!(it, Node::Shard(id, _) if self.island.contains(id));
-        if sender.is_some_and(is_on_island) != is_on_island(&self.nodes[owner]) {
+        let is_on_island = |node: usize| match &self.nodes[node] {
+            Node::Shard(id, _) => self.island.contains(id),
+            _ => self.islander == Some(node),
+        };
+        if self.wires.owners[conn.0 as usize ^ 1].is_some_and(is_on_island) != is_on_island(owner) {
             return;
         }
         if matches!(packet, Packet::Opened) {
