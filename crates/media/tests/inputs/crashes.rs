@@ -303,8 +303,8 @@ fn a_pipe_that_stalls_before_it_has_been_opened_is_left_to_its_log() {
     let opened = open(&pipe.name, &process.log, Duration::from_secs(5));
     assert!(matches!(opened, Err(Error::Stalled(_))));
     let is_spent = process.folder.is_spent.clone();
-    assert_eq!(frames(&process.crash()), 10);
-    assert!(!is_spent.load(Ordering::Relaxed));
+    let takes = process.crash_and(|| assert!(!is_spent.load(Ordering::Relaxed)));
+    assert_eq!(frames(&takes), 10);
 }
 
 #[test]
