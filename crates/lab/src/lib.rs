@@ -18,7 +18,3 @@ pub mod sim;
 pub mod source;
 pub mod trace;
 mod trace_models;
-
-/// Whether packets, turns and flicker are printed for `scripts/turn_time.py`.
-static PROBES: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("PANORELAY_PROBES").is_some());

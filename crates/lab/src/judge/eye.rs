@@ -82,10 +82,6 @@ fn fallen_share(stay: &Stay, index: usize) -> f64 {
         let fell = picture.grades[tile] < before.grades[tile];
         if fell && (!link_has_fallen(stay, picture.at) || rises_again(tile)) {
             fallen += f64::from(share);
-            if *crate::PROBES {
-                let (viewer, at) = (stay.history.viewer, picture.at.0);
-                eprintln!("F {viewer} {at} {tile} {share} {}", u8::from(rises_again(tile)));
-            }
         }
     }
     fallen

@@ -12,7 +12,6 @@ mod eye;
 mod guards;
 mod merge;
 mod pictures;
-mod probe;
 mod psnr_tally;
 pub(crate) mod recording;
 pub(crate) mod room;

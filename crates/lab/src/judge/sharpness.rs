@@ -79,7 +79,7 @@ impl<'a> Stay<'a> {
         self.gaze(picture.at + stays * 0.5)
     }
 
-    pub fn least_db(&self, picture: &Picture, rate: Rate, margin_db: f32) -> f32 {
+    fn least_db(&self, picture: &Picture, rate: Rate, margin_db: f32) -> f32 {
         let rival =
             self.scoring().h264().psnr_db(rate, self.focus(picture), picture.frame as usize);
         least_db(rival, margin_db)

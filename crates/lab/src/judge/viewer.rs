@@ -238,9 +238,6 @@ impl ViewerCheck<'_> {
             (turns::find(stay, self.warm), &mut tally.cohorts[stay.history.cohort]);
         for turn in &turns {
             cohort.turns.record(turn);
-            if *crate::PROBES {
-                super::probe::print(self.prepared, stay, turn);
-            }
             tally.by_call_size[usize::from(stay.camera.slots > SMALL_CALL)].record(turn);
         }
         for turn in turns.iter().filter(|turn| turn.is_late()) {

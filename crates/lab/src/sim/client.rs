@@ -81,20 +81,8 @@ impl<M: Witness> Client<M> {
             Some(bottleneck) => bottleneck.admit(at, bytes),
             None => self.inbound.link.admit(at, bytes),
         };
-        let mut runs = String::new();
-        if let (true, super::packet::Body::Media(media)) = (*crate::PROBES, &packet.body) {
-            for it in &media.fragments {
-                let (track, frame) = (it.header.track.index(), it.header.frame);
-                runs += &format!(" {track} {frame} {} {}", it.offset, it.len);
-            }
-        }
         let wait =
             leaves.and_then(|leaves| self.inbound.carry(leaves, packet).map(|_| leaves - at));
-        if *crate::PROBES {
-            let (host, wait) = (self.address.host, wait.map_or(-1, |it| it.0));
-            let line = format!("P {host} {} {wait} {}{runs}\n", at.0, bytes + HEADER_BYTES);
-            eprint!("{line}");
-        }
         self.host.machine.inbound(at, wait);
     }
 
