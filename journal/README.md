@@ -215,6 +215,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of the input](check-of-the-input.md) | Numbered pictures through pipes, kills, drains and outages |
 | [A check of whole clusters](check-of-whole-clusters.md) | What clients sent and got under load and faults, on quiet cores |
 | [A check of notes, messages and Go live](check-of-notes-and-whip.md) | What clients sent and got under faults, and a verdict on the fault tests that changed since 605af8db |
+| [The last check before release 0.5](last-check.md) | Standby tilers, passthrough, budgets, notes and messages under faults, and all earlier finds again |
 
 ## Bugs
 
