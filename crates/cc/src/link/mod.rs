@@ -62,7 +62,7 @@ pub(crate) struct LinkModel {
     pub drops: DropDetector,
     pub receive_queue: ReceiveQueueDetector,
     jitter: JitterEstimator,
-    wander: WanderEstimator,
+    pub wander: WanderEstimator,
     policer: Policer,
     /// When the newest packet to arrive would have left the bottleneck, by the capacity alone.
     expected_to_leave: Time,

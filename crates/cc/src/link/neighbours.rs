@@ -76,10 +76,11 @@ pub(super) struct Neighbours {
 }
 
 impl Neighbours {
-    /// How sure it is that there are none, from 0 to 1.
-    pub fn absence(&self) -> f64 {
+    /// How sure it is that there are none, from 0 to 1. Gaps give way beside a light flow too, so they tell
+    /// nothing to a sender that `has_sibling`, as a camera's trunks have on their uplink.
+    pub fn absence(&self, has_sibling: bool) -> f64 {
         let by_dense_bursts = self.untaken - params().sole_from;
-        let by_gaps = -self.gaps.slope() - params().sole_give;
+        let by_gaps = if has_sibling { 0.0 } else { -self.gaps.slope() - params().sole_give };
         (by_dense_bursts.max(by_gaps) / DOUBT).clamp(0.0, 1.0)
     }
 
@@ -93,5 +94,24 @@ impl Neighbours {
         if wait > params().jitter * 2.0 && (LEAST_FITTED_SPACING..MOST_SPACING).contains(&spacing) {
             self.gaps.add(share(length), share(gap));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gaps_that_give_way_show_a_link_of_its_own_except_to_a_sender_with_a_sibling() {
+        let after = |gap_ms: fn(i64) -> i64| {
+            let mut neighbours = Neighbours::default();
+            for length_ms in (4..12).cycle().take(200) {
+                let [spacing, length, gap, wait] =
+                    [20, length_ms, gap_ms(length_ms), 10].map(TimeDelta::ms);
+                neighbours.on_cycle(Cycle { spacing, idle: spacing - length, length, gap, wait });
+            }
+            [false, true].map(|has_sibling| neighbours.absence(has_sibling))
+        };
+        assert_eq!([after(|length| 20 - length), after(|_| 12)], [[1.0, 0.0], [0.0, 0.0]]);
     }
 }

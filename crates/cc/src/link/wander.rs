@@ -78,6 +78,8 @@ pub(crate) struct WanderEstimator {
     /// When the newest burst began to arrive.
     burst_began: Time,
     neighbours: Neighbours,
+    /// Whether another of our senders may be on the link.
+    pub has_sibling: bool,
     reach: TimeDelta,
     reach_in_trains: TimeDelta,
 }
@@ -128,7 +130,8 @@ impl WanderEstimator {
         self.reach_in_trains = reach(self.back.mean.min(self.forth.mean * FORTH_GAIN));
         self.reach = self.reach_in_trains;
         if has_room && self.between_bursts.frequency > LEAST_FREQUENCY {
-            let fall = self.between_bursts.mean * (SOLE_GAIN * self.neighbours.absence());
+            let fall =
+                self.between_bursts.mean * (SOLE_GAIN * self.neighbours.absence(self.has_sibling));
             self.reach = self.reach.max(reach(fall));
         }
     }
