@@ -24,6 +24,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Fallback levels](fallback-levels.md) | Which lower level is kept ready for a link's fall, and for a change of relay |
 | [Falls and runs of loss](falls-and-runs-of-loss.md) | Notice a fall one burst sooner, and get tiles through runs of loss |
 | [A delay that wanders](wandering-delay.md) | Tell it from a queue by the way back |
+| [Wander on the way forth alone](one-way-wander.md) | Only delay between bursts counts, and only if the gaps give way to longer bursts |
 | [A few viewers on one link](a-few-on-one-link.md) | They divide it equally, and keep their levels |
 
 ## Through a failure
