@@ -7,6 +7,7 @@ cd "$(dirname "$0")/.."
 folder=$PWD/target/pgo
 program=target/release/panorelay
 scenario=scenarios/training.toml
+footage=(--footage "$folder/footage")
 build=(cargo build --release --locked -p panorelay)
 
 fail() {
@@ -34,19 +35,22 @@ train() {
   local inputs
   inputs=$(cat "$folder/instrumented" "$scenario" | cksum)
   [ "$inputs" != "$(cat "$folder/trained-on" 2>/dev/null)" ] || return 0
-  rm -f "$folder"/*.profraw
   echo "Training on $scenario"
+  # Relays plan real pictures by other code than the synthetic source's.
+  LLVM_PROFILE_FILE=/dev/null "$folder/instrumented" footage prepare hall --width 960 --frames 33 "${footage[@]}" \
+    &>"$folder/training.log" || fail "the clip for training was not made: see $folder/training.log"
+  rm -f "$folder"/*.profraw
   # On a slow machine the run is void, and still shows what is hot.
-  LLVM_PROFILE_FILE=$folder/%p.profraw "$folder/instrumented" bench "$scenario" &>"$folder/training.log" || true
+  LLVM_PROFILE_FILE=$folder/%p.profraw "$folder/instrumented" bench "$scenario" "${footage[@]}" &>>"$folder/training.log" || true
   local profiles=("$folder"/*.profraw)
   [ ${#profiles[@]} -gt 1 ] || fail "no relay left a profile: see $folder/training.log"
   # Real TCP needs a network namespace and a TUN device, which a container may not have.
   sed 's/share = 0.4,/& transport = "websocket",/' "$scenario" >"$folder/tcp.toml"
   LLVM_PROFILE_FILE=$folder/%p.profraw unshare -rn sh -c 'ip link set lo up && exec "$@"' - \
-    "$folder/instrumented" bench "$folder/tcp.toml" &>"$folder/tcp.log" || true
+    "$folder/instrumented" bench "$folder/tcp.toml" "${footage[@]}" &>"$folder/tcp.log" || true
   grep -q 'viewers admitted' "$folder/tcp.log" ||
     echo "WARNING: trained without WebSockets, so those take more CPU: see $folder/tcp.log" >&2
-  LLVM_PROFILE_FILE=$folder/sim.profraw "$folder/instrumented" sim "$scenario" &>>"$folder/training.log" || true
+  LLVM_PROFILE_FILE=$folder/sim.profraw "$folder/instrumented" sim "$scenario" "${footage[@]}" &>>"$folder/training.log" || true
   "$tools/llvm-profdata" merge -o "$folder/profile" "$folder"/*.profraw
   rm "$folder"/*.profraw
   echo "$inputs" >"$folder/trained-on"

@@ -17,6 +17,8 @@ case $(basename "$0"):$name in
   instrument:panorelay) command+=(-Cprofile-generate -Copt-level=1 -Cdebuginfo=0) ;;
   instrument:*_media | instrument:*_ingest | instrument:*_server | instrument:*_publisher)
     command+=(-Copt-level=1 -Cdebuginfo=0) ;;
+  # It only prepares a clip, on many threads, which would contend for the counters.
+  instrument:*_footage) command+=(-Cdebuginfo=0) ;;
   instrument:*) command+=(-Cprofile-generate -Cdebuginfo=0) ;;
   optimise:panorelay) command+=(-Clink-arg=-Wl,-z,keep-text-section-prefix) ;;
   # Training does not run these, and code that a profile lacks is optimised for size.
