@@ -75,9 +75,24 @@ impl Capacity {
 
     /// The cost of each of four loads by a slot.
     pub fn cost(&self, slot: usize, loads: Vec4) -> Vec4 {
+        self.cost_by(loads, |series| Vec4::splat(series[slot]))
+    }
+
+    /// The cost of the load by each slot.
+    pub fn costs(&self, loads: &Series) -> Series {
+        let mut costs = [0.0; SLOTS];
+        for first in (0..SLOTS).step_by(4) {
+            let four = |series: &Series| Vec4::from_slice(&series[first..]);
+            self.cost_by(four(loads), four).write_to_slice(&mut costs[first..]);
+        }
+        costs
+    }
+
+    /// The cost of four loads, whose slots `pick` takes out of a series.
+    fn cost_by(&self, loads: Vec4, pick: impl Fn(&Series) -> Vec4) -> Vec4 {
         let [risk, deep, wall] = [0, 1, 2].map(|part| {
-            let excess = (loads - self.limits[part][slot]).max(Vec4::ZERO);
-            excess * excess * self.costs[part][slot]
+            let excess = (loads - pick(&self.limits[part])).max(Vec4::ZERO);
+            excess * excess * pick(&self.costs[part])
         });
         risk + deep + wall
     }

@@ -5,7 +5,7 @@ use panorelay_proto::unit::{Level, Track};
 
 use super::demand::Demand;
 use super::slots::{SLOTS, Series, Slots};
-use super::weights::Stake;
+use super::weights::{LEAST_ERROR, Stake, Weights, ln};
 use crate::feed::plan::Situation;
 use crate::feed::plan::knapsack::Item;
 use crate::feed::plan::prices::params;
@@ -29,6 +29,10 @@ pub struct Choices {
     /// What its errors count as in the viewport, and in the focus.
     pub errors: [Vec4; 2],
     pub stake: Stake,
+    /// What each grade costs in each slot, whatever the other tiles have.
+    pub own_losses: [Vec4; SLOTS],
+    /// What a change of its grade counts for in each slot.
+    pub change_weights: Series,
     /// The grade that it has before the first slot.
     pub shown: u8,
     /// Whether it is part of a resting focus, and whether it may be outside a resting view.
@@ -37,7 +41,13 @@ pub struct Choices {
 }
 
 impl Choices {
-    pub fn new(item: &Item, stake: Stake, slots: &Slots, byte_s: f32, it: &Situation<'_>) -> Self {
+    pub fn new(
+        item: &Item,
+        (stake, weights): (Stake, &Weights),
+        slots: &Slots,
+        byte_s: f32,
+        it: &Situation<'_>,
+    ) -> Self {
         let (tile, offers) = (item.attention.tile, item.offers);
         let barred = Demand { frames: [BARRED_S / byte_s; SLOTS], ..Demand::default() };
         let demands = Level::ALL.map(|level| match offers.levels[level.index()] {
@@ -51,7 +61,11 @@ impl Choices {
             offers.levels.map(|it| it.map_or(offers.base_error, |it| it.error));
         let errors = Vec4::new(offers.base_error, low, middle, top);
         let before = it.history.covered(tile, it.window.first.saturating_sub(1));
+        let (logs, bare) = (ln(errors + LEAST_ERROR), Vec4::X * params().bare);
+        let in_view = |slot: usize| stake.shares[0][slot] * weights.view[slot];
         Self {
+            own_losses: std::array::from_fn(|slot| logs * stake.apart[slot] + bare * in_view(slot)),
+            change_weights: std::array::from_fn(|it| weights.change[it] * stake.shares[0][it]),
             frames: lanes(demands.each_ref().map(|it| &it.frames)),
             chains: lanes(demands.each_ref().map(|it| &it.chain)),
             errors: [errors.with_x(errors.x * params().hole), errors],

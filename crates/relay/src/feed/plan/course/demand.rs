@@ -3,6 +3,7 @@
 //! They are exact for the frames that the relay has. Later ones have the track's usual size, and its
 //! next keyframe is expected after the same interval as the last.
 
+use glam::Vec4;
 use panorelay_proto::unit::{Frame, Track, UnitId};
 
 use super::slots::{SLOTS, Series, Slots};
@@ -116,24 +117,29 @@ impl Demand {
             (mean - keyframe / interval as f32).max(mean * LEAST_PREDICTED_SHARE) + HEADER_BYTES;
         // A keyframe also serves frames beyond the last slot, which would pay their share of it.
         let share = (slots.all().end.saturating_sub(next) as f32 / interval as f32).min(1.0);
-        for slot in 0..SLOTS {
-            let frames = slots.frames(slot);
-            if frames.end <= end {
-                continue;
-            }
-            let counted = if slot < SLOTS - SHARED_SLOTS { keyframe } else { keyframe * share };
-            self.frames[slot] += predicted * (frames.end - frames.start.max(end)) as f32;
-            if frames.contains(&next) {
-                self.frames[slot] += counted;
-            }
-            let beyond = frames.end.saturating_sub(frames.start.max(next.saturating_add(interval)));
-            self.frames[slot] += keyframe * beyond as f32 / interval as f32;
-            let growth = |since: Frame| REFERENCE_SHARE * predicted * (frames.start - since) as f32;
-            if frames.start > next {
-                self.chain[slot] = counted + growth(next);
-            } else if (end..next).contains(&frames.start) {
-                self.chain[slot] = chain + growth(end);
-            }
+        let mut counted = [keyframe; SLOTS];
+        counted[SLOTS - SHARED_SLOTS..].fill(keyframe * share);
+        let [end, next, after] =
+            [end, next, next.saturating_add(interval)].map(|it| Vec4::splat(slots.offset(it)));
+        let only = |condition, bytes| Vec4::select(condition, bytes, Vec4::ZERO);
+        // Four slots at a time, and without branches: no processor predicts where a keyframe falls.
+        for first in (0..SLOTS).step_by(4) {
+            let four = |series: &[f32]| Vec4::from_slice(&series[first..]);
+            let (from, until) = (four(&slots.offsets), four(&slots.offsets[1..]));
+            let (counted, is_expected) = (four(&counted), until.cmpgt(end));
+            let beyond = (until - from.max(after)).max(Vec4::ZERO);
+            let frames = four(&self.frames)
+                + predicted * (until - from.max(end))
+                + only(from.cmple(next) & next.cmplt(until), counted)
+                + keyframe * beyond / interval as f32;
+            Vec4::select(is_expected, frames, four(&self.frames))
+                .write_to_slice(&mut self.frames[first..]);
+
+            let growth = |since: Vec4| REFERENCE_SHARE * predicted * (from - since);
+            let is_before = end.cmple(from) & from.cmplt(next);
+            let before = Vec4::select(is_before, chain + growth(end), four(&self.chain));
+            Vec4::select(is_expected & from.cmpgt(next), counted + growth(next), before)
+                .write_to_slice(&mut self.chain[first..]);
         }
     }
 }

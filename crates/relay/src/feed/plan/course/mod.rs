@@ -90,14 +90,14 @@ impl Courses {
                 let near = stake.shares.iter_mut().flat_map(|it| &mut it[..=slots.newest]);
                 near.for_each(|share| *share *= params().undecoded);
             }
-            Choices::new(item, stake, &slots, capacity.byte_s, it)
+            Choices::new(item, (stake, &weights), &slots, capacity.byte_s, it)
         };
         let tiles: Vec<Choices> = items.iter().enumerate().map(choices).collect();
         let loads = essential_loads(&slots, capacity.byte_s, it);
         let start = |courses| Search::new((&tiles, &weights), courses, loads, slots.newest);
 
         let mut best = start(items.iter().map(|item| self.course_of(item, &slots)).collect());
-        let is_stirred = it.forecast.calm_s < SETTLING_S || capacity.is_strained(&best.loads);
+        let is_stirred = it.forecast.calm_s < SETTLING_S || capacity.is_strained(best.loads());
         best.mend(&capacity, params().sweeps);
         let mut steps = best.steps;
         let interval = if is_stirred { params().restart_least } else { params().restart_every };
@@ -110,7 +110,7 @@ impl Courses {
             }
         }
 
-        let spare_s = capacity.spare(&best.loads);
+        let spare_s = capacity.spare(best.loads());
         self.legs.clear();
         self.newest = it.window.newest;
         for ((item, tile), grades) in items.iter_mut().zip(&tiles).zip(&best.courses) {

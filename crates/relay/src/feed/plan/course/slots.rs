@@ -17,6 +17,8 @@ pub type Series = [f32; SLOTS];
 #[derive(Clone, Debug)]
 pub struct Slots {
     starts: [Frame; SLOTS + 1],
+    /// Where each begins and the last one ends, as in [`Self::offset`].
+    pub offsets: [f32; SLOTS + 1],
     /// How long each is on the screen, in seconds.
     pub lasts_s: Series,
     /// When its middle frame is due, in seconds after the next burst begins to arrive.
@@ -45,6 +47,7 @@ impl Slots {
         let last_due_s: Series = std::array::from_fn(|slot| due_s(starts[slot + 1] - 1));
         Self {
             starts,
+            offsets: starts.map(|start| (start - window.first) as f32),
             lasts_s,
             due_s: std::array::from_fn(|slot| last_due_s[slot] - (lasts_s[slot] - frame_s) / 2.0),
             last_due_s,
@@ -56,6 +59,11 @@ impl Slots {
 
     pub fn frames(&self, slot: usize) -> Range<Frame> {
         self.starts[slot]..self.starts[slot + 1]
+    }
+
+    /// How many frames one is after the first slot's.
+    pub fn offset(&self, frame: Frame) -> f32 {
+        (i64::from(frame) - i64::from(self.starts[0])) as f32
     }
 
     /// The frames of all slots.

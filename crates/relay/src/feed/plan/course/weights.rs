@@ -17,6 +17,8 @@ const TURN_LEFT: f32 = 0.6;
 const FADING_S: f32 = 0.2;
 /// No viewer is surer than this to follow the crowd.
 const SUREST: f32 = 0.95;
+/// Keeps the logarithm of a flawless view finite.
+pub const LEAST_ERROR: f32 = 0.01;
 /// The view is a mixture of so many estimates: the forecast's three, and its later one.
 const MOMENTS: usize = 4;
 
@@ -121,4 +123,24 @@ fn mixture(forecast: &Forecast, at_s: f32) -> [f32; MOMENTS] {
     let mut parts = [0.0; MOMENTS];
     (parts[to - 1], parts[to]) = (1.0 - part, part);
     parts
+}
+
+/// The natural logarithm of positive numbers, to within a thousandth, and many times as fast as `f32::ln`.
+pub fn ln(numbers: Vec4) -> Vec4 {
+    let bits = numbers.to_array().map(f32::to_bits);
+    let octaves = Vec4::from_array(bits.map(|it| ((it >> 23) as i32 - 127) as f32));
+    let part = Vec4::from_array(bits.map(|it| f32::from_bits(it & 0x7f_ffff | 0x3f80_0000))) - 1.0;
+    (octaves + part * (1.422_865 + part * (-0.582_085 + part * 0.159_22))) * std::f32::consts::LN_2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_fast_logarithm_is_near_the_true_one() {
+        for number in (-500..1200).map(|step| 1.01f32.powi(step)) {
+            assert!((ln(Vec4::splat(number)).x - number.ln()).abs() < 1e-3, "{number}");
+        }
+    }
 }
