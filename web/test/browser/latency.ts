@@ -24,11 +24,16 @@ const MEASURE_MS = 15_000;
 /** The picture is painted at one pixel for every 2 degrees, and ffmpeg enlarges it. */
 const PAINTED = { width: 180, height: 90 };
 
+/** The camera's encoder has two threads and 5 Mbit/s at 1920, and sixteen and 20 at 8K. */
+const THREADS = 2 * Math.ceil((WIDTH / 2720) ** 2);
+const MBPS = Math.ceil(WIDTH / 384);
+
 const SOURCE = [
   `-probesize 32 -f rawvideo -pix_fmt gray -s ${PAINTED.width}x${PAINTED.height} -r ${FPS} -i pipe:3`,
   ...(HAS_SOUND ? ["-probesize 32 -f s16le -ar 48000 -ac 2 -i pipe:4 -c:a aac"] : []),
-  `-vf scale=${WIDTH}:${WIDTH / 2}:flags=fast_bilinear,format=yuv420p`,
-  "-c:v libx264 -preset ultrafast -tune zerolatency -threads 2 -g 60 -b:v 5M",
+  // `fast_bilinear` would shift an 8K picture by half a square.
+  `-vf format=yuv420p,scale=${WIDTH}:${WIDTH / 2}:flags=bilinear`,
+  `-c:v libx264 -preset ultrafast -tune zerolatency -threads ${THREADS} -g 60 -b:v ${MBPS}M`,
 ].join(" ");
 
 function paint(frame: number, nowMs: number): Uint8Array {
