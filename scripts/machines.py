@@ -13,6 +13,7 @@ Then run this on all machines at once, with the same arguments but for --here:
 The machines need Linux, wall clocks that agree, and a test network. Those of etcd need `etcd`.
 Leave a minute before --start-at. The first driver judges the run, and leaves the report and the
 cluster's status in --out. Every machine leaves its logs there, and what it used in each second.
+Gather those folders, and `scripts/phases.py` says where the time went.
 
 To lose unsynced writes too, cut a machine's power during its fault, and give it the command again.
 """
@@ -22,8 +23,10 @@ import contextlib
 import json
 import math
 import os
+import random
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -34,9 +37,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import machine_usage as usage
+
 UDP_PORT, HTTP_PORT, LEAD_PORT, ETCD_PORT, ETCD_PEER_PORT = 4433, 8080, 7000, 2379, 2380
+WITNESS_PORT = 4533
 SERVER_NAME = "relay.test"
 STATUS_INTERVAL_S = 2
+DRIVER_LOG = "panorelay=info,panorelay_lab::bench=debug,panorelay_lab::judge=trace"
 
 
 def make_secrets(folder: Path, program: str) -> None:
@@ -79,9 +86,11 @@ class Run:
         """Says whether the run is still going."""
         return not self.ended.wait(second - self.now_s())
 
-    def start(self, name: str, command: list[object]) -> subprocess.Popen[bytes]:
+    def start(self, name: str, command: list[object], **variables: str) -> subprocess.Popen[bytes]:
+        words = list(map(str, command))
+        env = os.environ | {"STATE_DIRECTORY": str(self.args.data)} | variables
         with open(self.args.out / f"{name}.log", "ab") as log:
-            self.processes[name] = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(words, stdout=log, stderr=log, env=env)
         return self.processes[name]
 
     def stop(self) -> None:
@@ -93,6 +102,10 @@ class Run:
         """The region and zone of a relay or a member of etcd, as scenarios name them."""
         regions, zones = self.cluster.get("regions", 1), self.cluster.get("zones", 1)
         return f"region:{index % regions}", f"zone:{index % (regions * zones)}"
+
+    def dies_for_good(self, relay: int) -> bool:
+        faults = (it["fault"] for it in self.events if "for_s" not in it["fault"])
+        return any(fault.get("relay") in (relay, *self.places(relay)) for fault in faults)
 
     def uptimes(self, targets: list[object]) -> Iterator[tuple[float, float]]:
         """From when until when a server runs, if faults name it by any of these targets."""
@@ -138,17 +151,29 @@ def run_relay(run: Run, index: int) -> int:
     args, name, (region, zone) = run.args, f"relay{index}", run.places(index)
     command = [args.program, "relay", "--id", index, *run.trust]
     command += ["--listen", socket.gethostbyname(args.relays[index])]
-    command += ["--region", region.replace(":", ""), "--zone", zone.replace(":", "")]
-    command += ["--etcd", ",".join(addresses(args.etcd, ETCD_PORT, "http://"))]
-    command += ["--recordings", args.data / name, "--sync-log", args.data / f"{name}.syncs"]
     command += ["--keys", args.secrets / "keys", "--certificate", args.secrets / "certificate.pem"]
     command += ["--certificate-key", args.secrets / "key.pem"]
+    command += ["--sync-log", args.data / f"{name}.syncs"]
+    alone = list(command)
+    command += ["--region", region.replace(":", ""), "--zone", zone.replace(":", "")]
+    command += ["--etcd", ",".join(addresses(args.etcd, ETCD_PORT, "http://"))]
+    command += ["--recordings", args.data / name]
     for key in run.cluster.keys() & {"threads", "egress_mbps", "floor"}:
         command += [f"--{key.replace('_', '-')}", run.cluster[key]]
     command += [f"--set={it}" for it in args.set]
     if index == 0:
         found_cluster(run)
-    return run.serve(name, command, [index, region, zone])
+    status = run.serve(name, command, [index, region, zone])
+    if status == 0 and run.dies_for_good(index) and run.wait_until(run.scenario["duration_s"]):
+        return run_witness(run, f"witness{index}", alone)
+    return status
+
+
+def run_witness(run: Run, name: str, relay: list[object]) -> int:
+    """Serves a dead relay's sync log to the judge, as a cluster of its own without recordings."""
+    catalog = ["--catalog", run.args.data / name]
+    run.start(name, [run.args.program, "catalog", "init", *catalog]).wait()
+    return run.serve(name, [*relay, *catalog, "--port", WITNESS_PORT, "--threads", 1], [])
 
 
 def found_cluster(run: Run) -> None:
@@ -168,10 +193,12 @@ def run_driver(run: Run, index: int) -> int:
     command += ["--traces", args.traces] if args.traces else []
     leader = addresses(args.drivers[:1], LEAD_PORT)[0]
     if index > 0:
-        return run.start(f"driver{index}", [*command, "--follow", leader]).wait()
+        command += ["--follow", leader]
+        return run.start(f"driver{index}", command, PANORELAY_LOG=DRIVER_LOG).wait()
     command += ["--lead", leader, "--drivers", len(args.drivers), "--start-at", args.start_at]
     command += ["--witness", ",".join(addresses(args.relays, HTTP_PORT))]
-    process = run.start("driver0", [*command, "--out", args.data / "judged"])
+    command += ["--out", args.data / "judged"]
+    process = run.start("driver0", command, PANORELAY_LOG=DRIVER_LOG)
     for event in run.events:
         run.wait_until(event["at_s"] - STATUS_INTERVAL_S)
         keep_status(run, f"status-before-{event['at_s']}s")
@@ -179,7 +206,8 @@ def run_driver(run: Run, index: int) -> int:
     code = process.wait()
     for report in (args.data / "judged").glob("report.*"):
         (args.out / report.name).write_bytes(report.read_bytes())
-    print((args.out / "driver0.log").read_text())
+    lines = (args.out / "driver0.log").read_text().splitlines()
+    print(*(line for line in lines if " TRACE " not in line), sep="\n")
     return code
 
 
@@ -200,45 +228,37 @@ def await_safety(run: Run) -> None:
 
 def keep_status(run: Run, name: str) -> dict[str, Any]:
     """Stores and returns the cluster's status, which is empty if no relay gives it."""
-    entries = ",".join(addresses(run.args.relays, HTTP_PORT))
+    lasting = [it for index, it in enumerate(run.args.relays) if not run.dies_for_good(index)]
+    entries = ",".join(addresses(lasting, HTTP_PORT))
     command = [run.args.program, "status", "--json", "--http", entries, "--token", run.token]
     status = subprocess.run([*command, *run.trust], stdout=subprocess.PIPE)
     (run.args.out / f"{name}.json").write_bytes(status.stdout)
     return dict(json.loads(status.stdout or "{}"))
 
 
-def machine_totals() -> dict[str, float]:
-    ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
-    rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
-    udp = dict(zip(*(row for row in rows if row[0] == "Udp:"), strict=True))
-    return {
-        "cpu_s": (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK"),
-        "udp_received": int(udp["InDatagrams"]),
-        "udp_sent": int(udp["OutDatagrams"]),
-        "udp_dropped": int(udp["RcvbufErrors"]) + int(udp["SndbufErrors"]),
-    }
-
-
-def process_totals(pid: int) -> dict[str, float]:
-    """A process's memory, and the seconds of CPU of its threads, by their names."""
-    pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-    totals = {"memory_mib": pages * os.sysconf("SC_PAGE_SIZE") / 2**20}
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        name = (task / "comm").read_text().strip()
-        totals[name] = totals.get(name, 0) + int((task / "schedstat").read_text().split()[0]) / 1e9
-    return {name: round(total, 3) for name, total in totals.items()}
-
-
 def log_usage(run: Run) -> None:
-    with open(run.args.out / "usage.jsonl", "a", buffering=1) as log:
+    """Writes a line for each second, with a round trip to some relay's machine."""
+    args = run.args
+    trust = ssl.create_default_context(cafile=args.secrets / "ca.pem")
+    trust.check_hostname = False
+    hosts = [socket.gethostbyname(it) for it in args.relays]
+    others = {name: usage.processes_named(name) for name in args.watch}
+    with open(args.out / "usage.jsonl", "a", buffering=1) as log:
         for second in range(max(0, math.ceil(run.now_s())), int(run.scenario["duration_s"]) + 1):
             if not run.wait_until(second):
                 return
-            usage = {"machine": machine_totals()}
-            for name, process in list(run.processes.items()):
-                with contextlib.suppress(OSError):  # It has been killed.
-                    usage[name] = process_totals(process.pid)
-            print(json.dumps({"second": second, **usage}), file=log)
+            line: dict[str, Any] = {"second": round(run.now_s(), 3), "cores": os.cpu_count()}
+            line["machine"] = usage.machine_totals()
+            ours = {name: [process.pid] for name, process in list(run.processes.items())}
+            for name, pids in (others | ours).items():
+                with contextlib.suppress(OSError, IndexError):  # It has been killed.
+                    line[name] = usage.process_totals(pids[0])
+            for index in (n for n in range(len(hosts)) if f"relay{n}" in line):
+                with contextlib.suppress(OSError):
+                    url = f"https://{hosts[index]}:{HTTP_PORT}/metrics"
+                    line[f"relay{index}"] |= usage.relay_metrics(url, run.token, trust)
+            line["round_trip_ms"] = usage.round_trip_ms((random.choice(hosts), HTTP_PORT))
+            print(json.dumps(line, separators=(",", ":")), file=log)
 
 
 def play(args: argparse.Namespace) -> int:
@@ -282,6 +302,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--data", required=True, type=Path, help="a new folder for disks and the history")
     add("--traces", help="as for `panorelay bench`")
     add("--set", action="append", default=[], help="as for `panorelay`")
+    add("--watch", action="append", default=[], help="log this program's use too, such as a tunnel")
     add("--driver-threads", type=int, default=2)
     add("--linger-s", type=int, default=60, help="how long servers outlast the run, for reading")
     return parser.parse_args()

@@ -133,6 +133,8 @@ pub fn run(
         outboxes.iter().for_each(|outbox| whole.merge(outbox.hand_in()));
         directed.map(|()| whole)
     })?;
+    let (late_p99_ms, busiest_thread) = (part.lateness.percentile(99).as_ms(), part.load);
+    tracing::debug!(slice = drivers.slice.index, late_p99_ms, busiest_thread, "played");
     part.failed_reads = read_back::read_back(
         population,
         (&options.relays, &cluster.members()),

@@ -11,6 +11,7 @@ mod chains;
 mod eye;
 mod guards;
 mod merge;
+mod milestones;
 mod pictures;
 mod psnr_tally;
 pub(crate) mod recording;

@@ -14,7 +14,7 @@ use super::standby::wait_for_standby;
 use super::stay::{Moment, Stay};
 use super::tally::{CohortTally, Share, SharedTally, Tally};
 use super::turns::{self, Turn};
-use super::{byte_use, cause, eye};
+use super::{byte_use, cause, eye, milestones};
 use crate::history::{CameraLog, Note, ViewerHistory};
 use crate::report::{Example, NEVER_SHARP};
 use crate::scenario::Floor;
@@ -68,6 +68,7 @@ pub fn judge(prepared: &PreparedRun, history: &ViewerHistory, stored: bool, tall
     check.faults(tally);
     check.traffic(tally);
     tally.voices.record(&history.voices);
+    milestones::log(prepared, stay);
 }
 
 struct ViewerCheck<'a> {

@@ -5,6 +5,8 @@
 
 use super::*;
 use crate::history::Strain;
+use crate::judge::milestones::{self, Recovery, TurnStages};
+use crate::judge::stay::Stay;
 use crate::report::Cause;
 
 fn turned() -> World {
@@ -178,4 +180,21 @@ fn each_cause_of_lateness_is_told_from_the_others() {
             [(cause, 1)]
         );
     }
+}
+
+#[test]
+fn a_viewers_milestones_have_its_join_its_turn_and_its_recovery() {
+    let mut world = turned();
+    world.blur(4800..5160);
+    world.skip(9000..9200);
+    world.strike(FaultKind::Kill, 2, 9000, None);
+    world.strike(FaultKind::Kill, 5, 9001, None);
+    world.viewer.notes.extend([(ms(9100), Note::Relay(3)), (ms(9700), Note::Welcome(4))]);
+    let prepared = PreparedRun::new(&world.run);
+    let setting = prepared.setting(&world.viewer);
+    let found = milestones::find(&prepared, &Stay::new(&prepared, &setting, &world.viewer));
+    assert_eq!((found.join, found.edge), ([0, 40, 100, 200].map(Some), Some(2)));
+    assert_eq!(found.turns, [TurnStages(5040, Some(20), 120, Some(2), false)]);
+    let recovery = Recovery { at: 9000, edges: [Some(2), Some(3)], gap: 240, standby: Some(700) };
+    assert_eq!(found.recoveries, [recovery]);
 }
