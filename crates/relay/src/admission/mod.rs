@@ -6,6 +6,7 @@
 mod candidate;
 mod gathering;
 mod load_table;
+mod manners;
 mod migration;
 pub mod params;
 mod partners;
@@ -17,6 +18,7 @@ mod tests;
 pub use candidate::AdmissionContext;
 pub(crate) use gathering::Gathering;
 pub use load_table::{Applicant, LoadTable};
+pub(crate) use manners::Manners;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::room::RoomState;

@@ -61,6 +61,13 @@ panorelay_proto::params! {
         partner_interval: TimeDelta = TimeDelta::ms(2000),
         /// A partner that could take over viewers only at a pinch is drawn this much less often.
         strained_partner_share: f64 = 0.1,
+        /// How many requests for assignments all relays of such a call together pass to its homes in a second.
+        /// Each takes a search of all relays. Newcomers beyond that wait for blocks.
+        requests_per_second: f64 = 1000.0,
+        /// How many relays of such a call dial a new home at once.
+        first_dials: u32 = 32,
+        /// The mean interval between the dials of the others. Each takes the home 1 to 2 ms.
+        dial_interval: TimeDelta = TimeDelta::ms(8),
         /// The most edges that a call uses in a region unless they are crowded, and the most relays there
         /// whose loads a home keeps track of.
         max_edges: usize = 200,

@@ -50,9 +50,9 @@ panorelay_proto::params! {
         move_interval: TimeDelta = TimeDelta::ms(4),
         /// The size of the token bucket for a shard's requests for new standbys.
         move_burst: TimeDelta = TimeDelta::ms(200),
-        /// How many changes of seats all relays of a call together send each of its homes in a second,
-        /// which takes up to a third of its core. See journal/a-million-seats.md.
-        seat_changes_per_second: f64 = 100_000.0,
+        /// How many changes of seats all relays of a call together send each of its homes in a second.
+        /// With more, a home that had lost a zone fell behind its camera. See journal/an-event-of-100000.md.
+        seat_changes_per_second: f64 = 30_000.0,
         /// The least mean interval between one viewer's requests for a standby, on all its
         /// connections to a shard. One for an edge costs `admission.assignment_timeout`.
         viewer_move_interval: TimeDelta = TimeDelta::ms(300),

@@ -12,6 +12,7 @@ use crate::excess::{Stake, base_stake};
 impl CallRouter {
     /// Does admission's slow, regular work.
     pub(super) fn tend_admissions(&mut self, cx: &mut Context<'_>) {
+        self.admissions.manners.tick(cx.now, self.call.is_live(cx.now));
         self.tend_seats(cx);
         self.rebalance(cx);
         self.name_partners(cx);

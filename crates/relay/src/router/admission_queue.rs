@@ -9,7 +9,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Newcomer};
 
 use crate::admission::params::params;
-use crate::admission::{Applicant, Gathering, LoadTable, Stock};
+use crate::admission::{Applicant, Gathering, LoadTable, Manners, Stock};
 
 /// Links that were dialled for a request are kept this long for the next.
 const LINGER: TimeDelta = TimeDelta::ms(2000);
@@ -18,6 +18,7 @@ const LINGER: TimeDelta = TimeDelta::ms(2000);
 pub(super) struct AdmissionQueue {
     pub load_table: LoadTable,
     pub stock: Stock,
+    pub manners: Manners,
     pub gathering: Gathering,
     /// When this home last refused a newcomer for lack of room.
     pub refused_at: Option<Time>,

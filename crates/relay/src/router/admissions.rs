@@ -94,8 +94,8 @@ impl CallRouter {
 
     /// Has the waiting requests looked at soon, because what they wait for may have come.
     pub(super) fn nudge_admissions(&mut self, now: Time) {
-        self.admissions.review_at =
-            self.admissions.review_at.map(|at| at.min(now + TimeDelta::ms(1)));
+        let wait = self.admissions.manners.wait_to_review(self.call.links.open.len());
+        self.admissions.review_at = self.admissions.review_at.map(|at| at.min(now + wait));
     }
 
     fn enqueue(&mut self, mut request: Request, cx: &mut Context<'_>) {
@@ -394,7 +394,10 @@ impl CallRouter {
         }
         homes.sort_by_key(|&home| !self.call.links.is_alive(cx.now, home));
         let mut conns = homes.into_iter().filter_map(|home| self.call.links.to(home));
-        if let Some(conn) = conns.nth(request.passes) {
+        let is_guide = request.newcomer.is_some_and(|it| it.is_guide);
+        if let Some(conn) = conns.nth(request.passes)
+            && (is_guide || self.admissions.manners.allows_request(cx.now, cx.shard.members.len()))
+        {
             let (newcomer, constraints) = (request.newcomer, request.applicant.constraints.clone());
             cx.net.send(conn, Message::Assign { request_id, newcomer, constraints });
             (request.passes, request.passed_at) = (request.passes + 1, cx.now);

@@ -35,7 +35,8 @@ impl CallRouter {
     }
 
     /// Hands this relay's partners to its shards.
-    pub(super) fn on_partners(&self, partners: Vec<Partner>, cx: &mut Context<'_>) {
+    pub(super) fn on_partners(&mut self, partners: Vec<Partner>, cx: &mut Context<'_>) {
+        self.admissions.manners.on_partners(cx.now);
         let partners = Arc::<[Partner]>::from(partners);
         self.call.post(|name| ShardMessage::Partners(name, partners.clone()), cx);
     }

@@ -4,6 +4,7 @@
 //! the homes, the members and each shard's viewers, and changes what is not.
 
 use panorelay_proto::member::RelayId;
+use panorelay_proto::placement;
 use panorelay_proto::units::TimeDelta;
 
 use super::CallRouter;
@@ -62,7 +63,10 @@ impl CallRouter {
         let wanted = self.wanted(cx);
         let asks_far = self.asks_other_regions(cx);
         let witnesses = self.keeper.whom_to_ask(&self.call, cx);
-        self.call.links.seek(&self.call.name, &wanted, Search { asks_far, witnesses }, cx);
+        let lot = placement::lot(&self.call.name, cx.shard.id());
+        let wait = self.admissions.manners.wait_to_dial(lot, cx.shard.members.len());
+        let search = Search { asks_far, witnesses, homes: (self.call.homes.as_deref(), wait) };
+        self.call.links.seek(&self.call.name, &wanted, search, cx);
         self.tend_briefings(cx);
         self.send_loads(cx);
         self.tree.update_flows(&mut self.call, &mut self.forwarder, cx);

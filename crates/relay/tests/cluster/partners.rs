@@ -1,4 +1,4 @@
-//! The edges of a large call find new standbys without asking a home.
+//! The edges of a large call find new standbys without asking a home, and keep from swamping one.
 
 use std::collections::BTreeMap;
 
@@ -8,8 +8,10 @@ use panorelay_proto::room::Presence;
 use panorelay_proto::wire::{Constraints, Message};
 
 use crate::calls::ingest;
+use crate::room::watched;
 use crate::tickets::{LINK, Puppet};
 use crate::trees::Tour;
+use crate::world::SHARDS;
 
 const RELAYS: u32 = 30;
 
@@ -22,8 +24,12 @@ struct Crowd {
 
 impl Crowd {
     fn new(zones: u32) -> Self {
-        let mut crowd = Self { tour: Tour::new(RELAYS, 1, zones), viewers: Vec::new(), zones };
-        (0..RELAYS).for_each(|relay| crowd.add(RelayId(relay), 70));
+        Self::on(RELAYS, zones)
+    }
+
+    fn on(relays: u32, zones: u32) -> Self {
+        let mut crowd = Self { tour: Tour::new(relays, 1, zones), viewers: Vec::new(), zones };
+        (0..relays).for_each(|relay| crowd.add(RelayId(relay), 2100 / relays as usize));
         crowd.run(3000);
         crowd
     }
@@ -126,4 +132,48 @@ fn a_dead_relay_is_soon_nobodys_partner() {
     crowd.run(3500);
     crowd.tour.world.is_cut = Box::new(|_, _| true);
     assert!(crowd.ask((0, 0), 300).iter().all(|&[_, standby]| standby != dead));
+}
+
+/// How many connections the shards of a relay have.
+fn connections(crowd: &Crowd, relay: RelayId) -> usize {
+    let nodes = (0..SHARDS).map(|shard| relay.0 as usize * SHARDS + shard);
+    nodes.map(|node| crowd.tour.world.wires.conns_of(node).len()).sum()
+}
+
+#[test]
+fn the_relays_of_a_large_call_dial_a_new_home_one_after_another() {
+    let mut crowd = Crowd::on(150, 3);
+    let dead = ingest(&crowd.tour.world);
+    crowd.tour.kill(dead);
+    crowd.viewers.retain(|&(edge, _)| edge != dead);
+    let count = |crowd: &Crowd| Vec::from_iter((0..150).map(|it| connections(crowd, RelayId(it))));
+    let mut steepest = 0;
+    for _ in 0..25 {
+        let before = count(&crowd);
+        crowd.run(100);
+        let gains = count(&crowd).into_iter().zip(before).map(|(now, it)| now.saturating_sub(it));
+        steepest = steepest.max(gains.max().unwrap());
+    }
+    assert!(steepest < 120, "{steepest} in 100 ms");
+    assert!(crowd.tour.paths().values().all(|paths| paths.len() == 2));
+}
+
+#[test]
+fn newcomers_who_wait_for_a_large_calls_homes_do_not_swamp_them() {
+    let mut crowd = Crowd::new(3);
+    let home = ingest(&crowd.tour.world);
+    let others = Vec::from_iter(crowd.tour.paths().into_keys());
+    let unanswered = others.clone();
+    crowd.tour.world.is_cut =
+        Box::new(move |from, to| !unanswered.contains(&from) && unanswered.contains(&to));
+    let entries = others.iter().cycle().take(3000).map(|it| it.0 as usize);
+    let newcomers = Vec::from_iter(entries.map(|entry| crowd.tour.world.add_viewer(entry)));
+    crowd.tour.world.wires.messages.clear();
+    crowd.run(700);
+    let messages = |shard| crowd.tour.world.wires.messages.get(&(home.0 as usize * SHARDS + shard));
+    let handled: usize = (0..SHARDS).filter_map(messages).sum();
+    assert!(handled < 6000, "{handled} messages");
+    crowd.tour.world.is_cut = Box::new(|_, _| false);
+    crowd.run(5000);
+    assert!(newcomers.iter().all(|&node| watched(&crowd.tour.world, node).edge.is_some()));
 }

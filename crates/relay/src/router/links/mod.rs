@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use panorelay_proto::call::CallName;
+use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
@@ -48,6 +48,8 @@ pub(crate) struct Links {
 
 struct Sought {
     since: Time,
+    /// It is not dialled before then.
+    turn: Time,
     dialled: Option<Time>,
     /// How much longer it may take to answer, because either relay is overloaded.
     patience: TimeDelta,
@@ -70,12 +72,14 @@ struct Ranking {
     far: Option<Vec<RelayId>>,
 }
 
-/// Which relays are dialled beside those that a router wants. No briefing waits for them.
-pub(crate) struct Search {
+/// Which relays are dialled beside those that a router wants, for which no briefing waits, and which are dialled late.
+pub(crate) struct Search<'a> {
     /// Those of other regions that would know the homes.
     pub asks_far: bool,
     /// Those whose word an order or a new take needs.
     pub witnesses: Vec<RelayId>,
+    /// The homes, and how long a new one is left to other relays first.
+    pub homes: (Option<&'a Homes>, TimeDelta),
 }
 
 impl Links {
@@ -308,7 +312,7 @@ impl Links {
         &mut self,
         call: &CallName,
         wanted: &[RelayId],
-        Search { asks_far, witnesses }: Search,
+        Search { asks_far, witnesses, homes: (homes, wait) }: Search<'_>,
         cx: &mut Context<'_>,
     ) {
         let Ranking { members, far, .. } = &mut self.ranking;
@@ -335,14 +339,18 @@ impl Links {
         for &relay in wanted.iter().filter(|&&relay| relay != me) {
             let linked = self.to(relay).is_some();
             let patience = cx.shard.peers.patience(cx.now, relay);
-            let new = Sought { since: cx.now, dialled: None, patience };
+            let is_crowded = homes.is_some_and(|it| it.include(relay) && !it.include(me));
+            let turn = if is_crowded { cx.now + wait } else { cx.now };
+            let new = Sought { since: cx.now, turn, dialled: None, patience };
             let sought = self.sought.entry(relay).or_insert(new);
             sought.patience = patience;
             if linked || sought.dialled.is_some_and(|at| cx.now - at < params().dial_timeout * 2.0)
             {
                 continue;
             }
-            if cx.shard.peers.may_dial(cx.now, relay) {
+            if cx.now < sought.turn {
+                sought.since = cx.now;
+            } else if cx.shard.peers.may_dial(cx.now, relay) {
                 self.dial(call, relay, cx);
             } else if cx.shard.peers.is_heard(cx.now, relay) {
                 // A relay that answers other calls is not missing while this one waits for its turn.
