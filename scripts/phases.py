@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Says where the time went in a run of scripts/machines.py, as tables in Markdown.
 
-    scripts/phases.py DIR [--seconds]
+    scripts/phases.py DIR [--seconds] [--late-ms MS]
 
 DIR has a folder for each machine, with what that left in --out. Files may be gzipped.
 A machine has finished a phase when the last of its viewers has. A relay's are those that it serves.
@@ -22,6 +22,8 @@ Json = dict[str, Any]
 
 NEVER_MS = 9999
 IN_TIME_MS = 150
+# A few turns never become sharp, so machines are also timed by this share of their viewers.
+NEARLY_ALL = 0.95
 ROLES = ["relay", "driver", "etcd"]
 
 
@@ -111,7 +113,7 @@ class Logs:
             elif " TRACE {" in line:
                 self.viewers.append(json.loads(line[line.index("{") :]))
         for viewer in self.viewers:
-            viewer["driver"] = by_slice.get(viewer["viewer"] % len(texts), "")
+            viewer["driver"] = by_slice.get(viewer["viewer"] % (max(by_slice) + 1), "")
 
     def phases(self) -> list[Phase]:
         ends: dict[str, list[tuple[int, str, str, float]]] = defaultdict(list)
@@ -143,8 +145,8 @@ class Logs:
 
 
 def print_tails(logs: Logs) -> None:
-    columns = [(1, 0.5), (1, 0.9), (1, 1), (0.99, 0.5), (0.99, 0.9), (0.99, 1)]
-    heads = ["Half of them", "90%", "The last", "With 99% of their viewers: half", "90%", "Last"]
+    columns = [(viewers, machines) for viewers in (1, NEARLY_ALL) for machines in (0.5, 0.9, 1)]
+    heads = ["Half of them", "90%", "The last", "With 95% of their viewers: half", "90%", "Last"]
     table(
         ["Finished, ms after the phase began", "Machines", *heads],
         (
@@ -201,19 +203,23 @@ def median(values: list[float]) -> float:
     return quantile(values, 0.5)
 
 
+def most(values: list[float]) -> float:
+    return max(values)
+
+
 def print_shares(logs: Logs) -> None:
     """What the median machine did until 90% had finished, and what the last three did."""
     for phase in logs.phases():
         rows = {}
         for role in ROLES[:2]:
-            took_ms = phase.finished_ms(role, 0.9, 0.99)
+            took_ms = phase.finished_ms(role, 0.9, NEARLY_ALL)
             period = phase.start_ms / 1000, (phase.start_ms + min(took_ms, 60_000)) / 1000
             used, ends = logs.uses(rf"{role}\d+", *period), phase.machines(role)
             used = {it: {"Viewers": float(len(ends[it])), **used[it]} for it in used if it in ends}
             if used:
                 rows[f"The median {role}"] = summed(used, median)
-            for name in sorted(used, key=lambda it: -quantile(ends[it], 0.99))[:3]:
-                rows[f"{name}, at {quantile(ends[name], 0.99):,.0f} ms"] = used[name]
+            for name in sorted(used, key=lambda it: -quantile(ends[it], NEARLY_ALL))[:3]:
+                rows[f"{name}, at {quantile(ends[name], NEARLY_ALL):,.0f} ms"] = used[name]
         print_uses(rows, phase.name)
 
 
@@ -228,7 +234,7 @@ def print_seconds(logs: Logs) -> None:
     )
     for role in ROLES:
         used = {it: logs.uses(rf"{role}\d+", it, it + 1) for it in seconds}
-        for name, by in [("median", median), ("most", max)]:
+        for name, by in [("median", median), ("most", most)]:
             rows = {str(second): summed(it, by) for second, it in used.items() if it}
             print_uses(rows, f"Second: {role}s' {name}")
 
@@ -239,7 +245,12 @@ if __name__ == "__main__":
     )
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seconds", action="store_true", help="a row for each second instead")
+    parser.add_argument("--late-ms", type=float, help="leave out drivers that were later at p99")
     arguments = parser.parse_args()
     run = Logs(arguments.folder)
-    for part in [print_seconds] if arguments.seconds else [print_tails, print_requests, print_shares]:
+    if arguments.late_ms:
+        prompt = {name for name, ms in run.late_ms.items() if ms <= arguments.late_ms}
+        run.viewers = [it for it in run.viewers if it["driver"] in prompt]
+    summary = [print_tails, print_requests, print_shares]
+    for part in [print_seconds] if arguments.seconds else summary:
         part(run)
