@@ -194,7 +194,7 @@ fn a_viewers_milestones_have_its_join_its_turn_and_its_recovery() {
     let setting = prepared.setting(&world.viewer);
     let found = milestones::find(&prepared, &Stay::new(&prepared, &setting, &world.viewer));
     assert_eq!((found.join, found.edge), ([0, 40, 100, 200].map(Some), Some(2)));
-    assert_eq!(found.turns, [TurnStages(5040, Some(20), 120, Some(2), false)]);
+    assert_eq!(found.turns, [TurnStages(5040, Some(80), 120, Some(2), false)]);
     let recovery = Recovery { at: 9000, edges: [Some(2), Some(3)], gap: 240, standby: Some(700) };
     assert_eq!(found.recoveries, [recovery]);
 }
