@@ -186,6 +186,8 @@ struct Camera {
     /// For how long frames have been coming.
     live_s: u64,
     has_ended: bool,
+    /// Its first home.
+    ingest: Option<RelayId>,
 }
 
 impl Cameras {
@@ -201,11 +203,14 @@ impl Cameras {
             // that has stopped filming.
             let may_be_old = is_new_take && f64::from(frame) > 2.0 * homes.take.fps || !is_heard;
             let has_advanced = (!may_be_old || ended) && before.newest != Some((take, captured));
-            if has_advanced && (before.live_s % LIVE_EVERY_S == 0 || is_new_take) {
+            let is_due = has_advanced && (before.live_s % LIVE_EVERY_S == 0 || is_new_take);
+            if is_due {
                 rows.push((name.clone(), Row::Live { take, record }));
-                if homes.ingest != self.own {
-                    rows.push((name.clone(), Row::Ingest(homes.ingest.0)));
-                }
+            }
+            // This home may be replaced before its next word is due, and the new first home may be unable to report.
+            let has_moved = before.live_s > 0 && before.ingest != Some(homes.ingest);
+            if (is_due || has_moved) && homes.ingest != self.own {
+                rows.push((name.clone(), Row::Ingest(homes.ingest.0)));
             }
             if ended && (has_advanced || !before.has_ended) {
                 rows.push((name.clone(), Row::Ended(take)));
@@ -213,8 +218,15 @@ impl Cameras {
                 rows.push((name.clone(), Row::Silent));
             }
             let live_s = if has_advanced && !ended { before.live_s + 1 } else { 0 };
-            self.calls
-                .insert(name, Camera { newest: Some((take, captured)), live_s, has_ended: ended });
+            self.calls.insert(
+                name,
+                Camera {
+                    newest: Some((take, captured)),
+                    live_s,
+                    has_ended: ended,
+                    ingest: Some(homes.ingest),
+                },
+            );
         }
         rows.extend(earlier.into_iter().filter(|it| it.1.live_s > 0).map(|it| (it.0, Row::Silent)));
         rows
@@ -264,6 +276,15 @@ mod tests {
     fn a_second_home_names_the_ingest() {
         let rows = Cameras { own: RelayId(1), ..Cameras::default() }.review(reading(20));
         assert!(matches!(rows[..], [(_, Row::Live { .. }), (_, Row::Ingest(0))]));
+    }
+
+    #[test]
+    fn a_home_names_a_new_first_home_at_once() {
+        let mut cameras = Cameras::default();
+        assert!(matches!(cameras.review(reading(20))[..], [(_, Row::Live { .. })]));
+        let mut swapped = reading(50);
+        swapped[0].homes = Homes { ingest: RelayId(1), ..Homes::clone(&swapped[0].homes) }.into();
+        assert!(matches!(cameras.review(swapped)[..], [(_, Row::Ingest(1))]));
     }
 
     #[test]
