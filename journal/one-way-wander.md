@@ -28,7 +28,7 @@ The last row's discount gained nothing, and was dropped. Keeping the wander from
 With 8 ms *after* the bottleneck, on the way forth alone, it took them from 91.9 to 88.6%, where they had been 88.4. It is kept, since a busy host or a tunnel usually comes before the last hop.
 
 **A wrong guess:** that the playout delay, which no longer counts a camera's start, had a part in it. `playout.camera_start=0ms` changed nothing on phones.
-And eight on a link had lost nothing: 98.1% with or without the allowance, and 98.2% in fd232922. The 0.7 points were one seed's noise.
+And eight on a link had lost nothing: 98.1% with or without the allowance, and 98.2% in fd232922. The 0.7 points on seed 801 were probably noise.
 
 ## Neighbours
 
@@ -52,6 +52,10 @@ On a link of our own the gap is idle time, and shrinks by what the burst grew. I
 It also corrects itself: a flow that wrongly grows fills the link, which flattens the slope. Light viewers have only 45% by the slope alone, so both signs stay.
 
 On three more seeds, 0.45 still cost two on a steady link some fairness: a least share of 0.60, for 0.80 before and 0.77 with 0.5. So the threshold is 0.5, which costs 0.8 points at 16 ms.
+
+**A camera's trunks.** The slope was first open to every sender, and two fault tests failed: trial 5000010209, and a split of the relays. In that trial, trunks on an uplink with no wander had a reach of up to 20 ms.
+Gaps give way beside a *light* flow too, and a second home's trunk is one. Only feeds now read the slope, and both tests pass.
+The trial's margin is thin in any case: a viewer returns from 31 s of outage to one live relay of four, which it dials in turn. 38d69a0d fails it with `cc.wander_gain=0`.
 
 **What is left.** The sign needs bursts that vary in length, as a feed's do. The greedy and the even flows of `rate_control` stayed at half of their link in four runs of six at 16 ms.
 A probe that fills the link for 70 ms would serve them, and was not built. Nor is there a sign for a one-way wander after the bottleneck: to a sender that fills the link, that *is* a changing rate.
@@ -98,3 +102,61 @@ Everyone turns within 200 ms, and the first home is killed as the turns end. The
 
 So the link's model has no part in it, and nothing lasts: the late turns are those of the dead relay's own viewers, whose chains are lost for the timeout and an RTT.
 A shorter timeout [gives false alarms](viewer-failover.md#how-soon-to-doubt-a-silent-edge), and even 40 ms is far from the aim of 93%. Only a second relay that sent each turn's chains too could reach it in a small call, on links that a turn already fills.
+
+## On fresh seeds, beside fd232922
+
+This is `scripts/turns.py sim` on seed 901, with 9e114f6a, which still let trunks read the slope. So is [the map of links](../docs/dev/links.md).
+There one-way wander has 98.3, 97.8 and 93.4% at 4, 8 and 16 ms, and wander both ways 98.2, 96.5 and 94.3%. The aims were 98, 97 and 93. Policers have 85 to 88%, where fd232922 has 67 to 69.
+
+| Percent of turns in time; stall in ms a minute | fd232922 | Now |
+|---|---|---|
+| `swing` | 98.5; 4 | 98.4; 4 |
+| `mobile` | 96.1; 11 | 96.6; 14 |
+| `snap` | 99.8; 0 | 99.7; 0 |
+| `hands` | 99.9; 0 | 99.9; 0 |
+| Headsets | 100.0; 0 | 100.0; 0 |
+| Drags | 99.8; 0 | 99.8; 0 |
+| Flings | 100.0; 0 | 100.0; 0 |
+| `storm` | 97.7; 4 | 97.8; 4 |
+| `failover` | 98.2; 5 | 98.2; 4 |
+| `far` | 89.3; 146 | 89.0; 163 |
+| `rough` | 97.6; 6 | 97.1; 6 |
+| Eight on a link | 97.8; 4 | 96.3; 2 |
+| Three on a link | 97.0; 0 | 95.5; 1 |
+| Policed | 98.9; 1 | 99.2; 0 |
+| Rerouted | 98.8; 1 | 98.7; 1 |
+| Radio | 95.1; 23 | 95.5; 27 |
+| `cliffs` | 94.1; 8 | 93.9; 6 |
+| Shallow buffer | 99.5; 0 | 99.9; 0 |
+| Busy Wi-Fi | 97.7; 8 | 97.3; 7 |
+| Both | 95.8; 11 | 95.0; 7 |
+| Bloated buffer | 97.5; 3 | 97.1; 2 |
+| Phones, slow camera | 79.9; 18 | 80.0; 14 |
+| `mixed` | 97.3; 20 | 97.1; 18 |
+| Tour | 98.5; 2 | 98.5; 2 |
+| Offices | 95.3; 1 | 94.1; 0 |
+| Phones | 91.4; 98 | 91.7; 90 |
+| Meetings | 99.5; 1 | 99.2; 1 |
+| Meetings, phones | 94.1; 1 | 93.6; 0 |
+| Sport | 100.0; 0 | 99.9; 0 |
+| `still` | 98.5; 3 | 98.3; 3 |
+| `15fps` | 90.8; 2 | 90.6; 1 |
+| `12x6` | 94.8; 6 | 95.0; 5 |
+
+`far` newly fails `stall` on that seed, and `mixed` no longer fails `quality`. The cohorts that lost over half a point are small, so `rough` and `mixed` were run on seeds 902 and 903 too, with the final code. `cliffs` was not.
+
+| The same, on those two seeds together | fd232922 | Now |
+|---|---|---|
+| Eight on a link | 98.2; 4 | **96.8; 5** |
+| Three on a link | 96.8; 1 | 97.0; 1 |
+| Offices | 96.6; 0 | 96.8; 0 |
+| Phones of `mixed` | 92.8; 84 | 93.9; 88 |
+| Meetings, phones | 95.1; 1 | 95.5; 1 |
+
+**Eight on a link have really lost about a point, and the slope is the cause.** Run by themselves they have 97.9% in fd232922, 97.2% now, and 97.9% with `cc.sole_give=9`, which turns it off.
+On four tuning seeds the loss was 0.2 points, so we saw it too late. A flow with an eighth of a link probably has bursts too alike for a sure slope.
+The slope is kept, since without it a one-way wander loses 10 to 60 points. Asking that a feed use over a fifth of its link before it reads the slope would probably give both, and was not tried.
+
+**One run of the map froze a viewer for 529 ms,** at an RTT of 150 ms with Wi-Fi's scans. That seed has 377 ms with `cc.wander_gain=0`. On eight more seeds the longest gap was 314 ms, against 443 with that setting and 444 in 38d69a0d. It was not traced.
+
+**Real processes.** One run of 24 viewers with a one-way wander of 8 ms had 97.1% of 384 turns in time, and every guard. It is void, since the driver ran 5.1 ms late on a busy machine. There is no valid run.

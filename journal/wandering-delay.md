@@ -49,6 +49,8 @@ Beside CUBIC such a path leaves us 15 to 25% of the link, where it left 16%, aga
 
 ## On the way forth alone
 
+**Partly superseded:** this rule misfired on LTE, and [now reads other signs](one-way-wander.md).
+
 The simulator gave the event's light viewers 97% with the design above, where they had 9%. With real processes and a wandering path between them, they still had 7 to 11%. We first suspected that the wander came before the bottleneck there,
 and gave the model that case (`last_hop`). It changed nothing. The real path's routing rule had missed the viewers' unbound socket, so only the way forth wandered. A busy host or a tunnel can do the same.
 
@@ -118,7 +120,7 @@ With 400 ms of queue there, that took turns from 72.3 to 86.4% and the stall fro
 
 With the last, the least of twenty greedy flows gets 0.52 of a fair share. So it was the equal growth that had starved them, and not the hold.
 But a download's full buffer then passed for a steady policer, and the feed had only 0.36 of its link in the ten seconds after the download. It is in the commit "Hold a policer's limit by how long its rate has been steady".
-The shorter of that hold and the present one would probably have both merits, and was not tried.
+The shorter of that hold and the present one would probably have both merits, and [is now in use](one-way-wander.md#a-policer-whose-rate-swings).
 
 The row before it is in the commit "Tell a wandering delay from a queue", and the next removes it. A full buffer can look like a policer, and with that rule the least of twenty greedy flows got 0.07 of a fair share.
 Comparing each rate with the first of its steady run, and not with the last, gave 0.36, but nearby constants gave 0.19. That build also failed two tests of freezes, and we did not find out which of its changes was at fault.
