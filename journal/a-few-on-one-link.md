@@ -2,7 +2,7 @@
 
 **The problem.** With three viewers on a link, 8% of turns were late, against 1% for a viewer who has a third of that link alone. No scenario had two on a link. When we tried it, 12% were late.
 
-**Method.** All figures are simulated, for one call of 40 to 64 viewers with recorded heads, as the mean of three tuning seeds. A tenth of a figure is noise. [Figures](../docs/figures.md) has those of real processes on fresh seeds.
+**Method.** All figures are simulated, for one call of 40 to 64 viewers with recorded heads, as the mean of three tuning seeds. A tenth of a figure is noise. [Figures](earlier-versions.md#release-03-by-real-processes) has those of real processes on fresh seeds.
 
 ## What the shares did
 

@@ -41,7 +41,7 @@ one storm run had a freeze of 572 ms.
 On `capacity`, on a quiet 32-core Xeon VM: 3.56, 3.82 and 3.63 Gbit/s a core, or 317 to 334 viewers, in 119 MiB at most.
 
 It was run again on seeds 9901 to 9903, six scenarios at a time on 32 cores. That was too many for it: 22 of 30 runs were void, among them all of `swing`, its variants,
-`snap`, `storm` and `failover`, and one of `mobile`. [The figures](../docs/figures.md) have the others. Its runs of `far` and `cliffs` all had freezes, and failed most guards.
+`snap`, `storm` and `failover`, and one of `mobile`. [The runs of release 0.3](#release-03-by-real-processes) have the others. Its runs of `far` and `cliffs` all had freezes, and failed most guards.
 
 To measure it again, build that commit and run its `panorelay bench`.
 
@@ -120,3 +120,87 @@ a clean link of 10 Mbit/s and a 40 ms round trip; `docs/browser.md` of that comm
 | 4103 | 377 | 4.07 | 464 and 5.45 | **23%** |
 
 `docs/cost.md` of that commit (memory, shards, small calls) and `docs/scale.md` of that commit (many machines) were measured on earlier versions.
+
+## Release 0.3, by real processes
+
+These are of commit 632afd06, built by `make plain`, on a 32-core AMD EPYC VM. Real relay processes ran on loopback, up to five scenarios at a time, with a synthetic camera at 8K's bitrates and recorded heads and links.
+Each ran on three seeds that no tuning used, alternating with the last release, 06bdbae. No run of either was void or broke a promise. The VM's host was busy during the first seed.
+The planner's constants were tuned on the same heads and LTE traces. The gaze forecast learned from other videos, watched by half of the same people.
+
+```sh
+scripts/turns.py bench --traces DIR --seed 9901 9902 9903 --jobs 4 -- --threads 5
+```
+
+### Turns that are sharp within 150 ms
+
+The goal is 99% everywhere. A figure counts only if every guard holds. Columns other than the best seed's give the worst seed.
+
+| Scenario | Worst seed | Best seed | p99, ms | 06bdbae | First version | Guards that fail, and on how many seeds |
+| --- | --- | --- | --- | --- | --- | --- |
+| `swing`: links that swing from 3 to 25 Mbit/s | **98.3%** | 99.0% | 321 | 97.1% | (98.4%) | |
+| That from a fixed camera | **98.3%** | 98.9% | 306 | 90.4% | | |
+| That at 15 frames/s | **88.2%** | 91.9% | 1,300 | 80.7% | | `sharp` 1, `join` 1 |
+| That with 12x6 tiles | **95.1%** | 95.6% | 790 | 92.3% | | `sharp` 3, which held with 06bdbae |
+| `mobile`: LTE | **94.4%** | 96.8% | 725 | 90.9% | 92.1% | |
+| `snap`: sudden turns of 70 to 150 degrees | **99.3%** | 99.6% | 141 | 95.2% | (92.6%) | |
+| `storm`: everyone turns at once | **96.8%** | 97.8% | 440 | 94.8% | (94.7%) | |
+| The turns of the storm itself | **94.8%** | 97.5% | | 88.0% | (82.6%) | |
+| `failover`: relays fail, once in a storm | **97.5%** | 98.3% | 430 | 96.4% | | |
+| The turns of that storm | **85.2%** | 94.2% | | 79.6% | | |
+| `far`: another continent | **86.9%** | 90.7% | 1,220 | 83.1% | 59.6% | `stall` 2 |
+| `rough`: eight on one link | **96.1%** | 99.1% | | 71.5% | | `age` 1 |
+| Three on one link | **94.6%** | 97.0% | | 80.4% | | |
+| A policed link | **99.0%** | 99.5% | | 99.0% | | |
+| A route that changes | **97.0%** | 98.8% | | 97.9% | | `fair` 1 |
+| Radio | **93.3%** | 94.4% | | 87.5% | | `join` 1 |
+| `cliffs`: a shallow buffer | **99.0%** | 100% | | 93.5% | 98.5% | |
+| Busy Wi-Fi | **96.4%** | 98.1% | | 31.7% | 59.0% | |
+| Both of those | **94.5%** | 97.8% | | 21.6% | 50.9% | |
+| A bloated buffer | **94.3%** | 97.9% | | 93.6% | 95.0% | |
+| Phones on a slow fixed camera | **80.4%** | 81.8% | | 47.9% | 37.4% | `sharp` 1 |
+| `mixed`: uneven calls, cameras, devices and links | **97.0%** | 97.9% | 385 | 90.4% | | |
+| Its worst cohort, phones that are flung | **86.5%** | 93.5% | | 79.4% | | `quality` 1, `stall` 1 |
+
+With 12x6 tiles the planner now [covers the viewport sooner](bugs/the-base-showed-beside-the-focus.md) than that commit. In the simulator `sharp` then holds on four seeds of four, and 0.6 points fewer turns are in time.
+
+The first version is b7740d5. It has its own judge, which does not count stalls, and it held a sharp picture still where this one moves on.
+Its figures in brackets are from [earlier runs on other seeds](#the-first-version), since those on these seeds were void.
+
+Two baselines were simulated on `swing`, at commit 5fdcc5cd. Entering a tile only at its next keyframe, as other open systems do, gave 62.0%. Sending every tile at the one level that fits gave 3.4%.
+On one seed of that commit, `scripts/figures.py` also gave `steady` 99.9%, `hands` 99.4%, `look-here` 97.8%, `site` 98.1% with `join` failing, and `crowd` 60.7% with `sharp` failing.
+
+### What the eye sees, and what it costs
+
+Figures in brackets are those of 06bdbae. Egress and CPU are the median seed's, and the rest the worst seed's. The profile of `make build` lowers the CPU further.
+
+| Scenario | Flicker a minute | Bare, % | Stall, ms a minute | `quality`, % | Mean age, ms | Egress, Gbit | Relay CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `swing` | 3.0 (3.2) | 1.3 (1.4) | 22 (17) | 58 (58) | 284 (284) | 102 (94) | 50 (48) |
+| A fixed camera | 3.0 (5.4) | 0.8 (2.5) | 6 (10) | 70 (62) | 284 (284) | 91 (96) | 42 (49) |
+| 15 frames/s | 4.1 (4.6) | 3.5 (2.9) | 4 (6) | 53 (49) | 304 (302) | 108 (99) | 45 (49) |
+| 12x6 tiles | 3.5 (6.0) | 3.8 (4.0) | 4 (8) | 65 (65) | 284 (285) | 105 (97) | 54 (58) |
+| `mobile` | 7.7 (12.9) | 3.6 (4.1) | 15 (12) | 53 (52) | 285 (285) | 59 (55) | 43 (45) |
+| `snap` | 2.1 (1.5) | 4.4 (5.0) | 71 (12) | 68 (69) | 286 (284) | 178 (145) | 57 (53) |
+| `storm` | 2.4 (3.0) | 1.9 (2.0) | 6 (5) | 56 (56) | 286 (284) | 299 (268) | 96 (88) |
+| `failover` | 2.8 (3.5) | 1.7 (1.7) | 8 (6) | 59 (58) | 285 (284) | 297 (274) | 186 (187) |
+| `far` | 6.2 (6.7) | 4.5 (5.4) | 154 (166) | 54 (53) | 286 (317) | 86 (80) | 43 (47) |
+| `rough` | 4.1 (7.6) | 1.5 (5.0) | 10 (20) | 56 (54) | 284 (283) | 167 (159) | 69 (69) |
+| `cliffs` | 3.9 (17.5) | 2.0 (5.3) | 9 (18) | 56 (30) | 289 (287) | 81 (58) | 38 (34) |
+| `mixed` | 3.7 (5.9) | 1.8 (2.1) | 21 (10) | 48 (46) | 282 (281) | 87 (82) | 40 (43) |
+
+The stall of `swing` and `snap`, and the flicker of `snap`, are from the seed with the busy host. On the other two they were at most 7 ms, 1 ms and 0.5.
+
+### Relay CPU
+
+These are of commit eb44c9bb, built by `make build`. Each scenario ran alone, and the cells give all three seeds. [Cost](../docs/dev/cost.md) has the commands, and the aims, of which only the driver's is met.
+
+| | Now | 06bdbae |
+| --- | --- | --- |
+| `capacity`: viewers a core | 410, 418, 393 | 373, 368, 369 |
+| The load driver's cores | 3.0, 2.9, 3.0 | 7.0, 6.8, 7.0 |
+| `recorded`, with 24 calls on disk: the relays' CPU seconds | 17.2, 17.2, 17.2 | 33.8, 21.6, 22.2 |
+
+## Release 0.5, in the simulator
+
+[The page of figures](../docs/figures.md) has five scenarios of commit 7d14b0aa, on seed 951. One later change of congestion control, for cameras' trunks, is not in them.
+The run was stopped before it had printed the other eight. No run by real processes was made, for lack of a quiet machine.

@@ -53,7 +53,7 @@ tiles outside the view then outshone the focus in up to 1.1% of frames, and not 
 | A mixture that no tuning saw, two | 5.6, 5.5 | | 3.0, 2.7 | 56.5, 58.3 |
 
 The mixture has a 9x6 cube, phones on a fixed camera, drags, and a relay's death. Its bare share fell from 2.0 to 1.7%. The hall and the tripod at 2K lost 0.02 and 0.03 dB, for 3% less egress.
-These runs also had the lead for a lower level, below, and lacked the jumpy viewer's prefetch. All but the first and last had `focus_fill` at 0.712. [Figures](../docs/figures.md) has the final code on real processes.
+These runs also had the lead for a lower level, below, and lacked the jumpy viewer's prefetch. All but the first and last had `focus_fill` at 0.712. [Figures](earlier-versions.md#release-03-by-real-processes) has the final code on real processes.
 
 **The gain is small, and egress did not fall:** what the removed rules saved went to the fallback levels. On real processes and three fresh seeds, `sharp` still failed on all with 12x6 tiles,
 where 06bdbae holds it, and on one with phones. Cover that is worth 0.35, with other changes, had left 12x6 uncovered for only 6.9% of the time. We gave that up for its late turns, which rose by a quarter there and on `mobile`.

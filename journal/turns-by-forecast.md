@@ -90,7 +90,7 @@ choosing what to send had about 1,800 samples of a profile before and 1,950 afte
 
 ## What is left
 
-[Real processes on fresh seeds](../docs/figures.md) gained less than these runs promised: `snap` had 1.0 to 2.5% late and the turns of `storm` 5.8 to 9.0%. The seeds that were hard
+[Real processes on fresh seeds](earlier-versions.md#release-03-by-real-processes) gained less than these runs promised: `snap` had 1.0 to 2.5% late and the turns of `storm` 5.8 to 9.0%. The seeds that were hard
 for 06bdbae were the hard ones again. They were not simulated, so how much is the seed and how much the processes is not known. The stall of `mobile` doubled.
 
 Three quarters of the late turns on `swing` follow a deep fall. What was in flight fills the queue for about as long as the playout delay lasts, and the chains into a lower level come after that.

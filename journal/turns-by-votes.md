@@ -6,7 +6,7 @@
 had been kind. On four cores of their own, real processes had 0.3% of 1,166 turns late, and the simulator 0.8%. The rest of the gap probably came from running four scenarios at once, which was not tested.
 
 **Method.** Figures are simulated, on scenarios cut to 24 to 385 viewers. Recorded heads start a clock every 8 degrees, to lower the noise. Most changes were judged in two-level designs of 8 to 24 runs
-for each scenario, and are given as the change in late turns. Its standard error is 1 to 5%, and on `snap` 5 to 40%. *Phones* is the last cohort of `cliffs`. [Figures](../docs/figures.md) has the result on fresh seeds.
+for each scenario, and are given as the change in late turns. Its standard error is 1 to 5%, and on `snap` 5 to 40%. *Phones* is the last cohort of `cliffs`. [Figures](earlier-versions.md#release-03-by-real-processes) has the result on fresh seeds.
 
 ## Where the time went
 
