@@ -185,6 +185,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Courses](courses.md) | Real pictures are planned two seconds ahead, by the bytes that each frame really needs |
 | *[Pricing tiles by the error that they save](pricing-tiles.md)* | One rate-distortion rule chooses the levels, prefetching and urgency of real pictures |
 | [The planner, the quantisers and the encoder together](sharp-together.md) | Their gains and costs on fresh seeds, and on two clips that no tuning used |
+| [Where a turn's time goes](where-a-turns-time-goes.md) | Each stage beside the link's limit. Late turns follow a fall of the link, or need more bytes than it carries |
 | [A budget for each viewer](a-budget-for-each-viewer.md) | A bucket that forgets after 10 s holds a viewer to its `max_mbps`, and lets a turn burst |
 | [Bytes between zones](bytes-between-zones.md) | With an archive, the third replica stays in the second home's zone |
 | [Browsers in the bench](browsers-in-the-bench.md) | Real browsers behind the same links and the same judge |
