@@ -63,7 +63,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Joins](joins.md) | Seats by the block, and refusals without a handshake |
 | [A fleet](a-fleet.md) | What hundreds of relays cost, idle and restarting |
 | [Three thousand recorded calls](many-calls.md) | What a call costs, and a run on many machines |
-| [One call of 100,000](an-event-of-100000.md) | Pace the requests for new standbys after a zone dies |
+| [One call of 100,000](an-event-of-100000.md) | A large call's relays pace all that they ask of its homes |
+| [Where the time goes](where-the-time-goes.md) | That call's phases beside their limits, and why the last machines were last |
 | [A million seats](a-million-seats.md) | Standbys from partners, a ledger that works in steps, and why it stays at the homes |
 | [Events and usage](events-and-usage.md) | One node folds a log of relays' reports |
 

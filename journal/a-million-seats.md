@@ -32,7 +32,7 @@ So the ledger stays, and nothing that it does may take long. **Its memory, and i
 
 - **Whatever concerns all seats is a cursor** that moves by 1,024 seats in a step: forgetting dead relays, reviews, the count and searches. A small call's first step is its last, so it behaves as before.
 - **The seats that a lock would name are kept up to date,** as a compressed bitmap. A million take 375 kB as text if a third have left. They go to one link in each step.
-- **Edges share a budget of 100,000 changes a second** for each home. Arrivals and those who wait for a verdict go first.
+- **Edges share a budget of 100,000 changes a second** for each home, which has [since become 30,000](an-event-of-100000.md#a-home-that-is-swamped). Arrivals and those who wait for a verdict go first.
 - **An edge says while its first report is incomplete.** Before, a new home took itself to know all seats after a second. Now it admits nobody to a call with a limit until it does, and a lock waits for a home that does.
 
 ### Results

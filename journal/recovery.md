@@ -63,3 +63,16 @@ In the simulator, a minute after such a restart, recorded calls are within 1.2 t
 - **Gathering soon whenever a relay was busy** moved viewers after each false swap of homes, on a core that was full already. Viewers at the second home now wait 20 s, unless a relay is overloaded.
 - A home's silence can be negative, so `silence < patience` held for a patience of zero. That slowed every camera's search, and one trial of a region's loss caught it.
 - The freezes after a rush are not cured.
+
+## With cores of their own
+
+Those relays shared a core. `scenarios/cluster/busy-zone.toml` gives each of nine a virtual machine of two cores, with three more for etcd. One zone is down for 8 s, and the other six then have next to no idle time.
+Each row is one valid run of a plain release build. *Busy* counts all but idle time, of which the relay itself was about 40%. The rest went to a tunnel in software, the kernel and the host. Bytes and turns were read every 2 s.
+
+| Recorded calls | Busy before, % | Viewers' bytes meanwhile, at least | Bytes are back, s after the zone | Turns are | Freezes; the longest | Saved within 1 s |
+|---|---|---|---|---|---|---|
+| 180 | 70 | 80% | 4 | 6 | 37; 1.1 s | 96% |
+| 180 | 84 | 62% | 4 | 8 | 125; 2.2 s | 90% |
+| 240, with 232 viewers refused | 92 | 37% | 10 | 14 | 276; 1.2 s | 67% |
+
+**So such a cluster comes back within 10 s,** though viewers freeze while it has too few cores. No saved frame was lost. In the last run two relays had been stopped before their sync logs were fetched, so `saved_early` could not be judged.
