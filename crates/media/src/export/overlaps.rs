@@ -3,7 +3,7 @@
 //! A stream that moves is given to its next tiler from a keyframe on, so its runs overlap. Each moment is shown
 //! by the run that goes on for longest, since one that was cut off may lack some of its last pictures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use panorelay_proto::unit::{Frame, Header, TakeId};
@@ -12,6 +12,25 @@ use panorelay_proto::units::Time;
 use crate::lineage::{self, Name};
 use crate::note::Note;
 use crate::origin::{self, Mark};
+use crate::sound;
+
+/// So many of a run's packets of sound are kept at either end, which is five seconds.
+const END_PACKETS: usize = 250;
+/// What Opus makes of silence is far below this.
+const SILENCE: f32 = 1e-3;
+/// Opus rings for up to this long after sound has stopped.
+const RINGING_S: f64 = 0.05;
+
+/// A packet of sound, after the time of its frame.
+type Packet = (f64, Vec<u8>);
+
+/// The times of those of some consecutive packets that are not silent.
+fn loud_s<'a>(packets: impl IntoIterator<Item = &'a Packet>) -> impl Iterator<Item = f64> {
+    let mut opus = sound::Decoder::default();
+    packets.into_iter().filter_map(move |(time_s, packet)| {
+        opus.decode(packet)?.iter().any(|it| it.abs() > SILENCE).then_some(*time_s)
+    })
+}
 
 /// Consecutive frames of a take, from one stream. Its times are that stream's.
 struct Run {
@@ -28,6 +47,9 @@ struct Run {
     last: (Frame, f64),
     /// The first frame with that time. Any later ones are stills, which carry the last voices.
     last_new: Frame,
+    /// Its first and its last packets of the camera's sound.
+    head: Vec<Packet>,
+    tail: VecDeque<Packet>,
     share: Share,
 }
 
@@ -114,8 +136,14 @@ impl Overlaps {
             first_picture_s: f64::INFINITY,
             last,
             last_new: frame,
+            head: Vec::new(),
+            tail: VecDeque::new(),
             share,
         });
+        let packets = || sound::flagged(unit, 0).map(|it| (time_s, it.to_vec()));
+        run.head.extend(packets().take(END_PACKETS - run.head.len()));
+        run.tail.extend(packets());
+        run.tail.drain(..run.tail.len().saturating_sub(END_PACKETS));
         if time_s != run.last.1 {
             run.last_new = frame;
         }
@@ -219,8 +247,16 @@ impl Run {
         }
     }
 
+    /// A time just before the sound that it lacks at its end, if a `longer` run has any. One that was cut off lacks
+    /// as much as the camera sends its sound late.
+    fn heard_until_s(&self, longer: &Self) -> Option<f64> {
+        let last_s = loud_s(&self.tail).fold(self.tail.front()?.0, f64::max);
+        let lacking_s = loud_s(&longer.head).find(|&it| it > last_s + RINGING_S)?;
+        (lacking_s < self.times_s.end).then_some(lacking_s - longer.interval_s - 2.0 * RINGING_S)
+    }
+
     /// Leaves to a run that ends later whatever that has too. Sound changes over in the middle, since a run
-    /// may lack some at either end.
+    /// may lack some at either end, or else before any that this one lacks.
     fn yield_to(&mut self, longer: &mut Self) {
         let (from_s, half_frame_s) = (longer.times_s.start, self.interval_s / 2.0);
         self.share.is_followed = from_s < self.times_s.end + half_frame_s;
@@ -234,7 +270,8 @@ impl Run {
             (longer.first_picture_s - half_frame_s, from_s);
         if self.times_s.start < from_s {
             let middle_s = from_s.midpoint(self.times_s.end).min(longer.share.heard_s.end);
-            let middle_s = middle_s.min(longer.times_s.end);
+            let heard_s = self.heard_until_s(longer).map_or(f64::MAX, |it| it.max(from_s));
+            let middle_s = middle_s.min(longer.times_s.end).min(heard_s);
             (self.share.heard_s.end, longer.share.heard_s.start) = (middle_s, middle_s);
             (self.share.is_overlapped[1], longer.share.is_overlapped[0]) = (true, true);
         }

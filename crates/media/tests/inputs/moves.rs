@@ -236,6 +236,16 @@ fn assert_even_tone(played: &Played, case: usize) {
 }
 
 #[test]
+fn late_sound_that_a_killed_tiler_never_got_is_taken_from_the_next() {
+    let mut tags = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
+    tags.sort_by_key(|it| if it.kind == SOUND && !it.is_header() { it.ms + 500 } else { it.ms });
+    // The first has pictures for 0.6 s beyond the second's start, and sound for a fifth of that.
+    let (played, _) = Played::exported(&tiled(shares(&tags, &[0..78, 60..180])), 30);
+    assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+    assert_even_tone(&played, 0);
+}
+
+#[test]
 fn a_tone_goes_on_through_the_loss_of_a_tiler() {
     let tone = flv(tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same")));
     crate::pushed::each([59, 60, 61, 75], |frames| {
