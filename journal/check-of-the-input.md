@@ -23,6 +23,15 @@ Each of these ran once, unless it says otherwise.
 - The earlier reproductions pass: voices without an ingest, `seconds` after a tiler's death, a lost tiler, a front without a tiler, side data, half a Matroska file, a camera that slows down, and SRT's repairs and lost packets.
 - Recorded pipes of y4m, and of MPEG-TS with gradual refresh and B-frames, were exact. No container was refused. MPEG-TS that was cut within a packet exited with 1. Cut NUT, y4m and fragmented MP4 exited with 0, and it was not checked where the MP4's cut fell.
 
+## Sound that a killed tiler never got
+
+A later check's camera sent its sound 500 ms late, and the export had 200 ms of silence at each kill of a tiler, in four runs of five. The killed tiler's spool has pictures for half a second beyond its sound, and the next tiler has both.
+The export changed over in the middle of their overlap, which lay in that half second. It now changes over before any sound that the next take has and the first lacks. The recording itself had all the sound.
+
+**Wrong guess.** We first changed over wherever the first take fell silent for good. That cut into the last beep of a take that lacked nothing, where the next take's decoder had only just begun.
+
+The same seed then lost no beep in three runs, of which one had the final rule. Two of them had 10 ms of silence at a drain, as a run before the change had. That was not traced.
+
 ## Not tried
 
 Deletions during a move or out of reach, `seconds` after a reconnection, and the quality of pictures that are encoded once more.
