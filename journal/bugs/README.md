@@ -510,6 +510,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A restart brought a dead camera back](a-restart-brought-a-dead-camera-back.md)
 - [A restarted ingest stayed a problem](a-restarted-ingest-stayed-a-problem.md)
 - [A restore billed a call twice](a-restore-billed-a-call-twice.md)
+- [A camera that had moved passed for lost](a-camera-that-moved-passed-for-lost.md)
 - [A restore of etcd left a whole recording unended](a-restore-left-a-recording-spooled.md)
 - [A restored catalog waited for a relay that had been given up](a-backup-awaited-a-removed-relay.md)
 - [A restored folder billed a call twice](a-restored-folder-billed-twice.md)
