@@ -12,8 +12,8 @@ It had six cores of a machine whose load was 130 to 250 until the code was froze
 | The API's messages 1, 2 and 3 were confirmed, and then 4. Every relay listed 4, 1, 2, 3. This came once under load, and in both tries of a partition that leaves the camera with relays that are new to the call | A new first home took a message before it had been sent the earlier ones | 7d14b0aa orders the list, and the reproduction passed on it. A viewer who has read 4 still gets the others after it, which is [a known issue](../docs/known-issues.md) |
 | `GET /messages` succeeded with none of 81 confirmed messages, in one of 57 listings. It had them all 2 s later | The same | [A known issue](../docs/known-issues.md) |
 | A note could no longer be changed or deleted: 35 tries in 150 s, on six healthy relays, got no answer | A client that hung up left its claim. Each later request waited 10 s for that to lapse, counting from its own start, and this client waited at most 10 s | Mended by a0e795bd. The reproduction passed on 7d14b0aa |
-| A camera that never stopped was told as `camera.lost`, and as `camera.returned` 6 s later. Its bill was right. By itself this hit three cameras of twelve | A zone was partitioned from the other relays and from etcd, and kept its clients. Each of those cameras began with its first home outside the zone, and then swapped to one inside. [The earlier fix](check-of-whole-clusters.md#what-broke) covers only a first home that is cut off from the start | 6efd5b8d has a home name the new first home at once. One run of the reproduction on a44a8580 had none of twelve |
-| An export had 0.2 s of silence after a tiler was killed, and said that the next take followed without a gap. The camera's sound was 500 ms late. It came in four runs of five with one seed, on 38d69a0d and 7d14b0aa, and in neither of two on fd232922 | The export changed over in the middle of two takes' overlap, although the first one's sound had stopped before that. The recording had all of it | SOUND |
+| A camera that never stopped was told as `camera.lost`, and as `camera.returned` 6 s later. Its bill was right. By itself this hit three cameras of twelve | A zone was partitioned from the other relays and from etcd, and kept its clients. Each of those cameras began with its first home outside the zone, and then swapped to one inside. [The earlier fix](check-of-whole-clusters.md#what-broke) covers only a first home that is cut off from the start | 6efd5b8d has a home name the new first home at once. One run of the reproduction on a44a8580 had none of twelve. Its author saw one of 24, so it is still [a known issue](../docs/known-issues.md#operating-a-cluster) |
+| An export had 0.2 s of silence after a tiler was killed, and said that the next take followed without a gap. The camera's sound was 500 ms late. It came in four runs of five with one seed, on 38d69a0d and 7d14b0aa, and in neither of two on fd232922 | The export changed over in the middle of two takes' overlap, although the first one's sound had stopped before that. The recording had all of it | Mended by 3d0d7cd7. That seed passed three times of three on it |
 
 ## The method
 
@@ -58,18 +58,21 @@ Some other breaches of the checker's rules were not counted as finds.
 
 ## The final code
 
-The program was a release build of a44a8580, without link-time optimisation. Every seed was new, and none was run twice.
+The program was a release build of a44a8580, without link-time optimisation. The one later change, 3d0d7cd7, touches only the export, and had run 90202. Every seed was new, and none was run twice.
 
 | Run | Seed | Seconds | Faults | Result |
 |---|---|---|---|---|
 | The pushed call alone | 90201 | 110 | 7 | All 1,590 pictures once. Void for freezes: the machine stood still three times, and starved tilers jumped over backlogs. Viewers waited up to 2.6 s |
 | One fault at a time | 90204 | 140 | 6 | No viewer waited over 500 ms, and none of `bench` over 124 ms. Of the pushed call's pictures, 62% were the camera's own. One stay of 2.5 s was billed 1.7, which the checker took for 4.2 by its count of pictures |
 | Overlapping faults | 90205 | 140 | 13 | No viewer of `bench` waited over 199 ms. Those of the pushed call waited up to 2.3 s, at jumps of starved tilers. Saving paused for 3.8 s, when a member of etcd returned from a partition and a zone was partitioned 2 s later |
-ROWS
+| An operator's procedures | 90206 | 140 | 13 | No viewer of `bench` waited over 337 ms. Its voices stopped for up to 695 ms, probably when both homes were killed. The pushed call stood still for 1.4 s just after its start, with no fault. `seconds` was off by 0.37 s and by one frame, in calls whose front was paused and killed. One more log of a deleted take had only manifests |
+| Disasters | 90207 | 140 | 9 | No rule was broken. The long pushed call lost its front after 15 s, so it added little |
+| The pushed call alone, by SRT, on 3d0d7cd7 and quiet cores | 90202 | 110 | 8 | No rule was broken. All 1,590 pictures once, and nobody waited over 500 ms, although five faults hit a live tiler that had a standby. Of the pictures shown, 58% were the camera's own |
 | Stored samples of five earlier releases | | | | All opened whole |
 | An upgrade from fd232922, of `serve`, a killed `serve` and a cluster | | | | All 59 checks held |
 
-No viewer was sent over 90% of its budget in any 10 s, in any run. No confirmed note or change was lost.
+The four runs of whole clusters had 41 faults. They covered 258,907 pictures that `bench` showed, 33,120 frames that it was told were saved, 157,582 frames that were read back, 72 exports and 3,331 requests for admission.
+No viewer was sent over 91% of its budget in any 10 s, in any run. No confirmed note or change was lost.
 
 ## The earlier finds
 
@@ -84,7 +87,7 @@ All 249 reproductions of earlier checks ran on a dev build of 38d69a0d, seven or
 | Cannot be set up any more | 7 | api-11 and operator-2, 12 and 19 import folders or logs. known-14 starts relays on empty folders without a catalog. known-54 deletes a running recording. saved-16 does not wait for the half-hourly tally |
 | Void, and not repeated | 2 | live-13 had no live call. In operator-20, 100,000 takes were not safe within 200 s |
 
-At their second or first tries, history-17 had billed starved viewers for the time in which they had few pictures, and live-1 had six of 30 cameras in the far region, as [it had before](bugs/a-cameras-outage-moved-its-call.md) under overload.
+At its first try history-17 had billed starved viewers for the time in which they had few pictures. At its second, live-1 had six of 30 cameras in the far region, as [it had before](bugs/a-cameras-outage-moved-its-call.md) under overload.
 saved-1 fails its own set-up, since saving resumes before the camera prints that it is live.
 
 The two random loads of cameras ran with seeds 90131 to 90133 on 38d69a0d. No picture was missing or repeated in the pool's three runs, or missing in the three with crashes. The first showed the silence.
@@ -99,7 +102,8 @@ Its seed was 90120, with two runs at a time on three cores each. Void runs were 
 
 ## Not checked
 
-- The 500 ms with a standby tiler, on quiet cores. It held at the one drain at 4K, and in 90109 and 90204. On busy cores it did not.
+- The 4K camera on the final code, or with its live tiler killed.
+- A valid run of the driver of relays alone.
 - Browsers, messages from viewers, calls of over 2,000, and the overloads of [the recovery](../docs/promises.md#4-order-of-sacrifice) with real processes.
 
 ## Fault tests that have changed since 964c67d5
