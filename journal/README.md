@@ -117,6 +117,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The transport](transport.md) | QUIC without its congestion control, and a fast path beside quinn |
 | [What a viewer costs](relay-cost.md) | Fewer cache misses, and fewer bursts when a core is short |
 | [More viewers for each core](viewers-a-core.md) | A cheaper send path, a profile-guided build, and a cheaper load driver |
+| [What real pictures cost a relay](cost-of-real-pictures.md) | A faster search with the same results, and training on real pictures. A fifth is still lost |
 | [What a recorded call costs](cost-of-a-recorded-call.md) | Direct writes, fewer syncs, and a recorder on several threads |
 | [TCP as a main path](websocket-path.md) | WebSockets run on the shards, and the sender follows its socket |
 | [One UDP port](one-udp-port.md) | Packets are steered to shards by connection ID |

@@ -141,3 +141,59 @@ SRT and HEVC at 8K were run only on six threads, where they fell behind. The swi
 
 A call's `problem` blames keyframes if, for two windows of 10 s, the call is 0.25 s behind and its latest frame lies at a keyframe while most have 80 ms to spare. It blames the bitrate if arrivals vary by 0.5 s in both.
 A guess from the keyframes' sizes was not built, since what they cost depends on the machine. Only the rule has tests, and no real camera has shown it.
+
+## Beside fd232922, with our own encoder
+
+`scripts/camera_delay.py` and `make measure-latency` ran on a quiet AMD EPYC of 32 threads, with plain builds. fd232922 and 0698247e took turns three times.
+Three or four measurements shared the machine at a time, and kept about 12 threads busy. Native calls were recorded and had eight viewers, so a first picture is good to an eighth of a second.
+
+| H.264 by RTMP | | 1920 | 4K | 8K |
+|---|---|---|---|---|
+| Delay in seconds 33 to 43, ms | fd232922 | 228, 220, 214 | 330, 311, 300 | 4,712, 3,301, 3,020 |
+| | Now | 168, 170, 173 | 233, 221, 235 | 583, 655, 649 |
+| | Aim | 140 | 220 | 550 |
+| Delay in seconds 5 to 10, ms | fd232922 | 395, 380, 375 | 436, 433, 432 | 4,866, 3,406, 3,135 |
+| | Now | 333, 335, 334 | 381, 391, 396 | 568, 557, 612 |
+| First picture, s | fd232922 | 1.14, 1.25, 1.11 | 1.72, 1.85, 1.60 | 3.50, 3.35, 3.14 |
+| | Now | 0.51, 0.61, 0.56 | 0.67, 0.70, 0.71 | 1.12, 1.14, 1.19 |
+| | Aim | | 0.7 | 1 |
+| Threads | fd232922 | 1.0 | 2.7, 2.8, 2.7 | 9.9, 9.9, 9.5 |
+| | Now | 1.0, 1.1, 1.1 | 2.9, 2.9, 3.0 | 9.9, 10.2, 10.7 |
+| | Aim | | 2.8 | 8.5 |
+| Glass to glass in Chromium, ms | fd232922 | 324, 349, 342 | 363, 357, 399 | See below |
+| | Now | 267, 276, 277 | 275, 286, 275 | |
+
+fd232922 was still shortening its playout in those seconds, and Chromium's were 28 to 43. An earlier study of it, from the 45th second on, had 169 and 237 ms for a native viewer. So at 1920 and 4K the gain is in a call's first 40 s.
+
+By SRT at 1920, a native viewer had 208, 200 and 200 ms, against 300, 284 and 281. So SRT adds 27 to 40 ms, for an aim of 35. Chromium had 296, 304 and 284 ms, and fd232922 419 in one run.
+*Go live* had 196, 189 and 208 ms, within its aim of 250. The 331 ms of an earlier run was its busy machine's.
+
+**The first figures for 8K in Chromium were false,** at 13 s and 56 s. ffmpeg's `fast_bilinear` shifts a picture that it enlarges 42 times by half of the clock's square, so other bits were read. The camera now uses `bilinear`, and more threads.
+
+Then the clock could be read, but only 195 to 223 frames were drawn in 15 s, and they were 15 to 18 s old. fd232922 did the same, with 207 frames and 17 s. Native viewers get every frame of an 8K camera that only replays a clip, so the likely cause is the ffmpeg that encodes the clock.
+That was not traced, and **glass to glass at 8K is still not known.**
+
+a44a8580 then ran 8K three more times, by `make build` and alone on the machine. **Two of those calls began 1.5 s behind, and one stayed there.**
+
+| 8K by RTMP | | | |
+|---|---|---|---|
+| Delay in seconds 5 to 10, ms | 1,465 | 1,482 | 550 |
+| Delay in seconds 20 to 30, ms | 598 | 1,645 | 611 |
+| First picture, s | 1.11 | 1.32 | 1.17 |
+| Threads | 11.8 | 11.6 | 10.5 |
+| The machine's threads waited for their host, s in 150 | 8.6 | 3.1 | 0.7 |
+
+The two slow runs took a tenth more CPU for the same work, so the decoder probably had no speed left to catch up with. In the second, a viewer showed only 840 of the 900 pictures before the script ended, about as many fewer as it was behind when the camera hung up.
+Neither was traced, and that recording was not read back.
+
+**What bounds each missed aim** is as before, and no stage showed a cheap gain.
+
+| Aim | Bound |
+|---|---|
+| The delay from the fifth second | A new viewer's playout, which is 150 to 165 ms longer at 1920 and 4K while it watches its link. It guards the first failover |
+| 140 ms at 1920 | A recorded frame waits for 60 ms of sound, and playout takes 80 |
+| 220 ms at 4K, and 550 at 8K | One thread decodes each keyframe, in 104 and 278 ms, and every frame is held as long. The pipe adds 20 to 30 |
+| A first picture in 1 s at 8K | The study of the frame rate and one keyframe take 0.5 s, and the first encoding most of the rest |
+| 2.8 and 8.5 threads | ffmpeg takes about 1 and 4, of which the child on libavcodec would save a fifth to a quarter. It lacks hardware decoding and most formats |
+
+Those stages were not traced again. Freezes at a tiler's death, HEVC, a call of half an hour and the swinging uplink were not measured again either.

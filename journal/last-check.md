@@ -13,7 +13,7 @@ It had six cores of a machine whose load was 130 to 250 until the code was froze
 | `GET /messages` succeeded with none of 81 confirmed messages, in one of 57 listings. It had them all 2 s later | The same | [A known issue](../docs/known-issues.md) |
 | A note could no longer be changed or deleted: 35 tries in 150 s, on six healthy relays, got no answer | A client that hung up left its claim. Each later request waited 10 s for that to lapse, counting from its own start, and this client waited at most 10 s | Mended by a0e795bd. The reproduction passed on 7d14b0aa |
 | A camera that never stopped was told as `camera.lost`, and as `camera.returned` 6 s later. Its bill was right. By itself this hit three cameras of twelve | A zone was partitioned from the other relays and from etcd, and kept its clients. Each of those cameras began with its first home outside the zone, and then swapped to one inside. [The earlier fix](check-of-whole-clusters.md#what-broke) covers only a first home that is cut off from the start | 6efd5b8d has a home name the new first home at once. One run of the reproduction on a44a8580 had none of twelve. Its author saw one of 24, so it is still [a known issue](../docs/known-issues.md#operating-a-cluster) |
-| An export had 0.2 s of silence after a tiler was killed, and said that the next take followed without a gap. The camera's sound was 500 ms late. It came in four runs of five with one seed, on 38d69a0d and 7d14b0aa, and in neither of two on fd232922 | The export changed over in the middle of two takes' overlap, although the first one's sound had stopped before that. The recording had all of it | Mended by 3d0d7cd7. That seed passed three times of three on it |
+| An export had 0.2 s of silence after a tiler was killed, and said that the next take followed without a gap. The camera's sound was 500 ms late. It came in four runs of five with one seed, on 38d69a0d and 7d14b0aa, and in neither of two on fd232922 | The export changed over in the middle of two takes' overlap, although the first one's sound had stopped before that. The recording had all of it | Mended by 226f2201. That seed passed three times of three on it |
 
 ## The method
 
@@ -58,7 +58,7 @@ Some other breaches of the checker's rules were not counted as finds.
 
 ## The final code
 
-The program was a release build of a44a8580, without link-time optimisation. The one later change, 3d0d7cd7, touches only the export, and had run 90202. Every seed was new, and none was run twice.
+The program was a release build of a44a8580, without link-time optimisation. The one later change, 226f2201, touches only the export, and had run 90202. Every seed was new, and none was run twice.
 
 | Run | Seed | Seconds | Faults | Result |
 |---|---|---|---|---|
@@ -67,7 +67,7 @@ The program was a release build of a44a8580, without link-time optimisation. The
 | Overlapping faults | 90205 | 140 | 13 | No viewer of `bench` waited over 199 ms. Those of the pushed call waited up to 2.3 s, at jumps of starved tilers. Saving paused for 3.8 s, when a member of etcd returned from a partition and a zone was partitioned 2 s later |
 | An operator's procedures | 90206 | 140 | 13 | No viewer of `bench` waited over 337 ms. Its voices stopped for up to 695 ms, probably when both homes were killed. The pushed call stood still for 1.4 s just after its start, with no fault. `seconds` was off by 0.37 s and by one frame, in calls whose front was paused and killed. One more log of a deleted take had only manifests |
 | Disasters | 90207 | 140 | 9 | No rule was broken. The long pushed call lost its front after 15 s, so it added little |
-| The pushed call alone, by SRT, on 3d0d7cd7 and quiet cores | 90202 | 110 | 8 | No rule was broken. All 1,590 pictures once, and nobody waited over 500 ms, although five faults hit a live tiler that had a standby. Of the pictures shown, 58% were the camera's own |
+| The pushed call alone, by SRT, on 226f2201 and quiet cores | 90202 | 110 | 8 | No rule was broken. All 1,590 pictures once, and nobody waited over 500 ms, although five faults hit a live tiler that had a standby. Of the pictures shown, 58% were the camera's own |
 | Stored samples of five earlier releases | | | | All opened whole |
 | An upgrade from fd232922, of `serve`, a killed `serve` and a cluster | | | | All 59 checks held |
 
