@@ -7,7 +7,9 @@ use panorelay_proto::recording::CameraId;
 use panorelay_proto::replay::Subject;
 use panorelay_proto::room::Presence;
 use panorelay_proto::units::Rate;
-use panorelay_proto::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved};
+use panorelay_proto::wire::{
+    CLUSTER_VERSION, Hello, Message, Reason, Refusal, VERSION, misbehaved,
+};
 
 use super::context::Context;
 use super::credentials::{Credentials, denial};
@@ -42,10 +44,14 @@ pub(super) fn identify(
         Message::Join { hello, ticket } => (hello, ticket.as_ref(), Right::Watch),
         Message::Publish { hello, ticket, .. } => (hello, ticket.as_ref(), Right::Publish),
         Message::Link { hello, .. } => (hello, None, Right::Peer),
-        Message::OtherVersion { version } => return Err(other_version(*version)),
+        Message::OtherVersion { version } => return Err(Refusal::of_version(VERSION, *version)),
         _ => return Err(misbehaved("the first message must be join, publish or link")),
     };
-    let call = call(hello)?;
+    let spoken = if right == Right::Peer { CLUSTER_VERSION } else { VERSION };
+    if hello.version != spoken {
+        return Err(Refusal::of_version(spoken, hello.version));
+    }
+    let call = hello.call.parse().map_err(|error| Refusal::new(Reason::BadCall, error))?;
     if hello.token.len() > MAX_TOKEN_BYTES {
         return Err(Refusal::new(Reason::Denied, "the token is too long"));
     }
@@ -97,13 +103,6 @@ fn identify_viewer(
         it if hello.replay.is_some() => Identity::Replayer(applicant(Subject::Live), Some(it)),
         it => Identity::Viewer(it),
     })
-}
-
-fn call(hello: &Hello) -> Result<CallName, Refusal> {
-    if hello.version != VERSION {
-        return Err(other_version(hello.version));
-    }
-    hello.call.parse().map_err(|error| Refusal::new(Reason::BadCall, error))
 }
 
 /// Checks the token of a viewer or a camera, unless its ticket excuses that.
@@ -167,9 +166,4 @@ fn first_pass(token: &str, is_camera: bool, cx: &mut Context<'_>) -> Pass {
     let viewer = named.unwrap_or_else(|| ViewerId(cx.shard.random.u64(1..)));
     let (role, named) = (authority.role(token), named.is_some());
     Pass::new(authority, viewer, Terms { role, named, waiting: true, ..Terms::default() })
-}
-
-fn other_version(version: u32) -> Refusal {
-    let detail = format!("this relay speaks version {VERSION} of the protocol, not {version}");
-    Refusal::new(Reason::Version, detail)
 }

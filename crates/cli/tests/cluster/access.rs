@@ -156,7 +156,7 @@ fn a_relay_with_another_key_is_not_served() {
     assert!(live.ask(0, "/status/relay", &token).is_err());
     for token in [token, by_hand(&live.key(), "*", "peer")] {
         let link =
-            json!({"type": "link", "version": 5, "call": "hall", "token": token, "relay": 9});
+            json!({"type": "link", "version": 6, "call": "hall", "token": token, "relay": 9});
         assert!(live.first_answer(&link).contains("not signed with a key"));
     }
 }

@@ -11,7 +11,7 @@ use panorelay_node::keys::Keys;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
-use panorelay_proto::wire::VERSION;
+use panorelay_proto::wire::CLUSTER_VERSION;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{self, Receiver, Sender};
@@ -80,7 +80,7 @@ pub async fn open(
         return lend(registry, near, call, purpose, loan).await;
     };
     let client = client_of(peer, &registry.config.keys);
-    match client.upgrade(peer.address, &format!("/streams/{VERSION}")).await {
+    match client.upgrade(peer.address, &format!("/streams/{CLUSTER_VERSION}")).await {
         Ok(link) => lend(registry, link, call, purpose, loan).await,
         Err(error) => {
             tracing::warn!(%call, tiler = %peer.address, %error, "cannot reach a tiler");

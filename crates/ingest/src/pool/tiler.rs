@@ -16,7 +16,7 @@ use panorelay_node::http::bearer;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::wire::VERSION;
+use panorelay_proto::wire::CLUSTER_VERSION;
 use panorelay_publisher::new_take_id;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
@@ -66,9 +66,9 @@ pub async fn accept(
     if let Err(why) = registry.config.keys.verify(bearer(request.headers()), None, Right::Publish) {
         return (StatusCode::UNAUTHORIZED, why);
     }
-    if version != VERSION {
+    if version != CLUSTER_VERSION {
         let why = format!(
-            "this ingest speaks version {VERSION} of the protocol, and its front {version}: upgrade \
+            "this ingest speaks version {CLUSTER_VERSION} of the protocol, and its front {version}: upgrade \
              all ingests of a pool together"
         );
         return (StatusCode::BAD_REQUEST, why);
@@ -323,8 +323,8 @@ mod tests {
             let request = request.body(Default::default()).unwrap();
             accept(State(registry.clone()), front, Path(version), request).await
         };
-        assert_eq!(ask(VERSION).await.0, StatusCode::SWITCHING_PROTOCOLS);
-        let (status, why) = ask(VERSION - 1).await;
+        assert_eq!(ask(CLUSTER_VERSION).await.0, StatusCode::SWITCHING_PROTOCOLS);
+        let (status, why) = ask(CLUSTER_VERSION - 1).await;
         assert!(status == StatusCode::BAD_REQUEST && why.contains("upgrade all ingests"), "{why}");
     }
 }

@@ -325,7 +325,7 @@ mod tests {
 
     /// Has another relay ask for the call.
     fn link(now: Time, conn: u64, shard: &mut Shard) {
-        let link = Message::Link { hello: Hello::new(&hall(), ""), relay: RelayId(1) };
+        let link = Message::link(Hello::new(&hall(), ""), RelayId(1));
         shard.handle(now, ConnId(conn), Event::Opened, &mut Wire(0));
         shard.handle(now, ConnId(conn), Event::Message(link), &mut Wire(0));
     }

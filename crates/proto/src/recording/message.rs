@@ -12,7 +12,7 @@ use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::unit::Frame;
-use crate::wire::VERSION;
+use crate::wire::{CLUSTER_VERSION, VERSION};
 
 /// One message about recordings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -205,7 +205,7 @@ pub struct Incarnation {
 /// The first message to a recorder: who is connecting, and with what right.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecorderHello {
-    /// [`VERSION`].
+    /// [`Self::version_for`] the right.
     pub version: u32,
     /// What gives the rights. Empty will do for a cluster without keys.
     #[serde(default)]
@@ -227,10 +227,15 @@ pub struct RecorderHello {
 }
 
 impl RecorderHello {
+    /// The version that whoever claims `right` must speak.
+    pub fn version_for(right: Right) -> u32 {
+        if right == Right::Publish { VERSION } else { CLUSTER_VERSION }
+    }
+
     /// A first message in this version of the protocol.
     pub fn new(token: String, right: Right, call: Option<CallName>) -> Self {
         Self {
-            version: VERSION,
+            version: Self::version_for(right),
             token,
             right,
             call,

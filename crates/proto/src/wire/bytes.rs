@@ -125,5 +125,9 @@ pub(super) fn parent_of(frame: Frame, back: Frame) -> Result<Option<Frame>, Malf
     Ok((back > 0).then(|| frame - back))
 }
 
-/// The protocol's version. The first message of every connection states it.
+/// The version of the protocol that viewers and cameras speak. Their first message states it.
 pub const VERSION: u32 = 5;
+
+/// The version of what relays, ingests and the operator's commands say to each other. It is apart from
+/// [`VERSION`] so that an upgrade of the cluster does not shut out pages and cameras.
+pub const CLUSTER_VERSION: u32 = 6;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::bytes::{Malformed, VERSION};
+use super::bytes::{CLUSTER_VERSION, Malformed, VERSION};
 use super::{
     Block, Census, MigrationCause, Newcomer, Partner, Piece, Pull, Refusal, Route, SeatChange,
     SeatPage, SeatQuery, SwitchCause, Verdict,
@@ -526,7 +526,7 @@ pub enum Message {
 /// What every first message carries.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// [`VERSION`].
+    /// [`VERSION`], or from a relay [`CLUSTER_VERSION`].
     pub version: u32,
     /// The call's name, not yet checked.
     pub call: String,
@@ -617,6 +617,11 @@ impl Constraints {
 }
 
 impl Message {
+    /// The first message of `relay` to another.
+    pub fn link(hello: Hello, relay: RelayId) -> Self {
+        Self::Link { hello: Hello { version: CLUSTER_VERSION, ..hello }, relay }
+    }
+
     /// The most endpoints in [`Self::Fallbacks`].
     pub const MAX_FALLBACKS: usize = 3;
     /// The most turns that one [`Self::Turns`] holds.
@@ -680,7 +685,7 @@ impl Message {
             version: u32,
         }
         let Versioned { version } = read_json(json)?;
-        (version != VERSION).then_some(Self::OtherVersion { version })
+        (![VERSION, CLUSTER_VERSION].contains(&version)).then_some(Self::OtherVersion { version })
     }
 }
 

@@ -31,4 +31,4 @@ pub use signal::{DuplicateFilter, MissedVoice, Signal, SignalBody};
 pub use tree::{Pull, Route, Want};
 pub use whole::Piece;
 
-pub use self::bytes::{Malformed, VERSION};
+pub use self::bytes::{CLUSTER_VERSION, Malformed, VERSION};

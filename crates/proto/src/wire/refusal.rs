@@ -23,6 +23,12 @@ pub struct Refusal {
 }
 
 impl Refusal {
+    /// For a peer that has `stated` a version other than the one that is `spoken` with its kind.
+    pub fn of_version(spoken: u32, stated: u32) -> Self {
+        let detail = format!("this relay speaks version {spoken} of the protocol, not {stated}");
+        Self::new(Reason::Version, detail)
+    }
+
     /// A refusal that trying again would not change.
     pub fn new(reason: Reason, detail: impl ToString) -> Self {
         Self { reason, detail: detail.to_string(), retry_ms: None, idle_take: None }

@@ -6,7 +6,7 @@ use panorelay_proto::recording::{
     CameraId, Incarnation, Key, Manifest, RecorderHello, RecorderMessage,
 };
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
+use panorelay_proto::wire::{CLUSTER_VERSION, Message, Piece, Reason, Refusal, misbehaved};
 
 use super::cameras::Camera;
 use super::clients::{Clients, Read};
@@ -64,10 +64,6 @@ pub(crate) struct Server<'a> {
     pub net: &'a mut dyn Net,
 }
 
-fn other_version(version: u32) -> Refusal {
-    Refusal::new(Reason::Version, format!("this relay speaks version {VERSION}, not {version}"))
-}
-
 fn ensure(holds: bool, complaint: &str) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(misbehaved(complaint)) }
 }
@@ -87,7 +83,9 @@ impl Server<'_> {
                 let outcome = match message {
                     Message::Recording(message) => self.serve(conn, *message),
                     Message::Piece(piece) => self.on_piece(conn, &piece),
-                    Message::OtherVersion { version } => Err(other_version(version)),
+                    Message::OtherVersion { version } => {
+                        Err(Refusal::of_version(CLUSTER_VERSION, version))
+                    }
                     _ => Err(misbehaved("this port serves recordings only")),
                 };
                 outcome.unwrap_or_else(|refusal| self.refuse(conn, refusal));
@@ -160,8 +158,9 @@ impl Server<'_> {
     }
 
     fn on_hello(&mut self, conn: ConnId, hello: RecorderHello) -> Result<(), Refusal> {
-        if hello.version != VERSION {
-            return Err(other_version(hello.version));
+        let spoken = RecorderHello::version_for(hello.right);
+        if hello.version != spoken {
+            return Err(Refusal::of_version(spoken, hello.version));
         }
         let ours = &self.inbound.cluster;
         let is_known = !ours.is_empty() && !hello.cluster.is_empty();

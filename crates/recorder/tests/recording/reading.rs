@@ -191,7 +191,7 @@ fn a_bad_token_is_refused_at_its_greeting() {
     let mut site = Site::guarded(2, Arc::new(Named));
     site.run(1.0);
     let before = site.connections(0);
-    let hello = r#"{"version": 5, "token": "watch", "right": "read"}"#;
+    let hello = r#"{"version": 6, "token": "watch", "right": "read"}"#;
     site.pester(0, 1, &[RecorderMessage::Hello(serde_json::from_str(hello).unwrap())]);
     site.run(0.1);
     assert_eq!(site.connections(0), before);

@@ -106,7 +106,7 @@ impl Edges {
 impl Edge {
     fn tick(&mut self, call: &CallName, (count, most): (usize, usize), rig: &mut Rig) {
         let (relay, is_first) = (self.member.id, self.conn.is_none());
-        let link = || rig.connect(&Message::Link { hello: Hello::new(call, ""), relay });
+        let link = || rig.connect(&Message::link(Hello::new(call, ""), relay));
         let conn = *self.conn.get_or_insert_with(link);
         let is_quiet = relay.0 as usize > LAST_CHILD;
         if is_first || count % if is_quiet { 10 } else { 3 } == 0 {

@@ -138,7 +138,8 @@ fn a_bad_first_message_gets_a_clear_refusal() {
         (join(hello("../../etc/passwd")), Reason::BadCall),
         (join(hello("")), Reason::BadCall),
         (join(Hello { token: "bad".into(), ..hello("hall") }), Reason::Denied),
-        (Message::Link { hello: hello("hall"), relay: RelayId(5) }, Reason::Denied),
+        (Message::link(hello("hall"), RelayId(5)), Reason::Denied),
+        (Message::Link { hello: hello("hall"), relay: RelayId(5) }, Reason::Version),
         (Message::Leave, Reason::Misbehaved),
     ];
     withstand(1, |world| {
@@ -180,7 +181,7 @@ fn another_camera_cannot_go_on_with_a_running_take() {
 /// Links to the call's relay as one whose take of the same number is this camera's, and pulls it.
 fn pull_as_relay_of(world: &mut World, secret: TakeSecret) -> (usize, ConnId) {
     let hello = Hello { token: world.keys.peer_token(), ..hello("hall") };
-    let first = Message::Link { hello, relay: RelayId(5) };
+    let first = Message::link(hello, RelayId(5));
     let (puppet, conn) = world.add_puppet(address(world, "hall"), first);
     let homes = Homes {
         take: take(1),

@@ -22,7 +22,7 @@ struct Edge(Vec<Puppet>);
 
 impl Edge {
     fn new(world: &mut World, relays: &[u32]) -> Self {
-        let link = || Message::Link { hello: hello("peer"), relay: RelayId(9) };
+        let link = || Message::link(hello("peer"), RelayId(9));
         let edge =
             Self(relays.iter().map(|&to| Puppet::dial(world, door(world, to), link())).collect());
         // No heartbeats are then expected of it.

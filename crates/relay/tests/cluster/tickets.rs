@@ -298,7 +298,7 @@ fn removing_a_leaked_key_at_once_puts_out_the_viewer_the_camera_and_the_relay_th
     let (address, ticket) = (door(&world, 0), admitted(&mut world, "good guide"));
     let guide = Puppet::join(&mut world, address, "good guide", ticket);
     world.wires.send(guide.conn, Message::Presence(Presence::default()));
-    let link = Message::Link { hello: hello("peer"), relay: RelayId(9) };
+    let link = Message::link(hello("peer"), RelayId(9));
     let relay = Puppet::dial(&mut world, address, link);
     world.run(200);
     assert!([camera, guide, relay].iter().all(|it| world.is_open(it.conn)));

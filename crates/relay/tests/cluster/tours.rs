@@ -17,7 +17,7 @@ use crate::world::World;
 
 /// Links a further relay, which the test speaks for.
 fn link(world: &mut World, to: u32) -> Puppet {
-    Puppet::dial(world, door(world, to), Message::Link { hello: hello("peer"), relay: RelayId(9) })
+    Puppet::dial(world, door(world, to), Message::link(hello("peer"), RelayId(9)))
 }
 
 #[test]

@@ -85,7 +85,7 @@ fn pulls_that_keep_starting_afresh_take_a_bounded_share_of_the_core_and_are_serv
     let (mut world, camera) = chained(World::new(1, 10_000.0));
     let address = router(&"other".parse().unwrap(), &world.members[0]).address;
     let hello = Hello { token: "peer".into(), ..hello("other") };
-    let (_, link) = world.add_puppet(address, Message::Link { hello, relay: RelayId(7) });
+    let (_, link) = world.add_puppet(address, Message::link(hello, RelayId(7)));
     for want in [Want::Base, Want::All].repeat(30) {
         world.wires.send(link, pull(want));
         world.run(2);
@@ -115,8 +115,7 @@ fn tiny_units_go_to_fewer_relays_only_while_other_calls_are_short_of_the_core() 
         for frame in FRAMES..FRAMES + 140 {
             (0..770).for_each(|it| send(&mut world, camera, &unit(Track(it), frame, None, 1)));
             for relay in (1..=10).map(RelayId).filter(|_| frame == FRAMES + 100) {
-                let (_, link) =
-                    world.add_puppet(address, Message::Link { hello: hello.clone(), relay });
+                let (_, link) = world.add_puppet(address, Message::link(hello.clone(), relay));
                 world.wires.send(link, pull(Want::All));
             }
             if frame == FRAMES + 120 {
@@ -134,7 +133,7 @@ fn a_shard_is_given_the_cached_tiles_only_once_the_call_can_afford_that() {
     let (mut world, _) = chained(World::new(1, 10_000.0));
     let address = router(&"other".parse().unwrap(), &world.members[0]).address;
     let hello = Hello { token: "peer".into(), ..hello("other") };
-    let (_, link) = world.add_puppet(address, Message::Link { hello, relay: RelayId(7) });
+    let (_, link) = world.add_puppet(address, Message::link(hello, RelayId(7)));
     for want in [Want::Base, Want::All].repeat(30) {
         world.wires.send(link, pull(want));
         world.run(2);

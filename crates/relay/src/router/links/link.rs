@@ -177,7 +177,7 @@ impl Link {
         let authority = &cx.shard.config.authority;
         self.signed_with = Some(authority.secrets()[0]);
         let hello = Hello::new(call, &authority.peer_token());
-        cx.net.send(conn, Message::Link { hello, relay: cx.shard.id() });
+        cx.net.send(conn, Message::link(hello, cx.shard.id()));
     }
 
     /// Closes the link if its token has been withdrawn. The end that dialled shows another when a new
