@@ -29,7 +29,7 @@ pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use roots::Roots;
 pub use set::FrameSet;
 pub use stream::StreamId;
-pub use visit::{Extent, Import, PendingInput, SpooledInput, VisitTag};
+pub use visit::{Extent, Import, PendingInput, Shown, SpooledInput, VisitTag};
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.
 pub const MAX_KEPT_BYTES: usize = 512 << 20;
