@@ -116,7 +116,7 @@ fn a_deleted_take_takes_no_commit_and_a_holder_that_was_down_erases_it_later() {
     cluster.relays[2].catalog.delete(cluster.now, take.key(), Default::default(), None);
     cluster.run(0.02);
     assert!(
-        matches!(&cluster.answers[..], [Event::Deleted(_, Ok(found))] if found.copies.len() == 2)
+        matches!(&cluster.answers[..], [Event::Deleted(_, Ok(found))] if found.copies.len() == 3)
     );
 
     cluster.save(&mut take, 30..40, [0, 1]);
