@@ -14,7 +14,7 @@ use panorelay_store::{Op, Revision};
 use crate::interface::QueryId;
 use crate::keys;
 use crate::placing::{Circumstances, place};
-use crate::record::Record;
+use crate::record::{Record, is_guarded};
 use crate::results::put_empty;
 
 /// A deletion that waits.
@@ -52,11 +52,6 @@ impl Deletion {
             Check::NotBegun | Check::UnderWay => None,
         }
     }
-}
-
-/// Whether a take has a camera that no deletion may stop. A note is deleted with any version that is being saved.
-pub fn is_guarded(key: &Key) -> bool {
-    !key.call.is_notebook()
 }
 
 /// A deletion of a visit, for a survey to judge.

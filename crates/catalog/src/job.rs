@@ -6,11 +6,11 @@ use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::Revision;
 
-use crate::deletion::{Check, Deletion, Role, is_guarded};
+use crate::deletion::{Check, Deletion, Role};
 use crate::interface::Inspection;
 use crate::params::params;
 use crate::progress::Holder;
-use crate::record::Record;
+use crate::record::{Record, is_guarded};
 use crate::update::Commit;
 use crate::uploads::Number;
 

@@ -11,7 +11,6 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
 use serde::{Deserialize, Serialize};
 
-use crate::deletion::is_guarded;
 use crate::encoding::{json, runs};
 use crate::interface::Inspection;
 use crate::progress::{Copies, Holder, Progress};
@@ -85,6 +84,11 @@ pub struct Belonging {
     pub span_ms: Option<u64>,
     pub extent: Option<Extent>,
     pub is_end_confirmed: bool,
+}
+
+/// Whether a take has a camera that no deletion may stop. A note is deleted with any version that is being saved.
+pub fn is_guarded(key: &Key) -> bool {
+    !key.call.is_notebook()
 }
 
 impl Ends {

@@ -11,8 +11,6 @@ use panorelay_proto::recording::{
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Refusal;
 
-use crate::request::Request;
-
 /// The takes of one call, or of a page of calls.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
@@ -280,7 +278,7 @@ impl Listing {
     }
 
     /// Does what the catalog is about to: ranks new takes, and deletes the rest of a deleted visit.
-    fn anticipate_catalog(&mut self) {
+    pub(crate) fn anticipate_catalog(&mut self) {
         let mut all = Vec::from_iter(self.takes.values_mut());
         for of_call in all.chunk_by_mut(|one, other| one.manifest.call == other.manifest.call) {
             let mut placed = Vec::from_iter(of_call.iter().map(|it| it.manifest.clone()));
@@ -290,25 +288,6 @@ impl Listing {
                 (copies.manifest.deleted, copies.manifest.extent) = (placed.deleted, placed.extent);
             }
         }
-    }
-
-    /// Keeps only the takes that a request is about, once they have learned from the others.
-    pub(crate) fn narrow(&mut self, request: &Request) {
-        self.anticipate_catalog();
-        self.takes.retain(|key, _| request.has(key));
-        // No later state of the catalog has more of a take that its camera has ended.
-        let is_final = |it: &Copies| it.manifest.is_ended_by_camera();
-        if request.take.is_some() && !self.takes.is_empty() && self.takes.values().all(is_final) {
-            self.catalog_doubt = None;
-        }
-        // Where a damaged take's path names no camera, it may be any.
-        let cameras = |key: &Key| {
-            let (take, own) = (key.take, key.camera);
-            let named = request.named.iter().filter(move |it| it.take == take).map(|it| it.camera);
-            named.chain([request.camera]).map(move |camera| own.or(camera))
-        };
-        self.damaged
-            .retain(|key| cameras(key).any(|camera| request.has(&Key { camera, ..key.clone() })));
     }
 
     /// Lists the damaged takes among the others, so that they can be deleted.

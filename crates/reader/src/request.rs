@@ -11,7 +11,7 @@ use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::wire::Refusal;
 
 use crate::account::Account;
-use crate::listing::Listing;
+use crate::listing::{Copies, Listing};
 use crate::take_name::TakeName;
 
 /// About how many takes a page has, unless fewer are asked for.
@@ -129,6 +129,27 @@ impl Request {
     /// The key after which its first page begins.
     pub fn cursor(&self) -> Option<Key> {
         self.after.as_ref().map(|call| Key::of_call(call).into_inner().1)
+    }
+}
+
+impl Listing {
+    /// Keeps only the takes that a request is about, once they have learned from the others.
+    pub(crate) fn narrow(&mut self, request: &Request) {
+        self.anticipate_catalog();
+        self.takes.retain(|key, _| request.has(key));
+        // No later state of the catalog has more of a take that its camera has ended.
+        let is_final = |it: &Copies| it.manifest.is_ended_by_camera();
+        if request.take.is_some() && !self.takes.is_empty() && self.takes.values().all(is_final) {
+            self.catalog_doubt = None;
+        }
+        // Where a damaged take's path names no camera, it may be any.
+        let cameras = |key: &Key| {
+            let (take, own) = (key.take, key.camera);
+            let named = request.named.iter().filter(move |it| it.take == take).map(|it| it.camera);
+            named.chain([request.camera]).map(move |camera| own.or(camera))
+        };
+        self.damaged
+            .retain(|key| cameras(key).any(|camera| request.has(&Key { camera, ..key.clone() })));
     }
 }
 

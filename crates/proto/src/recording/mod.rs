@@ -13,6 +13,7 @@ mod message;
 mod receipt;
 mod roots;
 mod set;
+mod shown;
 mod stream;
 mod visit;
 
@@ -28,8 +29,9 @@ pub use message::{Deleted, Incarnation, RecorderHello, RecorderMessage, ReplicaS
 pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use roots::Roots;
 pub use set::FrameSet;
+pub use shown::Shown;
 pub use stream::StreamId;
-pub use visit::{Extent, Import, PendingInput, Shown, SpooledInput, VisitTag};
+pub use visit::{Extent, Import, PendingInput, SpooledInput, VisitTag};
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.
 pub const MAX_KEPT_BYTES: usize = 512 << 20;

@@ -5,9 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::Manifest;
 use crate::member::RelayId;
-use crate::unit::checksum;
 
 /// A take's visit, as the catalog has decided it once and for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,23 +55,6 @@ pub enum Extent {
     Take,
     /// Every take of its visit, and any that turns up later of one of their streams.
     Visit,
-}
-
-/// Stands for a take as a listing has shown it: a checksum of its name, and of how many frames it had saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Shown(u32);
-
-impl Shown {
-    /// That of a take in this state.
-    pub fn of(take: &Manifest) -> Self {
-        Self(Self::archived(take).0 ^ checksum(&(take.saved.len() as u64).to_be_bytes()))
-    }
-
-    /// That of a take which only the archive had, whatever frames the catalog comes to find there.
-    pub fn archived(take: &Manifest) -> Self {
-        let (number, camera) = (take.take.id.0, take.camera.unwrap_or_default());
-        Self(checksum(format!("{number} {camera}").as_bytes()))
-    }
 }
 
 /// Where there may be more of a call than the catalog has.
