@@ -17,7 +17,7 @@ use crate::job::Place;
 use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
 use crate::params::params;
-use crate::placing::{Circumstances, place};
+use crate::placing::{Circumstances, Whole, place};
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::terms::Terms;
@@ -130,7 +130,7 @@ impl Placer {
             // The listing's next page goes first.
             self.waits_until = self.waits_until.max(now + params().min_interval);
         }
-        let visit = |it: &'a Manifest| Some((&it.call, it.visit_id()?));
+        let visit = |it: &'a Manifest| Some((&it.call, Whole::of(it)?));
         let tombstones = takes.clone().filter(|it| it.extent == Some(Extent::Visit));
         let deleted: BTreeSet<_> = tombstones.filter_map(visit).collect();
         for take in takes.filter(|it| !it.deleted) {
