@@ -20,7 +20,7 @@ use super::lease::{Lease, PERIOD};
 use super::liveness::AskLiveness;
 use super::log::{self, DELIVERED, SPAN, Span};
 use super::reports::{self, KEEPER};
-use super::restore::{give_back, supply_snapshot};
+use super::restore::{drop_unmade, give_back, supply_snapshot};
 use super::snapshot::{SNAPSHOT, Snapshot};
 use crate::duty::{Duty, Pace};
 use crate::stored;
@@ -144,14 +144,19 @@ impl Copier {
 
     /// Gives back the folder, if it was copied from another catalog than this. False while it waits for the lease.
     async fn give_back(&mut self, epoch: u64) -> io::Result<bool> {
-        let Some(folder) = self.folder.clone().filter(CopyFolder::is_used) else { return Ok(true) };
+        let Some(folder) = self.folder.as_ref().filter(|it| it.is_used()) else { return Ok(true) };
         let is_available = self.lease.is_available(&self.store).await?;
         if folder.position.epoch == Some(epoch) && folder.position.lease <= self.lease.revision() {
             return Ok(true);
         }
-        if !is_available || !self.lease.renew(&self.store, Vec::new()).await? {
+        if !is_available {
             return Ok(false);
         }
+        self.on_disk(drop_unmade).await?;
+        if !self.lease.renew(&self.store, Vec::new()).await? {
+            return Ok(false);
+        }
+        let folder = self.folder.clone().expect("it has not failed");
         let given = give_back((&self.store, &self.archive), &mut self.lease, &folder).await;
         let position =
             Position { epoch: Some(epoch), lease: self.lease.revision(), ..folder.position };

@@ -57,13 +57,17 @@ impl CopyFolder {
         let line = read_lines(&path.join(POSITION))?.pop().flatten();
         let position = line.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default();
         let mut folder = Self { path, position, last: String::new(), open: None };
-        for name in folder.files()?.iter().rev() {
-            if let Some(event) = folder.events(name)?.pop() {
-                folder.last = event.id;
-                break;
+        folder.last = folder.find_last()?;
+        Ok(folder)
+    }
+
+    fn find_last(&self) -> io::Result<String> {
+        for name in self.files()?.iter().rev() {
+            if let Some(event) = self.events(name)?.pop() {
+                return Ok(event.id);
             }
         }
-        Ok(folder)
+        Ok(String::new())
     }
 
     /// Whether anything has been copied to it.
@@ -94,8 +98,7 @@ impl CopyFolder {
     /// Adds events that follow its last.
     pub fn add_events(&mut self, events: &[Event]) -> io::Result<()> {
         let Some((first, last)) = events.first().zip(events.last()) else { return Ok(()) };
-        let values = events.iter().map(serde_json::to_vec).collect::<Result<Vec<_>, _>>()?;
-        let text = lines(&values);
+        let text = event_lines(events)?;
         self.open = Some(match self.open.take().filter(|it| it.1 < FILE_BYTES) {
             Some((file, bytes)) => append(&file, &text).map(|()| (file, bytes + text.len()))?,
             None => {
@@ -105,6 +108,24 @@ impl CopyFolder {
         });
         self.last.clone_from(&last.id);
         Ok(())
+    }
+
+    /// Removes the events that follow this id.
+    pub fn drop_after(&mut self, id: &str) -> io::Result<()> {
+        if *self.last <= *id {
+            return Ok(());
+        }
+        for name in self.files()?.iter().rev() {
+            let file = self.path.join(name);
+            if **name <= *id {
+                let kept = self.events(name)?;
+                data::replace(&file, &event_lines(kept.iter().filter(|it| *it.id <= *id))?)?;
+                break;
+            }
+            fs::remove_file(file)?;
+        }
+        (self.last, self.open) = (self.find_last()?, None);
+        sync(&self.path)
     }
 
     /// Begins the ledger anew with a snapshot, or else adds to it.
@@ -138,10 +159,8 @@ impl CopyFolder {
                 self.open.take_if(|open| open.0 == file);
                 fs::remove_file(file)?;
             } else if *end > before.thinned && end <= thinned && *end != self.last {
-                let events = self.events(name)?.into_iter().filter(|it| !it.is_minute());
-                let values =
-                    events.map(|it| serde_json::to_vec(&it)).collect::<Result<Vec<_>, _>>()?;
-                data::replace(&file, &lines(&values))?;
+                let events = self.events(name)?;
+                data::replace(&file, &event_lines(events.iter().filter(|it| !it.is_minute()))?)?;
             }
         }
         Ok(())
@@ -175,6 +194,10 @@ fn lines(values: &[Vec<u8>]) -> String {
         format!("{} {value}\n", checksum(&value))
     };
     values.iter().map(line).collect()
+}
+
+fn event_lines<'a>(events: impl IntoIterator<Item = &'a Event>) -> io::Result<String> {
+    Ok(lines(&events.into_iter().map(serde_json::to_vec).collect::<Result<Vec<_>, _>>()?))
 }
 
 /// A file's values, with None for each that is damaged. A file that is absent has none.

@@ -19,10 +19,18 @@ use panorelay_control::events::event::Event;
 use panorelay_control::events::ledger::Ledger;
 use panorelay_control::events::upgrade;
 
+/// Drops the last events of a folder if its ledger has yet to make them and they were never published.
+///
+/// Events reach a disk before the ledger that has made them. An earlier ledger would tell the same thing again,
+/// under a new id.
+pub fn drop_unmade(folder: &mut CopyFolder) -> io::Result<()> {
+    let Some((ledger, _)) = fold(folder.ledger()?) else { return Ok(()) };
+    folder.drop_after(&Event::id_of(ledger.last_id()).max(folder.position.published.clone()))
+}
+
 /// Does so while it holds the keeper's `lease`. Returns whether the disk has nothing that the catalog still lacks.
 ///
-/// An event that was never published is given back only with the ledger that made it. Another ledger would
-/// tell the same thing again, under a new id.
+/// An event that was never published is given back only with the ledger that made it, so call [`drop_unmade`] first.
 pub async fn give_back(
     (store, archive): (&StoreClient, &EventArchive),
     lease: &mut Lease,
