@@ -86,11 +86,6 @@ pub struct Belonging {
     pub is_end_confirmed: bool,
 }
 
-/// Whether a take has a camera that no deletion may stop. A note is deleted with any version that is being saved.
-pub fn is_guarded(key: &Key) -> bool {
-    !key.call.is_notebook()
-}
-
 impl Ends {
     fn of(manifest: &Manifest) -> Self {
         let Manifest { settled, ended, presumed_end, unsaved_end, doubted_end, .. } = *manifest;
@@ -239,7 +234,6 @@ impl Record {
             copies: copies.collect(),
             uncertainty: Default::default(),
             has_camera: false,
-            has_writer: self.has_writer(key),
         }
     }
 
@@ -279,8 +273,7 @@ impl Record {
     pub fn place(&mut self, placed: &Manifest) {
         self.rank = self.rank.or(placed.rank);
         self.began_ms = self.began_ms.or(placed.began_ms);
-        // A tombstone would spread to a visit that its deleter has not seen it in.
-        self.belonging.visit = self.belonging.visit.or(placed.visit.filter(|_| !self.deleted));
+        self.belonging.visit = self.belonging.visit.or(placed.visit);
         if placed.deleted && self.belonging.visit == placed.visit {
             self.delete(placed.extent);
         }
@@ -318,16 +311,9 @@ impl Record {
     }
 
     /// Whether a deletion would erase frames that it does not mean to. A writer's progress may have more.
-    pub fn has_outgrown(&self, key: &Key, extent: Extent) -> bool {
-        let Extent::Known { frames } = extent else {
-            return is_guarded(key) && self.has_writer(key);
-        };
+    pub fn has_outgrown(&self, extent: Extent) -> bool {
+        let Extent::Known { frames } = extent else { return false };
         !self.deleted && (self.owed().len() > frames || !self.writers.is_empty())
-    }
-
-    /// Whether a relay is confirming its frames. One may be listed for a moment after the camera's own end.
-    pub fn has_writer(&self, key: &Key) -> bool {
-        !self.writers.is_empty() && !self.manifest(key).is_ended_by_camera()
     }
 
     /// Whether an archive that has `manifest`, with the frames that this calls archived, leaves the

@@ -26,8 +26,7 @@ pub fn state_key(call: &str) -> String {
     format!("rooms/state/{call}")
 }
 
-/// The key of the seats that a call's lock names, which are [`Decisions`] as JSON too.
-pub fn seats_key(call: &str) -> String {
+pub(super) fn seats_key(call: &str) -> String {
     format!("seats/{call}")
 }
 

@@ -183,7 +183,6 @@ impl Trial {
                 cluster.now,
                 self.take.key(),
                 Default::default(),
-                None,
             )),
             Fault::LoseStore => {
                 cluster.lose_store();

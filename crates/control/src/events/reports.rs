@@ -11,12 +11,16 @@ use super::event::FinishedRecording;
 use super::setting::ClockSetting;
 use crate::usage::{CameraSample, Reading, Refusals, ReplayReading};
 
+/// The [`Report::format`] of this release.
+pub const FORMAT: u8 = 6;
 /// The most rows of a report, and participants of an event.
 const BATCH: usize = 500;
 /// How often a home repeats that a call is live.
 pub const LIVE_EVERY_S: u64 = 5;
 /// How long another relay's word on the same matter is waited for.
 pub const GRACE_MS: u64 = 2500;
+/// The keeper's reports are no further apart than this, unless its turns are slow or there is a break.
+pub const MAX_STEP_MS: u64 = 2500;
 /// How overdue a report may be before its camera or viewer counts as gone.
 pub const PATIENCE_MS: u64 = 15_000;
 
@@ -62,9 +66,15 @@ pub struct Report {
     /// Whether minutes are made. Earlier keepers made none, and so gave their ids to other events.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub makes_minutes: bool,
-    /// Whether the keeper has seen reports in an earlier turn, in which it could not tick.
+    /// Whether reports may have waited long for the keeper, since its last turn was slow or could not tick.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_delayed: bool,
+    /// In the keeper's reports, the time since its last by a steady clock, if it has held its lease throughout.
+    #[serde(default)]
+    pub unbroken_ms: u64,
+    /// The [`FORMAT`] of the program that has sent it, or 0 for release 0.5 and those before.
+    #[serde(default)]
+    pub format: u8,
 }
 
 impl Report {

@@ -2,16 +2,17 @@
 //!
 //! A report reached the catalog between two of the keeper's ticks, and says how long it had waited by then. That
 //! places it, whatever its relay's wall clock reads. See `journal/usage-by-measured-time.md`.
+//!
+//! A long time between two ticks for which the keeper does not vouch is a *break*: an outage, a change of keeper, or a
+//! step of its clock.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::reports::{Loss, Report};
+use super::reports::{Loss, MAX_STEP_MS, Report};
 use super::setting::{self, ClockSetting};
 
-/// Ticks that are further apart have a break between them: an outage, a change of keeper, or a step of its clock.
-const MAX_STEP_MS: u64 = 2500;
 /// After a break, time stands still for so many ticks. By then every home has reported, or begun on its backlog.
 const TICKS_TO_SETTLE: u64 = 6;
 /// A relay with a backlog holds time back while it has sent some of it within so many ticks.
@@ -41,6 +42,13 @@ pub struct Timeline {
     /// The reports since the last tick.
     unsealed: Vec<Report>,
     unsettled: Option<Break>,
+    /// For each break that another has followed too soon, the tick at which it would have settled, and its end.
+    /// Time then goes on to that end, so that no series of breaks stops it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    overtaken: Vec<(u64, u64)>,
+    /// The last tick at which time has gone on so.
+    #[serde(default)]
+    resumed_at: Option<u64>,
     /// Reports with the times of their measuring, which wait for another relay's earlier ones.
     placed: Vec<(u64, Report)>,
 }
@@ -68,14 +76,21 @@ struct Break {
     reports: Vec<(u64, Report)>,
 }
 
+impl Break {
+    fn is_restore(&self) -> bool {
+        self.reports.iter().any(|it| matches!(it.1.loss, Some(Loss::Catalog { .. })))
+    }
+}
+
 impl Timeline {
     pub fn is_empty(&self) -> bool {
         self.unsealed.is_empty() && self.unsettled.is_none() && self.placed.is_empty()
     }
 
-    /// Whether no report is held back by a break or by a relay's backlog.
+    /// Whether time has gone on at the last tick, and no relay's backlog holds it back.
     pub fn has_caught_up(&self) -> bool {
-        self.unsettled.is_none() && self.relays.values().all(|it| self.ticks >= it.awaited_until)
+        let goes_on = self.unsettled.is_none() || self.resumed_at == Some(self.ticks);
+        goes_on && self.relays.values().all(|it| self.ticks >= it.awaited_until)
     }
 
     /// It grows with every tick.
@@ -101,11 +116,14 @@ impl Timeline {
         let last_ms = std::mem::replace(&mut self.wall_ms, wall_ms);
         let (step_ms, mut steps) = (wall_ms.saturating_sub(last_ms), Vec::new());
         self.ticks += 1;
-        if step_ms > MAX_STEP_MS {
+        if step_ms > MAX_STEP_MS.max(tick.unbroken_ms + WRITE_MS) {
             let is_calm = is_at_rest
                 && self.unsettled.is_none()
                 && self.unsealed.iter().all(|it| it.waited_ms <= MAX_STEP_MS);
+            let overtaken = self.unsettled.as_ref().filter(|_| tick.format > 0);
+            let overtaken = overtaken.map(|it| (it.settles_at, it.began_ms + it.length_ms));
             steps.extend(self.settle());
+            self.overtaken.extend(overtaken.map(|(at, end_ms)| (at, end_ms.min(self.now_ms))));
             let settles_at = self.ticks + if is_calm { 0 } else { TICKS_TO_SETTLE };
             self.unsettled = Some(Break {
                 began_ms: self.now_ms,
@@ -126,13 +144,24 @@ impl Timeline {
                 None => self.place(sent_ms, report),
             }
         }
-        if self.unsettled.as_ref().is_some_and(|it| self.ticks < it.settles_at) {
-            return (steps, None);
-        }
-        steps.extend(self.settle());
+        let settled_ms = match self.unsettled.as_ref().filter(|it| self.ticks < it.settles_at) {
+            Some(unsettled) => {
+                let is_due = |it: &mut (u64, u64)| it.0 <= self.ticks && !unsettled.is_restore();
+                let Some((_, end_ms)) = self.overtaken.extract_if(.., is_due).last() else {
+                    return (steps, None);
+                };
+                self.resumed_at = Some(self.ticks);
+                end_ms
+            }
+            None => {
+                steps.extend(self.settle());
+                self.overtaken.clear();
+                u64::MAX
+            }
+        };
         let may_wait = self.placed.len() < MAX_PLACED;
         let behind = self.relays.values().filter(|it| may_wait && self.ticks < it.awaited_until);
-        let limit_ms = behind.map(|it| it.measured_ms).min().unwrap_or(u64::MAX);
+        let limit_ms = behind.map(|it| it.measured_ms).fold(settled_ms, u64::min);
         self.placed.sort_by_key(|it| it.0);
         let due = self.placed.extract_if(.., |it| it.0 <= limit_ms);
         steps.extend(due.map(|(at_ms, report)| Step::Report(at_ms, report)));
@@ -161,6 +190,7 @@ impl Timeline {
 
     /// Ends a break. It has lasted only as long as every clock that was read on both sides of it says.
     fn settle(&mut self) -> Option<Step> {
+        let is_restored = self.unsettled.as_ref()?.is_restore();
         let Break { began_ms, length_ms, mut reports, .. } = self.unsettled.take()?;
         let excess = |(sent_ms, report): &(u64, Report)| {
             let last = self.relays.get(&report.relay?)?;
@@ -172,7 +202,6 @@ impl Timeline {
         let excess_ms = reports.iter().filter_map(excess).max().unwrap_or(0).min(length_ms);
         let before_ms = self.now_ms;
         self.now_ms += length_ms - excess_ms;
-        let is_restored = reports.iter().any(|it| matches!(it.1.loss, Some(Loss::Catalog { .. })));
         if is_restored {
             // What the backup had yet to fold may have been told since.
             self.placed.clear();

@@ -13,7 +13,7 @@ use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_store::{List, MAX_LIST, Op, Outcome};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::archive::EventArchive;
 use super::archivist::UNTRIMMED;
@@ -31,12 +31,14 @@ use panorelay_control::events::event::{Event, EventKind};
 use panorelay_control::events::finished::{Finding, Listed, Marked, Schedule, keep_marked};
 use panorelay_control::events::ledger::Ledger;
 use panorelay_control::events::noted::{ListedNote, NoteState};
-use panorelay_control::events::reports::{Report, Row};
+use panorelay_control::events::reports::{FORMAT, MAX_STEP_MS, Report, Row};
 
 /// How far the date of a recording's end may be ahead of that of its event.
 const DATE_SLACK_MS: u64 = 60_000;
 /// If the archive has lost the ledger, relays are given this long to bring a copy.
 const COPY_WAIT: Duration = Duration::from_secs(120);
+/// A ledger that stands still is logged this often.
+const STANDSTILL: Duration = Duration::from_secs(30);
 
 /// What the keeper asks about calls, since no relay reports it.
 pub trait Calls: Send + Sync {
@@ -61,8 +63,11 @@ pub struct Keeper {
     opening_since: Option<Instant>,
     calls: Arc<dyn Calls>,
     liveness: AskLiveness,
-    /// Whether its last turn may have left reports waiting.
-    is_delayed: bool,
+    /// When its last turn began, unless that may have left earlier reports waiting.
+    looked_at: Option<Instant>,
+    ticked_at: Option<Instant>,
+    /// Since when the ledger has held reports back.
+    behind_since: Option<Instant>,
     schedule: Schedule,
     search: Option<JoinHandle<Vec<Finding>>>,
 }
@@ -78,7 +83,9 @@ impl Keeper {
             opening_since: None,
             calls,
             liveness,
-            is_delayed: true,
+            looked_at: None,
+            ticked_at: None,
+            behind_since: None,
             schedule,
             search: None,
         }
@@ -88,37 +95,38 @@ impl Keeper {
     pub async fn run(mut self, archive: EventArchive, duty: Duty) -> Infallible {
         self.archive = archive;
         loop {
-            let was_keeping = self.books.is_some();
+            let (was_keeping, began) = (self.books.is_some(), Instant::now());
             if !was_keeping && !duty.is_steward() {
                 self.lease.rest();
-                self.is_delayed = true;
+                self.looked_at = None;
             } else if let Err(error) = self.turn().await
                 && (was_keeping || self.opening_since.is_some())
             {
                 tracing::warn!(%error, "events are held up");
             }
-            sleep(PERIOD).await;
+            sleep_until(began + PERIOD).await;
         }
     }
 
     pub(super) async fn turn(&mut self) -> io::Result<()> {
+        let began = Instant::now();
         // Both are worthless after a turn that has failed or that another node has had.
         let (books, mut search) = (self.books.take(), self.search.take());
-        let is_delayed = std::mem::replace(&mut self.is_delayed, true);
+        let looked_at = self.looked_at.take();
         // A keeper that is not idle always leaves a report.
         let [has_reports, has_marks, is_untrimmed] =
             self.has_keys([reports::PREFIX, ended::PREFIX, UNTRIMMED]).await?;
         if !has_reports && !has_marks && !is_untrimmed {
             self.lease.rest();
-            self.is_delayed = false;
+            (self.looked_at, self.behind_since) = (Some(began), None);
             return Ok(());
         }
         if !self.lease.is_available(&self.store).await? {
-            self.opening_since = None;
+            (self.opening_since, self.behind_since) = (None, None);
             return Ok(());
         }
-        let liveness = (self.liveness)().await?;
-        let (copies, _, span) = Copies::read(&self.store).await?;
+        let (liveness, (copies, _, span)) =
+            tokio::try_join!((self.liveness)(), Copies::read(&self.store))?;
         if !copies.is_whole(&liveness) {
             return Ok(());
         }
@@ -130,6 +138,7 @@ impl Keeper {
         };
         let (calls, mut ops) =
             books.as_ref().map(|it| self.own_rows(findings, &it.ledger)).unwrap_or_default();
+        let unbroken = self.ticked_at.take().filter(|&at| self.lease.has_held_since(at));
         let tick = Report {
             time_ms: host::date_ms(),
             calls,
@@ -137,7 +146,9 @@ impl Keeper {
             last_id: span.last.parse().unwrap_or(0),
             awaits_down: true,
             makes_minutes: true,
-            is_delayed,
+            is_delayed: looked_at.is_none_or(|at| at.elapsed().as_millis() as u64 > MAX_STEP_MS),
+            format: FORMAT,
+            unbroken_ms: unbroken.map_or(0, |at| at.elapsed().as_millis() as u64),
             ..Report::default()
         };
         let last = reports::tick_key(self.lease.revision());
@@ -146,6 +157,7 @@ impl Keeper {
         if !self.lease.renew(&self.store, ops).await? {
             return Ok(());
         }
+        self.ticked_at = Some(self.lease.renewed_at);
         let (store, lease) = (&self.store, &mut self.lease);
         let mut books = match books {
             Some(books) => books,
@@ -163,12 +175,26 @@ impl Keeper {
             books.save_in_time(store, lease).await?;
         }
         books.trim(store, lease).await?;
+        lease.hold_on(store).await?;
         self.search = match search {
             Some(search) => Some(search),
             None => self.begin_search(&books.ledger).await?,
         };
-        (self.books, self.is_delayed) = (Some(books), false);
+        self.watch(&books.ledger);
+        (self.books, self.looked_at) = (Some(books), Some(began));
         Ok(())
+    }
+
+    /// Says so if the ledger has long held reports back.
+    fn watch(&mut self, ledger: &Ledger) {
+        if ledger.has_caught_up() {
+            self.behind_since = None;
+        } else if self.behind_since.get_or_insert_with(Instant::now).elapsed() > STANDSTILL {
+            tracing::warn!(
+                "events are late: the catalog is slow, or a relay is still sending its backlog"
+            );
+            self.behind_since = None;
+        }
     }
 
     async fn has_keys(&self, prefixes: [&str; 3]) -> io::Result<[bool; 3]> {
@@ -187,7 +213,10 @@ impl Keeper {
         let (mut rows, mut ops) = (BTreeMap::<CallName, Vec<Row>>::new(), Vec::new());
         for finding in findings {
             let (row, removals) = finding.settle(ledger);
-            rows.extend(row.map(|(call, row)| (call, vec![row])));
+            // A call and its notebook are looked at apart, and told of under one name.
+            if let Some((call, row)) = row {
+                rows.entry(call).or_default().push(row);
+            }
             ops.extend(removals);
         }
         for (name, take) in ledger.lost_cameras().filter(|it| self.calls.is_closed(it.0)) {

@@ -28,14 +28,25 @@ pub struct Lease {
     /// The key's revision, and since when it has been seen to have that while there was work.
     revision: Revision,
     seen_at: Option<Instant>,
-    renewed_at: Instant,
+    /// When it last asked to renew it.
+    pub renewed_at: Instant,
+    /// The first and the last of the renewals that have succeeded, each within a [`LIFE`] of the one before.
+    unbroken: Option<(Instant, Instant)>,
     pub is_held: bool,
 }
 
 impl Lease {
     pub fn new(key: &'static str) -> Self {
         let (revision, now) = (Revision::ABSENT, Instant::now());
-        Self { key, value: HELD, revision, seen_at: None, renewed_at: now, is_held: false }
+        Self {
+            key,
+            value: HELD,
+            revision,
+            seen_at: None,
+            renewed_at: now,
+            unbroken: None,
+            is_held: false,
+        }
     }
 
     /// One that may be taken at once, unless its holder is urgent too.
@@ -45,6 +56,15 @@ impl Lease {
 
     pub fn revision(&self) -> Revision {
         self.revision
+    }
+
+    /// Whether this node has held it ever since then. Neither this node nor the catalog has then stood still for long.
+    pub fn has_held_since(&self, at: Instant) -> bool {
+        self.held_since().is_some_and(|first| first <= at)
+    }
+
+    fn held_since(&self) -> Option<Instant> {
+        self.unbroken.filter(|(_, last)| self.is_held && last.elapsed() <= LIFE).map(|it| it.0)
     }
 
     /// Notes that there is no work, so that the holder has no cause to renew.
@@ -69,8 +89,10 @@ impl Lease {
     pub async fn renew(&mut self, store: &StoreClient, mut also: Vec<Op>) -> io::Result<bool> {
         also.push(Op::Put(self.key.into(), self.value.into()));
         self.renewed_at = Instant::now();
+        let first = self.held_since().unwrap_or(self.renewed_at);
         let renewed = stored::swap(store, (self.key.into(), self.revision), also).await?;
         (self.revision, self.is_held) = (renewed.unwrap_or(self.revision), renewed.is_some());
+        self.unbroken = Some((first, self.renewed_at));
         Ok(self.is_held)
     }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::host;
-use super::reports::{self, Seen};
+use super::reports::{self, MAX_BATCH, Seen};
 use crate::data;
 use panorelay_control::events::reports::{Loss, Report, ReportId};
 
@@ -39,6 +39,8 @@ struct Queue {
     seen: Seen,
     /// The last that were sent, each with the one before it.
     sent: VecDeque<(Option<ReportId>, Arc<Waiting>)>,
+    /// The report before those that wait. It is never one that tells of a loss, which the ledger may not have had.
+    previous: Option<ReportId>,
     /// The report that tells of a loss of the catalog. It goes before all others.
     loss: Option<Arc<Waiting>>,
     /// Whether rows have been dropped since the last report.
@@ -67,6 +69,7 @@ impl Outbox {
             let files = fs::read_dir(path).into_iter().flatten().flatten();
             numbers.extend(files.filter_map(|it| it.file_name().to_str()?.parse::<u64>().ok()));
             queue.seen = read(&path.join(SEEN)).unwrap_or_default();
+            queue.previous = queue.seen.report;
             for file in numbers.iter().map(|number| path.join(number.to_string())) {
                 match read::<Waiting>(&file) {
                     Ok(waiting) => queue.push(waiting),
@@ -121,10 +124,12 @@ impl Outbox {
             }
         }
         loop {
-            let Some((next, has_more, seen)) = self.queue.lock().next() else { return Ok(()) };
-            let report = Report { has_more, ..next.report.clone() };
-            match reports::append(store, next.id, report, seen).await? {
-                Some(seen) => self.queue.lock().on_sent(seen),
+            let (next, seen) = self.queue.lock().next();
+            if next.is_empty() {
+                return Ok(());
+            }
+            match reports::append(store, self.relay, &next, seen).await? {
+                Some((count, seen)) => self.queue.lock().on_sent(count, seen),
                 None => self.queue.lock().rewind(self.relay),
             }
         }
@@ -166,29 +171,33 @@ impl Queue {
         self.reports.push_back(Arc::new(waiting));
     }
 
-    /// The report to send, whether others wait behind it, and what the catalog must have for that.
-    fn next(&self) -> Option<(Arc<Waiting>, bool, Seen)> {
-        match &self.loss {
-            Some(loss) => Some((loss.clone(), !self.reports.is_empty(), Seen::default())),
-            None => Some((self.reports.front()?.clone(), self.reports.len() > 1, self.seen)),
+    /// The reports to send, and what the catalog must have for that.
+    fn next(&self) -> (Vec<Report>, Seen) {
+        let to_send =
+            |it: &Waiting, has_more| Report { id: Some(it.id), has_more, ..it.report.clone() };
+        if let Some(loss) = &self.loss {
+            return (vec![to_send(loss, !self.reports.is_empty())], Seen::default());
         }
+        let first = self.reports.iter().zip(1..).take(MAX_BATCH);
+        (first.map(|(it, count)| to_send(it, count < self.reports.len())).collect(), self.seen)
     }
 
-    fn on_sent(&mut self, seen: Seen) {
-        let before = std::mem::replace(&mut self.seen, seen).report;
-        if self.loss.take().is_none()
-            && let Some(sent) = self.reports.pop_front()
-        {
-            self.rows -= sent.report.rows();
-            self.sent.push_back((before, sent));
-            self.sent.drain(..self.sent.len().saturating_sub(MAX_SENT));
+    fn on_sent(&mut self, count: usize, seen: Seen) {
+        self.seen = seen;
+        if self.loss.take().is_some() {
+            return;
         }
+        for sent in self.reports.drain(..count) {
+            self.rows -= sent.report.rows();
+            self.sent.push_back((self.previous.replace(sent.id), sent));
+        }
+        self.sent.drain(..self.sent.len().saturating_sub(MAX_SENT));
     }
 
     /// Goes back to the reports that a catalog may have lost. Those of an earlier process count as repeats
     /// too, since the folder may be a backup.
     fn rewind(&mut self, relay: u32) {
-        let report = self.sent.front().map_or(self.seen.report, |it| it.0);
+        self.previous = self.sent.front().map_or(self.previous, |it| it.0);
         let repeat = |it: &Waiting| Waiting {
             id: it.id,
             report: Report { is_repeat: true, ..it.report.clone() },
@@ -203,7 +212,7 @@ impl Queue {
         // The ledger takes a relay's reports to be in the order of their times.
         let first = self.reports.front().map(|it| (it.report.time_ms, it.report.setting));
         let (time_ms, setting) = first.unwrap_or((host::date_ms(), Some(reports::clock_setting())));
-        let loss = Some(Loss::Catalog { last_id: self.seen.last_id, report });
+        let loss = Some(Loss::Catalog { last_id: self.seen.last_id, report: self.previous });
         self.loss = Some(Arc::new(Waiting {
             id: ReportId { process: fastrand::u64(..), number: 0 },
             report: Report { loss, setting, ..Report::of(relay, time_ms, []) },

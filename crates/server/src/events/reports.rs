@@ -6,9 +6,11 @@
 use std::io;
 use std::sync::LazyLock;
 
-use panorelay_control::events::reports::{Marks, Report, ReportId};
+use panorelay_control::events::reports::{FORMAT, Marks, Report, ReportId};
 use panorelay_node::store::StoreClient;
-use panorelay_store::{Applied, Entry, List, MAX_OPS, Op, Outcome, Page, Revision};
+use panorelay_store::{
+    Applied, Entry, List, MAX_OPS, MAX_REQUEST_BYTES, Op, Outcome, Page, Revision,
+};
 use serde::{Deserialize, Serialize};
 
 use super::copies::{COPIES, Copies};
@@ -22,6 +24,8 @@ pub const PREFIX: &str = "reports/";
 pub const KEEPER: &str = "ledger/keeper";
 /// For so many of a relay's processes, the last report is known.
 const MAX_MARKS: usize = 32;
+/// One write takes so many reports at most.
+pub const MAX_BATCH: usize = 16;
 
 /// What the keys of the reports begin with that are written while the keeper's lease has this revision.
 pub fn part(lease: Revision) -> String {
@@ -99,15 +103,16 @@ pub async fn look(store: &StoreClient, relay: u32, seen: Seen) -> io::Result<Opt
     Ok(held.covers(seen).then_some(Seen { last_id: held.last_id, ..seen }))
 }
 
-/// Appends a relay's report. After an error, call it again with the same `id`, and it is appended once.
+/// Appends the first few of a relay's reports, which have ids, in one write. After an error, call it again with the
+/// same, and each is appended once. Returns how many the catalog then has, and what else the relay has seen.
+///
 /// Returns None, and appends nothing, if the catalog has less than the relay has `seen`.
 pub async fn append(
     store: &StoreClient,
-    id: ReportId,
-    mut report: Report,
+    relay: u32,
+    reports: &[Report],
     seen: Seen,
-) -> io::Result<Option<Seen>> {
-    let relay = report.relay.unwrap_or_default();
+) -> io::Result<Option<(usize, Seen)>> {
     let is_renumbered = seen.relay.is_some_and(|former| former != relay);
     let is_former_whole = is_renumbered && look(store, relay, seen).await?.is_some();
     loop {
@@ -116,26 +121,40 @@ pub async fn append(
             return Ok(None);
         }
         let Held { mut marks, last_id, unchanged } = held;
-        let now_seen = Some(Seen { report: Some(id), relay: Some(relay), last_id });
-        if marks.has(id) {
-            return Ok(now_seen);
+        let through = |count: usize| {
+            Some((count, Seen { report: reports[count - 1].id, relay: Some(relay), last_id }))
+        };
+        let known = reports.iter().take_while(|it| it.id.is_some_and(|id| marks.has(id))).count();
+        if known > 0 {
+            return Ok(through(known));
         }
-        let setting = Some(clock_setting());
-        let step_ms = step_ms(std::mem::replace(&mut report.setting, setting), setting);
-        report.time_ms = report.time_ms.saturating_add_signed(step_ms);
-        report.waited_ms = host::date_ms().saturating_sub(report.time_ms);
-        report.id = Some(id);
-        marks.add(id, MAX_MARKS);
         // The revision of its marks keeps a relay's reports in order.
         let key = format!("{}{:020}-{relay}", part(unchanged[1].1), unchanged[0].1.0);
-        let then = vec![
-            stored::put(&unchanged[0].0, &marks),
-            Op::Put(key, pack(serde_json::to_vec(&report)?)),
-        ];
+        let (mut then, mut bytes) = (Vec::new(), 0);
+        for report in reports.iter().take(MAX_BATCH) {
+            let id = report.id.expect("a relay's report has an id");
+            let value = pack(serde_json::to_vec(&stamped(report.clone()))?);
+            bytes += value.len();
+            if !then.is_empty() && (bytes > MAX_REQUEST_BYTES / 4 || marks.has(id)) {
+                break;
+            }
+            marks.add(id, MAX_MARKS);
+            then.push(Op::Put(format!("{key}-{:02}", then.len()), value));
+        }
+        let count = then.len();
+        then.push(stored::put(&unchanged[0].0, &marks));
         let op = Op::If { unchanged: unchanged.into(), then, otherwise: Vec::new() };
         let Applied { outcomes, .. } = stored::transact(store, vec![op]).await?;
         if matches!(outcomes[..], [Outcome::Then(_)]) {
-            return Ok(now_seen);
+            return Ok(through(count));
         }
     }
+}
+
+/// A report as it is sent at this moment.
+fn stamped(report: Report) -> Report {
+    let setting = Some(clock_setting());
+    let time_ms = report.time_ms.saturating_add_signed(step_ms(report.setting, setting));
+    let waited_ms = host::date_ms().saturating_sub(time_ms);
+    Report { time_ms, waited_ms, setting, format: FORMAT, ..report }
 }

@@ -2,6 +2,7 @@ mod archiving;
 mod bills;
 mod cluster;
 mod copying;
+mod distance;
 mod finishing;
 mod load;
 mod storing;
@@ -258,16 +259,10 @@ async fn a_tour_is_counted_once_in_batches_through_changes_of_keeper_and_repeate
         let (first, left) = (round % 40 * 250, round >= 40);
         let mut rows = vec![if round < 79 { LIVE } else { ENDED }];
         rows.extend((first..first + 250).map(|id| viewer(id, if left { 0 } else { 60 }, left, 1)));
-        let report = report(1, super::host::date_ms(), &rows);
+        let id = Some(ReportId { process: 1, number: round });
+        let sent = [Report { id, ..report(1, super::host::date_ms(), &rows) }];
         for _ in 0..2 {
-            reports::append(
-                &store,
-                ReportId { process: 1, number: round },
-                report.clone(),
-                Seen::default(),
-            )
-            .await
-            .unwrap();
+            reports::append(&store, 1, &sent, Seen::default()).await.unwrap();
         }
         if round % 23 == 22 {
             keepers.push(new_keeper());

@@ -5,6 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use panorelay_catalog::cluster_id::{fenced, unfenced};
 use panorelay_store::{Applied, Op, Reply, Request, StoreError, check_limits};
 use tokio::sync::watch;
@@ -34,8 +36,10 @@ pub struct StoreClient {
 enum Backend {
     Etcd(EtcdStore),
     Local(LocalStore),
-    Simulated(Box<dyn Fn(Vec<Op>) -> Result<Applied, StoreError> + Send + Sync>),
+    Simulated(Box<dyn Fn(Vec<Op>) -> SimulatedAnswer + Send + Sync>),
 }
+
+type SimulatedAnswer = BoxFuture<'static, Result<Applied, StoreError>>;
 
 impl StoreClient {
     /// The cluster's catalog in etcd.
@@ -55,6 +59,13 @@ impl StoreClient {
     /// A store that is a function, for tests in virtual time.
     pub fn simulated(
         transact: impl Fn(Vec<Op>) -> Result<Applied, StoreError> + Send + Sync + 'static,
+    ) -> Self {
+        Self::simulated_far(move |ops| std::future::ready(transact(ops)).boxed())
+    }
+
+    /// As [`Self::simulated`], for a store that takes time to answer.
+    pub fn simulated_far(
+        transact: impl Fn(Vec<Op>) -> SimulatedAnswer + Send + Sync + 'static,
     ) -> Self {
         Self::new(Backend::Simulated(Box::new(transact)))
     }
@@ -103,7 +114,7 @@ impl StoreClient {
         let result = match &*self.backend {
             Backend::Etcd(store) => store.transact(ops).await,
             Backend::Local(store) => store.transact(ops).await,
-            Backend::Simulated(transact) => return transact(ops),
+            Backend::Simulated(transact) => return transact(ops).await,
         };
         // A full etcd still reads, so only a put shows that it has room again.
         if result.is_ok() && !may_put && self.trouble.borrow().as_deref() == Some(FULL) {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, io};
 
+use futures_util::FutureExt;
 use panorelay_proto::member::RelayId;
 use panorelay_store::{Applied, Op, StoreError};
 use parking_lot::Mutex;
@@ -100,6 +101,38 @@ struct Catalog {
     is_down: bool,
     is_flaky: bool,
     partitioned: Option<usize>,
+    /// The least and the greatest round trip from a relay.
+    round_trip_ms: (u64, u64),
+    /// It goes down after so many more requests.
+    requests_left: Option<usize>,
+    /// That count begins with the next write of a key that has this prefix.
+    counts_from: Option<&'static str>,
+}
+
+/// Whether a transaction may write a key with this prefix.
+fn puts(ops: &[Op], prefix: &str) -> bool {
+    ops.iter().any(|op| match op {
+        Op::Put(key, _) => key.starts_with(prefix),
+        Op::If { then, .. } => puts(then, prefix),
+        _ => false,
+    })
+}
+
+/// Has a relay ask the catalog. The back end's relay is beside it.
+async fn ask<T>(
+    catalog: Arc<Mutex<Catalog>>,
+    relay: Option<usize>,
+    request: impl FnOnce(&mut Catalog) -> T,
+) -> T {
+    let (least_ms, most_ms) = catalog.lock().round_trip_ms;
+    if relay.is_none() || most_ms == 0 {
+        return request(&mut catalog.lock());
+    }
+    let one_way = Duration::from_millis(fastrand::u64(least_ms..=most_ms)) / 2;
+    sleep(one_way).await;
+    let answer = request(&mut catalog.lock());
+    sleep(one_way).await;
+    answer
 }
 
 impl Catalog {
@@ -115,6 +148,10 @@ impl Catalog {
         }
         let applied = self.contents.transact(ops);
         assert!(!matches!(applied, Err(StoreError::Invalid(_))), "{applied:?}");
+        self.counts_from.take_if(|prefix| puts(ops, prefix));
+        if let Some(left) = self.requests_left.filter(|_| self.counts_from.is_none()) {
+            (self.requests_left, self.is_down) = (left.checked_sub(1), left == 0);
+        }
         if is_lost() { Err(silence()) } else { applied }
     }
 }
@@ -127,6 +164,8 @@ struct Relay {
 pub struct Cluster {
     pub now_s: u64,
     pub calls: Vec<Call>,
+    /// How many reports of other calls each relay sends in a second.
+    pub other_reports: usize,
     /// When each began.
     pub faults: Vec<(u64, Fault)>,
     /// What a back end has that asks for the next events each second.
@@ -154,6 +193,7 @@ impl Cluster {
         let mut cluster = Self {
             now_s: 0,
             calls: Vec::new(),
+            other_reports: 0,
             faults: Vec::new(),
             followed: Vec::new(),
             catalog: Arc::new(Mutex::new(Catalog { liveness, ..Catalog::default() })),
@@ -178,14 +218,45 @@ impl Cluster {
     }
 
     /// A client of the store for a relay, or for the back end's relay, which is never cut off.
-    fn connect(&self, relay: Option<usize>) -> (StoreClient, AskLiveness) {
+    pub fn connect(&self, relay: Option<usize>) -> (StoreClient, AskLiveness) {
         let (for_store, catalog) = (self.catalog.clone(), self.catalog.clone());
         let liveness: AskLiveness = Arc::new(move || {
-            let catalog = catalog.lock();
-            let liveness = catalog.answers(relay).then(|| catalog.liveness.clone());
-            Box::pin(std::future::ready(liveness.ok_or(io::Error::other("no answer"))))
+            let read = move |it: &mut Catalog| {
+                it.answers(relay).then(|| it.liveness.clone()).ok_or(io::Error::other("no answer"))
+            };
+            ask(catalog.clone(), relay, read).boxed()
         });
-        (StoreClient::simulated(move |ops| for_store.lock().transact(relay, &ops)), liveness)
+        let transact = move |ops: Vec<Op>| {
+            ask(for_store.clone(), relay, move |it| it.transact(relay, &ops)).boxed()
+        };
+        (StoreClient::simulated_far(transact), liveness)
+    }
+
+    pub fn set_round_trip_ms(&mut self, least: u64, most: u64) {
+        self.catalog.lock().round_trip_ms = (least, most);
+    }
+
+    /// Has the catalog be out of every relay's reach for so many seconds.
+    pub async fn run_without_catalog(&mut self, seconds: u64) {
+        self.catalog.lock().is_down = true;
+        self.run(seconds).await;
+        self.catalog.lock().is_down = false;
+    }
+
+    /// Loses the catalog so many requests after the next write of a key with this prefix.
+    pub async fn lose_catalog_after(&mut self, prefix: &'static str, requests: usize) {
+        {
+            let mut catalog = self.catalog.lock();
+            (catalog.counts_from, catalog.requests_left) = (Some(prefix), Some(requests));
+        }
+        let deadline_s = self.now_s + 300;
+        while !self.catalog.lock().is_down {
+            assert!(self.now_s < deadline_s, "nothing is written under {prefix}");
+            self.run(1).await;
+        }
+        self.faults.push((self.now_s, Fault::Lose(None)));
+        self.run(3).await;
+        self.mend(Some(MemoryStore::default()));
     }
 
     fn start_all(&mut self) {
@@ -237,7 +308,7 @@ impl Cluster {
             self.backups.push(self.catalog.lock().contents.clone());
             // It does not wait for a rebuild, since that would take time from the others.
             let after = self.followed.last().map_or("", |it| &it.id);
-            let page = futures_util::FutureExt::now_or_never(self.read(after));
+            let page = self.read(after).now_or_never();
             self.followed.extend(page.and_then(Result::ok).into_iter().flat_map(|it| it.0));
             sleep(SECOND).await;
             self.now_s += 1;
@@ -246,6 +317,9 @@ impl Cluster {
 
     fn measure(&mut self) {
         for (number, relay) in self.relays.iter().enumerate() {
+            for relay in relay.iter().cycle().take(self.other_reports) {
+                relay.outbox.push(report(number as u32, date_ms(), &[]));
+            }
             let rows = Vec::from_iter(self.calls.iter().flat_map(|it| it.rows(number, self.now_s)));
             let Some(relay) = relay.as_ref().filter(|_| !rows.is_empty()) else { continue };
             let bytes = |row: &Row| if let Row::Viewer(it) = row { it.counts.bytes } else { 0 };

@@ -50,7 +50,7 @@ pub fn of_any_kind(rng: &mut fastrand::Rng, relays: usize) -> Fault {
     }
 }
 
-fn of_kind(events: &[Event], kind: &str) -> Vec<Value> {
+pub fn of_kind(events: &[Event], kind: &str) -> Vec<Value> {
     events.iter().map(|it| json!(it)).filter(|it| it["type"] == kind).collect()
 }
 
@@ -117,10 +117,42 @@ async fn relays_that_die_with_the_catalog_take_back_no_event_and_only_their_last
     }
 }
 
+/// A cluster in which one call is about to be filmed.
+pub fn filming(seed: u64, relays: usize) -> Cluster {
+    let mut cluster = Cluster::new(seed, relays);
+    cluster.calls.push(Call::draw(&mut fastrand::Rng::with_seed(seed), 1, 5, relays));
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_fact_is_told_once_though_the_catalog_is_lost_between_any_two_requests() {
+    // Every copier has taken a turn within 60 requests.
+    for (seed, requests) in (0..6).flat_map(|seed| (0..60).map(move |it| (seed, it))) {
+        let mut cluster = filming(seed, 1 + seed as usize % 3);
+        let end_s = cluster.calls[0].during.end;
+        cluster.run(if seed < 3 { end_s } else { 3 }).await;
+        cluster.lose_catalog_after("events/", requests).await;
+        cluster.run(end_s + 40).await;
+        assert_exact(&cluster, seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_fact_is_told_once_though_the_catalog_is_lost_again_while_it_is_refilled() {
+    for requests in 0..150 {
+        let seed = requests as u64;
+        let mut cluster = filming(seed, 1 + requests % 3);
+        cluster.run(cluster.calls[0].during.end).await;
+        cluster.lose_catalog_after("events/", requests % 20).await;
+        cluster.lose_catalog_after(KEEPER, requests / 3).await;
+        cluster.run(60).await;
+        assert_exact(&cluster, seed).await;
+    }
+}
+
 /// A cluster in which one call has been billed.
 async fn billed(relays: usize) -> Cluster {
-    let mut cluster = Cluster::new(0, relays);
-    cluster.calls.push(Call::draw(&mut fastrand::Rng::with_seed(0), 1, 5, relays));
+    let mut cluster = filming(0, relays);
     cluster.run(100).await;
     assert_eq!(bill(&cluster.followed)[2], cluster.owed()[2]);
     cluster

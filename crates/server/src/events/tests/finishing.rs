@@ -10,14 +10,19 @@ use crate::events::FinishedRecording;
 use crate::events::host::date_ms;
 use crate::events::outbox::Outbox;
 use panorelay_control::events::event::EventKind;
+use panorelay_control::events::noted::{ListedNote, NamedNote, NoteState};
 
 /// What a listing of any call gives.
 #[derive(Default)]
-struct Listing(Mutex<Option<Vec<Listed>>>);
+struct Listing(Mutex<Option<Vec<Listed>>>, Mutex<Vec<ListedNote>>);
 
 impl Calls for Listing {
     fn list(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<Vec<Listed>>> {
         Box::pin(async move { self.0.lock().clone() })
+    }
+
+    fn list_notes(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<Vec<ListedNote>>> {
+        Box::pin(async move { Some(self.1.lock().clone()) })
     }
 
     fn is_closed(&self, _: &CallName) -> bool {
@@ -95,6 +100,21 @@ async fn a_marked_recording_is_told_without_a_call_and_again_only_if_it_has_chan
         assert_eq!(site.told().await, [(2, 4.0), (2, 20.0)][..told]);
         assert!(!site.has_marks().await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recording_and_a_note_that_are_looked_at_together_are_both_told() {
+    let site = Site::new().await;
+    let note = NamedNote { id: "a".into(), version: 1, take: 1 };
+    let state = NoteState { note, is_deleted: false };
+    site.listing.1.lock().push(ListedNote { state, visit: None, written_ms: 0 });
+    site.lists(&[listed(1, 9.0)]);
+    site.marks(1).await;
+    let notebook = "hall".parse::<CallName>().unwrap().notebook();
+    stored::write(&site.store, ended::mark(notebook, TakeId(1))).await.unwrap();
+    let mut told = types(&site.start().events_after(60).await);
+    told.sort_by_key(Value::to_string);
+    assert_eq!(told, ["note.saved", "recording.finished"]);
 }
 
 #[tokio::test(start_paused = true)]
