@@ -129,7 +129,8 @@ impl Decided {
         }
         // By the time that it takes effect, others may have come in beyond the cut.
         if let Some((lock, held)) = made.lock().zip(self.census.held.as_ref()) {
-            made.adopt(&Decisions::naming(lock, held.clone()));
+            known.to_mut().adopt(&made);
+            made.adopt(&Decisions::naming(lock, known.seats_to_name(held.clone())));
         }
         self.withheld.adopt(&made);
     }

@@ -120,8 +120,9 @@ impl Decisions {
         Some(self.named.get(&self.lock()?)?.seats())
     }
 
-    /// The seats that passed the lock which the present one has replaced, if no unlocking came between.
-    pub fn inherited_seats(&self) -> SeatSet {
+    /// The seats that the present lock is to name, if these are `held`. A lock that replaces another, with no
+    /// unlocking between, names those that passed that one: a seat is held for a while after it has been put out.
+    pub fn seats_to_name(&self, held: SeatSet) -> SeatSet {
         let standing = self.standing(Subject::Lock);
         let locks = self.acts.get(&Subject::Lock).into_iter().flatten().copied();
         // A lock that was replaced before it had named its seats says nothing of them.
@@ -130,7 +131,7 @@ impl Decisions {
         let earlier = Vec::from_iter(earlier.filter(|&it| is_telling(it)));
         let before = self.best(&earlier);
         let Some(named) = before.and_then(|it| self.named.get(&it.lock()?)) else {
-            return SeatSet::default();
+            return held;
         };
         let was_let_in = |&it: &ParticipantId| {
             !self.is_removed(it) && self.standing(Subject::Entry(it)) > before

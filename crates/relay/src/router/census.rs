@@ -165,7 +165,7 @@ impl CallRouter {
             && let Some(held) = self.held_seats(cx)
             && !may_lack_seats(&held, cx.now - since)
         {
-            let seats = held.union(&self.keeper.decisions.inherited_seats());
+            let seats = self.keeper.decisions.seats_to_name(held);
             self.on_decisions(false, &Decisions::naming(lock, seats), cx);
         }
     }

@@ -3,7 +3,7 @@
 use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::{ParticipantId, Ruling};
+use panorelay_proto::room::{Order, ParticipantId, Ruling};
 use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::{ingest, running};
@@ -11,6 +11,7 @@ use crate::decisions::{assert_guarded, guard, guarded, leave, restart, stop_came
 use crate::knocks::assert_let_in;
 use crate::returns::guide_at;
 use crate::room::{join, room};
+use crate::runs::order;
 use crate::tickets::{LINK, Puppet, admitted, door, knock, replace_link};
 use crate::world::{World, take};
 
@@ -364,4 +365,29 @@ fn a_lock_names_whoever_has_been_silent_for_half_a_minute_when_it_is_made() {
     let back = show(&mut world, 0, ticket);
     stay(&mut world, &[guide, back], 1000);
     assert_eq!(back.refusal(&world), None, "the viewer is locked out");
+}
+
+#[test]
+fn a_second_lock_does_not_let_in_whom_the_first_has_put_out() {
+    let (mut world, far) = homes_and_others();
+    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
+    let (peer, ticket) = (guide_at(&mut world, far[1].0, EVE), admitted(&mut world, LINK));
+    let old = show(&mut world, home, ticket);
+    stay(&mut world, &[guide, peer, old], 2000);
+    cut_off(&mut world, far);
+    stay(&mut world, &[guide, peer, old], 5000);
+    lock(&mut world, guide);
+    stay(&mut world, &[guide, peer, old], 2000);
+    let ticket = knock(&mut world, home, LINK).ticket(&world);
+    let late = show(&mut world, home, ticket);
+    stay(&mut world, &[guide, peer, old, late], 2000);
+    heal(&mut world);
+    stay(&mut world, &[guide, peer, old, late], 3000);
+    assert!(late.was_fed(&world) && late.refusal(&world) == Some(Reason::Locked));
+    order(&mut world, home, Some(Order::Lock));
+    stay(&mut world, &[guide, peer, old], 1000);
+    let ticket = late.ticket(&world);
+    let again = show(&mut world, home, ticket);
+    stay(&mut world, &[guide, peer, old, again], 1000);
+    assert_eq!([old, again].map(|it| it.refusal(&world)), [None, Some(Reason::Locked)]);
 }
