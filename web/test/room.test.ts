@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { Eye } from "../src/input/eye";
 import { markerOf, spotAt } from "../src/room/markers";
+import { Room } from "../src/room/room";
 import { VoiceClock } from "../src/room/voices";
 import { gaze } from "../src/sphere";
 
@@ -36,4 +37,18 @@ test("a voice keeps its pace through jitter, starts anew after a silence, and pl
   expect(burst).toEqual(burst.map((_, step) => 1780 + 20 * step));
   // What is said after a silence of a second follows that, and the silence is shortened.
   expect([play(301, 2700), play(600, 9000)]).toEqual([4940, 9060]);
+});
+
+test("the mark of a recording shows on a page that has yet to have a picture", () => {
+  const room = new Room({}, new Eye(), () => {}, new AbortController().signal);
+  room.hear({ type: "call", recorded: true, locked: false });
+  const markWhen = (status: "waiting" | "reconnecting" | "ended") => {
+    room.onStatus(status, undefined);
+    return room.isRecorded;
+  };
+  expect([markWhen("waiting"), markWhen("reconnecting"), markWhen("ended")]).toEqual([
+    true,
+    true,
+    false,
+  ]);
 });

@@ -174,6 +174,9 @@ pub struct CallMarks {
     pub recorded: bool,
     /// Whether newcomers must knock.
     pub locked: bool,
+    /// Whether the take has had pictures, and its camera has fallen silent without finishing it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub interrupted: bool,
 }
 
 /// What the owner of a call may have done.

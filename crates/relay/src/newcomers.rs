@@ -240,7 +240,10 @@ impl ViewerSession {
                 }
                 self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
                 if decisions.is_locked() {
-                    cx.net.send(conn, Message::Marks(CallMarks { locked: true, recorded: false }));
+                    cx.net.send(
+                        conn,
+                        Message::Marks(CallMarks { locked: true, ..CallMarks::default() }),
+                    );
                 }
                 if !unreached.is_empty() {
                     cx.net.send(conn, Message::Fallbacks { endpoints: unreached, has_near: false });

@@ -97,6 +97,11 @@ fn role(id: ParticipantId, token_role: Role, guides: bool, decisions: &Decisions
     }
 }
 
+/// Whether a participant in this role has been muted. Only the owner can mute a guide.
+fn is_muted(id: ParticipantId, role: Role, decisions: &Decisions) -> bool {
+    decisions.is_muted_by_owner(id) || role < Role::Guide && decisions.may_speak(id) == Some(false)
+}
+
 /// The most that the egress allows one listener: of signals, and of voices in bundles.
 fn caps(cx: &Context<'_>) -> [Rate; 2] {
     let (summary, pacer) = (&cx.shard.summary, &cx.shard.pacer);
@@ -423,7 +428,8 @@ impl Room {
         let Presence { name, guide, hand, microphone, .. } =
             attendee.map(|it| it.presence.clone()).unwrap_or_default();
         let role = role(viewer.id, viewer.token_role, guide, decisions);
-        let microphone = microphone && role >= Role::Speaker;
+        let microphone =
+            microphone && role >= Role::Speaker && !is_muted(viewer.id, role, decisions);
         let has_signalled = attendee.is_some_and(|it| now < it.signals_until);
         let stands_out = role == Role::Guide
             || hand
@@ -473,7 +479,7 @@ impl Room {
                 attendee.listed_at = cx.now;
                 continue;
             };
-            let muted = role < Role::Guide && decisions.may_speak(attendee.id) == Some(false);
+            let muted = is_muted(attendee.id, role, decisions);
             let told = Told {
                 role,
                 muted,

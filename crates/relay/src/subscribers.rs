@@ -173,7 +173,7 @@ impl Subscribers {
         }
     }
 
-    /// Tells everyone whether the call is recorded and whether it is locked, if that has changed.
+    /// Tells everyone the call's marks, if those have changed.
     pub fn send_marks(&mut self, cx: &mut Context<'_>) {
         let recorded = self.homes.as_ref().is_some_and(|homes| {
             let has_camera = |home| {
@@ -182,7 +182,12 @@ impl Subscribers {
             };
             homes.record.is_on() && !homes.ended && homes.relays().any(has_camera)
         });
-        let marks = CallMarks { recorded, locked: self.room.decided.decisions.is_locked() };
+        let has_begun = self.cache.as_ref().is_some_and(|cache| cache.newest().is_some());
+        let interrupted = has_begun
+            && self.notice == Notice::Waiting
+            && self.homes.as_ref().is_some_and(|homes| !homes.ended);
+        let locked = self.room.decided.decisions.is_locked();
+        let marks = CallMarks { recorded, locked, interrupted };
         if std::mem::replace(&mut self.marks, marks) != marks {
             self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Marks(self.marks)));
         }
@@ -260,6 +265,7 @@ impl Subscribers {
             if self.notice == Notice::Waiting {
                 // The mark comes before the picture.
                 self.room.without_camera.clear();
+                self.notice = Notice::Live;
                 self.send_marks(cx);
                 self.announce(Notice::Live, cx);
             }

@@ -310,7 +310,11 @@ impl Session {
         if !self.wants_video && viewer.is_connected() {
             self.tracker.on_connected(self.now);
         }
-        let status = self.tracker.status(self.now);
+        let status = match self.tracker.status(self.now) {
+            // A page that has come while the camera is away has had no picture to tell by.
+            Status::Waiting if self.marks.interrupted => Status::Reconnecting,
+            status => status,
+        };
         if std::mem::replace(&mut self.status, status) != status {
             self.outbox.push(&Output::Status { status, cause: self.tracker.cause() }, &[]);
         }

@@ -87,9 +87,11 @@ export class Room {
     return this.own;
   }
 
-  /** Whether the camera is recording, and so everyone's voices too. */
+  /** Whether the camera is recording, and so everyone's voices too. It may do that without pictures. */
   get isRecorded(): boolean {
-    return this.isInformed && this.hasCamera && this.call.recorded;
+    // A page that hears no relay may still be heard by one.
+    const mayBeHeard = this.isInformed || this.own.microphone;
+    return mayBeHeard && this.status !== "ended" && this.call.recorded;
   }
 
   /** @internal Whether there is a recording to go back in, although its camera may be away. */
@@ -266,7 +268,8 @@ export class Room {
       const wasListener = this.view?.role === "listener";
       this.view = output.view;
       if (wasListener && this.maySpeak && this.own.hand) this.raiseHand(false);
-      if (this.own.microphone && !this.maySpeak) void this.setMicrophone(false);
+      if (this.own.microphone && (!this.maySpeak || this.view.muted))
+        void this.setMicrophone(false);
       this.emit("change", undefined);
     } else if (output.type === "call") {
       this.call = output;

@@ -57,7 +57,7 @@ function prepareNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer): v
     if ((element as ViewerElement).viewer === viewer) bindNotes(element, root, viewer);
   };
   viewer.on("change", () => {
-    if (isAsked || viewer.status !== "live") return;
+    if (isAsked || (viewer.status !== "live" && viewer.status !== "reconnecting")) return;
     isAsked = true;
     setTimeout(() => load().catch(console.warn), NOTES_DELAY_MS);
   });

@@ -135,7 +135,7 @@ function showButtons(player: HTMLElement, room: Room): void {
   // A microphone that is on can always be seen, and turned off.
   show(
     "#microphone",
-    presence.microphone || (maySpeak && !isOut && canSpeak()),
+    presence.microphone || (maySpeak && !isOut && !view?.muted && canSpeak()),
     presence.microphone,
   );
   show("#people", view !== undefined);

@@ -63,6 +63,20 @@ test("a camera that drops out and returns by each protocol stays one call and on
   }
   expect(takes.size).toBe(1);
 
+  // Voices are still recorded, so a page that opens or reloads only now must say so too.
+  const late = await site.open(link);
+  await late.getByText("The camera is reconnecting").waitFor();
+  await late.locator(".recording").waitFor();
+  await late.locator("#written").waitFor();
+  await late.close();
+  const talking = await site.open(await linkOf(guide, "Talk to the viewers"));
+  for (const act of [async () => {}, () => talking.reload()]) {
+    await act();
+    await talking.locator(".recording").waitFor();
+    await talking.locator("#microphone").waitFor();
+  }
+  await talking.close();
+
   guide.on("dialog", (dialog) => dialog.accept());
   await guide.getByRole("button", { name: "Replace the viewers' link" }).click();
   await expect.poll(() => linkOf(owner, "Watch"), { timeout: 60_000 }).not.toBe(link);

@@ -12,7 +12,7 @@ use panorelay_proto::room::{Role, Turn};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
-use super::{Attendance, Room};
+use super::{Attendance, Room, is_muted};
 use crate::board::{Board, Cursor, Delivery, Encoded, Reader, Submission, answer, kept_since_ms};
 use crate::context::Context;
 use crate::limits::RateLimit;
@@ -36,10 +36,9 @@ impl Room {
             return;
         }
         let (from, decisions) = (attendee.id, &self.decided.decisions);
-        let leads = attendee.role(decisions) == Role::Guide;
-        let is_muted = decisions.is_muted_by_owner(from)
-            || decisions.is_removed(from)
-            || !leads && decisions.may_speak(from) == Some(false);
+        let role = attendee.role(decisions);
+        let leads = role == Role::Guide;
+        let is_muted = is_muted(from, role, decisions) || decisions.is_removed(from);
         let judged = Draft::from_json(draft).and_then(|draft| match draft.to {
             _ if turn.1 == 0 => Err(PostRefusal::Malformed),
             _ if is_muted => Err(PostRefusal::Muted),

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::{ParticipantId, Presence, Role, RoomView, Ruling, Voice};
+use panorelay_proto::room::{Order, ParticipantId, Presence, Role, RoomView, Ruling, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Reason;
 
 use crate::calls::running;
 use crate::refusals::relays;
+use crate::runs::order;
 use crate::world::{Node, Watched, World};
 
 /// Adds a participant whose token has this role. A guide takes no video.
@@ -416,5 +417,21 @@ fn a_relay_whose_packets_to_its_peers_stutter_interrupts_no_voice() {
             let has_gap = heard.windows(2).any(|pair| (pair[1].1 - pair[0].1).as_ms() > 500.0);
             assert!(!has_gap, "a voice had a gap");
         }
+    }
+}
+
+#[test]
+fn a_guide_whom_the_owner_has_muted_is_told_so_and_is_listed_without_a_microphone() {
+    let mut world = running(2, 1000.0, 0);
+    let [gus, ann] = [("guide", "gus"), ("speaker", "ann")].map(|it| join(&mut world, it.0, it.1));
+    let presence = Presence { guide: true, microphone: true, ..Presence::default() };
+    act(&mut world, gus, |viewer, _, _| viewer.set_presence(presence));
+    world.run(2500);
+    let id = room(&world, gus).you;
+    for (ruling, is_muted) in [(Ruling::Muted, true), (Ruling::Allowed, false)] {
+        order(&mut world, 0, Some(Order::Rule(id, ruling)));
+        world.run(2000);
+        let listed = room(&world, ann).participants.iter().find(|it| it.id == id).unwrap();
+        assert_eq!((room(&world, gus).muted, listed.microphone), (is_muted, !is_muted));
     }
 }
