@@ -5,12 +5,13 @@ mod sequence;
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{Extent, HeldTwice, Key, Manifest};
+use panorelay_proto::recording::{Extent, HeldTwice, Key, Manifest, Shown};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Reply, Request, RequestId, Revision};
 
 use crate::ages::Ages;
 use crate::audit::{self, Auditor};
+use crate::deletion::{Check, Deletion};
 use crate::encoding::decode;
 use crate::handover::Handover;
 use crate::interface::{CatalogError, Config, Drain, Event, Inspection, Inventory, QueryId, Scope};
@@ -18,7 +19,7 @@ use crate::job::Placement;
 use crate::lease::Lease;
 use crate::lookup::Lookup;
 use crate::params::params;
-use crate::placer::{Placed, Placer};
+use crate::placer::{Placed, Placer, Surveyed};
 use crate::progress::Progress;
 use crate::queries::Queries;
 use crate::registration::Registration;
@@ -135,8 +136,9 @@ impl Catalog {
         let job = self.writer.job(&manifest.key());
         let commit = Commit { manifest: manifest.clone(), progress: Progress::of(manifest, held) };
         (job.demands.commit, job.committed_at) = (Some(commit), now);
+        // A camera that has been given up may come back to a visit that is just being deleted.
         if job.placement == Placement::NotBegun
-            && manifest.lacks_place()
+            && (manifest.lacks_place() || manifest.presumed_end.is_some())
             && job.attachment.is_none()
         {
             self.last_id += 1;
@@ -163,10 +165,18 @@ impl Catalog {
         id
     }
 
-    /// Replaces a take's record by a tombstone, or makes one.
-    pub fn delete(&mut self, now: Time, key: Key, extent: Extent) -> QueryId {
-        let id = QueryId(self.next_id());
-        self.writer.job(&key).demands.deletions.push((id, extent, now + params().patience));
+    /// Replaces a take's record by a tombstone, or makes one. It is refused if that would erase a take that has
+    /// a writer, or one of the visit that was not `shown`.
+    pub fn delete(
+        &mut self,
+        now: Time,
+        key: Key,
+        extent: Extent,
+        shown: Option<BTreeSet<Shown>>,
+    ) -> QueryId {
+        let (id, fails_at) = (QueryId(self.next_id()), now + params().patience);
+        let deletion = Deletion { id, extent, shown, fails_at, check: Check::NotBegun };
+        self.writer.job(&key).demands.deletions.push(deletion);
         self.schedule.hurry(now);
         id
     }
@@ -387,16 +397,32 @@ impl Catalog {
     }
 
     fn absorb_survey(&mut self, now: Time, id: QueryId, results: Option<&Results>) {
-        let Some(Placed { newcomer, changed }) = self.placer.absorb(now, id, results) else {
-            return;
-        };
+        match self.placer.absorb(now, id, results) {
+            Some(Surveyed::Placed(placed)) => self.absorb_places(now, placed),
+            Some(Surveyed::Checked { key, id, outcome }) => {
+                let deletions = &mut self.writer.job(&key).demands.deletions;
+                let Some(at) = deletions.iter().position(|it| it.id == id) else { return };
+                match outcome {
+                    Ok(check) => deletions[at].check = check,
+                    Err(why) => self.events.push(Event::Deleted(deletions.remove(at).id, Err(why))),
+                }
+                self.schedule.hurry(now);
+            }
+            None => {}
+        }
+    }
+
+    fn absorb_places(&mut self, now: Time, Placed { newcomer, changed, deletions_at }: Placed) {
         if let Some(key) = newcomer {
-            self.writer.job(&key).placement = Placement::Over;
+            let job = self.writer.job(&key);
+            job.placement = Placement::Over;
+            job.demands.surveyed_at = job.demands.surveyed_at.or(deletions_at);
             self.schedule.hurry(now);
         }
         for place in changed {
-            let key = place.take.key();
-            self.writer.job(&key).demands.placed = Some(place.into());
+            let demands = &mut self.writer.job(&place.take.key()).demands;
+            demands.surveyed_at = demands.surveyed_at.or(deletions_at);
+            demands.placed = Some(place.into());
             self.schedule.hurry(now);
         }
     }

@@ -183,6 +183,9 @@ pub enum CatalogError {
     /// An expiry did not know of all frames of its take, or the take's camera is back.
     #[error("its camera has come back, so it has not expired")]
     Grown,
+    /// A deletion would erase a take that has a writer, or more than its listing has shown.
+    #[error("a camera is adding to it, or has just done so")]
+    InUse,
     /// The value of this key cannot be decoded.
     #[error("the catalog's entry {0} is damaged, or was written by a later release")]
     Unreadable(String),

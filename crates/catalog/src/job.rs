@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use panorelay_proto::recording::{Extent, Manifest};
+use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::Revision;
 
-use crate::interface::{Inspection, QueryId};
+use crate::deletion::{Check, Deletion, Role};
+use crate::interface::Inspection;
 use crate::params::params;
 use crate::progress::Holder;
-use crate::record::Record;
+use crate::record::{Record, is_guarded};
 use crate::update::Commit;
 use crate::uploads::Number;
 
@@ -38,9 +39,10 @@ pub struct Demands {
     pub is_indexed: bool,
     /// The relay's inbox names it.
     pub notice: bool,
-    /// The deletions that wait, and when each fails.
-    pub deletions: Vec<(QueryId, Extent, Time)>,
+    pub deletions: Vec<Deletion>,
     pub placed: Option<Box<Place>>,
+    /// The revision of [`keys::deletions`](crate::keys::deletions) in the survey that the place or the commit follows.
+    pub surveyed_at: Option<Revision>,
     /// The final manifest that the archive has.
     pub retired: Option<Manifest>,
     pub inspection: Option<Inspection>,
@@ -49,6 +51,23 @@ pub struct Demands {
 impl Demands {
     pub fn begins_visit_at(&self) -> Option<Revision> {
         self.placed.as_ref()?.begins_visit_at
+    }
+
+    /// What the write that meets them has to do with the call's deletions.
+    pub fn role(&self, key: &Key) -> Option<Role> {
+        let checked_at = self.deletions.iter().filter_map(Deletion::checked_at).min();
+        let adds = match &self.placed {
+            Some(placed) => !placed.take.deleted,
+            None => self.commit.is_some(),
+        };
+        let role = checked_at.map(Role::Deletes).or(adds.then_some(Role::Adds(self.surveyed_at)));
+        role.filter(|_| is_guarded(key))
+    }
+
+    /// Has its deletions checked again.
+    pub fn void_checks(&mut self) {
+        let checked = self.deletions.iter_mut().filter(|it| it.checked_at().is_some());
+        checked.for_each(|it| it.check = Check::NotBegun);
     }
 
     /// Adds older demands that were not met.
@@ -62,6 +81,7 @@ impl Demands {
         self.notice |= older.notice;
         self.deletions.append(&mut older.deletions);
         self.placed = self.placed.take().or(older.placed);
+        self.surveyed_at = older.surveyed_at.or(self.surveyed_at);
         self.retired = self.retired.take().or(older.retired);
         self.inspection = self.inspection.take().or(older.inspection);
     }
@@ -115,7 +135,7 @@ impl Job {
     pub fn is_urgent(&self, ready: bool) -> bool {
         let demands = &self.demands;
         demands.commit.is_some() && self.placement != Placement::UnderWay && !self.has_fast_commit()
-            || ready && !demands.deletions.is_empty()
+            || ready && demands.deletions.iter().any(|it| it.check != Check::UnderWay)
             || demands.placed.is_some()
             || demands.scan
             || demands.recovery
@@ -135,8 +155,11 @@ impl Job {
         if self.placement == Placement::UnderWay {
             self.demands.commit = taken.commit.take();
         }
-        if !ready {
-            self.demands.deletions = std::mem::take(&mut taken.deletions);
+        let waits = |it: &mut Deletion| !ready || it.check == Check::UnderWay;
+        self.demands.deletions.extend(taken.deletions.extract_if(.., waits));
+        // A place would have the tombstone cover another visit than was checked.
+        if taken.deletions.iter().any(|it| it.checked_at().is_some()) {
+            taken.placed = None;
         }
         taken.report |= self.changed.take().is_some();
         taken
@@ -157,6 +180,7 @@ impl Job {
     pub fn is_finished(&self) -> bool {
         !self.needs_record(true)
             && self.demands.commit.is_none()
+            && self.demands.deletions.is_empty()
             && self.attachment.is_none()
             && self.changed.is_none()
     }

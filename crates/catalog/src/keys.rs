@@ -41,12 +41,26 @@ pub fn guard(epoch: u64) -> String {
 /// An empty key that is written whenever a take begins a visit of this call. Calls share a few thousand,
 /// so that they do not pile up.
 pub fn visits(call: &CallName) -> String {
-    format!("visits/{}", checksum(call.as_str().as_bytes()) % 4096)
+    shared("visits", call)
+}
+
+/// An empty key that is written with each record of a call that is placed, or takes a commit. Calls share these too.
+pub fn growth(call: &CallName) -> String {
+    shared("growth", call)
+}
+
+/// An empty key that is written with the first tombstone of each visit of a call. Calls share these too.
+pub fn deletions(call: &CallName) -> String {
+    shared("deletions", call)
+}
+
+fn shared(prefix: &str, call: &CallName) -> String {
+    format!("{prefix}/{}", checksum(call.as_str().as_bytes()) % 4096)
 }
 
 /// An empty key that is written with the first record of each upload to a take's call. Calls share these too.
 pub fn uploads(key: &Key) -> String {
-    format!("uploads/{}", checksum(key.call.as_str().as_bytes()) % 4096)
+    shared("uploads", &key.call)
 }
 
 /// A relay's record.

@@ -13,6 +13,7 @@ mod ages;
 mod audit;
 mod catalog;
 pub mod cluster_id;
+mod deletion;
 mod doubt;
 mod encoding;
 pub mod ended;

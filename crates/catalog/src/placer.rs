@@ -1,6 +1,6 @@
 //! Reads all that [placing](crate::placing) needs of a call, and says which records must change.
 //!
-//! A new take's first commit waits for that. Other calls have their turn in the background: those with
+//! A new take's first commit waits for that, and so does the [deletion](crate::deletion) of a visit. Other calls have their turn in the background: those with
 //! takes of an earlier release or from during a rebuild, and those of which a visit has been deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +11,13 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
-use crate::interface::{QueryId, Scope};
+use crate::deletion::{Check, Proposal};
+use crate::interface::{CatalogError, QueryId, Scope};
 use crate::job::Place;
 use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
 use crate::params::params;
-use crate::placing::{Circumstances, place};
+use crate::placing::{Circumstances, Whole, place};
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::terms::Terms;
@@ -31,22 +32,45 @@ struct Survey {
     call: CallName,
     /// The take whose commit waits, which may have no record yet.
     newcomer: Option<Manifest>,
+    /// The deletion that waits.
+    proposal: Option<Proposal>,
     lookup: Lookup,
     takes: Vec<Manifest>,
     foreign: BTreeSet<TakeId>,
-    /// The revision of [`keys::visits`] before any of those was read.
-    visits_at: Option<Revision>,
+    /// The takes that have writers.
+    written: BTreeSet<Key>,
+    /// The revisions of its [`guards`] before any of those was read.
+    guards_at: Option<[Revision; 3]>,
     /// When to ask the store. Never, while it is being asked.
     due: Time,
 }
 
+/// The keys that are written with whatever could make a survey of a call untrue.
+fn guards(call: &CallName) -> [String; 3] {
+    [keys::visits(call), keys::growth(call), keys::deletions(call)]
+}
+
 /// What has come of a survey.
+#[derive(Debug)]
+pub enum Surveyed {
+    Placed(Placed),
+    /// How the deletion of this take stands, or why it is refused.
+    Checked {
+        key: Key,
+        id: QueryId,
+        outcome: Result<Check, CatalogError>,
+    },
+}
+
+/// The places that a survey has found.
 #[derive(Debug, Default)]
 pub struct Placed {
     /// The take whose commit need wait no longer.
     pub newcomer: Option<Key>,
     /// The takes that have got a place, or that a deletion covers.
     pub changed: Vec<Place>,
+    /// The revision of [`keys::deletions`] for which that holds.
+    pub deletions_at: Option<Revision>,
 }
 
 /// One relay's surveys.
@@ -57,7 +81,7 @@ pub struct Placer {
     waits_until: Time,
     /// When each take that has yet to be placed began, by its camera's word.
     began: BTreeMap<Key, Time>,
-    /// The takes that are being written into a visit which has others.
+    /// The versions that are being written into a note which has others.
     joining: BTreeSet<Key>,
     /// Whether disks forget archived takes, so that a rebuilt catalog lacks those at first.
     pub relies_on_archive: bool,
@@ -72,16 +96,23 @@ impl Placer {
     pub fn admit(&mut self, now: Time, id: Option<QueryId>, take: &Manifest, began: Option<Time>) {
         self.began.extend(began.map(|began| (take.key(), began)));
         match id {
-            Some(id) => self.begin(now, id, take.call.clone(), Some(take.clone())),
+            Some(id) => self.begin(now, id, take.call.clone()).newcomer = Some(take.clone()),
             None => self.review(&take.call),
         }
     }
 
-    fn begin(&mut self, now: Time, id: QueryId, call: CallName, newcomer: Option<Manifest>) {
+    /// Begins to find out what a deletion would cover.
+    pub fn check(&mut self, now: Time, id: QueryId, proposal: Proposal) {
+        let call = proposal.key.call.clone();
+        self.begin(now, id, call).proposal = Some(proposal);
+    }
+
+    fn begin(&mut self, due: Time, id: QueryId, call: CallName) -> &mut Survey {
         let lookup = Lookup::new(&Scope::Call(call.clone()), None, MAX_PAGE);
-        let (takes, foreign, visits_at) = Default::default();
-        self.open
-            .insert(id, Survey { call, newcomer, lookup, takes, foreign, visits_at, due: now });
+        let (newcomer, proposal, takes, foreign, written, guards_at) = Default::default();
+        let survey =
+            Survey { call, newcomer, proposal, lookup, takes, foreign, written, guards_at, due };
+        self.open.entry(id).or_insert(survey)
     }
 
     /// Has a call surveyed in the background.
@@ -99,7 +130,7 @@ impl Placer {
             // The listing's next page goes first.
             self.waits_until = self.waits_until.max(now + params().min_interval);
         }
-        let visit = |it: &'a Manifest| Some((&it.call, it.visit_id()?));
+        let visit = |it: &'a Manifest| Some((&it.call, Whole::of(it)?));
         let tombstones = takes.clone().filter(|it| it.extent == Some(Extent::Visit));
         let deleted: BTreeSet<_> = tombstones.filter_map(visit).collect();
         for take in takes.filter(|it| !it.deleted) {
@@ -112,7 +143,7 @@ impl Placer {
     /// Notes that a take's record has its place.
     pub fn note_placed(&mut self, key: &Key) {
         self.began.remove(key);
-        // Its visit may have been deleted since the survey, by a relay that could not see this take yet.
+        // Its note may have been deleted since the survey, by a relay that could not see this version yet.
         if self.joining.remove(key) {
             self.review(&key.call);
         }
@@ -145,28 +176,36 @@ impl Placer {
             && let Some(call) = self.waiting.pop_first()
         {
             *last_id += 1;
-            self.begin(now, QueryId(*last_id), call, None);
+            self.begin(now, QueryId(*last_id), call);
         }
         let ask = |(&id, survey): (&QueryId, &mut Survey)| {
             survey.due = Time::NEVER;
             let mut ops = survey.lookup.ops();
             ops.extend(Terms::ops(&survey.call));
             ops.extend([keys::ADOPTED, cluster_id::KEY].map(|key| Op::Get(key.into())));
-            ops.push(Op::Get(keys::visits(&survey.call)));
+            ops.extend(guards(&survey.call).map(Op::Get));
             (id, ops)
         };
         self.open.iter_mut().filter(|(_, it)| it.due <= now).map(ask).collect()
     }
 
     /// Takes in the store's answer, or that it gave none.
-    pub fn absorb(&mut self, now: Time, id: QueryId, results: Option<&Results>) -> Option<Placed> {
+    pub fn absorb(
+        &mut self,
+        now: Time,
+        id: QueryId,
+        results: Option<&Results>,
+    ) -> Option<Surveyed> {
         let survey = self.open.get_mut(&id)?;
         survey.due = if results.is_some() { now } else { now + params().min_interval * 2.0 };
         let results = results?;
-        survey.visits_at.get_or_insert(results.revision_of(&keys::visits(&survey.call)));
+        let found_at = guards(&survey.call).map(|it| results.revision_of(&it));
+        let [visits_at, growth_at, deletions_at] = *survey.guards_at.get_or_insert(found_at);
         let page = survey.lookup.absorb(results).transpose()?;
         if let Ok(Page { items, next, .. }) = &page {
             survey.takes.extend(items.iter().map(|it| it.record.manifest(&it.key)));
+            let written = items.iter().filter(|it| it.record.has_writer(&it.key));
+            survey.written.extend(written.map(|it| it.key.clone()));
             survey.foreign.extend(adoption::foreign(items, results));
             if next.is_some() {
                 survey.lookup =
@@ -177,12 +216,23 @@ impl Placer {
         let survey = self.open.remove(&id)?;
         let newcomer = survey.newcomer.as_ref().map(Manifest::key);
         let epoch = results.value::<Epoch>(keys::EPOCH).ok().flatten();
+        if let Some(proposal) = survey.proposal {
+            let outcome = page.and_then(|_| match epoch.is_some_and(|it| it.is_ready) {
+                false => Ok(Check::NotBegun),
+                true if proposal.is_safe(&survey.takes, &survey.written) => {
+                    Ok(Check::Passed(growth_at))
+                }
+                true => Err(CatalogError::InUse),
+            });
+            return Some(Surveyed::Checked { key: proposal.key, id: proposal.id, outcome });
+        }
         // Neither a rebuild nor another relay's damaged progress may keep a take from being saved.
         let Some(epoch) = epoch.filter(|it| it.is_ready && page.is_ok()) else {
             self.put_off(now, &survey.call);
-            return Some(Placed { newcomer, changed: Vec::new() });
+            return Some(Surveyed::Placed(Placed { newcomer, ..Placed::default() }));
         };
-        Some(Placed { newcomer, changed: self.conclude(now, survey, &epoch, results) })
+        let changed = self.conclude(now, survey, visits_at, &epoch, results);
+        Some(Surveyed::Placed(Placed { newcomer, changed, deletions_at: Some(deletions_at) }))
     }
 
     fn put_off(&mut self, now: Time, call: &CallName) {
@@ -193,7 +243,8 @@ impl Placer {
     fn conclude(
         &mut self,
         now: Time,
-        Survey { call, newcomer, mut takes, foreign, visits_at, .. }: Survey,
+        Survey { call, newcomer, mut takes, foreign, .. }: Survey,
+        visits_at: Revision,
         epoch: &Epoch,
         results: &Results,
     ) -> Vec<Place> {
@@ -236,14 +287,13 @@ impl Placer {
             }
             if new.lacks_place() {
                 self.put_off(now, &call);
-            } else if !is_first {
+            } else if new.deleted || !old.lacks_place() {
                 self.began.remove(&new.key());
-                if old.visit.is_none() && old.stream.is_some() && !new.deleted {
-                    self.joining.insert(new.key());
-                }
+            } else if !is_first && old.visit.is_none() && call.is_notebook() {
+                self.joining.insert(new.key());
             }
             if new != *old {
-                changed.push(Place { take: new, begins_visit_at: visits_at.filter(|_| is_first) });
+                changed.push(Place { take: new, begins_visit_at: is_first.then_some(visits_at) });
             }
         }
         changed

@@ -10,7 +10,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use panorelay_proto::recording::{Extent, Key, Manifest, VisitTag};
+use panorelay_proto::recording::{Extent, Key, Manifest, StreamId, VisitTag};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 
@@ -48,6 +48,26 @@ pub fn place(takes: &mut [Manifest], circumstances: &Circumstances) {
     }
 }
 
+/// What a tombstone with the extent of a visit covers, within its call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Whole {
+    /// The takes of the visit with this id.
+    Visit(u64),
+    /// The versions of the note with this id. Notes share a visit's id if one was placed while the catalog lacked
+    /// the other.
+    Note(StreamId),
+}
+
+impl Whole {
+    /// The one that a take is known to be part of.
+    pub fn of(take: &Manifest) -> Option<Self> {
+        match take.call.is_notebook() {
+            true => take.stream.map(Self::Note),
+            false => take.visit_id().map(Self::Visit),
+        }
+    }
+}
+
 /// The takes of one call. Each is known by its index.
 struct Call<'a> {
     takes: &'a mut [Manifest],
@@ -76,9 +96,9 @@ impl<'a> Call<'a> {
 
     fn spread_deletions(&mut self) {
         let tombstones = self.takes.iter().filter(|it| it.extent == Some(Extent::Visit));
-        let deleted: BTreeSet<_> = tombstones.filter_map(Manifest::visit_id).collect();
-        for take in self.takes.iter_mut() {
-            if take.visit_id().is_some_and(|id| deleted.contains(&id)) {
+        let deleted: BTreeSet<_> = tombstones.filter_map(Whole::of).collect();
+        for take in self.takes.iter_mut().filter(|it| it.visit.is_some()) {
+            if Whole::of(take).is_some_and(|it| deleted.contains(&it)) {
                 take.delete(Extent::Visit);
             }
         }
@@ -189,8 +209,11 @@ impl<'a> Call<'a> {
         // A date that has yet to come is from a wrong clock, and says nothing against a live camera.
         let is_in_term = terms.began_ms() <= manifest.captured_ms().start
             || terms.began_ms() > *now_ms && ages.contains_key(&manifest.key());
+        // A note's take ends when it is written, and begins at a date by some camera's clock.
+        let Range { start, end } = manifest.captured_ms();
+        let made_ms = if manifest.call.is_notebook() { end } else { start };
         // A take can be placed long after it began, and its call may have been made meanwhile.
-        let is_of_call = manifest.captured_ms().start / 1000 >= terms.created_s
+        let is_of_call = made_ms / 1000 >= terms.created_s
             || ages.get(&manifest.key()).is_some_and(|&age| age < JUST_BEGUN);
         let is_foreign = foreign.contains(&manifest.take.id);
         VisitTag {
@@ -240,7 +263,7 @@ impl<'a> Call<'a> {
 
     /// The take just before or after this one, if no end, deletion or long pause lies between them.
     fn neighbour(&self, take: usize) -> Option<usize> {
-        // Each note is a visit by itself, so that one tombstone covers its versions and no other note.
+        // Each note is a visit by itself, so that it expires by its own age.
         if self.takes[take].call.is_notebook() {
             return None;
         }

@@ -86,6 +86,11 @@ pub struct Belonging {
     pub is_end_confirmed: bool,
 }
 
+/// Whether a take has a camera that no deletion may stop. A note is deleted with any version that is being saved.
+pub fn is_guarded(key: &Key) -> bool {
+    !key.call.is_notebook()
+}
+
 impl Ends {
     fn of(manifest: &Manifest) -> Self {
         let Manifest { settled, ended, presumed_end, unsaved_end, doubted_end, .. } = *manifest;
@@ -234,6 +239,7 @@ impl Record {
             copies: copies.collect(),
             uncertainty: Default::default(),
             has_camera: false,
+            has_writer: self.has_writer(key),
         }
     }
 
@@ -273,7 +279,8 @@ impl Record {
     pub fn place(&mut self, placed: &Manifest) {
         self.rank = self.rank.or(placed.rank);
         self.began_ms = self.began_ms.or(placed.began_ms);
-        self.belonging.visit = self.belonging.visit.or(placed.visit);
+        // A tombstone would spread to a visit that its deleter has not seen it in.
+        self.belonging.visit = self.belonging.visit.or(placed.visit.filter(|_| !self.deleted));
         if placed.deleted && self.belonging.visit == placed.visit {
             self.delete(placed.extent);
         }
@@ -311,9 +318,16 @@ impl Record {
     }
 
     /// Whether a deletion would erase frames that it does not mean to. A writer's progress may have more.
-    pub fn has_outgrown(&self, extent: Extent) -> bool {
-        let Extent::Known { frames } = extent else { return false };
+    pub fn has_outgrown(&self, key: &Key, extent: Extent) -> bool {
+        let Extent::Known { frames } = extent else {
+            return is_guarded(key) && self.has_writer(key);
+        };
         !self.deleted && (self.owed().len() > frames || !self.writers.is_empty())
+    }
+
+    /// Whether a relay is confirming its frames. One may be listed for a moment after the camera's own end.
+    pub fn has_writer(&self, key: &Key) -> bool {
+        !self.writers.is_empty() && !self.manifest(key).is_ended_by_camera()
     }
 
     /// Whether an archive that has `manifest`, with the frames that this calls archived, leaves the

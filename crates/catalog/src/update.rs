@@ -69,7 +69,7 @@ impl Update<'_> {
         if let Some(placed) = self.placed {
             record.place(placed);
         }
-        if self.deletes.is_some_and(|extent| !record.has_outgrown(extent)) {
+        if self.deletes.is_some_and(|extent| !record.has_outgrown(self.key, extent)) {
             record.delete(self.deletes);
         }
         if let Some(commit) = self.commit.filter(|_| !record.deleted) {

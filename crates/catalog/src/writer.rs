@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::recording::{Extent, Key};
+use panorelay_proto::recording::{Extent, Key, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
+use crate::deletion::{Check, Guards, Proposal, Role};
 use crate::encoding::encode;
 use crate::interface::{CatalogError, Config, Event, Inventory};
 use crate::job::{Attachment, Demands, Job, Placement};
@@ -55,6 +56,10 @@ pub struct Settled {
 pub struct Output {
     pub events: Vec<Event>,
     pub settled: Vec<Settled>,
+    /// The deletions that wait for a survey.
+    pub proposals: Vec<Proposal>,
+    /// The takes whose commits wait for another, since a visit has been deleted after the last.
+    pub overtaken: Vec<Manifest>,
 }
 
 /// One relay's writes.
@@ -70,6 +75,7 @@ pub struct Writer {
     /// The uploads whose numbers it reads, and the keys that it writes for others.
     read_numbers: Vec<Key>,
     written_uploads: BTreeSet<String>,
+    guards: Guards,
     is_writing_progress: bool,
     /// Whether a record has been written since the progress key. That is then written soon too, so that
     /// a backup without the record shows an older revision of it.
@@ -136,7 +142,7 @@ impl Writer {
         if self.is_writing_progress {
             ops.push(Op::Put(keys::progress(turn.config.relay), encode(&self.progress)));
         }
-        (self.read_numbers, self.written_uploads) = Default::default();
+        (self.read_numbers, self.written_uploads, self.guards) = Default::default();
         let mut bytes = 0;
         for key in self.batch(turn.is_ready) {
             if bytes < MAX_RECORD_BYTES {
@@ -208,6 +214,18 @@ impl Writer {
         let Some((old, revision)) = job.known.clone() else {
             return Some(update::read_record(&key));
         };
+        let unchecked = job.demands.deletions.iter_mut();
+        for deletion in unchecked.filter(|it| turn.is_ready && it.needs_check(&key, old.as_ref())) {
+            deletion.check = Check::UnderWay;
+            let (id, shown) = (deletion.id, deletion.shown.clone());
+            let stored = turn.inventory.stored(&key).map(|it| it.manifest);
+            out.proposals.push(Proposal { id, key: key.clone(), stored, shown });
+        }
+        if !job.needs_record(turn.is_ready)
+            || job.demands.role(&key).is_some_and(|role| self.guards.excludes(&key, role))
+        {
+            return None;
+        }
         let visits_of =
             |key: &Key, it: &Demands| it.begins_visit_at().map(|_| keys::visits(&key.call));
         let visits = visits_of(&key, &job.demands);
@@ -251,7 +269,7 @@ impl Writer {
             placed: demands.placed.as_ref().map(|it| &it.take),
             is_writer: (demands.commit.as_ref())
                 .map_or(job.stays_attached(turn.now), |commit| !commit.manifest.is_closed()),
-            deletes: demands.deletions.iter().map(|&(_, extent, _)| extent).chain(refusal).max(),
+            deletes: demands.deletions.iter().map(|it| it.extent).chain(refusal).max(),
             retired: demands.retired.as_ref(),
             inspection: demands.inspection.as_ref(),
         };
@@ -282,8 +300,9 @@ impl Writer {
             self.settle(turn.now, settled, out);
             return None;
         }
-        self.writes.push(settled);
         let mut write = update::if_record_unchanged(&key, old.as_ref(), revision, ops);
+        settled.demands.role(&key).inspect(|&role| self.guards.add(&key, role, &mut write));
+        self.writes.push(settled);
         if let (Some((name, revision)), Op::If { unchanged, then, otherwise }) =
             (visits, &mut write)
         {
@@ -328,6 +347,7 @@ impl Writer {
             (self.revision, self.has_written_record) = (Some(results.revision), false);
         }
         for mut settled in std::mem::take(&mut self.writes) {
+            self.void_survey(&mut settled, results, out);
             if let Some(revision) = settled.demands.begins_visit_at() {
                 let visits = keys::visits(&settled.key.call);
                 if results.was_read(&visits) && results.revision_of(&visits) != revision {
@@ -357,6 +377,27 @@ impl Writer {
         }
         self.jobs.retain(|_, job| !job.is_finished());
         Ok(())
+    }
+
+    /// Drops what a write has taken from a survey, if it has failed since that no longer holds.
+    fn void_survey(&mut self, settled: &mut Settled, results: &Results, out: &mut Output) {
+        let Settled { key, demands, .. } = settled;
+        let has_changed = |(name, revision): (String, Revision)| {
+            results.was_read(&name) && results.revision_of(&name) != revision
+        };
+        let has_failed = results.was_read(&keys::take(keys::TAKES, key));
+        match demands.role(key).filter(|it| has_failed && it.compares(key).is_some_and(has_changed))
+        {
+            Some(Role::Deletes(_)) => demands.void_checks(),
+            Some(Role::Adds(_)) => {
+                (demands.placed, demands.surveyed_at, demands.report) = (None, None, true);
+                if let Some(commit) = &demands.commit {
+                    self.job(key).placement = Placement::UnderWay;
+                    out.overtaken.push(commit.manifest.clone());
+                }
+            }
+            None => {}
+        }
     }
 
     fn finish_write(
@@ -424,8 +465,7 @@ impl Writer {
                 }
                 Err(error) => {
                     let failed = std::mem::take(job).demands.deletions.into_iter();
-                    out.events
-                        .extend(failed.map(|(id, ..)| Event::Deleted(id, Err(error.clone()))));
+                    out.events.extend(failed.map(|it| Event::Deleted(it.id, Err(error.clone()))));
                 }
             }
         }
@@ -444,6 +484,7 @@ impl Writer {
         for job in self.jobs.values_mut() {
             job.demands.report |= job.attachment.take().is_some();
             (job.known, job.number) = (None, None);
+            job.demands.void_checks();
         }
     }
 
@@ -461,9 +502,8 @@ impl Writer {
     /// Fails the deletions that have waited too long.
     pub fn expire_deletions(&mut self, now: Time, error: &CatalogError, events: &mut Vec<Event>) {
         for job in self.jobs.values_mut() {
-            let expired =
-                job.demands.deletions.extract_if(.., |&mut (.., fails_at)| now >= fails_at);
-            events.extend(expired.map(|(id, ..)| Event::Deleted(id, Err(error.clone()))));
+            let expired = job.demands.deletions.extract_if(.., |it| now >= it.fails_at);
+            events.extend(expired.map(|it| Event::Deleted(it.id, Err(error.clone()))));
         }
     }
 }

@@ -4,7 +4,6 @@
 
 use anyhow::{Context, ensure};
 use panorelay_client::camera::{FrameInfo, SpoolRequest, TakeState};
-use panorelay_node::keys::Keys;
 use panorelay_proto::recording::{
     CameraId, FrameSet, LevelRun, Manifest, RecordedFrame, Roots, StreamId, TakeSecret,
 };
@@ -32,19 +31,8 @@ pub fn spool_fetched(
     spool(config, source, |first| begin(config, source, before, first), frames)
 }
 
-/// Puts a new version of a [note](panorelay_proto::note) into the spool of a notebook.
-pub fn spool_note(
-    config: &Config,
-    manifest: Manifest,
-    frames: Vec<RecordedFrame>,
-) -> anyhow::Result<()> {
-    let secret = TakeSecret::new(Keys::generate().as_bytes());
-    let begin = |_: &RecordedFrame| new_state(manifest.clone(), secret);
-    spool(config, &manifest, begin, frames.into_iter().map(Ok)).map(drop)
-}
-
 /// Writes a whole take. `begin` gives its state, from its first frame.
-fn spool(
+pub(crate) fn spool(
     config: &Config,
     source: &Manifest,
     begin: impl Fn(&RecordedFrame) -> Box<TakeState>,
@@ -100,18 +88,13 @@ fn begin(
     first: &RecordedFrame,
 ) -> Box<TakeState> {
     // Only those who have the file know a frame's digest, so no other camera can add to the take.
-    let mut name = format!("{} {} {:?}", source.key(), source.saved, first.digest());
-    // The notes of one take all have its number, and may begin with the same frame.
-    if let Some(camera) = source.camera.filter(|_| source.call.is_notebook()) {
-        name += &camera.to_string();
-    }
+    let name = format!("{} {} {:?}", source.key(), source.saved, first.digest());
     let secret = TakeSecret::new(name.as_bytes());
     let stream = source.stream.map_or_else(|| source.key().to_string(), |it| it.to_string());
     let is_same_recording =
         |it: &&Manifest| it.visit_id().is_some() && it.visit_id() == source.visit_id();
     let manifest = Manifest {
-        // All notes of one take have its number.
-        is_upload: !config.call.is_notebook(),
+        is_upload: true,
         // The source's stream may have been deleted in this very cluster.
         stream: Some(StreamId::new(format!("import of {stream}").as_bytes())),
         stream_ms: source.stream_ms,
@@ -124,7 +107,7 @@ fn begin(
     new_state(manifest, secret)
 }
 
-fn new_state(manifest: Manifest, secret: TakeSecret) -> Box<TakeState> {
+pub(crate) fn new_state(manifest: Manifest, secret: TakeSecret) -> Box<TakeState> {
     Box::new(TakeState {
         manifest: Manifest { camera: Some(CameraId::of(Some(secret), "")), ..manifest },
         secret,

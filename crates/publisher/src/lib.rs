@@ -5,6 +5,7 @@ mod config;
 mod ending;
 mod import;
 mod link;
+mod notes;
 mod publisher;
 mod report;
 mod spool;
@@ -16,7 +17,8 @@ use panorelay_proto::unit::TakeId;
 
 pub use self::config::{Config, Saving};
 pub use self::ending::{StreamDeleted, Unfinished, combine, is_lossy};
-pub use self::import::{SpooledTake, spool_fetched, spool_note};
+pub use self::import::{SpooledTake, spool_fetched};
+pub use self::notes::{FetchedNote, spool_note};
 pub use self::publisher::{Publisher, RENUMBER_STEP};
 pub use self::report::{Progress, Report};
 pub use self::spool::{Destination, Spool, encode_backlogs};

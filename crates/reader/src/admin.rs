@@ -9,15 +9,16 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 use panorelay_recorder::Arrival;
 
-use crate::deletion::Deletion;
+use crate::deletion::{Deletion, Plan};
 use crate::links::{Links, TICK};
 use crate::listing::{ArchiveAnswer, Copies, Listing};
 use crate::lookup::Lookup;
 use crate::reading::{Progress, Reading};
 use crate::request::{AdminError, Finding, Request, Task};
 
-/// How long a deletion waits for a camera to end its take, or for relays to find that it has gone.
-const CAMERA_PATIENCE: TimeDelta = TimeDelta::secs(4.0);
+/// How long a deletion waits for a camera to end its take, or for relays to find that it has gone. A writer
+/// leaves a record three seconds after its last commit.
+const CAMERA_PATIENCE: TimeDelta = TimeDelta::secs(6.0);
 /// How often it looks again meanwhile.
 const RETRY_INTERVAL: TimeDelta = TimeDelta::ms(500);
 
@@ -47,6 +48,7 @@ pub struct AdminClient {
     findings: VecDeque<Result<Finding, AdminError>>,
     /// An error that need not stop the deletion of other takes, and so comes last.
     last_word: Option<AdminError>,
+    plan: Plan,
     /// When a deletion first found a take that is being recorded.
     running_since: Option<Time>,
     next_tick: Time,
@@ -67,6 +69,7 @@ impl AdminClient {
             arrivals,
             findings,
             last_word,
+            plan: Plan::default(),
             running_since: None,
             next_tick: now,
         }
@@ -149,20 +152,23 @@ impl AdminClient {
             self.stage = Stage::Listing(Box::new(lookup), true);
             return;
         }
-        if task == Task::Delete
-            && self.request.extent.is_none()
-            && let Some(running) = listing.kept().find(|it| is_being_recorded(it))
+        if self.request.must_spare_cameras()
+            && let Some(objection) = listing.sign_of_camera()
         {
             if now - *self.running_since.get_or_insert(now) < CAMERA_PATIENCE {
                 self.stage = Stage::AwaitingCamera(now + RETRY_INTERVAL);
             } else {
-                self.finish(Some(AdminError::StillRecorded(running.manifest.key())), net);
+                self.finish(Some(objection), net);
             }
             return;
         }
         if task == Task::Delete {
             listing.adopt_damaged();
-            self.queue = listing.takes.keys().cloned().collect();
+            if let Some(unlisted) = listing.first_unlisted(&self.request) {
+                self.findings.push_back(Ok(Finding::Listed(listing)));
+                return self.finish(Some(AdminError::Unlisted(unlisted)), net);
+            }
+            (self.queue, self.plan) = (Plan::order(&listing), Plan::default());
         } else if task.reads() {
             self.queue = listing.kept().map(|copies| copies.manifest.key()).collect();
         }
@@ -185,7 +191,7 @@ impl AdminClient {
         };
         let copies = &self.listing.takes[&key];
         self.stage = if self.request.task == Task::Delete {
-            let what = (copies, self.request.extent());
+            let what = (copies, self.plan.next(copies, &self.request, &self.listing));
             Stage::Deleting(Box::new(Deletion::new(now, what, &self.listing, &mut self.links)))
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
@@ -268,11 +274,6 @@ impl AdminClient {
         }
         true
     }
-}
-
-/// Whether a holder hears from a take's camera, which has not ended it.
-fn is_being_recorded(Copies { manifest, has_camera, .. }: &Copies) -> bool {
-    *has_camera && (!manifest.is_closed() || manifest.is_end_presumed())
 }
 
 impl Machine for AdminClient {

@@ -18,11 +18,14 @@ pub fn read_archive_alone<E>(
 ) -> Result<Listing, E> {
     let mut listing = Listing { next: next.map(|key| key.call), ..Listing::default() };
     listing.add_from_archive(manifests, ArchiveReport { damaged, ..ArchiveReport::default() });
-    listing.narrow(request.take, request.camera);
+    listing.narrow(request);
     if request.task == Task::Delete {
         listing.adopt_damaged();
     }
     emit(Finding::Listed(listing.clone()))?;
+    if listing.first_unlisted(request).is_some() {
+        return Ok(Listing::default());
+    }
     for copies in listing.kept().filter(|_| request.task.reads()) {
         emit(Finding::Take(copies.manifest.clone()))?;
         let (key, mut chains) = (copies.manifest.key(), Chains::default());

@@ -4,20 +4,81 @@
 //! The catalog can be lost and rebuilt, so a deletion counts only once the archive or two disks have
 //! the tombstone too, in two zones where frames need two.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Deleted, Extent, Key, Mirrored, RecorderMessage};
+use panorelay_proto::recording::{Deleted, Extent, Key, Mirrored, RecorderMessage, Shown};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::links::{Answer, Links, Reply};
 use crate::listing::{ArchiveAnswer, Copies, Listing};
-use crate::request::{AdminError, Finding};
+use crate::request::{AdminError, Finding, Request};
 use crate::round::Round;
+use crate::take_name::TakeName;
 
 /// How long a deletion waits for relays that answer, but whose disks or archives do not.
 const ERASE_TIMEOUT: TimeDelta = TimeDelta::ms(20_000);
+
+impl Listing {
+    /// Why none of its takes may be deleted now: a camera is saving to one, or nothing shows that none is.
+    pub(crate) fn sign_of_camera(&self) -> Option<AdminError> {
+        self.kept().filter(|it| !it.manifest.is_ended_by_camera()).find_map(|copies| {
+            let key = copies.manifest.key();
+            if copies.has_writer || copies.has_camera {
+                return Some(AdminError::StillRecorded(key));
+            }
+            // Once relays have ended a take for its camera, a dead holder no longer keeps it.
+            let mut holders = copies.listed.keys().filter(|_| !copies.manifest.is_closed());
+            Some(AdminError::MayBeRecorded(key, *holders.find(|it| self.silent.contains(it))?))
+        })
+    }
+
+    /// The first take that a request about one call names, and that it lacks.
+    pub fn first_unlisted(&self, request: &Request) -> Option<TakeName> {
+        let call = request.call.as_ref()?;
+        let is_listed = |name: &TakeName| {
+            self.takes.range(Key::of_number(call, name.take)).any(|(key, _)| name.fits(key))
+        };
+        request.named.iter().copied().find(|it| !is_listed(it))
+    }
+}
+
+/// What to ask for, as the takes of one listing are deleted in turn.
+#[derive(Debug, Default)]
+pub(crate) struct Plan {
+    /// The visits that have had their first tombstone, which covers all of them.
+    deleted: BTreeSet<(CallName, u64)>,
+}
+
+impl Plan {
+    /// The takes that a camera could come back to go first, and earlier tombstones last.
+    pub fn order(listing: &Listing) -> VecDeque<Key> {
+        let mut takes = Vec::from_iter(listing.takes.values().map(|it| &it.manifest));
+        takes.sort_by_key(|it| (it.deleted, it.is_ended_by_camera()));
+        takes.into_iter().map(|it| it.key()).collect()
+    }
+
+    /// The message that deletes the next take. It shows the catalog all listed takes that may be of its visit.
+    pub fn next(&mut self, own: &Copies, request: &Request, listing: &Listing) -> RecorderMessage {
+        let (key, extent) = (own.manifest.key(), request.extent());
+        let shown = (extent == Extent::Visit && request.must_spare_cameras()).then(|| {
+            let visit = own.visit_in_catalog;
+            let is_first = visit.is_none_or(|id| self.deleted.insert((key.call.clone(), id)));
+            let may_share = |it: &&Copies| {
+                visit.zip(it.visit_in_catalog).is_none_or(|(one, other)| one == other)
+            };
+            let of_call = listing.takes.range(Key::of_call(&key.call)).map(|(_, it)| it);
+            // The catalog may have adopted an archived take since.
+            let shown = |it: &Copies| {
+                if it.is_in_catalog { it.shown } else { Some(Shown::archived(&it.manifest)) }
+            };
+            of_call.take_while(|_| is_first).filter(may_share).filter_map(shown).collect()
+        });
+        RecorderMessage::Delete { key, extent, shown }
+    }
+}
 
 /// The deletion of one take.
 #[derive(Debug)]
@@ -34,14 +95,14 @@ impl Deletion {
     /// Asks the take's holders, and the relay that has listed the archive.
     pub fn new(
         now: Time,
-        (copies, extent): (&Copies, Extent),
+        (copies, message): (&Copies, RecorderMessage),
         listing: &Listing,
         links: &mut Links,
     ) -> Self {
         let key = copies.manifest.key();
         let holders = BTreeSet::from_iter(copies.listed.keys().chain(copies.held.keys()).copied());
         let asked = BTreeSet::from_iter(holders.iter().chain(listing.gateways.last()).copied());
-        let question = links.question(RecorderMessage::Delete { key: key.clone(), extent });
+        let question = links.question(message);
         let round = Round::new(question, asked.clone());
         Self { key, holders, asked, round, answers: BTreeMap::new(), deadline: now + ERASE_TIMEOUT }
     }
@@ -64,7 +125,7 @@ impl Deletion {
             if !self.round.is_over(now, links, true) {
                 return None;
             }
-            if self.is_durable(listing, links) {
+            if self.is_durable(listing, links) || self.is_refused() {
                 break;
             }
             match links.any(now, |relay| !self.asked.contains(&relay), net) {
@@ -77,6 +138,12 @@ impl Deletion {
             }
         }
         Some(self.outcome(listing, links))
+    }
+
+    /// Whether the catalog has refused one relay, and is not known to have obeyed another.
+    fn is_refused(&self) -> bool {
+        self.answers.values().any(|it| it.is_refused)
+            && self.answers.values().all(|it| it.failure.is_some())
     }
 
     /// Whether the tombstone would outlast the catalog and any one relay or zone.
@@ -96,6 +163,9 @@ impl Deletion {
 
     fn outcome(&self, listing: &Listing, links: &Links) -> Result<Finding, AdminError> {
         let (key, copies) = (self.key.clone(), &listing.takes[&self.key]);
+        if self.is_refused() {
+            return Err(AdminError::Resumed(key));
+        }
         let failures: Option<Vec<_>> = self.answers.values().map(|it| it.failure.clone()).collect();
         if let Some(mut failures) = failures {
             return Err(failures

@@ -28,7 +28,7 @@ pub use age::Age;
 pub use archive_alone::read_archive_alone;
 pub use listing::{ArchiveAnswer, Copies, Listing};
 pub use members::MemberQuery;
-pub use notebook::{Notebook, Pinnable, Version};
+pub use notebook::{Arrival, Notebook, Pinnable, Version};
 pub use request::{AdminError, Finding, Request, Task};
 pub use take_name::TakeName;
 pub use visit::{Part, State, Visit, expect_spooled};

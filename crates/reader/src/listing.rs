@@ -6,7 +6,7 @@ use panorelay_catalog::{Circumstances, place};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    ArchiveReport, CameraId, Found, FrameSet, Key, Manifest, PendingInput,
+    ArchiveReport, Found, FrameSet, Key, Manifest, PendingInput, Shown,
 };
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Refusal;
@@ -78,7 +78,13 @@ pub struct Copies {
     pub(crate) is_doubtful: bool,
     /// Whether its camera is saving to a relay that answered.
     pub(crate) has_camera: bool,
+    /// Whether the catalog has a relay that is confirming its frames.
+    pub(crate) has_writer: bool,
     pub(crate) is_in_catalog: bool,
+    /// What stands for its record there, unless that is a tombstone.
+    pub(crate) shown: Option<Shown>,
+    /// Its visit there.
+    pub(crate) visit_in_catalog: Option<u64>,
     /// Whether it has ended there. A restored catalog may end it before frames that the archive has.
     pub(crate) is_closed_in_catalog: bool,
     /// Whether the archive has a manifest of it, be that damaged.
@@ -103,7 +109,10 @@ impl Copies {
             has_more: BTreeSet::new(),
             is_doubtful: false,
             has_camera: false,
+            has_writer: false,
             is_in_catalog: false,
+            shown: None,
+            visit_in_catalog: None,
             is_closed_in_catalog: false,
             is_in_archive: false,
             is_damaged_in_archive: false,
@@ -178,6 +187,9 @@ impl Listing {
         let copies = self.merge(&found.manifest);
         (copies.is_in_catalog, copies.has_camera) = (true, found.has_camera);
         copies.is_closed_in_catalog = found.manifest.is_closed();
+        copies.shown = (!found.manifest.deleted).then(|| Shown::of(&found.manifest));
+        (copies.has_writer, copies.visit_in_catalog) =
+            (found.has_writer, found.manifest.visit_id());
         for holding in found.copies {
             copies.listed.entry(holding.relay).or_default().add(&holding.frames);
         }
@@ -266,7 +278,7 @@ impl Listing {
     }
 
     /// Does what the catalog is about to: ranks new takes, and deletes the rest of a deleted visit.
-    fn anticipate_catalog(&mut self) {
+    pub(crate) fn anticipate_catalog(&mut self) {
         let mut all = Vec::from_iter(self.takes.values_mut());
         for of_call in all.chunk_by_mut(|one, other| one.manifest.call == other.manifest.call) {
             let mut placed = Vec::from_iter(of_call.iter().map(|it| it.manifest.clone()));
@@ -276,23 +288,6 @@ impl Listing {
                 (copies.manifest.deleted, copies.manifest.extent) = (placed.deleted, placed.extent);
             }
         }
-    }
-
-    /// Keeps only the takes of this number and of this camera, once they have learned from the others.
-    pub(crate) fn narrow(&mut self, take: Option<TakeId>, camera: Option<CameraId>) {
-        self.anticipate_catalog();
-        let is_wanted = |key: &Key| {
-            take.is_none_or(|take| take == key.take)
-                && camera.is_none_or(|camera| camera == key.camera.unwrap_or_default())
-        };
-        self.takes.retain(|key, _| is_wanted(key));
-        // No later state of the catalog has more of a take that its camera has ended.
-        let is_final = |it: &Copies| it.manifest.is_closed() && !it.manifest.is_end_presumed();
-        if take.is_some() && !self.takes.is_empty() && self.takes.values().all(is_final) {
-            self.catalog_doubt = None;
-        }
-        // Where a damaged take's path names no camera, it may be any.
-        self.damaged.retain(|key| is_wanted(&Key { camera: key.camera.or(camera), ..key.clone() }));
     }
 
     /// Lists the damaged takes among the others, so that they can be deleted.

@@ -98,7 +98,7 @@ impl Lookup {
         for (relay, found) in self.unlisted.drain(..) {
             listing.add_from_disk(relay, found, false);
         }
-        listing.narrow(self.request.take, self.request.camera);
+        listing.narrow(&self.request);
         (listing.refused, listing.date_ms) = (links.refused.clone(), links.agreed_date_ms());
         Some(Ok(listing))
     }
@@ -110,7 +110,7 @@ impl Lookup {
         (self.listing.catalog_doubt, self.listing.cluster) = (doubt, cluster);
         (self.listing.foreign, self.listing.input) = (foreign, input);
         takes.into_iter().for_each(|found| self.listing.add_from_catalog(found));
-        self.listing.narrow(self.request.take, self.request.camera);
+        self.listing.narrow(&self.request);
         self.listing.next = through;
         (self.listing.has_read_catalog, self.with_archive) = (true, with_archive);
     }
@@ -152,10 +152,10 @@ impl Lookup {
                 && !has_enough(&self.listing, task)
                 && links.seek_members(now, net);
         // Any holder may have heard from a camera later than the catalog has.
-        let may_grow = |it: &Copies| !it.manifest.is_closed() || it.manifest.is_end_presumed();
-        let needs_all = self.request.needs_date
-            && self.request.call.is_some()
-            && self.listing.kept().any(may_grow);
+        let may_grow = |it: &Copies| !it.manifest.is_ended_by_camera();
+        let is_expiry = self.request.needs_date && self.request.call.is_some();
+        let needs_all =
+            (is_expiry || self.request.must_spare_cameras()) && self.listing.kept().any(may_grow);
         let is_enough = has_enough(&self.listing, task) && !lacks_date && !needs_all;
         (round.is_over(now, links, is_enough) && !is_seeking).then_some(())
     }

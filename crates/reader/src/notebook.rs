@@ -3,11 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_catalog::Terms;
+use panorelay_proto::call::CallName;
 use panorelay_proto::note::{FRAMES, NoteId, note_take};
-use panorelay_proto::recording::{Extent, Key, Manifest};
+use panorelay_proto::recording::{CameraId, Extent, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 
 use crate::listing::Listing;
+
+mod arrival;
+#[cfg(test)]
+mod tests;
+
+pub use self::arrival::Arrival;
 
 /// One version of a note.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,7 +25,7 @@ pub struct Version {
     pub written_ms: u64,
     /// The take that holds it. That has the number of the take which the note is pinned to.
     pub key: Key,
-    /// The id of its visit in the notebook, once it has one. No other note is in that.
+    /// The id of its visit in the notebook, once it has one.
     pub visit: Option<u64>,
 }
 
@@ -31,6 +38,26 @@ pub struct Pinnable {
     pub rank: u64,
     /// Its manifest.
     pub manifest: Manifest,
+}
+
+/// How far a take has come. It never goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Begun,
+    Whole,
+    Erased,
+    ErasedWithVisit,
+}
+
+impl Stage {
+    fn of(take: &Manifest) -> Self {
+        match take {
+            Manifest { extent: Some(Extent::Visit), .. } => Self::ErasedWithVisit,
+            Manifest { deleted: true, .. } => Self::Erased,
+            Manifest { saved, .. } if saved.covers(&(0..FRAMES).into()) => Self::Whole,
+            _ => Self::Begun,
+        }
+    }
 }
 
 /// A call's notes at one moment.
@@ -50,11 +77,30 @@ pub struct Notebook {
     pub replaced: Vec<(NoteId, Key)>,
     /// When each version was written, be it deleted or unfinished.
     pub writes_ms: Vec<u64>,
+    /// Why notes, changes or deletions may be missing.
+    pub doubt: Option<String>,
+    /// Each version and each take of the call that it was judged by.
+    stages: BTreeMap<Key, Stage>,
     /// The numbers of each note's versions and reservations, in order, be they deleted or unfinished.
     numbers: BTreeMap<NoteId, Vec<u64>>,
 }
 
 impl Notebook {
+    /// A call's notes, from wherever `list` finds a call's takes.
+    pub fn list<E>(
+        call: &CallName,
+        mut list: impl FnMut(&CallName) -> Result<Listing, E>,
+    ) -> Result<Self, E> {
+        let (mut notebook, mut takes) = (list(&call.notebook())?, list(call)?);
+        // No take is retired to an archive that is one relay's alone.
+        (notebook.has_other_archives, takes.has_other_archives) = (false, false);
+        // A take that cannot be read hides no note.
+        takes.damaged.clear();
+        let doubt = notebook.doubt(None).or(takes.doubt(None));
+        let doubt = doubt.map(|why| format!("notes may be missing: {why}"));
+        Ok(Self { doubt, ..Self::of(&notebook, &takes) })
+    }
+
     /// Judges the listing of a notebook. That of its `call` must be no older, so that it shows every deletion.
     pub fn of(notebook: &Listing, call: &Listing) -> Self {
         let mut book = Self::default();
@@ -65,10 +111,24 @@ impl Notebook {
                 book.takes.entry(part.name.take).or_insert(take);
             }
         }
+        book.stages
+            .extend(call.takes.iter().map(|(key, it)| (key.clone(), Stage::of(&it.manifest))));
         let numbers = call.takes.keys().map(|key| key.take);
         book.deleted_takes = numbers.filter(|it| !book.takes.contains_key(it)).collect();
         book.add(notebook.takes.values().map(|it| &it.manifest));
         book
+    }
+
+    /// Whether it knows all that an `earlier` one did.
+    pub fn has_all_of(&self, earlier: &Self) -> bool {
+        earlier.stages.iter().all(|(key, stage)| self.stages.get(key) >= Some(stage))
+    }
+
+    /// The camera of the call's take of this number, if that has replaced a deleted one.
+    pub fn replacement(&self, take: TakeId) -> Option<CameraId> {
+        let kept = &self.takes.get(&take)?.manifest;
+        let mut all = self.stages.range(Key::of_number(&kept.call, take));
+        kept.camera.filter(|_| all.any(|(_, &stage)| stage >= Stage::Erased))
     }
 
     /// The number for a note's next version, which outranks any that is being saved.
@@ -94,6 +154,7 @@ impl Notebook {
                 self.unerased_takes.insert(take);
             }
             let (Some(id), Some(number)) = (manifest.stream, manifest.stream_ms) else { continue };
+            self.stages.insert(manifest.key(), Stage::of(manifest));
             let written_ms = take.0.saturating_add(manifest.span_ms.unwrap_or(0));
             let version =
                 Version { number, key: manifest.key(), written_ms, visit: manifest.visit_id() };
@@ -104,15 +165,22 @@ impl Notebook {
         for (id, mut versions) in by_note {
             versions.sort_by(|one, other| one.0.cmp(&other.0));
             let writes = versions.chunk_by(|one, other| one.0.number == other.0.number);
-            self.writes_ms.extend(writes.filter_map(|it| Some(it.last()?.0.written_ms)));
+            // No version is dated before its take's number, which a camera's clock may have put in the future.
+            let date = |(it, take): &(Version, &Manifest)| {
+                it.written_ms.min(take.heard_ms.unwrap_or(u64::MAX))
+            };
+            self.writes_ms.extend(writes.filter_map(|it| it.last().map(date)));
             self.numbers.insert(id, versions.iter().map(|it| it.0.number).collect());
             // A deletion covers a change that was saved at the same time, whose take may not be a tombstone yet.
             let is_deleted = versions.iter().any(|(version, manifest)| {
                 manifest.extent == Some(Extent::Visit)
                     || self.deleted_takes.contains(&version.key.take)
             });
-            let is_whole = |it: &Manifest| !it.deleted && it.saved.covers(&(0..FRAMES).into());
-            match versions.iter().rposition(|it| is_whole(it.1)).filter(|_| !is_deleted) {
+            match versions
+                .iter()
+                .rposition(|it| Stage::of(it.1) == Stage::Whole)
+                .filter(|_| !is_deleted)
+            {
                 Some(stands) => {
                     let earlier = versions[..stands].iter().filter(|it| !it.1.deleted);
                     self.replaced.extend(earlier.map(|it| (id, it.0.key.clone())));
@@ -125,82 +193,5 @@ impl Notebook {
                 None => {}
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use panorelay_proto::recording::{CameraId, TakeSecret};
-
-    use super::*;
-
-    fn version(note: &str, number: u64, frames: u32) -> Manifest {
-        let secret = TakeSecret::new(format!("{note} {number}").as_bytes());
-        Manifest {
-            camera: Some(CameraId::of(Some(secret), "")),
-            stream: Some(NoteId::new(note.as_bytes())),
-            stream_ms: Some(number),
-            saved: (0..frames).into(),
-            ..Manifest::new("hall@notes".parse().unwrap(), note_take(TakeId(5)))
-        }
-    }
-
-    fn standing(book: &Notebook) -> Vec<u64> {
-        book.notes.values().map(|it| it.number).collect()
-    }
-
-    #[test]
-    fn the_last_whole_version_stands_and_only_earlier_ones_are_to_be_erased() {
-        let (mut book, all) = (Notebook::default(), [(1, 3), (2, 3), (3, 2)]);
-        let all = all.map(|(number, frames)| version("a", number, frames));
-        book.add(all.iter().chain([&version("unfinished", 1, 1)]));
-        assert_eq!(standing(&book), [2]);
-        assert_eq!(book.replaced, [(NoteId::new(b"a"), all[0].key())]);
-        assert!(book.deleted.is_empty());
-    }
-
-    /// Three changes take their steps in every order, as if nothing had them take turns.
-    #[test]
-    fn of_the_changes_that_go_ahead_each_has_a_higher_number_than_the_last() {
-        let (id, mut contests) = (NoteId::new(b"a"), 0);
-        for order in 0..3_u32.pow(12) {
-            let turns = (0..12).map(|nth| (order / 3_u32.pow(nth) % 3) as usize);
-            if (0..3).any(|writer| turns.clone().filter(|&it| it == writer).count() != 4) {
-                continue;
-            }
-            let (mut all, mut steps) = (vec![version("a", 1, 3)], [0; 3]);
-            let (mut numbers, mut checked) = ([None; 3], Vec::new());
-            for writer in turns {
-                let mut book = Notebook::default();
-                book.add(all.iter());
-                steps[writer] += 1;
-                match (steps[writer], numbers[writer]) {
-                    (1, _) => numbers[writer] = Some(book.next_number(id)),
-                    (2, Some(number)) => all.push(version("a", number, 1)),
-                    (3, Some(number)) if book.is_last(id, number) => checked.push(number),
-                    (4, Some(number)) => all.push(version("a", number, 3)),
-                    _ => numbers[writer] = None,
-                }
-            }
-            assert!(checked.is_sorted_by(|earlier, later| earlier < later), "{order}: {checked:?}");
-            contests += usize::from(checked.len() > 1);
-        }
-        assert!(contests > 0);
-    }
-
-    #[test]
-    fn a_change_does_not_bring_back_a_note_that_was_deleted_meanwhile() {
-        let (mut book, mut first) = (Notebook::default(), version("a", 1, 3));
-        first.delete(Extent::Visit);
-        book.add([first, version("a", 2, 3)].iter());
-        assert_eq!((standing(&book), book.deleted.len()), (vec![], 1));
-    }
-
-    #[test]
-    fn a_note_is_gone_as_soon_as_its_take_is() {
-        let mut book = Notebook { deleted_takes: [TakeId(5)].into(), ..Notebook::default() };
-        book.add([version("a", 1, 3)].iter());
-        assert_eq!((standing(&book), book.deleted.len()), (vec![], 1));
-        assert_eq!(book.unerased_takes, [TakeId(5)].into());
     }
 }

@@ -1,5 +1,6 @@
 //! What an operator asks of the cluster's recordings, and what comes of it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -10,7 +11,8 @@ use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::wire::Refusal;
 
 use crate::account::Account;
-use crate::listing::Listing;
+use crate::listing::{Copies, Listing};
+use crate::take_name::TakeName;
 
 /// About how many takes a page has, unless fewer are asked for.
 const PAGE_TAKES: usize = 250;
@@ -64,13 +66,14 @@ pub struct Request {
     /// Whether a listing waits for a date that two machines agree has come, without which no take is old.
     /// That of one call then has all else that an expiry needs too.
     pub needs_date: bool,
-    /// What each deletion covers. By default that is a take which is named, and otherwise whole visits,
-    /// and nothing is deleted while one of those is being recorded. Whoever sets this has seen to that.
+    /// What each deletion covers. By default that is a take which is named, and otherwise whole visits.
     pub extent: Option<Extent>,
     /// Only the takes of this number.
     pub take: Option<TakeId>,
     /// Only the takes of this camera. All zeros stands for the takes that name none.
     pub camera: Option<CameraId>,
+    /// Only these takes, unless it is empty. A deletion is refused unless all of them can be deleted.
+    pub named: BTreeSet<TakeName>,
     /// The frames of each that a read is for.
     pub frames: Range<Frame>,
     /// What to do with them.
@@ -96,6 +99,7 @@ impl Request {
             extent: None,
             take: None,
             camera: None,
+            named: BTreeSet::new(),
             frames: 0..Frame::MAX,
             task,
         }
@@ -103,13 +107,49 @@ impl Request {
 
     /// What each of its deletions covers.
     pub fn extent(&self) -> Extent {
-        let is_narrow = self.take.is_some() || self.camera.is_some();
+        let is_narrow = self.take.is_some() || self.camera.is_some() || !self.named.is_empty();
         self.extent.unwrap_or(if is_narrow { Extent::Take } else { Extent::Visit })
+    }
+
+    /// Whether it deletes something that a camera may be saving to. An expiry has its own rules, and a note no camera.
+    pub(crate) fn must_spare_cameras(&self) -> bool {
+        self.task == Task::Delete
+            && !matches!(self.extent(), Extent::Known { .. })
+            && !self.call.as_ref().is_some_and(CallName::is_notebook)
+    }
+
+    /// Whether it is about this take of its calls.
+    pub(crate) fn has(&self, key: &Key) -> bool {
+        let names = [TakeName::of(key), TakeName::number(key.take)];
+        self.take.is_none_or(|take| take == key.take)
+            && self.camera.is_none_or(|camera| camera == key.camera.unwrap_or_default())
+            && (self.named.is_empty() || names.iter().any(|it| self.named.contains(it)))
     }
 
     /// The key after which its first page begins.
     pub fn cursor(&self) -> Option<Key> {
         self.after.as_ref().map(|call| Key::of_call(call).into_inner().1)
+    }
+}
+
+impl Listing {
+    /// Keeps only the takes that a request is about, once they have learned from the others.
+    pub(crate) fn narrow(&mut self, request: &Request) {
+        self.anticipate_catalog();
+        self.takes.retain(|key, _| request.has(key));
+        // No later state of the catalog has more of a take that its camera has ended.
+        let is_final = |it: &Copies| it.manifest.is_ended_by_camera();
+        if request.take.is_some() && !self.takes.is_empty() && self.takes.values().all(is_final) {
+            self.catalog_doubt = None;
+        }
+        // Where a damaged take's path names no camera, it may be any.
+        let cameras = |key: &Key| {
+            let (take, own) = (key.take, key.camera);
+            let named = request.named.iter().filter(move |it| it.take == take).map(|it| it.camera);
+            named.chain([request.camera]).map(move |camera| own.or(camera))
+        };
+        self.damaged
+            .retain(|key| cameras(key).any(|camera| request.has(&Key { camera, ..key.clone() })));
     }
 }
 
@@ -158,6 +198,18 @@ pub enum AdminError {
          or name the other takes with --take"
     )]
     StillRecorded(Key),
+    /// A holder of a take that has not ended is silent, so nothing was deleted.
+    #[error(
+        "nothing is deleted, since relay {1} does not answer, and may be recording {0}: try again when it \
+         does, or once the take has been silent for two minutes"
+    )]
+    MayBeRecorded(Key, RelayId),
+    /// One of the takes that were named is not listed, so nothing was deleted.
+    #[error("nothing is deleted, since take {0} is not listed")]
+    Unlisted(TakeName),
+    /// The catalog has refused a tombstone, which would have erased more than was listed.
+    #[error("{0} is not deleted, since a camera has begun to add to its recording")]
+    Resumed(Key),
     /// No relay could put a tombstone into the catalog.
     #[error("the catalog did not confirm the deletion of {0}: {1}")]
     NotDeleted(Key, String),
@@ -178,4 +230,11 @@ pub enum AdminError {
          one has lost them: if there is another, erase them there, with `recording delete --archive`"
     )]
     ArchivedElsewhere(Key),
+}
+
+impl AdminError {
+    /// Whether a deletion has been refused for the sake of a camera.
+    pub fn is_for_camera(&self) -> bool {
+        matches!(self, Self::StillRecorded(_) | Self::MayBeRecorded(..) | Self::Resumed(_))
+    }
 }

@@ -1,6 +1,6 @@
 //! A visit as a listing shows it, and the one judge of whether it is over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use panorelay_proto::unit::TakeId;
 
 use crate::age::Age;
 use crate::listing::{Copies, Listing};
+use crate::request::Request;
 use crate::take_name::TakeName;
 
 /// How a visit stands.
@@ -47,8 +48,6 @@ pub struct Part {
     /// Whether only relays that do not answer have some of its saved frames.
     pub is_out_of_reach: bool,
     is_ended_by_camera: bool,
-    /// Whether the catalog has stored its visit yet.
-    is_placed: bool,
 }
 
 /// The takes of one visit.
@@ -222,8 +221,7 @@ impl Visit {
             saved: manifest.saved.len(),
             is_out_of_reach: !account.unreachable.is_empty() && !account.silent.is_empty(),
             is_readable: account.is_whole(),
-            is_ended_by_camera: manifest.is_closed() && !manifest.is_end_presumed(),
-            is_placed: manifest.visit.is_some(),
+            is_ended_by_camera: manifest.is_ended_by_camera(),
         };
         let at = self.parts.partition_point(|it| (it.rank, it.name) < (part.rank, name));
         self.parts.insert(at, part);
@@ -283,11 +281,13 @@ impl Visit {
         due.map(|it| (it.name, Extent::Known { frames: it.saved })).collect()
     }
 
-    /// The deletions that erase it for good. The first that reaches the catalog covers all of it.
-    pub fn deletion(&self) -> Vec<(TakeName, Extent)> {
-        let extent = |it: &Part| if it.is_placed { Extent::Visit } else { Extent::Take };
-        let again = self.unerased.iter().map(|&name| (name, Extent::Known { frames: 0 }));
-        self.parts.iter().map(|it| (it.name, extent(it))).chain(again).collect()
+    /// Narrows a deletion of its call to the requests that erase it for good. The first tombstone that reaches the
+    /// catalog covers all of it, and is refused if it has gained anything since.
+    pub fn deletion(&self, of_call: &Request) -> Vec<Request> {
+        let kept = (BTreeSet::from_iter(self.names()), Extent::Visit);
+        let again = (self.unerased.iter().copied().collect(), Extent::Known { frames: 0 });
+        let request = |(named, extent)| Request { named, extent: Some(extent), ..of_call.clone() };
+        [kept, again].into_iter().filter(|it| !it.0.is_empty()).map(request).collect()
     }
 
     /// Whether it was recorded in the call that the API made at this time, and not earlier under its name.

@@ -98,7 +98,7 @@ pub use readings::{Reading, Refusals};
 pub use replay::{
     RecordingName, ReplayAnswer, ReplayReading, ReplayRequest, StoredTake, TrackUnits,
 };
-pub use room_store::{ACTIVE as ACTIVE_ROOMS, state_key as room_key};
+pub use room_store::{ACTIVE as ACTIVE_ROOMS, seats_key, state_key as room_key};
 pub use rooms::SavedDecisions;
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};

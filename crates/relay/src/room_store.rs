@@ -26,7 +26,8 @@ pub fn state_key(call: &str) -> String {
     format!("rooms/state/{call}")
 }
 
-pub(super) fn seats_key(call: &str) -> String {
+/// The key of the seats that a call's lock names, which are [`Decisions`] as JSON too.
+pub fn seats_key(call: &str) -> String {
     format!("seats/{call}")
 }
 

@@ -34,6 +34,7 @@ mod shared_reads;
 mod site;
 mod spools;
 mod stored;
+mod visit_takes;
 
 pub use self::acme::Acme;
 pub use self::api::routes;

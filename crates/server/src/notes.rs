@@ -1,13 +1,14 @@
 //! Reads notes for the API, so that many who ask at once cost the relays little.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use axum::body::Bytes;
 use panorelay_control::events::noted::{ListedNote, NamedNote, NoteState};
+use panorelay_control::note_rights::LiveCall;
+use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::Decisions;
 use panorelay_proto::note::{NoteId, NotePart};
 use panorelay_proto::recording::Key;
 use panorelay_reader::{Notebook, Version};
@@ -17,18 +18,40 @@ use tokio::task::spawn_blocking;
 
 use crate::recordings::Recordings;
 use crate::shared_reads::SharedReads;
+use crate::stored;
 
 /// How many requests a node has under way at the recorders. Each takes threads and connections of its own.
 const AT_ONCE: usize = 16;
 /// How much a node keeps in memory of what it has read.
 const CACHE_BYTES: usize = 64 << 20;
+/// For how many calls it remembers that the catalog lacks nothing.
+const MAX_COMPLETE: usize = 100_000;
 
 pub struct Notes {
     turns: Semaphore,
     listings: SharedReads<Notebook>,
-    /// The calls' decisions, by which viewers' rights are judged.
-    pub rooms: SharedReads<Decisions>,
+    complete: Arc<Mutex<Complete>>,
+    /// What viewers' rights are judged by.
+    pub live_calls: SharedReads<LiveCall>,
     cache: Mutex<Cache>,
+}
+
+/// The calls of which this process has seen the catalog have all that the archive has. That stays so within an epoch.
+///
+/// It is not stored, since a catalog that is put back from a copy along with all disks begins no new epoch.
+#[derive(Default)]
+struct Complete {
+    epoch: Option<Vec<u8>>,
+    calls: BTreeSet<CallName>,
+}
+
+impl Complete {
+    fn add(&mut self, epoch: Option<Vec<u8>>, call: CallName) {
+        if epoch != self.epoch || self.calls.len() >= MAX_COMPLETE {
+            *self = Self { epoch, calls: BTreeSet::new() };
+        }
+        self.calls.insert(call);
+    }
 }
 
 /// Parts of versions, which never change. Only a listing says whether one may still be shown.
@@ -56,8 +79,8 @@ impl Cache {
 
 impl Default for Notes {
     fn default() -> Self {
-        let (listings, rooms, cache) = Default::default();
-        Self { turns: Semaphore::new(AT_ONCE), listings, rooms, cache }
+        let (listings, complete, live_calls, cache) = Default::default();
+        Self { turns: Semaphore::new(AT_ONCE), listings, complete, live_calls, cache }
     }
 }
 
@@ -72,9 +95,46 @@ impl Notes {
     }
 
     /// A call's notes, by a listing that began after this was called. All who wait share the next.
-    pub async fn list(&self, recordings: Recordings, call: &CallName) -> io::Result<Arc<Notebook>> {
-        let name = call.clone();
-        self.listings.get(call, self.run(move || recordings.notebook(&name))).await
+    /// If only the catalog answers, it has that one's notes and a [doubt](Notebook::doubt).
+    pub async fn list(
+        &self,
+        (recordings, store): (Recordings, &StoreClient),
+        call: &CallName,
+    ) -> io::Result<Arc<Notebook>> {
+        self.listings.get(call, self.list_alone(recordings, store, call.clone())).await
+    }
+
+    async fn list_alone(
+        &self,
+        recordings: Recordings,
+        store: &StoreClient,
+        call: CallName,
+    ) -> io::Result<Notebook> {
+        let mut listed = None;
+        if self.complete.lock().calls.contains(&call) {
+            let (recordings, call) = (recordings.clone(), call.clone());
+            listed = Some(self.run(move || recordings.notebook_in_catalog(&call)).await?);
+        }
+        // That is after a listing which relies on the epoch, and before one which is to vouch for it.
+        let epoch = stored::get(store, panorelay_catalog::EPOCH_KEY).await?.map(|it| it.value);
+        let is_complete = |it: &Complete| it.epoch == epoch && it.calls.contains(&call);
+        if let Some(book) = listed.filter(|_| is_complete(&self.complete.lock())) {
+            return Ok(book);
+        }
+        let complete = self.complete.clone();
+        let compare =
+            move || match (recordings.notebook(&call), recordings.notebook_in_catalog(&call)?) {
+                (Ok(all), book) if book.has_all_of(&all) => {
+                    complete.lock().add(epoch, call);
+                    Ok(book)
+                }
+                (Ok(all), _) => Ok(all),
+                (Err(why), mut book) => {
+                    book.doubt = Some(why.to_string());
+                    Ok(book)
+                }
+            };
+        self.run(compare).await
     }
 
     /// One part of each of these versions, as far as they are within reach.
@@ -108,13 +168,13 @@ impl Notes {
 }
 
 /// A notebook's notes as events need to know them.
-pub fn listed(book: Notebook) -> Vec<ListedNote> {
-    let kept = book.notes.into_iter().map(|it| (it, false));
+pub fn listed(book: &Notebook) -> Vec<ListedNote> {
+    let kept = book.notes.clone().into_iter().map(|it| (it, false));
     let list = |((id, version), is_deleted): ((NoteId, Version), bool)| {
         let note =
             NamedNote { id: id.to_string(), version: version.number, take: version.key.take.0 };
         let Version { visit, written_ms, .. } = version;
         ListedNote { state: NoteState { note, is_deleted }, visit, written_ms }
     };
-    kept.chain(book.deleted.into_iter().map(|it| (it, true))).map(list).collect()
+    kept.chain(book.deleted.clone().into_iter().map(|it| (it, true))).map(list).collect()
 }

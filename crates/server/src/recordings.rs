@@ -124,8 +124,8 @@ impl Recordings {
 
     /// Erases a visit for good, or what is left of one that has been deleted. It fails if any of it may remain.
     pub fn delete(&self, visit: &Visit) -> io::Result<()> {
-        let erase = |deletion| self.delete_take(&visit.call, deletion);
-        let outcomes = Vec::from_iter(visit.deletion().into_iter().map(erase));
+        let requests = visit.deletion(&self.request(Some(&visit.call), Task::Delete));
+        let outcomes = Vec::from_iter(requests.into_iter().map(|it| self.carry_out(it)));
         outcomes.into_iter().collect::<io::Result<()>>()?;
         let left = |why| io::Error::other(format!("it is deleted, but a part may be left: {why}"));
         visit.doubt.as_ref().map(left).map_or(Ok(()), Err)
@@ -133,7 +133,10 @@ impl Recordings {
 
     fn delete_take(&self, call: &CallName, (name, extent): (TakeName, Extent)) -> io::Result<()> {
         let (take, camera, extent) = (Some(name.take), name.camera, Some(extent));
-        let request = Request { take, camera, extent, ..self.request(Some(call), Task::Delete) };
+        self.carry_out(Request { take, camera, extent, ..self.request(Some(call), Task::Delete) })
+    }
+
+    fn carry_out(&self, request: Request) -> io::Result<()> {
         operate(request, self.trust.clone())?.try_for_each(|finding| finding.map(drop))
     }
 

@@ -9,7 +9,7 @@ use panorelay_node::keys::READ_EVERY;
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
-use panorelay_relay::{ACTIVE_ROOMS, room_key};
+use panorelay_relay::{ACTIVE_ROOMS, room_key, seats_key};
 use panorelay_store::Revision;
 
 use crate::directory::Directory;
@@ -72,6 +72,17 @@ pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<D
 /// The same for one call.
 pub async fn read_one(directory: &Directory, name: &CallName) -> io::Result<Decisions> {
     Ok(read(directory, std::slice::from_ref(name)).await?.remove(0))
+}
+
+/// The same, with the seats that its lock names.
+pub async fn read_with_seats(directory: &Directory, name: &CallName) -> io::Result<Decisions> {
+    // A record keeps the owner's lock as one that names nobody, which says nothing of a call that is under way.
+    let [mut room, _] = read_one(directory, name).await?.split_seats();
+    if room.is_locked() {
+        let seats = stored::get(&directory.store, &seats_key(name.as_str())).await?;
+        room.adopt(&stored::value(seats.as_ref())?.unwrap_or_default());
+    }
+    Ok(room)
 }
 
 /// Brings a call's record into line, and returns when its room was last opened.

@@ -190,7 +190,10 @@ impl Calls for Site {
     fn list_notes(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<Vec<ListedNote>>> {
         // That also finishes what a node has left undone that died just after saving a note.
         async move {
-            block_in_place(|| self.recordings().tidy_notes(&name)).ok().map(crate::notes::listed)
+            let sources = (self.recordings(), &self.directory.store);
+            let book = self.notes.list(sources, &name).await.ok()?;
+            block_in_place(|| self.recordings().tidy_listed(&name, &book)).ok()?;
+            Some(crate::notes::listed(&book))
         }
         .boxed()
     }

@@ -9,7 +9,7 @@ use super::{Asker, Catalog, Sent};
 use crate::audit::Auditor;
 use crate::encoding::encode;
 use crate::handover::Handover;
-use crate::interface::{CatalogError, Event, Inventory};
+use crate::interface::{CatalogError, Event, Inventory, QueryId};
 use crate::keys;
 use crate::params::{params, progress_interval, spacing};
 use crate::placer::is_overdue;
@@ -95,7 +95,7 @@ impl Catalog {
         if !output.settled.is_empty() {
             self.schedule.hurry(now);
         }
-        self.deliver(output);
+        self.deliver(now, output);
         match self.registration.next_write(wall_clock_ms, &self.view) {
             Some(write) => ops.push(write),
             None => ops.extend(self.witness.verdict(now, &self.view.roster)),
@@ -209,7 +209,7 @@ impl Catalog {
             self.scan.note_foreign_write(own_revision);
         }
         self.schedule.has_written |= !output.events.is_empty() || !output.settled.is_empty();
-        self.deliver(output);
+        self.deliver(now, output);
         self.remember(now);
         if self.schedule.has_joined {
             self.registration.testify(&self.view, &mut self.witness, &mut self.writer);
@@ -267,7 +267,15 @@ impl Catalog {
         }
     }
 
-    fn deliver(&mut self, mut output: Output) {
+    fn deliver(&mut self, now: Time, mut output: Output) {
+        for proposal in output.proposals {
+            let id = QueryId(self.next_id());
+            self.placer.check(now, id, proposal);
+        }
+        for take in &output.overtaken {
+            let id = QueryId(self.next_id());
+            self.placer.admit(now, Some(id), take, None);
+        }
         output.settled.iter().for_each(|settled| self.act_on(settled));
         self.events.append(&mut output.events);
     }
@@ -290,8 +298,13 @@ impl Catalog {
         if demands.scan && retired_at.zip(self.view.epoch()).is_some_and(is_counted) {
             self.events.push(Event::Counted(key.clone()));
         }
-        let outcome = || record.deleted.then(listed).ok_or(CatalogError::Grown);
-        self.events.extend(demands.deletions.iter().map(|&(id, ..)| Event::Deleted(id, outcome())));
+        let outcome = |extent| match extent {
+            _ if record.deleted => Ok(listed()),
+            Extent::Known { .. } => Err(CatalogError::Grown),
+            Extent::Take | Extent::Visit => Err(CatalogError::InUse),
+        };
+        let answers = demands.deletions.iter().map(|it| Event::Deleted(it.id, outcome(it.extent)));
+        self.events.extend(answers);
         let is_deletion = demands.notice || !demands.deletions.is_empty();
         // A take of an earlier release waits until it is listed, so that a scan stays cheap.
         let lacks_place =

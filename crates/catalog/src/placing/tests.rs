@@ -189,3 +189,34 @@ fn a_renewed_take_stays_before_the_one_that_has_overtaken_it() {
     takes.swap(1, 2);
     assert!(is_in_order(&takes));
 }
+
+/// A version of a note on take `T`, which was written so long after that began.
+fn note(id: &str, after_ms: u64) -> Manifest {
+    Manifest {
+        call: "hall@notes".parse().unwrap(),
+        stream: Some(StreamId::new(id.as_bytes())),
+        span_ms: Some(after_ms),
+        saved: (0..3).into(),
+        ..spooled(T)
+    }
+}
+
+#[test]
+fn a_notes_tombstone_covers_its_versions_and_no_note_that_shares_its_visit() {
+    // Each is placed by a catalog that lacks the others.
+    let alone = |take| in_turn([take]).remove(0);
+    let mut takes = [note("old", 1000), note("new", 2000), note("new", 3000)].map(alone);
+    assert_eq!(visits(&takes), [0, 0, 0]);
+    takes[2].delete(Extent::Visit);
+    place(&mut takes, &Circumstances::default());
+    assert_eq!(takes.map(|it| it.deleted), [false, true, true]);
+}
+
+#[test]
+fn a_note_is_of_the_call_that_it_was_written_in_whatever_the_cameras_clock_says() {
+    let created_s = (T + 2 * MINUTE) / 1000;
+    let terms = Terms { created_s, ..Terms::default() };
+    let mut takes = [note("before", MINUTE), note("after", 3 * MINUTE)];
+    place(&mut takes, &Circumstances { terms, ..Circumstances::default() });
+    assert_eq!(takes.map(|it| it.visit.unwrap().call_made_s), [0, created_s]);
+}

@@ -119,7 +119,8 @@ fn a_retired_take_stays_listed_and_so_does_a_retired_tombstone() {
     let mut cluster = Cluster::unstarted("aa", true);
     cluster.run(1.0);
     let [kept, deleted] = ["hall", "yard"].map(|call| cluster.record(call, [0, 1]));
-    cluster.relays[0].catalog.delete(cluster.now, deleted.key(), Default::default());
+    cluster.await_writers();
+    cluster.relays[0].catalog.delete(cluster.now, deleted.key(), Default::default(), None);
     cluster.run(3500.0);
     assert_eq!(cluster.count_keys("takes/"), 2);
     cluster.run(300.0);

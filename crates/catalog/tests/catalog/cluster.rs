@@ -294,6 +294,11 @@ impl Cluster {
         take
     }
 
+    /// Waits until the writers of takes that have fallen silent have left their records.
+    pub fn await_writers(&mut self) {
+        self.run(4.0);
+    }
+
     pub fn kill(&mut self, relay: usize) {
         self.relays[relay].runs_from = Time::NEVER;
     }

@@ -183,6 +183,7 @@ impl Trial {
                 cluster.now,
                 self.take.key(),
                 Default::default(),
+                None,
             )),
             Fault::LoseStore => {
                 cluster.lose_store();

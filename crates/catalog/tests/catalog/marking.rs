@@ -32,7 +32,7 @@ fn a_take_is_marked_when_it_is_sealed_ends_or_is_deleted_alone_and_not_when_it_i
         assert_eq!(marks_after(&mut cluster, 10.0), [mark]);
         cluster.wipe(0);
         assert_eq!(marks_after(&mut cluster, 30.0), []);
-        cluster.relays[2].catalog.delete(cluster.now, take.key(), extent);
+        cluster.relays[2].catalog.delete(cluster.now, take.key(), extent, None);
         assert_eq!(marks_after(&mut cluster, 10.0).len(), marks);
     }
 }
@@ -46,7 +46,7 @@ fn a_deletion_whose_mark_is_lost_with_the_store_is_marked_again() {
             let mut take = cluster.record(call, [0, 1]);
             cluster.end(&mut take, 1);
             marks_after(&mut cluster, 10.0);
-            cluster.relays[2].catalog.delete(cluster.now, take.key(), extent);
+            cluster.relays[2].catalog.delete(cluster.now, take.key(), extent, None);
             cluster.run(lost_after_s);
             cluster.lose_store();
             let marked = marks_after(&mut cluster, 30.0).into_iter().map(|it| (it.call, it.take));

@@ -241,7 +241,7 @@ fn takes_that_were_archived_or_erased_since_a_backup_are_not_lost_after_its_rest
     cluster.run(60.0);
     let backup = cluster.store.clone();
     cluster.end(&mut kept, 1);
-    cluster.relays[0].catalog.delete(cluster.now, deleted.key(), Default::default());
+    cluster.relays[0].catalog.delete(cluster.now, deleted.key(), Default::default(), None);
     cluster.run(3800.0);
     cluster.relays.iter_mut().for_each(|relay| relay.disk.takes.clear());
     cluster.store = backup;

@@ -111,11 +111,12 @@ fn the_rest_of_a_take_follows_it_although_a_later_take_was_committed_first() {
 fn a_deleted_take_takes_no_commit_and_a_holder_that_was_down_erases_it_later() {
     let mut cluster = Cluster::new("aaa");
     let mut take = cluster.record("hall", [0, 1]);
+    cluster.await_writers();
     cluster.kill(0);
-    cluster.relays[2].catalog.delete(cluster.now, take.key(), Default::default());
+    cluster.relays[2].catalog.delete(cluster.now, take.key(), Default::default(), None);
     cluster.run(0.02);
     assert!(
-        matches!(&cluster.answers[..], [Event::Deleted(_, Ok(found))] if found.copies.len() == 2)
+        matches!(&cluster.answers[..], [Event::Deleted(_, Ok(found))] if found.copies.len() == 3)
     );
 
     cluster.save(&mut take, 30..40, [0, 1]);
@@ -134,7 +135,7 @@ fn a_deletion_fails_while_the_store_is_out() {
     let mut cluster = Cluster::new("aa");
     let take = cluster.record("hall", [0, 1]);
     cluster.is_store_up = false;
-    cluster.relays[0].catalog.delete(cluster.now, take.key(), Default::default());
+    cluster.relays[0].catalog.delete(cluster.now, take.key(), Default::default(), None);
     cluster.run(4.0);
     assert!(matches!(cluster.answers[..], [Event::Deleted(_, Err(_))]));
     cluster.is_store_up = true;
@@ -220,7 +221,7 @@ fn of_two_uploads_of_one_number_just_one_is_saved_however_they_overlap() {
         assert_eq!(Vec::from_iter(cluster.told.keys().cloned()), kept, "{lag_ms} ms, {homes:?}");
 
         // The number is free once that take is deleted.
-        cluster.relays[0].catalog.delete(cluster.now, kept[0].clone(), Extent::Take);
+        cluster.relays[0].catalog.delete(cluster.now, kept[0].clone(), Extent::Take, None);
         cluster.run(1.0);
         let mut third = upload(b"third");
         cluster.save(&mut third, 0..30, homes);

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use panorelay_reader::{Finding, Task};
+use panorelay_reader::{Finding, Listing, Request, Task};
 
 use super::target::{Target, relays};
 use super::{notes, read};
@@ -19,9 +19,13 @@ pub struct Args {
 
 pub fn run(Args { target }: Args) -> Outcome {
     let mut hidden = None;
-    for finding in target.start(Task::Delete) {
+    let camera = target.camera.filter(|_| target.take.is_empty());
+    let all = target.source.request(Some(target.call.clone()), Task::Delete);
+    let request = Request { named: target.names().collect(), camera, ..all };
+    let lacks_any = |it: &Listing| it.takes.is_empty() || it.first_unlisted(&request).is_some();
+    for finding in target.source.start(request.clone())? {
         match finding? {
-            Finding::Listed(listing) if listing.takes.is_empty() => {
+            Finding::Listed(listing) if lacks_any(&listing) => {
                 return Err(read::not_found(&target, &listing));
             }
             Finding::Listed(listing) => hidden = read::hidden_takes(&listing),

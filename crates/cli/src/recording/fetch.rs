@@ -49,7 +49,8 @@ pub fn run(args: Args) -> Outcome {
     let reading = fetch(&args.target, args.partial, args.unconfirmed, file.as_file(), &out)?;
     let mut writer = FetchedWriter::new(file.as_file());
     let keep = |record| writer.write(&record).with_context(|| cannot_write(&out));
-    match notes::fetch(&args.target, &reading, args.partial, keep) {
+    let task = if args.partial { Task::FetchPartial } else { Task::Fetch };
+    match notes::read(&args.target, &reading, task, keep).map(drop) {
         Err(error) if args.partial => complain!("WARNING: {error:#}"),
         outcome => outcome.context("cannot read its notes (--partial keeps the rest)")?,
     }

@@ -16,6 +16,7 @@ use panorelay_publisher::{
 };
 use panorelay_reader::{Finding, Request, Task};
 
+use super::note_import::NoteImport;
 use super::read::hidden_takes;
 use crate::failure::{Outcome, bad_input};
 use crate::options::{self, Cluster};
@@ -52,7 +53,7 @@ pub fn run(args: Args) -> Outcome {
     Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
 
     let mut before: Option<Manifest> = None;
-    let mut notes = 0;
+    let mut notes = NoteImport::new(&args.cluster);
     while let Some(record) = records.next() {
         let Record::Manifest(source) = record? else {
             return Err(bad_input(format!("{} is not a recording", args.file.display())));
@@ -65,20 +66,19 @@ pub fn run(args: Args) -> Outcome {
         });
         let config = args.config(&source, scratch.path())?;
         let (call, take) = (config.call.clone(), source.take.id.0);
-        let is_note = call.is_notebook();
+        if call.is_notebook() {
+            notes.add(config, *source, frames.collect::<Result<_, _>>()?, args.partial)?;
+            continue;
+        }
+        notes.forget_listings();
         let SpooledTake { camera, lacking } =
-            spool_fetched(&config, &source, before.as_ref().filter(|_| !is_note), frames)?;
+            spool_fetched(&config, &source, before.as_ref(), frames)?;
         if !lacking.is_empty() && !args.partial {
             return Err(bad_input(format!(
                 "the file lacks saved frames {lacking} of take {take} (--partial imports the rest)"
             )));
         }
         let Some(camera) = camera else { continue };
-        if is_note {
-            Publisher::save_spool(config).context("a note is not saved: run this again")?;
-            notes += 1;
-            continue;
-        }
         // The catalog refuses the take too, but only once frames have been sent.
         let list = || {
             args.cameras_of(&call, source.take.id).with_context(|| format!("cannot list {call}"))
@@ -101,9 +101,7 @@ pub fn run(args: Args) -> Outcome {
         say!("Imported take {take} into {call}");
         before = Some(*source);
     }
-    if notes > 0 {
-        say!("Imported {notes} note{}", if notes == 1 { "" } else { "s" });
-    } else if before.is_none() {
+    if notes.finish()? == 0 && before.is_none() {
         return Err(bad_input(format!("{} has no frames", args.file.display())));
     }
     Ok(ExitCode::SUCCESS)

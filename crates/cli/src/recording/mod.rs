@@ -6,6 +6,7 @@ mod export;
 mod fetch;
 mod import;
 mod list;
+mod note_import;
 mod notes;
 mod read;
 mod target;

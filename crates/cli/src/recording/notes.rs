@@ -1,37 +1,38 @@
-//! The notes that go with a recording when it is fetched or deleted.
+//! The notes that go with a recording when it is fetched, verified or deleted.
 
 use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use panorelay_node::recording::Record;
+use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{Extent, Key};
 use panorelay_reader::{Finding, Listing, Notebook, Request, Task};
 
 use super::read::{self, Reading};
-use super::target::Target;
+use super::target::{Source, Target};
 use crate::output::answer;
 
-/// Gives `keep` the version that stands of each note on the takes that have been read.
-pub fn fetch(
+/// Gives `keep` the version that stands of each note on the takes that have been read. Returns how many of those
+/// have only one good copy.
+pub fn read(
     target: &Target,
     reading: &Reading,
-    partial: bool,
+    task: Task,
     mut keep: impl FnMut(Record) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<usize> {
     if target.call.is_notebook() {
-        return Ok(());
+        return Ok(0);
     }
     let takes = BTreeSet::from_iter(reading.accounts.iter().map(|it| it.manifest.take.id));
-    let task = if partial { Task::FetchPartial } else { Task::Fetch };
     let take = takes.first().copied().filter(|_| takes.len() == 1);
     let request = Request { take, ..target.source.request(Some(target.call.notebook()), task) };
     let (mut wanted, mut records) = (BTreeSet::<Key>::new(), Vec::new());
-    let (mut count, mut lacking) = (0, 0);
+    let (mut count, mut single, mut lacking) = (0, 0, 0);
     for finding in target.source.start(request)? {
         match finding? {
             Finding::Listed(listing) => {
-                let doubt =
-                    read::hidden_takes(&listing).filter(|_| target.take.is_empty() && !partial);
+                let doubt = read::hidden_takes(&listing);
+                let doubt = doubt.filter(|_| target.take.is_empty() && task != Task::FetchPartial);
                 ensure!(doubt.is_none(), doubt.unwrap_or_default());
                 let standing = Notebook::of(&listing, &Listing::default()).notes.into_values();
                 wanted.extend(standing.map(|it| it.key).filter(|it| takes.contains(&it.take)));
@@ -42,6 +43,7 @@ pub fn fetch(
                 if account.is_whole() {
                     records.drain(..).try_for_each(&mut keep)?;
                     count += 1;
+                    single += usize::from(!account.single.is_empty());
                 } else {
                     lacking += 1;
                 }
@@ -53,32 +55,33 @@ pub fn fetch(
         answer!("{}: {count} note{}", target.call, if count == 1 { "" } else { "s" });
     }
     ensure!(lacking == 0, "{lacking} of them are out of reach, or have just been changed");
-    Ok(())
+    Ok(single)
 }
 
-/// Erases the notes on the call's deleted takes. Those of a number that another camera's take still has stay.
-pub fn delete(target: &Target) -> anyhow::Result<()> {
-    let list = |call| -> anyhow::Result<Listing> {
-        let task = if target.source.archive.is_some() { Task::List } else { Task::ListCatalog };
-        for finding in target.source.start(target.source.request(Some(call), task))? {
+/// A call's notes, by the relays and their archive or by an archive alone.
+fn list(source: &Source, call: &CallName) -> anyhow::Result<Notebook> {
+    Notebook::list(call, |call| {
+        for finding in source.start(source.request(Some(call.clone()), Task::List))? {
             if let Finding::Listed(listing) = finding? {
                 return Ok(listing);
             }
         }
         Ok(Listing::default())
-    };
+    })
+}
+
+/// Erases the notes on the call's deleted takes. Those of a number that another camera's take still has stay.
+pub fn delete(target: &Target) -> anyhow::Result<()> {
     if target.call.is_notebook() {
         return Ok(());
     }
-    let notebook = list(target.call.notebook())?;
-    if notebook.kept().next().is_none() {
-        return Ok(());
-    }
-    for take in Notebook::of(&notebook, &list(target.call.clone())?).unerased_takes {
+    let Notebook { unerased_takes, doubt, .. } = list(&target.source, &target.call)?;
+    for take in unerased_takes {
         let all = target.source.request(Some(target.call.notebook()), Task::Delete);
         let request = Request { take: Some(take), extent: Some(Extent::Visit), ..all };
         target.source.start(request)?.try_for_each(|finding| finding.map(drop))?;
         answer!("Deleted the notes on take {}", take.0);
     }
+    ensure!(doubt.is_none(), doubt.unwrap_or_default());
     Ok(())
 }

@@ -57,6 +57,11 @@ impl Target {
         })
     }
 
+    /// The takes that are named, each with its camera if that is.
+    pub(super) fn names(&self) -> impl Iterator<Item = TakeName> {
+        self.take.iter().map(|it| TakeName { camera: it.camera.or(self.camera), ..*it })
+    }
+
     pub(super) fn not_found(&self) -> anyhow::Error {
         let mut take: String = self.take.iter().map(|take| format!(" take {take}")).collect();
         take.extend(self.camera.map(|camera| format!(" by camera {camera}")));

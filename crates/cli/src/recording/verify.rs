@@ -2,14 +2,15 @@
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use panorelay_reader::Task;
 
-use super::read;
 use super::target::Target;
+use super::{notes, read};
 use crate::failure::Outcome;
 use crate::output::answer;
 
-/// Read and check every copy of a recording. It fails if a saved frame is missing
+/// Read and check every copy of a recording and of its notes. It fails if a saved frame is missing
 #[derive(clap::Args)]
 pub struct Args {
     // Gains a failure while one more lost disk could still lose a frame; there is no figure for
@@ -27,7 +28,9 @@ pub fn run(args: Args) -> Outcome {
     let reading = read::read(&args.target, Task::Verify, |_| Ok(()))?;
     read::print(&reading);
     reading.ensure_whole("")?;
-    if reading.accounts.iter().all(|account| account.single.is_empty()) {
+    let single_notes = notes::read(&args.target, &reading, Task::Verify, |_| Ok(()))
+        .context("cannot read its notes")?;
+    if single_notes == 0 && reading.accounts.iter().all(|account| account.single.is_empty()) {
         answer!("Every saved frame is intact, has its chains, and has two copies.");
     } else {
         anyhow::ensure!(!args.two_copies, "some saved frames have only one good copy");

@@ -245,6 +245,9 @@ impl Account {
         if !run.takes.contains(&take) {
             let is_earlier = at_ms + GRACE_MS < run.heard_ms;
             run.takes.insert(if is_earlier { 0 } else { run.takes.len() }, take);
+            if run.takes.len() > 1 && !(run.record && record) {
+                news.continued = Some(run.takes.clone());
+            }
         }
         run.record |= record;
         run.on_live(&mut self.live, take, relay, at_ms);
@@ -388,6 +391,7 @@ impl Account {
         };
         news.tell(Some(run.heard_date_ms()), EventKind::Ended { usage });
         news.recorded.extend(run.takes.iter().filter(|_| run.record));
+        news.continued = (run.takes.len() > 1).then(Vec::new).or(news.continued.take());
         self.past.runs.push(Run { is_out_of_reach: false, ..run });
     }
 

@@ -43,6 +43,9 @@ pub struct Ledger {
     /// The takes of the recorded runs that have ended, until the keeper takes them.
     #[serde(skip)]
     pub recorded: BTreeSet<(CallName, TakeId)>,
+    /// The takes of the runs that have gone on with another, likewise. Empty for one that has ended since.
+    #[serde(skip)]
+    pub continued: BTreeMap<CallName, Vec<TakeId>>,
     #[serde(skip)]
     events: Vec<Event>,
 }
@@ -241,6 +244,7 @@ impl Ledger {
             self.events.push(Event { id, time_ms, call: call.clone(), kind });
         }
         self.recorded.extend(news.recorded.into_iter().map(|take| (call.clone(), take)));
+        self.continued.extend(news.continued.map(|takes| (call.clone(), takes)));
     }
 
     /// Ids follow the wall clock, so that they are new even if the catalog and all its witnesses are lost.

@@ -70,6 +70,9 @@ pub struct Found {
     /// Whether the take's camera is saving to the relay that answers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_camera: bool,
+    /// In the listing of the catalog: whether a relay is confirming its frames.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_writer: bool,
 }
 
 /// The frames of one take that one disk has.

@@ -333,6 +333,11 @@ impl Manifest {
         was_presumed && !self.is_end_confirmed
     }
 
+    /// Whether its camera has ended it, so that it will have no more frames.
+    pub fn is_ended_by_camera(&self) -> bool {
+        self.is_closed() && !self.is_end_presumed()
+    }
+
     /// Whether its end may be presumed although nothing shows that. A release whose takes name no
     /// camera stored the same for an idle camera that vanished as for one that ended its take.
     pub fn is_end_unattributed(&self) -> bool {

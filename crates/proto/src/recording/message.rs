@@ -1,12 +1,13 @@
 //! What is said to and by a recorder. `docs/dev/recorder.md` shows the conversations.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     DiskId, Extent, Found, FrameDigest, FrameSet, HeldTwice, Key, Levels, ListRequest, Listed,
-    Manifest, Receipt, TakeSecret, Unfinished,
+    Manifest, Receipt, Shown, TakeSecret, Unfinished,
 };
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
@@ -93,6 +94,9 @@ pub enum RecorderMessage {
         /// What the deletion covers.
         #[serde(default)]
         extent: Extent,
+        /// What the operator's listing has shown of its visit. The deletion is refused if it covers anything else.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        shown: Option<BTreeSet<Shown>>,
     },
     /// The outcome of a `Delete`.
     Deleted(Deleted),
@@ -181,6 +185,9 @@ pub struct Deleted {
     pub key: Key,
     /// Why the catalog is not known to have the tombstone. Nothing else has then been done.
     pub failure: Option<String>,
+    /// Whether that is because it would cover a take that is being saved to, or that was not shown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_refused: bool,
     /// Whether the relay's disk has synced the tombstone.
     pub is_on_disk: bool,
     /// Whether the relay's archive has erased the take. None if it has no archive.

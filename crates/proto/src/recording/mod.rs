@@ -13,6 +13,7 @@ mod message;
 mod receipt;
 mod roots;
 mod set;
+mod shown;
 mod stream;
 mod visit;
 
@@ -28,6 +29,7 @@ pub use message::{Deleted, Incarnation, RecorderHello, RecorderMessage, ReplicaS
 pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use roots::Roots;
 pub use set::FrameSet;
+pub use shown::Shown;
 pub use stream::StreamId;
 pub use visit::{Extent, Import, PendingInput, SpooledInput, VisitTag};
 

@@ -1,8 +1,10 @@
 //! Serving deletions: the catalog gets the tombstone first, and then this relay's disk and archive.
 
+use std::collections::BTreeSet;
+
 use panorelay_catalog::{CatalogError, QueryId};
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::recording::{Deleted, Extent, Found, Key, Manifest, RecorderMessage};
+use panorelay_proto::recording::{Deleted, Extent, Found, Key, Manifest, RecorderMessage, Shown};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Refusal, misbehaved};
 
@@ -30,10 +32,11 @@ struct Deletion {
 #[derive(Debug, Default)]
 pub(crate) struct Deletions(Vec<Deletion>);
 
-fn fail(conn: ConnId, key: Key, why: String, net: &mut dyn Net) {
+fn fail(conn: ConnId, key: Key, why: String, is_refused: bool, net: &mut dyn Net) {
     let outcome = Deleted {
         key,
         failure: Some(why),
+        is_refused,
         is_on_disk: false,
         is_in_archive: None,
         is_left_behind: false,
@@ -56,16 +59,17 @@ impl Deletions {
     pub fn begin(
         &mut self,
         now: Time,
-        (conn, key, extent): (ConnId, Key, Extent),
+        conn: ConnId,
+        (key, extent, shown): (Key, Extent, Option<BTreeSet<Shown>>),
         catalog: &mut CatalogLink,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
         if self.0.iter().filter(|deletion| deletion.conn == conn).count() >= 2 * READ_WINDOW {
             return Err(misbehaved("too many deletions at once"));
         }
-        match catalog.ask().map(|catalog| catalog.delete(now, key.clone(), extent)) {
+        match catalog.ask().map(|catalog| catalog.delete(now, key.clone(), extent, shown)) {
             Some(query) => self.0.push(Deletion { conn, key, stage: Stage::AskedCatalog(query) }),
-            None => fail(conn, key, NOT_STARTED.into(), net),
+            None => fail(conn, key, NOT_STARTED.into(), false, net),
         }
         Ok(())
     }
@@ -89,7 +93,7 @@ impl Deletions {
             }
             Err(why) => {
                 let Deletion { conn, key, .. } = self.0.remove(at);
-                fail(conn, key, why.to_string(), net);
+                fail(conn, key, why.to_string(), why == CatalogError::InUse, net);
             }
         }
     }
@@ -119,6 +123,7 @@ impl Deletions {
             let outcome = Deleted {
                 key: key.clone(),
                 failure: None,
+                is_refused: false,
                 is_on_disk,
                 is_in_archive,
                 is_left_behind: archiver.has_left_behind(key),

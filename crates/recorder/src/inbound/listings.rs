@@ -155,6 +155,7 @@ impl Listings {
                     copies: copies.clone(),
                     uncertainty: uncertainty.clone(),
                     has_camera: false,
+                    has_writer: false,
                 };
                 report.damaged = damaged;
                 listing.found.extend(manifests.into_iter().map(found));
@@ -303,5 +304,11 @@ fn on_disk(takes: &Takes, key: &Key, take: &TakeState) -> Found {
     };
     let (disk, frames) = (takes.disk.unwrap_or_default(), take.held.clone().within_limit());
     let copies = vec![Holding { relay: takes.me, disk, frames }];
-    Found { manifest: take.manifest().clone(), copies, uncertainty, has_camera: false }
+    Found {
+        manifest: take.manifest().clone(),
+        copies,
+        uncertainty,
+        has_camera: false,
+        has_writer: false,
+    }
 }

@@ -126,11 +126,12 @@ impl Server<'_> {
                 self.serve_peer(conn, message)?
             }
             RecorderMessage::Alive { .. } => {}
-            RecorderMessage::Delete { key, extent } => {
+            RecorderMessage::Delete { key, extent, shown } => {
                 connection.authorise_afresh(judge, Right::Administer, &key.call)?;
                 ensure(Manifest::tombstone(key.clone()).is_valid(), "no take has that number")?;
                 self.inbound.quotas.allow_delete(now, self.takes, &key)?;
-                self.inbound.deletions.begin(now, (conn, key, extent), self.catalog, self.net)?;
+                let what = (key, extent, shown);
+                self.inbound.deletions.begin(now, conn, what, self.catalog, self.net)?;
             }
             RecorderMessage::List(request) => {
                 let call = request.call.clone().unwrap_or_else(any_call);

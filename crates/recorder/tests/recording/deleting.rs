@@ -169,7 +169,8 @@ fn a_take_that_is_deleted_during_a_read_is_not_called_lost() {
     let mut site = Site::new(3);
     site.record(60.0);
     let hello = RecorderHello::new(String::new(), Right::Administer, Some(site.key.call.clone()));
-    let delete = RecorderMessage::Delete { key: site.key.clone(), extent: Default::default() };
+    let delete =
+        RecorderMessage::Delete { key: site.key.clone(), extent: Default::default(), shown: None };
     let account = site.verify_while(|site| {
         site.run(0.5);
         site.pester(0, 1, &[RecorderMessage::Hello(hello), delete]);

@@ -82,6 +82,7 @@ fn deleting_takes_that_never_were_stops_no_other_call_and_displaces_no_other_tom
         let deletions = (0..1000).map(|id| RecorderMessage::Delete {
             key: made_up(1000 * round + id),
             extent: Default::default(),
+            shown: None,
         });
         site.pester(0, 1, &Vec::from_iter([hello(Right::Administer)].into_iter().chain(deletions)));
         site.run(0.1);
@@ -257,7 +258,7 @@ fn outlasts_later_tombstones(is_from_backup: bool) -> bool {
     site.run(60.0);
     for nth in 0..20 {
         let key = manifest(&format!("call-{nth}"), 1).key();
-        let delete = RecorderMessage::Delete { key, extent: Default::default() };
+        let delete = RecorderMessage::Delete { key, extent: Default::default(), shown: None };
         (0..2).for_each(|relay| site.pester(relay, 1, &[hello(Right::Administer), delete.clone()]));
         site.run(5.0);
     }

@@ -142,12 +142,10 @@ fn a_deletion_that_only_one_disk_knows_of_is_not_called_done() {
 }
 
 #[test]
-fn deleting_a_running_take_erases_it_and_tells_the_camera() {
+fn deleting_a_take_whose_camera_is_away_erases_it_and_tells_the_camera() {
     let mut site = Site::new(3);
     site.run(3.0);
-    // Its camera has come back since the deleter looked.
-    let extent = Some(panorelay_proto::recording::Extent::Visit);
-    site.operate_with(Task::Delete, |it| panorelay_reader::Request { extent, ..it }).unwrap();
+    site.without_camera(|site| drop(site.operate(Task::Delete, "").unwrap()));
     site.run(3.0);
     assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
     assert!(site.outputs.iter().any(|it| matches!(it, Output::Deleted { .. })));

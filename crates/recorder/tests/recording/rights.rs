@@ -169,7 +169,7 @@ fn an_expired_token_finishes_reading_but_lists_and_deletes_nothing_and_reads_no_
     );
     assert!(!desk.accepts(
         deleter,
-        RecorderMessage::Delete { key: manifest(1).key(), extent: Default::default() }
+        RecorderMessage::Delete { key: manifest(1).key(), extent: Default::default(), shown: None }
     ));
 }
 

@@ -1,6 +1,7 @@
 //! Weeks of visits, with late spools, wrong clocks and rebuilds, against a plain model.
 
 mod calendar;
+mod deletion_trials;
 mod renewals;
 mod shared_archive;
 mod spool_trials;
@@ -11,10 +12,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use panorelay_client::camera::Uploader;
-use panorelay_proto::recording::{Extent, StreamId};
+use panorelay_proto::access::Right;
+use panorelay_proto::recording::{Extent, RecorderHello, RecorderMessage, StreamId};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
-use panorelay_reader::{Finding, Request, State, TakeName, Task, Visit};
+use panorelay_reader::{AdminError, Finding, Request, State, TakeName, Task, Visit};
 use panorelay_store::Op;
 
 use self::calendar::Calendar;
@@ -105,7 +107,11 @@ impl Story {
     /// Whoever deletes a visit dies after the first write.
     fn delete(&mut self) {
         let Some(visit) = self.random.choice(self.calendar.visits()) else { return };
-        assert!(self.calendar.erase(self.random.choice(visit.deletion()).unwrap()));
+        let key = self.random.choice(&visit.parts).unwrap().name.key(visit.call.clone());
+        let hello = RecorderHello::new(String::new(), Right::Administer, Some(visit.call.clone()));
+        let delete = RecorderMessage::Delete { key, extent: Extent::Visit, shown: None };
+        self.calendar.site.pester(0, 1, &[RecorderMessage::Hello(hello), delete]);
+        self.calendar.site.run(0.3);
         self.model.visits.remove(&visit.id);
         self.model.current.take_if(|id| *id == visit.id);
         self.model.deleted.push(visit.id);

@@ -14,7 +14,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use panorelay_node::keys::Scope;
 use panorelay_proto::call::CallName;
-use panorelay_reader::{State, Visit};
+use panorelay_reader::{AdminError, State, Visit};
 use panorelay_store::MAX_LIST;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -189,7 +189,13 @@ async fn delete_takes(site: &Site, path: &RecordingPath) -> Answer {
         None if visit.unerased.is_empty() && visit.doubt.is_none() => return Err(no_recording()),
         None => {}
     }
-    block_in_place(|| site.recordings().delete(&visit))?;
+    block_in_place(|| site.recordings().delete(&visit)).map_err(|error| {
+        let cause = error.get_ref().and_then(|it| it.downcast_ref::<AdminError>());
+        match cause.is_some_and(AdminError::is_for_camera) {
+            true => conflict("it is still being recorded: a camera is adding to it, or may be"),
+            false => error.into(),
+        }
+    })?;
     if visit.parts.is_empty() { Err(no_recording()) } else { Ok(StatusCode::NO_CONTENT) }
 }
 

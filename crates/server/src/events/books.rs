@@ -20,6 +20,7 @@ use super::log::Span;
 use super::packing::unpack;
 use super::reports::{self};
 use super::snapshot::{Packed, Snapshot};
+use crate::visit_takes;
 use panorelay_control::events::event::Event;
 use panorelay_control::events::ledger::Ledger;
 use panorelay_control::events::reports::Loss;
@@ -141,6 +142,8 @@ impl Books {
                 self.span.note_loss(store, lease, Event::id_of(id)).await?;
             }
             self.mark_recorded(store, lease).await?;
+            let continued = std::mem::take(&mut self.ledger.continued);
+            lease.write_all(store, continued.into_iter().map(visit_takes::write).collect()).await?;
             lease.hold_on(store).await?;
         }
         Ok(())

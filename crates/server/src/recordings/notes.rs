@@ -11,7 +11,7 @@ use panorelay_proto::recording::{Extent, Key, Manifest, RecordMode, RecordedFram
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{Config, Publisher, Saving, Spool, spool_note};
-use panorelay_reader::{Finding, Listing, Notebook, Request, TakeName, Task};
+use panorelay_reader::{Finding, Notebook, Request, TakeName, Task};
 
 use super::Recordings;
 
@@ -19,16 +19,19 @@ use super::Recordings;
 const PATIENCE: TimeDelta = TimeDelta::secs(15.0);
 
 impl Recordings {
-    /// A call's notes by the catalog. It fails if that may lack any.
+    /// A call's notes, from the same sources as its recordings. It fails if any may be missing.
     pub fn notebook(&self, call: &CallName) -> io::Result<Notebook> {
-        let notebook = self.in_catalog(&call.notebook())?;
-        Ok(Notebook::of(&notebook, &self.in_catalog(call)?))
+        self.list_notes(call, Task::List)
     }
 
-    fn in_catalog(&self, call: &CallName) -> io::Result<Listing> {
-        let listing = self.first_page(self.request(Some(call), Task::ListCatalog))?;
-        let short = |why| Err(io::Error::other(format!("notes may be missing: {why}")));
-        listing.doubt(Some(call)).map_or(Ok(listing), short)
+    /// Those that the catalog has, which costs the archive nothing.
+    pub(crate) fn notebook_in_catalog(&self, call: &CallName) -> io::Result<Notebook> {
+        self.list_notes(call, Task::ListCatalog)
+    }
+
+    fn list_notes(&self, call: &CallName, task: Task) -> io::Result<Notebook> {
+        let mut book = Notebook::list(call, |it| self.first_page(self.request(Some(it), task)))?;
+        book.doubt.take().map(io::Error::other).map_or(Ok(book), Err)
     }
 
     /// One part of each of these versions of one call's notes, as far as they are within reach.
@@ -124,10 +127,17 @@ impl Recordings {
     /// Erases the notes of a call's deleted takes, and versions that have been replaced. Returns the notes that are left.
     pub fn tidy_notes(&self, call: &CallName) -> io::Result<Notebook> {
         let book = self.notebook(call)?;
+        self.tidy_listed(call, &book).map(|()| book)
+    }
+
+    /// The same by a listing that has been made. One that is in doubt erases nothing.
+    pub(crate) fn tidy_listed(&self, call: &CallName, book: &Notebook) -> io::Result<()> {
+        if book.doubt.is_some() {
+            return Ok(());
+        }
         for &take in &book.unerased_takes {
             self.delete_take(&call.notebook(), (TakeName::number(take), Extent::Visit))?;
         }
-        book.replaced.iter().try_for_each(|(_, key)| self.erase_note(key, Extent::Take))?;
-        Ok(book)
+        book.replaced.iter().try_for_each(|(_, key)| self.erase_note(key, Extent::Take))
     }
 }

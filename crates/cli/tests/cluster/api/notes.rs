@@ -1,5 +1,9 @@
 //! Notes: what the API does with them, and that they last as frames do and go with their recording.
 
+mod imports;
+mod restores;
+mod seats;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
@@ -422,9 +426,13 @@ fn trial(seed: u64) {
 /// `NOTE_SEEDS=10..20` runs others.
 #[test]
 fn a_confirmed_note_outlasts_random_faults_and_a_lost_catalog_and_goes_with_its_recording() {
-    let seeds = std::env::var("NOTE_SEEDS").unwrap_or("1..3".into());
+    seeds("1..3").for_each(trial);
+}
+
+fn seeds(by_default: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("NOTE_SEEDS").unwrap_or(by_default.into());
     let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(trial);
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]

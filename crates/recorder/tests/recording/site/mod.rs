@@ -44,6 +44,10 @@ pub struct Relay {
     pub own_archive: Option<MemoryArchive>,
     /// While set, its archive is down for it alone.
     pub archive_down: bool,
+    /// The catalog answers it only once in so many steps.
+    pub catalog_pace: i64,
+    /// How long a message takes between it and the operator.
+    pub operator_delay: TimeDelta,
     /// While set, requests wait for the disk.
     pub disk_stuck: bool,
     /// While set, syncs never end.
@@ -108,6 +112,8 @@ pub struct Site {
     pestering: bool,
     /// The relay that stands still, when its socket is full, and what waits there.
     paused: Option<(usize, Time, Vec<Flying>)>,
+    /// What is on a slow way to or from the operator, and when it arrives.
+    delayed: Vec<(Time, Flying)>,
     pub members: Arc<[Member]>,
     authority: Arc<dyn Authority>,
     pub redundancy: Redundancy,
@@ -125,6 +131,8 @@ impl Relay {
             recorder: None,
             disk: MemoryDisk::new(disk),
             catalog_down: false,
+            catalog_pace: 1,
+            operator_delay: TimeDelta::ZERO,
             own_archive: None,
             archive_down: false,
             disk_stuck: false,
@@ -225,6 +233,7 @@ impl Site {
             archive_mode: ArchiveMode::Off,
             pestering: false,
             paused: None,
+            delayed: Vec::new(),
             key: Key { call: "hall".parse().unwrap(), take: take().id, camera: None },
             members: (0..relays).map(member).collect(),
             authority: Arc::new(Open),

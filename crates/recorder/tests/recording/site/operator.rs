@@ -46,6 +46,23 @@ impl Site {
         self.end_request()
     }
 
+    /// A request about the call, which enters by one relay.
+    pub fn request_through(&self, relay: usize, task: Task) -> Request {
+        let entries = vec![self.members[relay].recorder()];
+        Request { entries, ..self.request(Some(self.key.call.clone()), task, "") }
+    }
+
+    /// Starts a request, which goes on while other things happen.
+    pub fn start_request(&mut self, request: Request) {
+        self.operator = Some(AdminClient::new(self.now, request));
+    }
+
+    /// What has come of it since this was last asked, or none once it is over.
+    pub fn poll_request(&mut self) -> Option<Vec<Result<Finding, AdminError>>> {
+        let operator = self.operator.as_mut().filter(|operator| !operator.is_done())?;
+        Some(std::iter::from_fn(|| operator.poll(self.now, self.wires.of(OPERATOR))).collect())
+    }
+
     fn begin_request(&mut self, call: Option<CallName>, task: Task, token: &str) {
         self.operator = Some(AdminClient::new(self.now, self.request(call, task, token)));
     }

@@ -18,12 +18,27 @@ impl Site {
         self.now += STEP;
         let mut due = self.held_up.as_mut().map(std::mem::take).unwrap_or_default();
         due.retain(|(conn, _)| self.wires.ends.contains_key(&ConnId(conn.0 ^ 1)));
-        due.extend(self.wires.flying.drain(..));
+        due.extend(self.delayed.extract_if(.., |it| it.0 <= self.now).map(|it| it.1));
+        for flying in std::mem::take(&mut self.wires.flying) {
+            match self.delay_to(flying.0) {
+                TimeDelta::ZERO => due.push(flying),
+                delay => self.delayed.push((self.now + delay, flying)),
+            }
+        }
         due.into_iter().for_each(|(conn, event)| self.deliver(conn, event));
         self.film();
         (0..self.relays.len()).for_each(|relay| self.give_turn(relay));
         if let Some(operator) = &mut self.operator {
             operator.wake(self.now, self.wires.of(OPERATOR));
+        }
+    }
+
+    fn delay_to(&self, conn: ConnId) -> TimeDelta {
+        match [conn, ConnId(conn.0 ^ 1)].map(|end| self.wires.ends.get(&end)) {
+            [Some(&OPERATOR), Some(&relay)] | [Some(&relay), Some(&OPERATOR)] => {
+                self.relays[relay].operator_delay
+            }
+            _ => TimeDelta::ZERO,
         }
     }
 
@@ -61,7 +76,8 @@ impl Site {
         let (now, relay, net) = (self.now, &mut self.relays[node], self.wires.of(node));
         let Some(recorder) = &mut relay.recorder else { return };
         // The store answers one step after it is asked.
-        for request in Vec::from_iter(recorder.store_requests()) {
+        let is_answered = (now.0 / STEP.0) % relay.catalog_pace == 0;
+        for request in if is_answered { recorder.store_requests().collect() } else { vec![] } {
             let reply = match self.catalog_down || relay.catalog_down {
                 true => Reply {
                     id: request.id,

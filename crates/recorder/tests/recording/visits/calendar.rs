@@ -56,6 +56,14 @@ impl Calendar {
         self.site.operate_with(Task::Delete, only).is_ok()
     }
 
+    /// Deletes a visit as the API does.
+    pub fn delete(&mut self, visit: &Visit) -> Result<(), AdminError> {
+        let requests = visit.deletion(&self.site.request_through(0, Task::Delete));
+        requests
+            .into_iter()
+            .try_for_each(|it| self.site.operate_with(Task::Delete, |_| it).map(drop))
+    }
+
     pub fn expire(&mut self, keep_ms: u64) {
         for visit in self.visits() {
             let deletions = visit.expiry(Duration::from_millis(keep_ms));

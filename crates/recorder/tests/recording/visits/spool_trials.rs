@@ -231,14 +231,10 @@ impl Trial<'_> {
     fn delete(&mut self) {
         self.calendar.site.run(1.0);
         let Some(visit) = self.random.choice(self.calendar.visits()) else { return };
-        // The API would wait until relays have ended a take of which nothing is confirmed, and so given it its place.
-        if visit.deletion().iter().any(|it| it.1 == Extent::Take) {
-            return;
-        }
         for name in visit.names() {
             self.streams[self.takes[&name.take].0].is_deleted = true;
         }
-        assert!(visit.deletion().into_iter().all(|it| self.calendar.erase(it)));
+        self.calendar.delete(&visit).unwrap();
     }
 
     /// The newest stream, or a new one if its camera has heard that it is deleted.

@@ -1,7 +1,6 @@
 //! A stream is one recording, and is deleted whole.
 
 use panorelay_client::camera::Output;
-use panorelay_reader::AdminError;
 
 use super::*;
 
@@ -126,4 +125,45 @@ fn a_repeat_counts_once_although_the_streams_time_has_leapt_within_the_take_befo
     calendar.site.uploader().note_stream_time(TimeDelta::secs(2000.4));
     calendar.site.record(3.0);
     assert_eq!(calendar.visits()[0].seconds(), 7.4);
+}
+
+#[test]
+fn the_catalog_refuses_to_delete_a_take_that_has_a_writer_whatever_its_deleter_has_seen() {
+    for extent in [Extent::Take, Extent::Visit] {
+        let mut site = Site::new(3);
+        site.run(2.0);
+        let hello =
+            RecorderHello::new(String::new(), Right::Administer, Some(site.key.call.clone()));
+        let delete = RecorderMessage::Delete { key: site.key.clone(), extent, shown: None };
+        site.pester(2, 1, &[RecorderMessage::Hello(hello), delete]);
+        assert_eq!(site.record(2.0), (0..site.frames).into());
+        assert_eq!(site.verify().present, (0..site.frames).into());
+    }
+}
+
+#[test]
+fn nothing_is_deleted_unless_all_named_takes_can_be() {
+    let mut calendar = Calendar::new(Site::new(3));
+    let finished = TakeId(calendar.begin(0));
+    calendar.site.record(1.0);
+    let running = TakeId(calendar.begin(0));
+    calendar.site.run(2.0);
+    for other in [running, TakeId(running.0 + 1)] {
+        let named = [finished, other].map(TakeName::number).into();
+        assert!(calendar.site.operate_with(Task::Delete, |it| Request { named, ..it }).is_err());
+        assert_eq!(calendar.visits()[0].parts.len(), 2);
+    }
+}
+
+#[test]
+fn a_silent_holder_keeps_an_open_take_from_being_deleted_until_relays_have_ended_it() {
+    let mut site = Site::new(3);
+    site.run(2.0);
+    site.kill_camera();
+    site.kill(1);
+    site.run(10.0);
+    let error = site.operate(Task::Delete, "").unwrap_err();
+    assert!(matches!(error, AdminError::MayBeRecorded(_, relay) if relay.0 == 1), "{error}");
+    site.run(260.0);
+    site.operate(Task::Delete, "").unwrap();
 }

@@ -1,11 +1,12 @@
 //! Who asks about a call's notes: its owner, a viewer with a ticket, or the bearer of a link to a recording.
 
+use std::io;
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use panorelay_control::note_rights::{NO_RIGHT, NoteRights, Reach};
+use panorelay_control::note_rights::{Barred, LiveCall, NoteRights, Reach, Seat};
 use panorelay_node::http::bearer;
 use panorelay_node::keys::claimed_recording;
 use panorelay_proto::access::{Authority, Right, Ticket, Withdrawal};
@@ -14,8 +15,8 @@ use utoipa::IntoParams;
 
 use crate::api::answer::{Answer, Failure, forbidden, invalid, not_found, unauthorized};
 use crate::api::owner::Named;
-use crate::rooms;
 use crate::site::Site;
+use crate::{rooms, visit_takes};
 
 pub const TICKET: &str = "panorelay-ticket";
 pub const AUTHOR: &str = "panorelay-author";
@@ -77,26 +78,49 @@ async fn rights(
 ) -> Answer<NoteRights> {
     let keys = &site.keys;
     let has = |right| keys.verify(token, Some(call), right);
-    let pass = ticket.and_then(|it| it.check(&**keys, call, token));
-    if let Some(pass) = pass.filter(|_| has(Right::Replay).is_err()) {
-        let is_excused = |it: &Withdrawal| *it != Withdrawal::Revoked && pass.terms.outlasts_link;
-        if let Some(why) = keys.withdrawal(token, call, Right::Watch).filter(|it| !is_excused(it)) {
-            return Err(unauthorized(why.to_string()));
-        }
-        let room = site.notes.rooms.get(call, rooms::read_one(&site.directory, call)).await?;
-        return NoteRights::of_viewer(&pass, &room, has(Right::Note).is_ok()).map_err(forbidden);
-    }
-    has(Right::Replay).map_err(|why| match has(Right::Watch) {
-        Ok(()) => Failure(StatusCode::UNAUTHORIZED, format!("a viewer must show its {TICKET}")),
-        Err(_) => unauthorized(why),
-    })?;
-    let reach = match has(Right::Read) {
-        Ok(()) => Reach::All,
-        Err(_) => {
+    let reach = match (has(Right::Read), has(Right::Replay)) {
+        (Ok(()), _) => Reach::All,
+        (_, Ok(())) => {
             Reach::Replay { recording: claimed_recording(token), ranks: keys.playable_ranks(token) }
         }
+        _ => Reach::Nothing,
     };
-    let (refusal, is_owner) =
-        (has(Right::Note).err().map(|_| NO_RIGHT), has(Right::Administer).is_ok());
-    Ok(NoteRights { reach, refusal, is_owner, key: None })
+    let (has_right, is_owner) = (has(Right::Note).is_ok(), has(Right::Administer).is_ok());
+    let rights = NoteRights { reach, has_right, seat: None, is_owner, key: None };
+    let Some(pass) = ticket.and_then(|it| it.check(&**keys, call, token)) else {
+        has(Right::Replay).map_err(|why| match has(Right::Watch) {
+            Ok(()) => Failure(StatusCode::UNAUTHORIZED, format!("a viewer must show its {TICKET}")),
+            Err(_) => unauthorized(why),
+        })?;
+        return Ok(rights);
+    };
+    let is_excused = |it: &Withdrawal| *it != Withdrawal::Revoked && pass.terms.outlasts_link;
+    if let Some(why) = keys.withdrawal(token, call, Right::Watch).filter(|it| !is_excused(it)) {
+        return Err(unauthorized(why.to_string()));
+    }
+    let live = live_call(site, call).await?;
+    match Seat::of(&pass, &live) {
+        Ok(seat) => Ok(NoteRights { seat: Some(seat), ..rights }),
+        Err(why @ Barred::Undecided) => Err(io::Error::other(why).into()),
+        Err(why) if matches!(rights.reach, Reach::Nothing) => Err(forbidden(&why.to_string())),
+        Err(why) => {
+            Ok(NoteRights { has_right: is_owner || has_right && why != Barred::Removed, ..rights })
+        }
+    }
+}
+
+/// What the catalog says of a call now.
+pub async fn live_call(site: &Site, call: &CallName) -> io::Result<Arc<LiveCall>> {
+    site.notes.live_calls.get(call, read_live(site, call)).await
+}
+
+async fn read_live(site: &Site, call: &CallName) -> io::Result<LiveCall> {
+    let directory = &site.directory;
+    let (room, takes) = tokio::try_join!(
+        rooms::read_with_seats(directory, call),
+        visit_takes::read(&directory.store, call)
+    )?;
+    let record = directory.any_cached(call).unwrap_or_default();
+    let since_ms = record.ends_ms.iter().map(|it| it.ms()).fold(record.created_s * 1000, u64::max);
+    Ok(LiveCall { room, takes, since_ms })
 }

@@ -2,6 +2,7 @@
 
 mod asker;
 mod claim;
+mod news;
 mod shown;
 mod table;
 mod writing;
@@ -98,7 +99,7 @@ async fn list_notes(asker: Asker, Query(query): Query<NoteQuery>) -> Answer<Json
     let notes = list(&asker, &query).await?;
     let Asker { site, call, rights, .. } = asker;
     let title = site.directory.cached(&call).map_or(call.to_string(), |it| it.title.clone());
-    let (may_write, is_owner) = (rights.refusal.is_none(), rights.is_owner);
+    let (may_write, is_owner) = (rights.check_writer().is_ok(), rights.is_owner);
     Ok(Json(NoteList { title, notes, may_write, is_owner, you: rights.key }))
 }
 

@@ -11,7 +11,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::asker::Asker;
-use crate::api::answer::{Answer, not_found};
+use crate::api::answer::{Answer, forbidden, not_found};
 use crate::api::shares::watch_token;
 
 /// A note that stands, with its words.
@@ -62,6 +62,10 @@ pub fn place_of(book: &Notebook, take: TakeId) -> Option<Place> {
     Some(Place { recording: it.recording, rank: it.rank, fps: it.manifest.take.fps })
 }
 
+fn check_whole(book: &Notebook) -> io::Result<()> {
+    book.doubt.clone().map(io::Error::other).map_or(Ok(()), Err)
+}
+
 impl Shown {
     /// It as anyone may see it.
     pub fn public(book: &Notebook, Found { id, version, note }: &Found) -> Self {
@@ -90,12 +94,27 @@ impl Shown {
 }
 
 impl Asker {
+    /// The call's notes. It fails if any may be missing.
     pub async fn notebook(&self) -> io::Result<Arc<Notebook>> {
-        self.site.notes.list(self.site.recordings(), &self.call).await
+        let book = self.known_notes().await?;
+        check_whole(&book).map(|()| book)
+    }
+
+    /// Those that are known, which do for adding one while the archive is down.
+    pub async fn known_notes(&self) -> io::Result<Arc<Notebook>> {
+        let sources = (self.site.recordings(), &self.site.directory.store);
+        self.site.notes.list(sources, &self.call).await
     }
 
     pub fn reaches(&self, book: &Notebook, take: TakeId) -> bool {
-        self.rights.reaches(take, |it| place_of(book, it))
+        self.rights.reaches(take, &|it| place_of(book, it))
+    }
+
+    /// Fails unless it may change or delete a note.
+    pub fn check_change(&self, book: &Notebook, Found { version, note, .. }: &Found) -> Answer<()> {
+        self.rights
+            .check_change(note, version.key.take, &|it| place_of(book, it))
+            .map_err(forbidden)
     }
 
     /// Those of the wanted notes that it may read, in the order of their moments. It fails if any is out of reach.
@@ -103,11 +122,20 @@ impl Asker {
         &self,
         is_wanted: impl Fn(&Notebook, NoteId, TakeId) -> bool,
     ) -> Answer<(Arc<Notebook>, Vec<Found>)> {
-        let mut outcome = self.try_to_find(&is_wanted).await?;
+        self.find_in(check_whole, is_wanted).await
+    }
+
+    /// The same, from a listing that passes a `check`.
+    async fn find_in(
+        &self,
+        check: impl Fn(&Notebook) -> io::Result<()>,
+        is_wanted: impl Fn(&Notebook, NoteId, TakeId) -> bool,
+    ) -> Answer<(Arc<Notebook>, Vec<Found>)> {
+        let mut outcome = self.try_to_find(&check, &is_wanted).await?;
         // A version may be replaced or deleted between the listing and the read.
         for _ in 0..2 {
             if outcome.is_err() {
-                outcome = self.try_to_find(&is_wanted).await?;
+                outcome = self.try_to_find(&check, &is_wanted).await?;
             }
         }
         let why = |id| {
@@ -118,9 +146,11 @@ impl Asker {
 
     async fn try_to_find(
         &self,
+        check: &impl Fn(&Notebook) -> io::Result<()>,
         is_wanted: &impl Fn(&Notebook, NoteId, TakeId) -> bool,
     ) -> io::Result<Result<(Arc<Notebook>, Vec<Found>), NoteId>> {
-        let book = self.notebook().await?;
+        let book = self.known_notes().await?;
+        check(&book)?;
         let wanted = Vec::from_iter(book.notes.iter().filter(|&(&id, it)| {
             is_wanted(&book, id, it.key.take) && self.reaches(&book, it.key.take)
         }));
@@ -131,7 +161,7 @@ impl Asker {
             let Some(note) = words.get(&version.key).and_then(|it| Note::decode(it)) else {
                 return Ok(Err(id));
             };
-            if self.rights.may_read(&note, version.key.take, place_of(&book, version.key.take)) {
+            if self.rights.may_read(&note, version.key.take, &|it| place_of(&book, it)) {
                 found.push(Found { id, version: version.clone(), note });
             }
         }
@@ -145,7 +175,20 @@ impl Asker {
 
     /// One note that it may read.
     pub async fn find_one(&self, id: NoteId) -> Answer<(Arc<Notebook>, Found)> {
-        let (book, mut found) = self.find(|_, other, _| other == id).await?;
+        self.find_one_in(check_whole, id).await
+    }
+
+    /// One that it has just saved. The catalog has that, whatever the archive has.
+    pub async fn find_saved(&self, id: NoteId) -> Answer<(Arc<Notebook>, Found)> {
+        self.find_one_in(|_| Ok(()), id).await
+    }
+
+    async fn find_one_in(
+        &self,
+        check: impl Fn(&Notebook) -> io::Result<()>,
+        id: NoteId,
+    ) -> Answer<(Arc<Notebook>, Found)> {
+        let (book, mut found) = self.find_in(check, |_, other, _| other == id).await?;
         Ok((book, found.pop().ok_or(not_found("there is no such note"))?))
     }
 
@@ -160,8 +203,11 @@ impl Asker {
         let &Shown { recording, take, at_s, yaw_deg, pitch_deg, .. } = note;
         let (recording, call) = (recording?, &self.call);
         let token = match self.rights.reach {
-            Reach::Visit { .. } => return None,
-            Reach::Replay { .. } => self.token.clone(),
+            Reach::Nothing => return None,
+            Reach::Replay { .. } => {
+                let plays = self.rights.reach.has(TakeId(take), &|it| place_of(book, it));
+                plays.then(|| self.token.clone())?
+            }
             Reach::All => {
                 let takes = book.takes.values().filter(|it| it.recording == recording);
                 let ranks = takes.map(|it| it.rank);

@@ -1,7 +1,6 @@
 //! Adding, changing and deleting notes.
 
 use std::io;
-use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -9,22 +8,21 @@ use axum::extract::Path;
 use axum::http::StatusCode;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use panorelay_control::note_rights::Reach;
 use panorelay_proto::access::Authority;
 use panorelay_proto::note::{Author, MAX_NOTE_CHARS, MAX_PICTURE_BYTES, Note, NoteId, NotePart};
-use panorelay_proto::post::{Content, PostRefusal, plain_name, plain_text};
+use panorelay_proto::post::{plain_name, plain_text};
 use panorelay_proto::recording::Extent;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Notebook;
 use serde::{Deserialize, Deserializer};
 use serde_json::json;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 use utoipa::{IntoParams, ToSchema};
 
 use super::asker::{Asker, AskerHeaders};
 use super::claim::{Claim, overtaken};
-use super::shown::{Found, Shown};
+use super::news::{announce, announce_deletion};
+use super::shown::{Found, Shown, place_of};
 use crate::api::answer::{Answer, Failure, check_range, conflict, forbidden, invalid, not_found};
 use crate::api::owner::{IdempotencyKey, Named};
 
@@ -34,8 +32,6 @@ const MAX_NOTES: usize = 2000;
 const MAX_WRITES: usize = 60;
 /// How many of the requests that have changed it a note recognises.
 const KEPT_REQUESTS: usize = 32;
-/// How often the call is told of a note, a second apart, until it has heard.
-const ANNOUNCEMENT_TRIES: usize = 10;
 /// The latest moment of a take.
 const MAX_AT_S: f64 = 366.0 * 86_400.0;
 /// The highest number of a take.
@@ -119,7 +115,7 @@ fn check_picture(field: &str, encoded: Option<String>) -> Answer<Option<Bytes>> 
 #[utoipa::path(post, path = "/api/calls/{name}/notes", params(Named, IdempotencyKey, AskerHeaders),
     request_body = NewNote, responses((status = CREATED, body = Shown), Failure))]
 pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusCode, Json<Shown>)> {
-    asker.rights.refusal.map(forbidden).map_or(Ok(()), Err)?;
+    asker.rights.check_writer().map_err(forbidden)?;
     let NewNote { text, author, take, at_s, yaw_deg, pitch_deg, snapshot, photo } = new;
     check_range("take", take, 1..=MAX_TAKE)?;
     check_range("at_s", at_s, 0.0..=MAX_AT_S)?;
@@ -129,7 +125,7 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
     let text = check_text(&text)?;
     let request = asker.request.clone().unwrap_or_else(|| fastrand::u128(..).to_string());
     let id = json!([request, asker.rights.key, text, take, at_s, yaw_deg, pitch_deg]);
-    let (id, book) = (NoteId::new(id.to_string().as_bytes()), asker.notebook().await?);
+    let (id, book) = (NoteId::new(id.to_string().as_bytes()), asker.known_notes().await?);
     if book.notes.contains_key(&id) {
         return Ok((StatusCode::CREATED, Json(confirm(&asker, id).await?)));
     }
@@ -153,9 +149,7 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
         has_photo,
         requests: Vec::new(),
     };
-    if !asker.reaches(&book, take) {
-        return Err(forbidden("take is not one that this token can show"));
-    }
+    asker.rights.check_take(take, &|it| place_of(&book, it)).map_err(forbidden)?;
     if book.deleted_takes.contains(&take) || book.deleted.contains_key(&id) {
         return Err(conflict("that take or that note has been deleted"));
     }
@@ -174,9 +168,9 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
 /// The live take, and how far it has come: to its last saved frame, or else by its number, which is a date.
 fn present(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)> {
     let open = book.takes.iter().filter(|(_, it)| !it.manifest.is_closed());
-    let take = match asker.rights.reach {
-        Reach::Visit { take, .. } => Some(take),
-        _ => open.max_by_key(|(_, it)| it.rank).map(|(&take, _)| take),
+    let take = match &asker.rights.seat {
+        Some(seat) => Some(seat.take),
+        None => open.max_by_key(|(_, it)| it.rank).map(|(&take, _)| take),
     };
     let take = take.ok_or(conflict("nothing is being recorded: give take and at_s"))?;
     let at_s = match book.takes.get(&take).map(|it| &it.manifest) {
@@ -194,8 +188,9 @@ pub async fn change_note(
     Path(path): Path<NotePath>,
     Json(change): Json<NoteChange>,
 ) -> Answer<Json<Shown>> {
-    let (_, Found { id, note, .. }) = asker.find_one(path.id()?).await?;
-    asker.rights.check_change(&note).map_err(forbidden)?;
+    let id = path.id()?;
+    let (book, found) = asker.find_one(id).await?;
+    asker.check_change(&book, &found)?;
     let request = asker.request.as_ref().map(|key| {
         let whole = json!([key, asker.rights.key, change.text, change.photo, change.version]);
         format!("{:.16}", blake3::hash(whole.to_string().as_bytes()).to_hex())
@@ -299,12 +294,14 @@ pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
         version.filter(|it| asker.reaches(&book, it.key.take)).ok_or_else(missing)?.key.clone();
     let stands = book.notes.contains_key(&id);
     if stands && !asker.rights.is_owner {
-        asker.rights.check_change(&asker.find_one(id).await?.1.note).map_err(forbidden)?;
+        let (book, found) = asker.find_one(id).await?;
+        asker.check_change(&book, &found)?;
     }
+    asker.rights.check_take(key.take, &|it| place_of(&book, it)).map_err(|_| missing())?;
     // A deletion that is sent again sees to it that the first one lasts.
     let (recordings, take) = (asker.site.recordings(), key.take);
     asker.site.notes.run(move || recordings.erase_note(&key, Extent::Visit)).await?;
-    announce(&asker, (id, take), None);
+    announce_deletion(&asker, id, take);
     if stands { Ok(StatusCode::NO_CONTENT) } else { Err(missing()) }
 }
 
@@ -345,17 +342,17 @@ async fn save(
 
 /// Reads a note back, tells the call of it, and erases what it has replaced.
 async fn confirm(asker: &Asker, id: NoteId) -> Answer<Shown> {
-    let found = asker.find_one(id).await;
+    let found = asker.find_saved(id).await;
     let book = match &found {
         Ok((book, _)) => book.clone(),
-        Err(_) => asker.notebook().await?,
+        Err(_) => asker.known_notes().await?,
     };
     // The note's recording may have been deleted while it was being saved.
     if !book.replaced.is_empty() || !book.unerased_takes.is_empty() {
-        let (site, call) = (asker.site.clone(), asker.call.clone());
+        let (site, call, book) = (asker.site.clone(), asker.call.clone(), book.clone());
         tokio::spawn(async move {
             let recordings = site.recordings();
-            if let Err(error) = site.notes.run(move || recordings.tidy_notes(&call)).await {
+            if let Err(error) = site.notes.run(move || recordings.tidy_listed(&call, &book)).await {
                 tracing::warn!(%error, "an old version of a note is not erased yet");
             }
         });
@@ -367,25 +364,8 @@ async fn confirm(asker: &Asker, id: NoteId) -> Answer<Shown> {
         StatusCode::NOT_FOUND => io::Error::other("the note is not saved").into(),
         _ => failure,
     })?;
-    announce(asker, (id, found.version.key.take), Some(Shown::public(&book, &found)));
+    announce(asker, &book, &found);
     Ok(asker.show(&book, &found))
-}
-
-/// Tells those who are in the call how a note stands, if that is live. A call may be changing its homes.
-fn announce(asker: &Asker, (id, take): (NoteId, TakeId), shown: Option<Shown>) {
-    let (site, call) = (asker.site.clone(), asker.call.clone());
-    let (version, made_ms) =
-        shown.as_ref().map_or((u64::MAX, u64::MAX), |it| (it.version, it.made_ms));
-    let news = Content::Note { id: id.to_string(), version, take, made_ms, note: json!(shown) };
-    let request = fastrand::u64(..).to_string();
-    tokio::spawn(async move {
-        for _ in 0..ANNOUNCEMENT_TRIES {
-            match site.cluster.post(&call, Some((Some(&request), news.clone()))).await {
-                Err(_) | Ok(Err(PostRefusal::Busy)) => sleep(Duration::from_secs(1)).await,
-                Ok(_) => break,
-            }
-        }
-    });
 }
 
 impl Asker {
