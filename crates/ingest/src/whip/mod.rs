@@ -8,6 +8,7 @@ mod ceiling;
 mod http;
 mod lip_sync;
 mod offer;
+mod opening;
 #[cfg(test)]
 mod sender;
 mod session;

@@ -46,12 +46,29 @@ impl Offered {
         let Self { offer, mut rtc, pending, tracks, now } = self;
         let (session, answer) = Session::answer(now, &offer, vec![SERVER]).unwrap();
         rtc.sdp_api().accept_answer(pending, SdpAnswer::from_sdp_string(&answer).unwrap()).unwrap();
-        let (numbers, flv, requests, ending) = Default::default();
+        let (numbers, flv, requests, ending, overtakes, overtaken) = Default::default();
         let is_lost = Box::new(|_: &[u8]| false);
-        let mut pair = Pair { rtc, session, tracks, now, numbers, flv, requests, ending, is_lost };
+        let mut pair = Pair {
+            rtc,
+            session,
+            tracks,
+            now,
+            numbers,
+            flv,
+            requests,
+            ending,
+            is_lost,
+            overtakes,
+            overtaken,
+        };
         pair.wait(Duration::from_millis(500));
         pair
     }
+}
+
+/// Whether a packet carries media.
+pub fn is_rtp(packet: &[u8]) -> bool {
+    super::opening::source_and_number(packet).is_some()
 }
 
 /// Says whether one of the sender's packets is lost.
@@ -63,6 +80,9 @@ pub struct Pair {
     pub session: Session,
     pub now: Instant,
     pub is_lost: Link,
+    /// Whether the next packet of RTP is overtaken, and that packet until the one after it has arrived.
+    pub overtakes: bool,
+    overtaken: Option<Vec<u8>>,
     /// What the session has given.
     pub flv: Vec<u8>,
     pub ending: Option<Ending>,
@@ -108,9 +128,16 @@ impl Pair {
         loop {
             match self.rtc.poll_output().unwrap() {
                 Polled::Transmit(it) if (self.is_lost)(&it.contents) => {}
+                Polled::Transmit(it)
+                    if is_rtp(&it.contents) && std::mem::take(&mut self.overtakes) =>
+                {
+                    self.overtaken = Some(it.contents.into())
+                }
                 Polled::Transmit(it) => {
-                    self.session.receive(self.now, CAMERA, &it.contents);
-                    answers.extend(self.drain_session());
+                    for packet in [it.contents.into()].into_iter().chain(self.overtaken.take()) {
+                        self.session.receive(self.now, CAMERA, &packet);
+                        answers.extend(self.drain_session());
+                    }
                 }
                 Polled::Event(Event::KeyframeRequest(_)) => self.requests.push(self.now),
                 Polled::Event(_) => {}

@@ -18,6 +18,7 @@ use str0m::{Event, Input, Output as Polled, Rtc};
 use super::ceiling::Ceiling;
 use super::lip_sync::{LipSync, Stamp};
 use super::offer::{Agreement, BadOffer, agree};
+use super::opening::Opening;
 use super::tags;
 
 /// A sender that is not heard for this long has gone. While it is there, ICE has it ask every 5 s whether it may send.
@@ -28,6 +29,8 @@ pub const KEYFRAME_INTERVAL: Duration = Duration::from_secs(4);
 const KEYFRAME_WAIT: Duration = Duration::from_secs(1);
 /// A stream is refused once so many of its pictures have been stamped before the last.
 const MAX_REORDERED: u32 = 10;
+/// str0m waits three round trips for a missing packet, which is never as long as this.
+const LONGEST_REPAIR: Duration = Duration::from_secs(10);
 
 /// What a session needs done.
 pub enum Output {
@@ -64,6 +67,9 @@ pub struct Session {
     heard: Instant,
     /// When the first keyframe arrived. The stream begins with that.
     began: Option<Instant>,
+    /// How many pictures are known to be missing before that.
+    lost_before: u32,
+    opening: Opening,
     sync: LipSync,
     ceiling: Ceiling,
     /// What the times of sending are counted from, and a limit that the sender has yet to be told, in bits a second.
@@ -94,6 +100,8 @@ impl Session {
             has_connected: false,
             heard: now,
             began: None,
+            lost_before: 0,
+            opening: Opening::default(),
             sync: LipSync::default(),
             ceiling: Ceiling::default(),
             epoch: now,
@@ -115,6 +123,12 @@ impl Session {
 
     /// Takes a packet. [Poll](Self::poll) it until it waits, before it is given anything more.
     pub fn receive(&mut self, now: Instant, from: SocketAddr, packet: &[u8]) {
+        if self.began.is_some() || !self.opening.holds(now, from, packet) {
+            self.take_packet(now, from, packet);
+        }
+    }
+
+    fn take_packet(&mut self, now: Instant, from: SocketAddr, packet: &[u8]) {
         // Behind NAT, a packet arrives at another address than it was sent to.
         let to = self.addresses.iter().find(|it| it.is_ipv4() == from.is_ipv4());
         if let Some(Ok(packet)) = to.map(|&to| Receive::new(Protocol::Udp, from, to, packet)) {
@@ -132,7 +146,17 @@ impl Session {
     pub fn close(&mut self) {
         // One that has yet to connect needs no goodbye.
         _ = self.rtc.close();
+        self.finish();
+    }
+
+    /// Has str0m give out the pictures that wait behind a missing packet, since no repair will come now.
+    fn finish(&mut self) {
         self.ending.get_or_insert(Ending::Closed);
+        let mut api = self.rtc.direct_api();
+        if let Some(stream) = self.request.and_then(|it| api.stream_rx_by_mid(it.0, None)) {
+            stream.suppress_nack(true);
+            self.handle(Input::Timeout(self.heard + LONGEST_REPAIR));
+        }
     }
 
     /// What is to be done next.
@@ -146,6 +170,11 @@ impl Session {
                     return Output::Send(it.destination, it.contents.into());
                 }
                 Ok(Polled::Event(event)) => self.see(now, event),
+                Ok(Polled::Timeout(_))
+                    if let Some((at, from, packet)) = self.opening.release(now) =>
+                {
+                    self.take_packet(at, from, &packet);
+                }
                 Ok(Polled::Timeout(_)) if self.ask_for_keyframe(now) || self.tell_limit() => {}
                 Ok(Polled::Timeout(at)) => return self.wait(now, at),
                 // A picture that cannot be put together is gone, like one that never came.
@@ -161,7 +190,9 @@ impl Session {
             Some(ending) => Output::End(ending),
             None if is_gone && self.has_connected => Output::End(Ending::BrokenOff),
             None if is_gone => Output::End(Ending::Unreached),
-            None => Output::Wait(until.min(self.heard + SILENCE)),
+            None => {
+                Output::Wait(until.min(self.opening.deadline().unwrap_or(self.heard + SILENCE)))
+            }
         }
     }
 
@@ -189,19 +220,29 @@ impl Session {
                     self.untold_bps = limit_bps.or(self.untold_bps);
                 }
             }
-            Event::Closed => _ = self.ending.get_or_insert(Ending::Closed),
+            Event::Closed => self.finish(),
             _ => {}
         }
     }
 
     fn see_picture(&mut self, now: Instant, data: &MediaData) {
-        let is_key = data.is_keyframe();
-        self.request.get_or_insert((data.mid, now));
+        // A keyframe whose first packets are missing passes for whole if a slice begins in the next.
+        let is_key = data.is_keyframe()
+            && (self.began.is_some()
+                || data.params.spec().codec == Codec::Vp8
+                || tags::has_configuration(&data.data));
+        if self.request.is_none() {
+            self.request = Some((data.mid, now));
+            self.lost_before += u32::from(!data.is_keyframe());
+        }
         if !data.contiguous {
             self.lose_pictures(now);
         }
         if is_key {
-            self.began.get_or_insert(data.network_time);
+            if self.began.is_none() {
+                self.began = Some(data.network_time);
+                self.flv.extend((self.lost_before > 0).then(|| tags::loss_of(self.lost_before)));
+            }
             self.request = Some((data.mid, now + KEYFRAME_INTERVAL));
             self.needs_keyframe = false;
         }
@@ -217,13 +258,16 @@ impl Session {
                 self.flv.push_back(tags::vp8(time_ms, is_key, &data.data))
             }
             (Some(time_ms), _) => self.flv.extend(tags::h264(time_ms, is_key, &data.data)),
-            (None, _) => {}
+            (None, _) => self.lost_before += 1,
         }
     }
 
     /// Marks the loss in the stream, and has a keyframe asked for unless one is on its way.
     fn lose_pictures(&mut self, now: Instant) {
-        self.flv.extend(self.began.map(|_| tags::loss()));
+        match self.began {
+            Some(_) => self.flv.push_back(tags::loss()),
+            None => self.lost_before += 1,
+        }
         if !std::mem::replace(&mut self.needs_keyframe, true) {
             self.request = self.request.map(|(track, _)| (track, now));
         }

@@ -35,6 +35,16 @@ pub fn loss() -> Bytes {
     flv::tag(Container::FLV_LOSS, 0, &[])
 }
 
+/// What stands where the timestamps cannot show how many pictures were lost.
+pub fn loss_of(count: u32) -> Bytes {
+    flv::tag(Container::FLV_LOSS, 0, &count.to_be_bytes())
+}
+
+/// Whether a picture of H.264 brings the parameter sets that it needs.
+pub fn has_configuration(picture: &[u8]) -> bool {
+    configuration(&units(picture)).is_some()
+}
+
 pub fn opus(time_ms: u32, packet: &[u8]) -> Bytes {
     tag(SOUND, time_ms, SOUND_PACKET, b"Opus", packet)
 }

@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 use panorelay_media::Container;
 use str0m::{Rtc, RtcConfig};
 
-use super::sender::{CAMERA, Offered, Pair, SERVER};
+use super::sender::{CAMERA, Offered, Pair, SERVER, is_rtp};
 use super::{BadOffer, Ending, Session};
 use crate::flv;
 
@@ -17,10 +17,17 @@ fn answer(offer: &str) -> Result<String, BadOffer> {
     Session::answer(Instant::now(), offer, vec![SERVER]).map(|(_, answer)| answer)
 }
 
-/// Sends some pictures of H.264 at 25 frames/s, each in two packets that bear its number.
+/// Both parameter sets in one packet.
+const PARAMETER_SETS: &[u8] = &[0x78, 0, 4, 0x67, 0x42, 0xe0, 0x1f, 0, 2, 0x68, 0xce];
+
+/// Sends some pictures of H.264 at 25 frames/s, each in two packets that bear its number. Before a keyframe go
+/// the parameter sets.
 fn film(pair: &mut Pair, numbers: std::ops::Range<u8>, is_key: impl Fn(u8) -> bool) {
     for number in numbers {
         let kind = if is_key(number) { 5 } else { 1 };
+        if is_key(number) {
+            pair.send(false, 3600 * u32::from(number), false, PARAMETER_SETS);
+        }
         for (is_last, edge) in [(false, 0x80), (true, 0x40)] {
             let fragment = [[0x7c, edge | kind, 0x88].as_slice(), &[number | 0x80; 500]].concat();
             pair.send(false, 3600 * u32::from(number), is_last, &fragment);
@@ -29,15 +36,18 @@ fn film(pair: &mut Pair, numbers: std::ops::Range<u8>, is_key: impl Fn(u8) -> bo
     }
 }
 
-/// The number of each picture in what the session has given, and None for each mark of a loss.
+/// The number of each picture in what the session has given, and None for each that is marked as lost.
 fn pictures(pair: &Pair) -> Vec<Option<u8>> {
     let (mut rest, mut found) = (&pair.flv[flv::HEADER.len()..], Vec::new());
     while let &[kind, high, middle, low, ..] = rest {
         let len = u32::from_be_bytes([0, high, middle, low]) as usize;
         let tag = rest.split_off(..11 + len + 4).unwrap();
         match kind {
-            9 => found.push(Some(tag[10 + len] & 0x7f)),
-            Container::FLV_LOSS => found.push(None),
+            9 if len > 500 => found.push(Some(tag[10 + len] & 0x7f)),
+            Container::FLV_LOSS => {
+                let count = tag[11..11 + len].try_into().map_or(1, u32::from_be_bytes);
+                found.extend((0..count).map(|_| None));
+            }
             _ => {}
         }
     }
@@ -79,7 +89,9 @@ fn a_stream_begins_at_a_keyframe_and_one_is_asked_for_until_it_comes_and_then_no
     film(&mut pair, 0..30, |_| false);
     assert_eq!((pictures(&pair), pair.requests.len()), (vec![], 2));
     film(&mut pair, 30..127, |it| it == 30);
-    assert_eq!((pictures(&pair), pair.requests.len()), ((30..127).map(Some).collect(), 2));
+    // Those that came, and the keyframe that they lacked.
+    let expected = Vec::from_iter([None; 31].into_iter().chain((30..127).map(Some)));
+    assert_eq!((pictures(&pair), pair.requests.len()), (expected, 2));
     pair.wait(super::session::KEYFRAME_INTERVAL - 96 * INTERVAL);
     assert_eq!(pair.requests.len(), 3);
 }
@@ -106,6 +118,57 @@ fn a_picture_that_cannot_be_repaired_is_marked_and_a_keyframe_is_asked_for() {
     film(&mut pair, 11..35, |_| false);
     let expected = Vec::from_iter((0..35).map(|it| Some(it).filter(|&it| it != 10)));
     assert_eq!((pictures(&pair), pair.requests.len()), (expected, 1));
+}
+
+#[test]
+fn a_first_packet_that_is_overtaken_costs_nothing() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    pair.overtakes = true;
+    film(&mut pair, 0..10, |it| it == 0);
+    assert_eq!((pictures(&pair), pair.requests.len()), ((0..10).map(Some).collect(), 0));
+}
+
+#[test]
+fn a_first_keyframe_without_its_first_packet_is_counted_and_another_is_asked_for_at_once() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    let mut is_first = true;
+    pair.is_lost = Box::new(move |packet| is_rtp(packet) && std::mem::take(&mut is_first));
+    film(&mut pair, 0..5, |it| it == 0);
+    assert_eq!(pair.requests.len(), 1);
+    film(&mut pair, 5..10, |it| it == 5);
+    assert_eq!(pictures(&pair), Vec::from_iter((0..10).map(|it| Some(it).filter(|&it| it >= 5))));
+}
+
+/// What a session gives of 20 pictures, of which some are `lost` for good just before either end hangs up.
+fn end_after_losing(lost: &[u8], is_by_sender: bool) -> Vec<Option<u8>> {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    for number in 0..20 {
+        let is_lost = lost.contains(&number);
+        let mut count = 0;
+        // The first of its two packets, and every repair.
+        pair.is_lost = Box::new(move |packet| {
+            count += usize::from(packet.len() > 500);
+            packet.len() > 500 && (count > 2 || (is_lost && count == 1))
+        });
+        film(&mut pair, number..number + 1, |it| it == 0);
+    }
+    match is_by_sender {
+        true => pair.rtc.close().unwrap(),
+        false => pair.session.close(),
+    }
+    pair.settle();
+    assert_eq!(pair.ending, Some(Ending::Closed));
+    pictures(&pair)
+}
+
+#[test]
+fn pictures_that_wait_behind_a_lost_packet_are_given_and_the_loss_is_marked_when_a_stream_ends() {
+    for lost in [&[12][..], &[18], &[13, 15, 17]] {
+        let expected = Vec::from_iter((0..20).map(|it| Some(it).filter(|it| !lost.contains(it))));
+        for is_by_sender in [false, true] {
+            assert_eq!(end_after_losing(lost, is_by_sender), expected, "{lost:?} {is_by_sender}");
+        }
+    }
 }
 
 #[test]

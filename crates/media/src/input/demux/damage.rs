@@ -50,13 +50,13 @@ impl Damage {
     /// Notes that some of the newest picture is missing, and perhaps more.
     pub fn lose_within(&mut self) {
         self.has_gap = true;
-        self.new += u32::from(self.refreshes == 0 && self.stamp.is_some());
+        self.lose_pictures((self.refreshes == 0 && self.stamp.is_some()).into());
         self.spoil();
     }
 
-    /// Notes a message that was meant to be a picture, and cannot be read.
-    pub fn lose_picture(&mut self) {
-        self.new = self.new.saturating_add(1);
+    /// Notes so many pictures that were sent, and cannot be read.
+    pub fn lose_pictures(&mut self, count: u32) {
+        self.new = self.new.saturating_add(count);
     }
 
     /// Notes the start of a picture, which may be known to be broken.
@@ -107,7 +107,7 @@ impl Damage {
         let usual = self.usual_step();
         let room = usual.filter(|_| step <= LONGEST_LOSS).map_or(0, |it| (step + it / 2) / it - 1);
         let missing = room.max(std::mem::take(&mut self.lacks_picture).into());
-        self.new += missing as u32;
+        self.lose_pictures(missing as u32);
         if missing > 0 || usual.is_none() {
             self.spoil();
         }

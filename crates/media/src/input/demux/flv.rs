@@ -33,7 +33,10 @@ impl Flv {
     fn take(&mut self, tag: &[u8], pieces: &mut Vec<Piece>) -> Option<()> {
         match tag[0] {
             Container::FLV_TRUE_TIMES => self.has_true_times = true,
-            Container::FLV_LOSS => self.damage.lose_some(),
+            Container::FLV_LOSS => match tag[TAG_HEADER_BYTES..tag.len() - 4].try_into() {
+                Ok(count) => self.damage.lose_pictures(u32::from_be_bytes(count)),
+                Err(_) => self.damage.lose_some(),
+            },
             _ => {}
         }
         let (kind, packet) = parse_tag(tag)?;

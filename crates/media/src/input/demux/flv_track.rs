@@ -159,7 +159,7 @@ impl Track {
             if is_whole {
                 units.iter().for_each(|unit| self.preface.add(is_hevc, unit));
             } else {
-                damage.lose_picture();
+                damage.lose_pictures(1);
             }
             return Vec::new();
         };

@@ -19,7 +19,8 @@ pub enum Container {
 impl Container {
     /// The type of an empty tag that may begin FLV. It says that the timestamps are right, however uneven.
     pub const FLV_TRUE_TIMES: u8 = 30;
-    /// The type of one which says that a picture or more has been lost before the next. Both types are our own.
+    /// The type of one which says that a picture or more has been lost before the next. Its body may have their
+    /// count, in four bytes. Both types are our own.
     pub const FLV_LOSS: u8 = 31;
 }
 
