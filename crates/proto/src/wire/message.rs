@@ -479,6 +479,9 @@ pub enum Message {
         newcomer: Option<Newcomer>,
         /// Which relays the viewer needs, and which to avoid.
         constraints: Constraints,
+        /// How long it has waited, if the sender has had it from another relay. It then goes no further.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        forwarded_after_ms: Option<u16>,
     },
     /// From a home: the answer to `Assign`. No endpoints, for a newcomer, means that the cluster is
     /// full, or that the call's decisions keep it out.

@@ -43,8 +43,8 @@ impl CallRouter {
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         match message {
-            Message::Assign { request_id, newcomer, constraints } => {
-                self.on_assign((conn, request_id), newcomer, constraints, cx)
+            Message::Assign { request_id, newcomer, constraints, forwarded_after_ms } => {
+                self.on_assign((conn, request_id), (newcomer, constraints), forwarded_after_ms, cx)
             }
             Message::Assigned { request_id, endpoints, seat } => {
                 self.on_assigned((conn, request_id), endpoints, seat, cx)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::Presence;
+use panorelay_proto::room::{ParticipantId, Presence};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Newcomer};
 
@@ -25,6 +25,8 @@ pub(super) struct AdmissionQueue {
     /// When another relay was last the call's ingest.
     pub other_ingest_at: Option<Time>,
     pub waiting: BTreeMap<u64, Request>,
+    /// The numbers of those that other relays have sent for newcomers.
+    by_seat: BTreeMap<ParticipantId, u64>,
     pub numbered: u64,
     pub asked_at: Option<Time>,
     /// When assignments are next evened out.
@@ -45,6 +47,8 @@ pub(super) struct Request {
     /// Who a newcomer at this relay says that it is.
     pub presence: Option<Box<Presence>>,
     pub since: Time,
+    /// Whether the relay that sent it had it from another.
+    pub is_forwarded: bool,
     /// How many homes it has been passed to, and when last.
     pub passes: usize,
     pub passed_at: Time,
@@ -59,12 +63,26 @@ impl Request {
     ) -> Self {
         let entry = newcomer.map(|_| relay);
         let applicant = Applicant { constraints, newcomer: newcomer.is_some(), region, entry };
-        Self { from, applicant, newcomer, presence: None, since: now, passes: 0, passed_at: now }
+        Self {
+            from,
+            applicant,
+            newcomer,
+            presence: None,
+            since: now,
+            is_forwarded: false,
+            passes: 0,
+            passed_at: now,
+        }
     }
 
     /// Whether its viewer is at this relay.
     pub fn is_local(&self) -> bool {
         matches!(self.from, Asker::Shard(..))
+    }
+
+    /// The seat of a newcomer at another relay.
+    fn remote_seat(&self) -> Option<ParticipantId> {
+        self.newcomer.filter(|_| !self.is_local()).map(|it| it.seat)
     }
 }
 
@@ -75,6 +93,26 @@ pub(super) enum Asker {
 }
 
 impl AdmissionQueue {
+    /// Leaves a request waiting.
+    pub fn keep(&mut self, number: u64, request: Request) {
+        self.by_seat.extend(request.remote_seat().map(|seat| (seat, number)));
+        self.waiting.insert(number, request);
+    }
+
+    /// Takes out a request that waits.
+    pub fn take(&mut self, number: u64) -> Option<Request> {
+        let request = self.waiting.remove(&number)?;
+        request.remote_seat().and_then(|seat| self.by_seat.remove(&seat));
+        Some(request)
+    }
+
+    /// Forgets what the same newcomer has asked before, so that room is promised to it only once.
+    pub fn drop_earlier(&mut self, request: &Request) {
+        if let Some(&number) = request.remote_seat().and_then(|seat| self.by_seat.get(&seat)) {
+            self.take(number);
+        }
+    }
+
     pub fn is_busy(&self, now: Time) -> bool {
         !self.waiting.is_empty() || self.asked_at.is_some_and(|at| now - at < LINGER)
     }

@@ -42,8 +42,8 @@ impl CallRouter {
     pub(super) fn on_assign(
         &mut self,
         (conn, request_id): (ConnId, u64),
-        newcomer: Option<Newcomer>,
-        constraints: Constraints,
+        (newcomer, constraints): (Option<Newcomer>, Constraints),
+        forwarded_after_ms: Option<u16>,
         cx: &mut Context<'_>,
     ) {
         if self.admissions.waiting.len() < MAX_WAITING
@@ -52,7 +52,10 @@ impl CallRouter {
         {
             let near = (link.relay, link.region.clone().unwrap_or_default());
             let from = (Asker::Relay(conn, request_id), near);
-            self.enqueue(Request::new(cx.now, from, newcomer, constraints), cx);
+            let since = cx.now - TimeDelta::ms(forwarded_after_ms.unwrap_or(0).into());
+            let request = Request::new(since, from, newcomer, constraints);
+            self.admissions.drop_earlier(&request);
+            self.enqueue(Request { is_forwarded: forwarded_after_ms.is_some(), ..request }, cx);
         }
     }
 
@@ -64,7 +67,7 @@ impl CallRouter {
         seat: Option<ParticipantId>,
         cx: &mut Context<'_>,
     ) {
-        if let Some(request) = self.admissions.waiting.remove(&request_id) {
+        if let Some(request) = self.admissions.take(request_id) {
             let outcome = self.bar(&request).unwrap_or(AssignOutcome::Assigned(endpoints, seat));
             self.answer(&request, outcome, cx);
         } else if let Some(seat) = seat {
@@ -86,7 +89,7 @@ impl CallRouter {
         if self.admissions.review_at.take_if(|at| *at <= cx.now).is_some() {
             self.reconcile(cx);
             for number in self.admissions.waiting.keys().copied().collect::<Vec<_>>() {
-                let request = self.admissions.waiting.remove(&number);
+                let request = self.admissions.take(number);
                 request.into_iter().for_each(|request| self.attend(number, request, cx));
             }
         }
@@ -153,13 +156,18 @@ impl CallRouter {
                 AssignOutcome::Nobody(waiting.map(|newcomer| self.number_seat(newcomer, cx)))
             });
             return self.answer(&request, outcome, cx);
-        } else if (request.is_local() || self.is_capped(&request, cx))
+        } else if (request.is_local() || self.is_for_ingest(&request, cx))
             && !self.awaits_blocks(&request, cx)
         {
             self.pass_on(number, &mut request, cx);
         }
-        self.admissions.waiting.insert(number, request);
+        self.admissions.keep(number, request);
         self.admissions.review_at.get_or_insert(cx.now + params().review_interval);
+    }
+
+    /// Whether another relay's request goes on to the ingest, which counts the viewers of a call with a limit.
+    fn is_for_ingest(&self, request: &Request, cx: &Context<'_>) -> bool {
+        self.is_capped(request, cx) && !request.is_forwarded && !self.call.is_ingest(cx)
     }
 
     /// How much longer a newcomer waits for homes in another region. Nobody else can admit it, whereas
@@ -399,7 +407,12 @@ impl CallRouter {
             && (is_guide || self.admissions.manners.allows_request(cx.now, cx.shard.members.len()))
         {
             let (newcomer, constraints) = (request.newcomer, request.applicant.constraints.clone());
-            cx.net.send(conn, Message::Assign { request_id, newcomer, constraints });
+            let forwarded_after_ms =
+                (!request.is_local()).then(|| (cx.now - request.since).as_ms() as u16);
+            cx.net.send(
+                conn,
+                Message::Assign { request_id, newcomer, constraints, forwarded_after_ms },
+            );
             (request.passes, request.passed_at) = (request.passes + 1, cx.now);
         }
     }

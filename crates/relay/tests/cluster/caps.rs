@@ -5,9 +5,10 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::{ingest, ranked, running};
+use crate::decisions::stop_camera;
 use crate::locks::{cut_off, homes_and_others, show, stay};
 use crate::tickets::{LINK, Puppet, door};
-use crate::world::World;
+use crate::world::{World, take};
 
 /// Four relays with a limit: the ingest, the second home and the others.
 fn capped(cap: u32) -> (World, [RelayId; 4]) {
@@ -172,4 +173,37 @@ fn new_homes_count_those_who_are_in_before_they_admit() {
     }
     stay(&mut world, &inside, 2000);
     assert!(newcomers.iter().all(|it| it.refusal(&world) == Some(Reason::Full)));
+}
+
+/// How many messages all nodes send in two seconds.
+fn chatter(world: &mut World) -> usize {
+    world.wires.messages.clear();
+    world.run(2000);
+    world.wires.messages.values().sum()
+}
+
+#[test]
+fn requests_of_those_who_waited_for_the_camera_die_with_them_and_take_no_place() {
+    let (mut world, [first, second, entry, _]) = capped(20);
+    world.add_viewer(entry.0 as usize);
+    world.run(2000);
+    stop_camera(&mut world);
+    world.run(40_000);
+    let before = chatter(&mut world);
+    let wait = |world: &mut World| {
+        let relays = [first, second, entry].repeat(3);
+        let all = Vec::from_iter(relays.iter().map(|it| show(world, it.0, None)));
+        world.run(3000);
+        assert!(all.iter().all(|it| it.messages(world).contains(&Message::Waiting)));
+        all
+    };
+    wait(&mut world).iter().for_each(|it| world.wires.close(it.conn));
+    world.run(3000);
+    let after = chatter(&mut world);
+    assert!(after <= 2 * before, "{after} messages, where there had been {before}");
+
+    let waiting = wait(&mut world);
+    world.add_camera(first.0 as usize, take(2));
+    world.run(3000);
+    assert!(waiting.iter().all(|it| it.refusal(&world).is_none() && it.is_assigned(&world)));
 }
