@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use panorelay_proto::member::Member;
 use panorelay_proto::units::TimeDelta;
-use panorelay_proto::wall_clock::{Estimate, TOLERANCE, median_bounds};
+use panorelay_proto::wall_clock::{agree, median_bounds};
 use panorelay_transport::wall_clock::{WALL_CLOCK, machine_setting, since_boot};
 use tokio::time::{Instant, sleep};
 
@@ -54,21 +54,14 @@ pub(crate) struct ClockPoll {
     host: IpAddr,
     client: Client,
     finding: Finding,
-    has_had_majority: bool,
     /// The setting of this machine's clock at the last poll.
     own: TimeDelta,
 }
 
 impl ClockPoll {
     pub fn new(host: IpAddr, trust: Trust) -> Self {
-        let client = Client { trust, token: String::new(), timeout: TIMEOUT };
-        Self {
-            host,
-            client,
-            finding: Finding::Unknown,
-            has_had_majority: false,
-            own: machine_setting(),
-        }
+        let client = Client { trust: trust.at_any_date(), token: String::new(), timeout: TIMEOUT };
+        Self { host, client, finding: Finding::Unknown, own: machine_setting() }
     }
 
     /// Asks some of the `others`, and sets the wall clock.
@@ -92,12 +85,8 @@ impl ClockPoll {
             }
         }
         drop(answers);
-        // A date that no majority has ever borne out is worth no more than the machine's present one.
-        let last =
-            if self.has_had_majority { WALL_CLOCK.estimate() } else { Estimate::of(self.own) };
-        WALL_CLOCK.set(Some(last.revised(self.own, &readings)));
+        WALL_CLOCK.set(Some(WALL_CLOCK.estimate().revised(self.own, &readings)));
         self.report(finding(self.own, &readings));
-        self.has_had_majority |= matches!(self.finding, Finding::Right | Finding::Wrong);
     }
 
     /// Waits until the next poll is due.
@@ -129,15 +118,11 @@ impl ClockPoll {
                 "this machine's clock is wrong, so the cluster's is used: run NTP"
             ),
             Finding::Undecided => tracing::warn!(
-                "the machines' clocks differ, and too few answer to tell which is right, so dates may be wrong: run NTP"
+                "the machines' clocks differ, and too few answer to tell which is right, so the later is used: run NTP"
             ),
             Finding::Unknown | Finding::Right => {}
         }
     }
-}
-
-fn agree(one: TimeDelta, other: TimeDelta) -> bool {
-    (one - other).0.abs() <= TOLERANCE.0
 }
 
 fn finding(own: TimeDelta, readings: &[Option<TimeDelta>]) -> Finding {

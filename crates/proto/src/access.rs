@@ -116,10 +116,6 @@ pub trait Authority: Send + Sync {
     fn generation(&self) -> u64 {
         0
     }
-    /// When a genuine token expires or has expired, in seconds since 1970.
-    fn expiry_s(&self, _token: &str) -> Option<u64> {
-        None
-    }
     /// The viewer that a token is bound to, if it names one, even if it has expired since.
     fn viewer(&self, _token: &str) -> Option<String> {
         None
@@ -147,10 +143,6 @@ pub trait Authority: Send + Sync {
     fn secrets(&self) -> Vec<Secret>;
     /// The date by the [cluster's wall clock](crate::wall_clock).
     fn now(&self) -> WallTime;
-    /// The latest that another node's [`Self::now`] may be. What others will judge is dated by this.
-    fn latest(&self) -> WallTime {
-        self.now()
-    }
 }
 
 /// Lets anyone do anything: for a cluster on loopback, and for the simulator.

@@ -4,7 +4,8 @@
 //! the same as time passes, so the last one carries the date through an outage, and through a step of one clock.
 //!
 //! The clocks that have been read place the median within an interval, as in Marzullo's algorithm. That is a
-//! point if an odd number have all answered. It is wide if two clocks differ and no third one decides.
+//! point if an odd number have all answered. It is wide if two clocks differ and no third one decides. Until it has
+//! once been a point, a node goes by the median of the clocks that answer.
 
 use std::ops::{Add, Sub};
 
@@ -66,28 +67,46 @@ pub const TOLERANCE: TimeDelta = TimeDelta::ms(1000);
 pub struct Estimate {
     /// The setting by which it dates things, and judges what has expired.
     pub setting: TimeDelta,
-    /// The latest setting that another node may go by.
-    pub latest: TimeDelta,
+    /// Whether most clocks have ever agreed on it. It is then carried on while too few answer.
+    pub is_borne_out: bool,
 }
 
 impl Estimate {
     /// The estimate of a node that has only this one clock to go by.
     pub fn of(setting: TimeDelta) -> Self {
-        Self { setting, latest: setting }
+        Self { setting, is_borne_out: false }
     }
 
     /// The estimate once the node has read its `own` machine's clock and has asked `others`, of which some may
     /// be silent.
     pub fn revised(self, own: TimeDelta, others: &[Option<TimeDelta>]) -> Self {
-        let heard = others.iter().flatten().copied();
-        let Some((earliest, latest)) = median_bounds(own, others) else {
-            return Self { latest: heard.fold(self.latest, TimeDelta::max), ..self };
+        let bounds = median_bounds(own, others);
+        let is_borne_out = self.is_borne_out || bounds.is_some_and(|it| agree(it.0, it.1));
+        let (earliest, latest) = match bounds {
+            Some(bounds) if is_borne_out => bounds,
+            None if is_borne_out => return self,
+            // Of two clocks the later prevails, since the earlier would let expired tokens in.
+            _ => {
+                let heard = sorted(own, others);
+                (heard[heard.len() / 2], heard[heard.len() / 2])
+            }
         };
+        let last = if self.is_borne_out { self.setting } else { own };
         let possible = earliest - TOLERANCE..=latest + TOLERANCE;
-        let setting = [self.setting, own].into_iter().find(|it| possible.contains(it));
-        let setting = setting.unwrap_or(self.setting.clamp(earliest, latest));
-        Self { setting, latest: latest.max(setting) }
+        let setting = [last, own].into_iter().find(|it| possible.contains(it));
+        Self { setting: setting.unwrap_or(last.clamp(earliest, latest)), is_borne_out }
     }
+}
+
+/// Whether two settings are within the [`TOLERANCE`] of each other.
+pub fn agree(one: TimeDelta, other: TimeDelta) -> bool {
+    (one - other).0.abs() <= TOLERANCE.0
+}
+
+fn sorted(own: TimeDelta, others: &[Option<TimeDelta>]) -> Vec<TimeDelta> {
+    let mut heard = Vec::from_iter(others.iter().flatten().copied().chain([own]));
+    heard.sort_unstable();
+    heard
 }
 
 /// The times that most of the clocks have passed, and that most have yet to pass. None unless most have answered.
@@ -95,8 +114,7 @@ pub fn median_bounds(
     own: TimeDelta,
     others: &[Option<TimeDelta>],
 ) -> Option<(TimeDelta, TimeDelta)> {
-    let mut heard = Vec::from_iter(others.iter().flatten().copied().chain([own]));
-    heard.sort_unstable();
+    let heard = sorted(own, others);
     let majority = others.len().div_ceil(2) + 1;
     Some((heard[heard.len().checked_sub(majority)?], heard[majority - 1]))
 }
@@ -107,46 +125,78 @@ mod tests {
 
     const SILENT: i64 = i64::MIN;
 
-    /// The setting and the latest one in minutes, of a node that had gone by the `last`.
-    fn revised(last: i64, own: i64, others: &[i64]) -> (i64, i64) {
-        let minutes = |it: i64| TimeDelta::ms(it * 60_000);
+    fn minutes(it: i64) -> TimeDelta {
+        TimeDelta::ms(it * 60_000)
+    }
+
+    /// The setting in minutes of a node that a majority had given the `last`, or that has just started.
+    fn revised(last: Option<i64>, own: i64, others: &[i64]) -> i64 {
         let others = Vec::from_iter(others.iter().map(|&it| (it != SILENT).then(|| minutes(it))));
-        let Estimate { setting, latest } =
-            Estimate::of(minutes(last)).revised(minutes(own), &others);
-        (setting.0 / minutes(1).0, latest.0 / minutes(1).0)
+        let last = Estimate { setting: minutes(last.unwrap_or(own)), is_borne_out: last.is_some() };
+        last.revised(minutes(own), &others).setting.0 / minutes(1).0
     }
 
     #[test]
     fn a_minority_of_wrong_clocks_moves_no_node() {
         for wrong in [-60, 60] {
-            assert_eq!(revised(wrong, wrong, &[0, 0]), (0, 0));
-            assert_eq!(revised(0, 0, &[wrong, 0]), (0, 0));
-            assert_eq!(revised(wrong, wrong, &[0, 0, 0]), (0, 0));
-            assert_eq!(revised(wrong, wrong, &[0, 0, wrong, 0]), (0, 0));
-            assert_eq!(revised(wrong, wrong, &[0, SILENT, 0, 0]), (0, 0));
-            assert_eq!(revised(0, 0, &[wrong, wrong, SILENT, SILENT]).0, 0);
+            assert_eq!(revised(Some(wrong), wrong, &[0, 0]), 0);
+            assert_eq!(revised(Some(0), 0, &[wrong, 0]), 0);
+            assert_eq!(revised(Some(wrong), wrong, &[0, 0, 0]), 0);
+            assert_eq!(revised(Some(wrong), wrong, &[0, 0, wrong, 0]), 0);
+            assert_eq!(revised(Some(wrong), wrong, &[0, SILENT, 0, 0]), 0);
+            assert_eq!(revised(Some(0), 0, &[wrong, wrong, SILENT, SILENT]), 0);
         }
-        assert_eq!(revised(-60, -60, &[0, 60]), (0, 0));
+        assert_eq!(revised(Some(-60), -60, &[0, 60]), 0);
     }
 
     #[test]
     fn the_date_is_carried_through_a_step_that_most_clocks_have_not_made() {
         for others in [&[0][..], &[0, SILENT], &[SILENT, SILENT]] {
-            assert_eq!(revised(0, 60, others).0, 0);
-            assert_eq!(revised(0, -60, others).0, 0);
+            assert_eq!(revised(Some(0), 60, others), 0);
+            assert_eq!(revised(Some(0), -60, others), 0);
         }
     }
 
     #[test]
     fn a_step_that_most_clocks_have_made_is_followed() {
-        assert_eq!(revised(0, 60, &[]), (60, 60));
-        assert_eq!(revised(0, -60, &[-60]), (-60, -60));
-        assert_eq!(revised(0, 0, &[60, 60]), (60, 60));
+        assert_eq!(revised(Some(0), 60, &[]), 60);
+        assert_eq!(revised(Some(0), -60, &[-60]), -60);
+        assert_eq!(revised(Some(0), 0, &[60, 60]), 60);
     }
 
     #[test]
-    fn two_clocks_that_have_never_agreed_each_stand_and_know_of_the_later() {
-        assert_eq!(revised(0, 0, &[60]), (0, 60));
-        assert_eq!(revised(60, 60, &[0]), (60, 60));
+    fn two_clocks_that_have_never_agreed_both_go_by_the_later() {
+        assert_eq!([revised(None, 0, &[60]), revised(None, 60, &[0])], [60, 60]);
+    }
+
+    #[test]
+    fn a_clock_that_was_followed_for_want_of_a_third_is_left_once_that_answers() {
+        let (right, fast) = (minutes(0), Some(minutes(60)));
+        let unsure = Estimate::of(right).revised(right, &[fast, None]);
+        let sure = unsure.revised(right, &[fast, Some(right)]);
+        assert_eq!(sure, Estimate { setting: right, is_borne_out: true });
+        assert_eq!(sure.revised(right, &[fast, None]), sure);
+    }
+
+    /// Every cluster of up to five clocks that are slow, right or fast, with any of them silent.
+    #[test]
+    fn no_node_goes_against_most_of_the_clocks_that_answer_it_or_leaves_a_right_date_for_a_minority()
+     {
+        // A silent clock may be right, so it does not count as wrong.
+        let kinds = [-60, 0, 60, SILENT];
+        for (count, own) in (0..5).flat_map(|count| [-60, 0, 60].map(|own| (count, own))) {
+            for case in 0..4_usize.pow(count) {
+                let others = Vec::from_iter((0..count).map(|it| kinds[case >> (2 * it) & 3]));
+                let all = || others.iter().chain([&own]);
+                let [slow, right, fast, silent] =
+                    kinds.map(|kind| all().filter(|&&it| it == kind).count());
+                let started = revised(None, own, &others);
+                assert!(right <= slow + fast || started == 0, "{own} {others:?}");
+                assert!(slow > right + fast || started >= 0, "{own} {others:?}");
+                if slow + fast < right + silent {
+                    assert_eq!(revised(Some(0), own, &others), 0, "{own} {others:?}");
+                }
+            }
+        }
     }
 }

@@ -114,7 +114,7 @@ impl ShardState {
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             key_generation: config.authority.generation(),
             secrets: config.authority.secrets(),
-            ticket_expiry_s: config.authority.latest().secs() + Ticket::LIFE_S,
+            ticket_expiry_s: config.authority.now().secs() + Ticket::LIFE_S,
             catalog: Requests::default(),
             relays_down: BTreeMap::new(),
             relays_gone: BTreeSet::new(),
@@ -170,7 +170,7 @@ impl ShardState {
     pub fn read_authority(&mut self) {
         let authority = &self.config.authority;
         (self.key_generation, self.secrets) = (authority.generation(), authority.secrets());
-        self.ticket_expiry_s = authority.latest().secs() + Ticket::LIFE_S;
+        self.ticket_expiry_s = authority.now().secs() + Ticket::LIFE_S;
     }
 
     /// The most that a call may send, if it is greedy and has the relay not to itself.

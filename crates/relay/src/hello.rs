@@ -1,6 +1,6 @@
 //! Authenticates and authorises a connection by its first message.
 
-use panorelay_proto::access::{Authority, Pass, Right, Terms, Ticket, ViewerId, Withdrawal};
+use panorelay_proto::access::{Pass, Right, Terms, Ticket, ViewerId, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
@@ -132,11 +132,6 @@ fn authorise(
         match by_token() {
             // A ticket binds its bearer to one take, which a good token does not.
             Ok(()) => pass.terms.take = None,
-            // Its bearer could have had a later ticket, so a relay that was behind may have dated it.
-            Err(_)
-                if !is_camera
-                    && withdrawal.is_none()
-                    && has_only_just_expired(token, &*authority) => {}
             Err(refusal) if pass.terms.take.is_none() => return Err(refusal),
             Err(refusal) => overdue = (late_s >= Some(grace_s)).then(|| Box::new(refusal)),
         }
@@ -148,12 +143,6 @@ fn authorise(
     let mut credentials = Credentials::new(token.to_owned(), pass, (call, right), cx);
     credentials.overdue = overdue;
     Ok(credentials)
-}
-
-fn has_only_just_expired(token: &str, authority: &dyn Authority) -> bool {
-    authority
-        .expiry_s(token)
-        .is_some_and(|at| authority.now().secs().saturating_sub(at) < Ticket::LIFE_S)
 }
 
 /// What a good token says of a bearer that has no ticket.

@@ -17,12 +17,8 @@ pub struct WallClock(RwLock<Option<Estimate>>);
 impl WallClock {
     /// The date. It jumps when the estimate changes.
     pub fn now(&self) -> WallTime {
-        self.read(|it| it.setting)
-    }
-
-    /// The latest that [`Self::now`] may be at another node of the cluster.
-    pub fn latest(&self) -> WallTime {
-        self.read(|it| it.latest)
+        WallTime::default()
+            + self.last_set().map_or_else(machine_date, |it| since_boot() + it.setting)
     }
 
     /// What it goes by.
@@ -37,11 +33,6 @@ impl WallClock {
 
     fn last_set(&self) -> Option<Estimate> {
         *self.0.read().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn read(&self, setting: fn(Estimate) -> TimeDelta) -> WallTime {
-        let date = self.last_set().map_or_else(machine_date, |it| since_boot() + setting(it));
-        WallTime::default() + date
     }
 }
 

@@ -38,7 +38,14 @@ fn serve_clock(identity: Identity) -> u16 {
 
 /// One relay that has just started, whose machine is three days behind the three other members.
 fn slow_machine() -> Cluster {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = beside_mocks(None);
+    cluster.relays.restart(0).unwrap();
+    cluster
+}
+
+/// One relay that will find those members at its next start, and perhaps a fourth at a `silent` port.
+fn beside_mocks(silent: Option<u16>) -> Cluster {
+    let cluster = Cluster::start(1);
     // A new catalog would wait for the mocks' disks.
     eventually("the catalog is ready", || {
         cluster.relays.get(0, "/status/relay").is_ok_and(|it| it.contains(r#""state":"ready""#))
@@ -46,15 +53,14 @@ fn slow_machine() -> Cluster {
     let list = cluster.relays.plan().folder.join("members.jsonl");
     let mut list = std::fs::File::options().append(true).open(list).unwrap();
     let certificate = cluster.relays.plan().folder.join("certificate.pem");
-    for id in 1..=3 {
+    let clocks = [(); 3].map(|()| serve_clock(Identity::load(&certificate, &certificate).unwrap()));
+    for (id, port) in (1..).zip(clocks.into_iter().chain(silent)) {
         let mut mock =
             Member { id: RelayId(id), draining: true, ..cluster.relays.members()[0].clone() };
-        let port = serve_clock(Identity::load(&certificate, &certificate).unwrap());
         (mock.ports, mock.recorder_port) = (vec![port], port);
         mock.web.as_mut().unwrap().http_port = port;
         writeln!(list, "{}", serde_json::to_string(&mock).unwrap()).unwrap();
     }
-    cluster.relays.restart(0).unwrap();
     cluster
 }
 
@@ -94,4 +100,24 @@ fn an_ingest_refuses_a_key_that_has_expired_by_the_majoritys_clock_from_its_star
     let ingest = cluster.ingest("--cores 2");
     let said = complaint(camera(PATTERN, &ingest.url("rtmp", &key)));
     assert!(said.contains("expired"), "{said}");
+}
+
+#[test]
+fn the_api_takes_no_expired_token_while_its_relay_waits_for_the_time() {
+    // The first poll waits for this member, which never answers.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut cluster = beside_mocks(Some(silent.local_addr().unwrap().port()));
+    let keys = Keys::load(&cluster.relays.plan().keys_file().unwrap()).unwrap();
+    let token = keys.issue(None, &[Right::Administer], Duration::from_secs(DAY_S));
+    let (client, address) =
+        (Client { trust: Trust::loopback(), token, timeout: TIMEOUT }, cluster.relays.http(0));
+    cluster.relays.kill(0).unwrap();
+    let asking = std::thread::spawn(move || {
+        eventually("the relay judges the token", || {
+            let why = client.get_blocking(address, "/api/calls").expect_err("the token is taken");
+            why.to_string().contains("expired")
+        });
+    });
+    cluster.relays.restart(0).unwrap();
+    asking.join().unwrap();
 }

@@ -75,10 +75,6 @@ impl Authority for Keys {
         self.generation.load(Ordering::SeqCst) + self.calls.generation()
     }
 
-    fn expiry_s(&self, token: &str) -> Option<u64> {
-        Some(self.decode(token, Right::Watch, false).ok()?.exp.as_f64()? as u64)
-    }
-
     fn viewer(&self, token: &str) -> Option<String> {
         self.decode(token, Right::Watch, false).ok()?.viewer
     }
@@ -101,9 +97,5 @@ impl Authority for Keys {
 
     fn now(&self) -> WallTime {
         self.clock.now()
-    }
-
-    fn latest(&self) -> WallTime {
-        self.clock.latest()
     }
 }

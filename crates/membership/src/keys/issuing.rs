@@ -29,12 +29,8 @@ impl Bearer {
 }
 
 impl Keys {
-    /// A token for this node's own use, with rights in one call or in every call. It has this `life` by
-    /// the clock of any relay.
+    /// A token for this node's own use, with rights in one call or in every call.
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
-        let life = life.saturating_add(Duration::from_secs(
-            self.clock.latest().secs().saturating_sub(self.clock.now().secs()),
-        ));
         self.issue_to(
             Bearer::default(),
             &call.cloned().map_or(Scope::Every, Scope::Call),

@@ -48,7 +48,7 @@ fn a_token_that_has_expired_still_names_its_viewer() {
     let claims = serde_json::json!({"call": "*", "right": "watch", "exp": 9, "viewer": "eve"});
     let token = signed(Algorithm::HS256, claims);
     let keys = Keys::parse(KEY).unwrap();
-    assert_eq!((keys.viewer(&token), keys.expiry_s(&token)), (Some("eve".into()), Some(9)));
+    assert_eq!(keys.viewer(&token), Some("eve".into()));
 }
 
 #[test]
@@ -151,25 +151,27 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
     assert_eq!(keys.withdrawal(&here, &hall(), Right::Watch), Some(Withdrawal::Revoked));
 }
 
-/// Keys whose clock is so many hours ahead of this machine's, at a node that knows of one which is later still.
-fn keys_ahead_by(hours: i64, latest_hours: i64) -> Keys {
-    let ahead = |hours| machine_setting() + TimeDelta::ms(hours * 3_600_000);
+/// Keys whose clock is so many hours ahead of this machine's.
+fn keys_ahead_by(hours: i64) -> Keys {
     let clock = Box::leak(Box::<WallClock>::default());
-    clock.set(Some(Estimate { setting: ahead(hours), latest: ahead(latest_hours) }));
+    clock.set(Some(Estimate::of(machine_setting() + TimeDelta::ms(hours * 3_600_000))));
     Keys::parse(KEY).unwrap().with_clock(clock)
 }
 
 #[test]
 fn a_relay_that_has_found_its_wall_clock_to_be_behind_is_believed_by_the_others() {
-    let check = |by: Keys| keys_ahead_by(0, 0).check(&by.peer_token(), &hall(), Right::Peer);
-    assert_eq!(check(keys_ahead_by(-1, 0)), Ok(()));
-    assert_eq!(check(keys_ahead_by(-1, -1)), Err(EXPIRED.into()));
+    let check = |by: Keys| keys_ahead_by(0).check(&by.peer_token(), &hall(), Right::Peer);
+    let behind = keys_ahead_by(-1);
+    let own = behind.clock.estimate();
+    behind.clock.set(Some(own.revised(own.setting, &[Some(machine_setting())])));
+    assert_eq!(check(behind), Ok(()));
+    assert_eq!(check(keys_ahead_by(-1)), Err(EXPIRED.into()));
 }
 
 #[test]
 fn a_token_is_judged_by_the_clusters_clock_whatever_the_machines_reads() {
     for hours in [-2, 2] {
-        let keys = keys_ahead_by(hours, hours);
+        let keys = keys_ahead_by(hours);
         let check = |nbf_s: i64, exp_s: i64| {
             let [nbf, exp] = [nbf_s, exp_s].map(|it| keys.now().secs().saturating_add_signed(it));
             let claims =

@@ -23,8 +23,6 @@ pub struct Keys {
     pub expired: AtomicBool,
     /// Those that have expired before the rest.
     pub expired_tokens: Mutex<Vec<String>>,
-    /// When tokens expire, by a true wall clock.
-    pub expiry_s: AtomicU64,
     pub date_s: AtomicU64,
     /// The milliseconds beyond that.
     pub date_part_ms: AtomicU64,
@@ -34,8 +32,6 @@ pub struct Keys {
     pub file: Mutex<Vec<u8>>,
     /// By how many seconds the wall clocks of some relays are behind.
     pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
-    /// Whether those relays have never been able to ask another for the time.
-    pub are_clocks_unread: AtomicBool,
     pub deleted: AtomicBool,
     pub max_viewers: Mutex<Option<u32>>,
     /// What the relays' copies of the calls say, unless they have lost those.
@@ -63,9 +59,6 @@ impl Authority for KeysOf {
     fn max_viewers(&self, _: &CallName) -> Option<u32> {
         *self.1.max_viewers.lock().unwrap()
     }
-    fn expiry_s(&self, _: &str) -> Option<u64> {
-        Some(self.1.expiry_s.load(Ordering::Relaxed))
-    }
     fn generation(&self) -> u64 {
         self.1.generation()
     }
@@ -85,13 +78,6 @@ impl Authority for KeysOf {
         WallTime::from_ms(
             self.1.now().ms() - self.1.behind_s.lock().unwrap().get(&self.0).unwrap_or(&0) * 1000,
         )
-    }
-    /// No majority has put the clocks right, but each relay has read the others'.
-    fn latest(&self) -> WallTime {
-        match self.1.are_clocks_unread.load(Ordering::Relaxed) {
-            true => self.now(),
-            false => self.1.now(),
-        }
     }
 }
 

@@ -114,7 +114,6 @@ fn a_deleted_call_loses_its_camera_and_takes_no_other_even_if_it_is_opened() {
 #[test]
 fn an_old_ticket_excuses_no_replaced_link_in_a_later_take() {
     let mut world = running(2, 1000.0, 0);
-    world.keys.expiry_s.store(1 << 30, Ordering::Relaxed);
     let bob = open_page(&mut world, "bob", None);
     world.run(2000);
     replace_link(&world, LINK);

@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering;
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wall_clock::Estimate;
 use panorelay_proto::wire::Reason;
 
 use crate::calls::ranked;
@@ -21,6 +23,16 @@ fn call(rank: usize, entry: usize) -> (World, RelayId) {
     world.add_camera(entry, take(1));
     world.run(3000);
     (world, slow)
+}
+
+/// Has a relay go by what it makes of its own clock and one right one, which is no majority.
+fn read_one_other_clock(world: &mut World, relay: RelayId) {
+    let mut behind_s = world.keys.behind_s.lock().unwrap();
+    let own = TimeDelta::secs(-(behind_s[&relay] as f64));
+    let setting = Estimate::of(own).revised(own, &[Some(TimeDelta::ZERO), None]).setting;
+    behind_s.insert(relay, (-setting.as_ms() / 1000.0) as u64);
+    drop(behind_s);
+    world.run(1000);
 }
 
 #[test]
@@ -41,6 +53,7 @@ fn a_camera_and_a_viewer_whose_tokens_have_expired_come_back_after_a_wall_clock_
 fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
     for rank in 0..3 {
         let (mut world, slow) = call(rank, 0);
+        read_one_other_clock(&mut world, slow);
         let first = knock(&mut world, slow.0, LINK).ticket(&world);
         world.keys.expired.store(true, Ordering::Relaxed);
         let mut tickets = vec![first.clone()];
@@ -59,25 +72,39 @@ fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
 }
 
 #[test]
-fn a_newcomers_ticket_is_good_though_a_relay_that_had_heard_no_other_dated_it_early() {
-    let mut world = World::new(3, 1000.0);
-    let slow = ranked(&world.members)[0];
-    world.keys.date_s.store(1_000_000, Ordering::Relaxed);
-    world.keys.behind_s.lock().unwrap().insert(slow, 660);
-    world.keys.are_clocks_unread.store(true, Ordering::Relaxed);
-    world.is_cut = Box::new(move |from, to| from == slow || to == slow);
-    world.add_camera(slow.0 as usize, take(1));
-    world.run(8000);
+fn a_viewers_ticket_is_good_for_its_take_though_a_relay_that_had_heard_no_other_dated_it_early() {
+    let (mut world, slow) = call(0, 0);
     let first = knock(&mut world, slow.0, LINK);
-    stay(&mut world, &[first], 3000);
-    let ticket = first.ticket(&world).expect("it is admitted");
+    assert!(first.is_assigned(&world));
+    let ticket = first.ticket(&world);
     world.keys.expired.store(true, Ordering::Relaxed);
-    world.keys.expiry_s.store(1_000_000, Ordering::Relaxed);
     world.kill(slow);
-    let address = door(&world, (slow.0 + 1) % 3);
-    let viewer = Puppet::join(&mut world, address, LINK, Some(ticket));
+    let viewer = show(&mut world, (slow.0 + 1) % 3, ticket);
     viewer.watch(&mut world, 500);
     assert!(viewer.is_assigned(&world), "its ticket is good at no other relay");
+}
+
+#[test]
+fn whoever_only_waited_at_such_a_relay_needs_a_good_token_at_the_others() {
+    for has_expired in [false, true] {
+        let mut world = World::new(3, 1000.0);
+        let slow = ranked(&world.members)[0];
+        world.keys.date_s.store(1_000_000, Ordering::Relaxed);
+        world.keys.behind_s.lock().unwrap().insert(slow, 660);
+        world.is_cut = Box::new(move |from, to| from == slow || to == slow);
+        world.add_camera(slow.0 as usize, take(1));
+        world.run(8000);
+        let first = knock(&mut world, slow.0, LINK);
+        stay(&mut world, &[first], 3000);
+        assert!(!first.is_assigned(&world) && first.ticket(&world).is_some());
+        let ticket = first.ticket(&world);
+        world.keys.expired.store(has_expired, Ordering::Relaxed);
+        world.kill(slow);
+        let viewer = show(&mut world, (slow.0 + 1) % 3, ticket);
+        viewer.watch(&mut world, 500);
+        assert_eq!(viewer.is_assigned(&world), !has_expired);
+        assert_eq!(viewer.refusal(&world), has_expired.then_some(Reason::Denied));
+    }
 }
 
 /// Whether a camera whose token has expired gets a new second home, of which the wall clock is so far ahead.
@@ -131,4 +158,20 @@ fn a_ticket_that_is_past_its_date_is_good_only_while_its_take_is_live() {
         stop_camera(&mut world);
         restart(&mut world, &[0, 1]);
     }
+}
+
+#[test]
+fn a_ticket_that_is_past_its_date_lets_no_token_into_a_later_take_however_lately_that_expired() {
+    let mut world = World::new(2, 1000.0);
+    world.add_camera(0, take(1));
+    world.run(2000);
+    let ticket = knock(&mut world, 0, LINK).ticket(&world);
+    stop_camera(&mut world);
+    world.keys.date_s.store(3 * 3600, Ordering::Relaxed);
+    world.keys.expired_tokens.lock().unwrap().push(LINK.into());
+    world.add_camera(0, take(2));
+    world.run(5000);
+    let eve = show(&mut world, 1, ticket);
+    world.run(1000);
+    assert_eq!(eve.refusal(&world), Some(Reason::Denied));
 }

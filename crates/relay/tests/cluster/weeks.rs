@@ -157,7 +157,6 @@ impl Story {
 fn play(seed: u64, mut world: World) {
     println!("seed {seed}");
     world.disks = Some(Default::default());
-    world.keys.expiry_s.store(u64::MAX, Ordering::Relaxed);
     let (model, has_camera, tickets, barred) = Default::default();
     let mut story =
         Story { world, model, random: Rng::with_seed(seed), has_camera, tickets, barred };

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::{Arc, PoisonError, RwLock};
+use std::time::Duration;
 
 use panorelay_proto::member::{RelayId, Web};
 use panorelay_proto::recording::RecorderMessage;
 use panorelay_proto::wire::Message;
+use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
@@ -15,6 +17,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, Error, PeerIncompatible, RootCertStore, SignatureScheme};
 
 use super::{Fingerprint, TlsError, client_provider, provider, read_certificates};
+use crate::wall_clock::WALL_CLOCK;
 
 /// The most relays whose certificates are learned.
 const MAX_LEARNED: usize = 4096;
@@ -30,13 +33,20 @@ pub struct Trust {
     learned: Arc<RwLock<BTreeMap<RelayId, [Fingerprint; 2]>>>,
     roots: Option<(Arc<WebPkiServerVerifier>, ServerName<'static>)>,
     algorithms: WebPkiSupportedAlgorithms,
+    heeds_dates: bool,
 }
 
 impl Trust {
     /// Believes whatever answers on loopback, and nothing else.
     pub fn loopback() -> Self {
         let algorithms = provider().signature_verification_algorithms;
-        Self { pins: Arc::default(), learned: Arc::default(), roots: None, algorithms }
+        Self {
+            pins: Arc::default(),
+            learned: Arc::default(),
+            roots: None,
+            algorithms,
+            heeds_dates: true,
+        }
     }
 
     /// Believes certificates for `name` from the authorities in a PEM file, or else the system's.
@@ -50,6 +60,11 @@ impl Trust {
         let verifier = WebPkiServerVerifier::builder_with_provider(store.into(), provider());
         let verifier = verifier.build().map_err(|_| TlsError::NoRoots)?;
         Ok(Self { roots: Some((verifier, name)), ..Self::loopback() })
+    }
+
+    /// Also believes a certificate that is good but for its dates. That is only for asking what the date is.
+    pub fn at_any_date(self) -> Self {
+        Self { heeds_dates: false, ..self }
     }
 
     /// Believes these certificates from now on, in place of any pinned before.
@@ -115,7 +130,7 @@ impl ServerCertVerifier for Trust {
         intermediates: &[CertificateDer<'_>],
         dialled: &ServerName<'_>,
         ocsp: &[u8],
-        now: UnixTime,
+        _machines_date: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let pins = self.pins.read().unwrap_or_else(PoisonError::into_inner);
         let local = matches!(dialled, ServerName::IpAddress(ip) if IpAddr::from(*ip).is_loopback());
@@ -125,7 +140,17 @@ impl ServerCertVerifier for Trust {
                 Ok(ServerCertVerified::assertion())
             }
             Some((roots, name)) => {
-                roots.verify_server_cert(certificate, intermediates, name, ocsp, now)
+                let verify =
+                    |at| roots.verify_server_cert(certificate, intermediates, name, ocsp, at);
+                let now = UnixTime::since_unix_epoch(Duration::from_secs(WALL_CLOCK.now().secs()));
+                // The second date is for an intermediate that begins later or ends sooner than its leaf.
+                (0..2).fold(verify(now), |verdict, _| match verdict {
+                    Err(Error::InvalidCertificate(
+                        NotValidYetContext { not_before: at, .. }
+                        | ExpiredContext { not_after: at, .. },
+                    )) if !self.heeds_dates => verify(at),
+                    verdict => verdict,
+                })
             }
             None if local && pins.is_empty() => Ok(ServerCertVerified::assertion()),
             None => Err(Error::General("the relay's certificate is not pinned".into())),
@@ -152,5 +177,42 @@ impl ServerCertVerifier for Trust {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{
+        BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, date_time_ymd,
+    };
+
+    use super::*;
+
+    #[test]
+    fn the_time_is_asked_of_a_relay_whose_certificate_seems_out_of_date_but_of_no_stranger() {
+        let [ours, other] = [(); 2].map(|()| {
+            let mut params = CertificateParams::default();
+            params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+        });
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, ours.pem()).unwrap();
+        let trust = Trust::roots("relay.test", Some(file.path())).unwrap();
+        for year in [2000, 2400] {
+            let believes = |trust: Trust, issuer| {
+                let mut params = CertificateParams::new(["relay.test".into()]).unwrap();
+                (params.not_before, params.not_after) =
+                    (date_time_ymd(year, 1, 1), date_time_ymd(year, 2, 1));
+                let certificate = params.signed_by(&KeyPair::generate().unwrap(), issuer).unwrap();
+                let name = ServerName::try_from("relay.test").unwrap();
+                trust
+                    .verify_server_cert(certificate.der(), &[], &name, &[], UnixTime::now())
+                    .is_ok()
+            };
+            assert!(believes(trust.clone().at_any_date(), &ours));
+            assert!(
+                !believes(trust.clone().at_any_date(), &other) && !believes(trust.clone(), &ours)
+            );
+        }
     }
 }

@@ -10,12 +10,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, HOST};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
-use axum::response::{Redirect, Response};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
+use tokio::time::{Instant, sleep};
 
 use super::control::Control;
 use crate::http::{Entry, Page, Room, Routers, WebSocketRoom, allow_all_files, files_of, serve};
@@ -28,6 +30,8 @@ const MAX_ENTRIES: usize = 4;
 const MAX_CLIENTS: usize = 1024;
 /// How long each of those may last.
 const MAX_STAY: Duration = Duration::from_secs(60);
+/// A first poll of the clocks takes at most a second, once the members are known.
+const DATE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) fn spawn(
     runtime: &tokio::runtime::Handle,
@@ -41,16 +45,17 @@ pub(super) fn spawn(
     let probes = Router::new().route("/health", get("ok\n")).route("/ready", get(ready));
     let exposed = probes.clone().fallback(to_https).with_state(control.clone());
     let (has_keys, websockets) = (control.keys().is_some(), WebSocketRoom::new(1));
+    let dated = middleware::from_fn_with_state(control.clone(), await_date);
     let mut private = probes
         .route(crate::clock_poll::PATH, get(async || format!("{}\n", machine_date().0)))
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
         .merge(operator::routes(&control, sync_log))
-        .merge(calls::routes())
+        .merge(calls::routes().route_layer(dated.clone()))
         .fallback(files_of(page))
         .layer(middleware::map_response(add_headers))
         .with_state(control)
-        .merge(more);
+        .merge(more.layer(dated));
     if !has_keys {
         private = private.layer(middleware::map_request(require_local));
     }
@@ -62,6 +67,22 @@ pub(super) fn spawn(
         serve(listener.try_into()?, identity, routers, Room::new(MAX_CLIENTS), MAX_STAY),
     );
     Ok(())
+}
+
+/// Holds a request back until the relay has asked for the time, since this machine's clock may take an expired
+/// token for good.
+async fn await_date(State(control): State<Arc<Control>>, request: Request, next: Next) -> Response {
+    let until = Instant::now() + DATE_PATIENCE;
+    while control.keys().is_some() && !control.has_polled_clocks() {
+        if Instant::now() >= until {
+            let why =
+                "this relay has yet to learn the time from its cluster: ask again, or ask another";
+            let answer = Json(serde_json::json!({ "error": why }));
+            return add_headers((StatusCode::SERVICE_UNAVAILABLE, answer).into_response()).await;
+        }
+        sleep(DATE_PATIENCE / 100).await;
+    }
+    next.run(request).await
 }
 
 /// Any site may embed the viewer. Access rests on tokens, never on cookies.
