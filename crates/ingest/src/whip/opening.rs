@@ -61,7 +61,7 @@ impl Opening {
 }
 
 /// The SSRC and the sequence number, which SRTP leaves in the clear. None for any other packet (RFC 7983, RFC 5761).
-pub fn source_and_number(packet: &[u8]) -> Option<(u32, u16)> {
+fn source_and_number(packet: &[u8]) -> Option<(u32, u16)> {
     let &[first, kind, high, low, _, _, _, _, a, b, c, d, ..] = packet else { return None };
     let is_rtp = first >> 6 == 2 && !(64..96).contains(&(kind & 0x7f));
     is_rtp.then(|| (u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low])))

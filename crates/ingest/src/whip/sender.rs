@@ -68,7 +68,7 @@ impl Offered {
 
 /// Whether a packet carries media.
 pub fn is_rtp(packet: &[u8]) -> bool {
-    super::opening::source_and_number(packet).is_some()
+    packet[0] >> 6 == 2 && !(192..224).contains(&packet[1])
 }
 
 /// Says whether one of the sender's packets is lost.
