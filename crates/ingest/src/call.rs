@@ -219,6 +219,7 @@ fn report(registry: &Registry, call: &CallName, report: Report) {
         Report::Carried(true)
         | Report::Renumbered(_)
         | Report::StreamDeleted(_)
+        | Report::Ended
         | Report::Progress(_) => {}
     }
     registry.report(call, report);

@@ -37,6 +37,15 @@ pub enum Verdict {
     Deleted(StreamId),
 }
 
+/// Why a tiler lets go of a share that another may well be able to take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Its decoder has failed, or has not started.
+    Decoder,
+    /// Its spool has no room for a backlog.
+    Spool,
+}
+
 /// What has come on a connection.
 #[derive(Default)]
 struct Traffic {
@@ -53,6 +62,7 @@ struct Progress {
     moved: Option<(u64, Instant)>,
     misdated_take: Option<TakeId>,
     verdict: Verdict,
+    trouble: Option<Trouble>,
     /// If it goes to a peer: when that last had it open.
     open_ms: Option<u64>,
     /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
@@ -196,6 +206,15 @@ impl Closer {
 
     pub fn verdict(&self) -> Verdict {
         self.progress.lock().verdict
+    }
+
+    /// Notes why its tiler lets go of it. Call it before that closes it.
+    pub fn note_trouble(&self, trouble: Trouble) {
+        self.progress.lock().trouble.get_or_insert(trouble);
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.progress.lock().trouble
     }
 
     /// Notes what a peer has made of it, and when that last had it open.

@@ -134,6 +134,7 @@ impl Tally {
             Output::Denied(refusal) => self.warn(format!("refused, and trying again: {refusal}")),
             Output::Refused(refusal) => {
                 let was_live = self.live_since.is_some_and(|since| now - since > SECOND);
+                self.reports.extend((refusal.reason == Reason::Ended).then_some(Report::Ended));
                 self.refused.get_or_insert(Refused { refusal, was_live });
             }
             Output::Deleted { take, stream, unsaved } => {

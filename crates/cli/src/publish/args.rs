@@ -173,7 +173,10 @@ impl Args {
         let report = move |report| match report {
             Report::Notice(text) => say!("{text}"),
             Report::Warning(text) => complain!("WARNING: {text}"),
-            Report::Carried(true) | Report::Renumbered(_) | Report::StreamDeleted(_) => {}
+            Report::Carried(true)
+            | Report::Renumbered(_)
+            | Report::StreamDeleted(_)
+            | Report::Ended => {}
             Report::Carried(false) => complain!("WARNING: no relay answers"),
             Report::Progress(progress) => {
                 if reports.fetch_add(1, Ordering::Relaxed).is_multiple_of(PROGRESS_EVERY_S) {

@@ -16,6 +16,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::units::Rate;
 
+use crate::closer::Trouble;
 use crate::params::params;
 use crate::registry::{Registry, Stop};
 
@@ -118,6 +119,14 @@ impl Feed {
         self.is_connected = false;
     }
 
+    /// The same, since its decoder has failed. A front then tries another tiler.
+    fn fail(&mut self, why: &str) {
+        if !self.stream.closer.is_closed() {
+            self.stream.closer.note_trouble(Trouble::Decoder);
+        }
+        self.give_up("stream", why);
+    }
+
     /// Closes a connection that has lost its key or is to make way, and hurries what it has brought.
     fn review_connection(&mut self) {
         if !self.stream.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
@@ -142,7 +151,7 @@ impl Feed {
             self.registry.note_loss(&self.call, &new.to_string());
             if self.stream.input.lacks_memory() {
                 // It would go on losing them. The next connection's decoder is sized for its first pictures.
-                self.give_up("stream", &problem);
+                self.fail(&problem);
             }
         }
         advance
@@ -190,7 +199,7 @@ impl Feed {
                 let input = &self.stream.input;
                 let why = if input.lacks_memory() { input.complaints() } else { error.to_string() };
                 self.registry.note_loss(&self.call, &why);
-                self.give_up("stream", &why);
+                self.fail(&why);
             }
         }
         None

@@ -9,8 +9,8 @@ use panorelay_proto::recording::StreamId;
 use panorelay_publisher::new_stream_id;
 
 use crate::capacity::Grant;
-use crate::closer::Verdict;
-use crate::connection::{Closer, Connection, Fit, NO_ROOM, WITHDRAWN};
+use crate::closer::{Trouble, Verdict};
+use crate::connection::{Closer, Connection, DRAINING, Fit, NO_ROOM, WITHDRAWN};
 use crate::key::Admission;
 use crate::registry::{Registry, Stop};
 
@@ -25,8 +25,12 @@ const MAX_SLOWDOWN: f64 = 0.05;
 /// Why a connection is given up: the cause that is counted, and words for people.
 type Failure = (&'static str, String);
 
+/// The cause where this machine cannot run a decoder, which says nothing of the stream. It is counted as `stream`.
+const NO_DECODER: &str = "decoder";
+
 fn unusable(error: Error) -> Failure {
-    ("stream", error.to_string())
+    let is_own = matches!(error, Error::NoFfmpeg | Error::Io(_));
+    (if is_own { NO_DECODER } else { "stream" }, error.to_string())
 }
 
 /// A connection that has given a picture.
@@ -113,11 +117,12 @@ impl Stream {
     /// Waits for a silent camera to send what it has held back, unless it connects anew or the call is stopped.
     pub fn await_return(mut self, registry: &Arc<Registry>, call: &CallName) -> Option<Self> {
         let began = Instant::now();
-        let is_wanted = || {
-            !self.closer.is_closed() && !registry.is_draining() && began.elapsed() < SILENCE_TIMEOUT
-        };
         while self.input.stays_silent() {
-            is_wanted().then_some(())?;
+            if registry.is_draining() {
+                // A front keeps the camera's connection, and gives what comes later to another tiler.
+                self.closer.close(DRAINING);
+            }
+            (!self.closer.is_closed() && began.elapsed() < SILENCE_TIMEOUT).then_some(())?;
             if !self.admission.holds(&*registry.config.keys, &registry.config.terms) {
                 registry.give_up(call, &self.closer, "key", WITHDRAWN);
                 return None;
@@ -263,6 +268,9 @@ impl Opening<'_> {
             Ok((input, camera_fps, grant, is_converted))
         });
         let Self { registry, call, closer, admission, is_sequel, .. } = self;
+        if matches!(granted, Err(("stream" | NO_DECODER, _))) && !closer.is_closed() {
+            closer.note_trouble(Trouble::Decoder);
+        }
         closer.judge(match granted {
             Ok(_) => Verdict::Accepted,
             // One that has been cut off may have ended before its first picture for that alone.
@@ -271,8 +279,15 @@ impl Opening<'_> {
             Err(("busy", _)) => Verdict::Busy,
             Err(_) => Verdict::Pending,
         });
-        let (input, camera_fps, grant, is_converted) =
-            granted.map_err(|(cause, why)| registry.give_up(call, &closer, cause, &why)).ok()?;
+        let give_up = |(cause, why): Failure| {
+            registry.give_up(
+                call,
+                &closer,
+                if cause == NO_DECODER { "stream" } else { cause },
+                &why,
+            );
+        };
+        let (input, camera_fps, grant, is_converted) = granted.map_err(give_up).ok()?;
         Some(Stream {
             is_converted,
             input,

@@ -1,16 +1,20 @@
 //! Sees to it that all of a stream which a front has accepted is saved, whatever becomes of its tilers.
+//!
+//! Nothing here drops any of it. Only the tombstone of its own stream does, which deleting its call is not.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use panorelay_media::StreamLog;
+use panorelay_media::{Loan, StreamLog};
 use panorelay_node::clock;
-use panorelay_proto::access::Authority;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::link;
+use super::standby::probe;
 use super::wire::Purpose;
+use crate::closer::Trouble;
 use crate::key::Admission;
 use crate::peers::Peer;
 use crate::registry::Registry;
@@ -21,6 +25,10 @@ pub const PEERS_TRIED: usize = 3;
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// How long a backlog that no tiler has taken waits before it is offered again.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// The most that is lent at once, and so the most that a tiler's failure has encoded twice: 20 s of 8K.
+const MAX_PART_BYTES: usize = 256 << 20;
+/// How often a tiler that has a backlog is asked whether it reaches a relay.
+const PROBE_EVERY: Duration = Duration::from_secs(3);
 
 /// The backlogs of one stream.
 pub struct Backlogs {
@@ -33,9 +41,17 @@ pub struct Backlogs {
     pub is_over: watch::Receiver<bool>,
 }
 
+/// What the loans so far have shown.
+struct Lessons {
+    /// The size of a part for which tilers may have room.
+    part_bytes: usize,
+    /// The peers that have not saved their last loan, in the order in which they failed.
+    failed: Vec<SocketAddr>,
+}
+
 impl Backlogs {
     /// Lends each in turn, until the stream has ended and is saved. What no tiler takes by then, or has saved when a
-    /// drain's patience is up, is left to this ingest's own spool.
+    /// drain's patience is up, is left to this ingest's own spool. What that lacks is counted as lost.
     pub async fn run(&self) {
         tokio::select! {
             () = self.lend_all() => {}
@@ -44,21 +60,29 @@ impl Backlogs {
         if self.log.has_loans() || self.log.has_backlog() {
             self.log.leave_rest();
         }
+        if let lost @ 1.. = self.log.unkept_pictures() {
+            let why =
+                format!("{lost} pictures were neither saved by a tiler nor kept in the spool");
+            self.registry.note_dropped(&self.admission.key.call, lost, &why);
+        }
     }
 
     async fn lend_all(&self) {
+        let mut lessons = Lessons { part_bytes: MAX_PART_BYTES, failed: Vec::new() };
         let mut retry_at = Instant::now();
         loop {
-            if self.registry.config.keys.is_deleted(&self.admission.key.call) && self.has_ended() {
-                self.log.discard();
-            }
             let is_last = self.has_ended() && !self.log.has_loans();
+            let may_lend = !self.is_unchecked || self.registry.upholds(self.admission.text());
+            // This ingest's spool needs no copy of a log whose folder has all of it.
+            let may_leave = is_last && (self.log.problem().is_none() || !may_lend);
             if !self.log.has_backlog() {
                 if is_last {
                     return;
                 }
-            } else if (is_last || Instant::now() >= retry_at) && !self.lend_one(is_last).await {
-                if is_last {
+            } else if (may_leave || Instant::now() >= retry_at)
+                && !(may_lend && self.lend_one(&mut lessons, !may_leave).await)
+            {
+                if may_leave {
                     return;
                 }
                 retry_at = Instant::now() + RETRY_AFTER;
@@ -67,27 +91,80 @@ impl Backlogs {
         }
     }
 
-    /// Offers the oldest backlog to one tiler after another. False if none has saved it.
-    async fn lend_one(&self, is_last: bool) -> bool {
-        if self.is_unchecked && !self.registry.upholds(self.admission.text()) {
-            return false;
+    /// Offers a part of the oldest backlog to one peer after another, and then to this ingest if it `tries_own`.
+    /// False if none has saved it, and a smaller part would fare no better.
+    async fn lend_one(&self, lessons: &mut Lessons, tries_own: bool) -> bool {
+        let (mut too_large, mut is_set_aside) = (None, false);
+        let peers = self.peers(lessons).into_iter().map(Some);
+        for tiler in peers.chain(tries_own.then_some(None)) {
+            let Some(loan) = self.log.lend_backlog(lessons.part_bytes) else { return true };
+            let address = tiler.as_ref().map(|it| it.address);
+            lessons.failed.retain(|&it| Some(it) != address);
+            match self.lend_to(tiler.as_ref(), loan).await {
+                Ok(()) => return true,
+                Err(Some((Trouble::Spool, loan))) => too_large = Some(loan.bytes()),
+                // Where two agree, the fault is the stream's.
+                Err(Some((Trouble::Decoder, loan))) if is_set_aside => {
+                    loan.set_aside();
+                    return true;
+                }
+                Err(Some((Trouble::Decoder, _))) => is_set_aside = true,
+                Err(None) => {}
+            }
+            lessons.failed.extend(address);
         }
+        // A part that is larger than was asked for cannot be divided.
+        let divisible = too_large.filter(|bytes| (1..=lessons.part_bytes).contains(bytes));
+        lessons.part_bytes = divisible.map_or(MAX_PART_BYTES, |bytes| bytes / 2);
+        divisible.is_some()
+    }
+
+    /// Those to try, by their room. The one that has failed last goes last.
+    fn peers(&self, Lessons { failed, .. }: &Lessons) -> Vec<Peer> {
         let mut peers = self.registry.peers();
         peers.retain(|peer| peer.free_cores > 0.0);
         peers.sort_by(|a, b| b.free_cores.total_cmp(&a.free_cores));
-        // The log itself is left to this ingest's spool in the end, which needs no copy.
-        let own = (!is_last).then_some(None::<Peer>);
-        for tiler in peers.into_iter().take(PEERS_TRIED).map(Some).chain(own) {
-            let Some(loan) = self.log.lend_backlog() else { return true };
-            let call = &self.admission.key.call;
-            let purpose = Purpose::Backlog { call: call.clone() };
-            if let Ok(link) = link::open(&self.registry, tiler.as_ref(), call, purpose, loan).await
-                && link.task.await.unwrap_or(false)
-            {
-                return true;
+        peers.sort_by_key(|peer| failed.iter().position(|&it| it == peer.address));
+        peers.truncate(PEERS_TRIED);
+        peers
+    }
+
+    /// Waits until a tiler has saved a loan. Fails with its trouble, if it has named one.
+    async fn lend_to(
+        &self,
+        tiler: Option<&Peer>,
+        loan: Loan,
+    ) -> Result<(), Option<(Trouble, Arc<Loan>)>> {
+        let call = &self.admission.key.call;
+        let purpose = Purpose::Backlog { call: call.clone() };
+        let link = link::open(&self.registry, tiler, call, purpose, loan).await;
+        let mut link = link.map_err(|_| None)?;
+        tokio::select! {
+            is_saved = &mut link.task => if is_saved.unwrap_or(false) {
+                return Ok(());
+            },
+            Some(tiler) = self.find_stranded(tiler) => {
+                tracing::warn!(%call, %tiler, "it reaches no relay, so another tiler is lent its backlog");
+                link.hang_up();
             }
         }
-        false
+        Err(link.tiler.trouble().map(|trouble| (trouble, link.loan)))
+    }
+
+    /// Waits until a peer has twice reached no relay, while another does.
+    async fn find_stranded(&self, tiler: Option<&Peer>) -> Option<SocketAddr> {
+        let (tiler, keys, mut misses) = (tiler?, &self.registry.config.keys, 0);
+        loop {
+            sleep(PROBE_EVERY).await;
+            misses = if probe::ask(tiler, keys).await.is_ok() { 0 } else { misses + 1 };
+            let mut others = self.registry.peers();
+            others.retain(|it| misses > 1 && it.address != tiler.address && it.free_cores > 0.0);
+            for answer in Vec::from_iter(others.iter().map(|it| probe::ask(it, keys))) {
+                if answer.await.is_ok() {
+                    return Some(tiler.address);
+                }
+            }
+        }
     }
 
     fn has_ended(&self) -> bool {

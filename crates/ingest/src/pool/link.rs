@@ -51,6 +51,12 @@ impl Link {
         self.tiler.close(LOST);
     }
 
+    /// The same for a tiler that may go on talking for long without saving. Its link would keep the log open.
+    pub fn hang_up(&self) {
+        self.give_up();
+        self.task.abort();
+    }
+
     /// Makes a standby the live tiler. False if the stream needs none.
     pub fn promote(&self, terms: &Live) -> bool {
         let note = serde_json::to_vec(terms).expect("it has no map");
@@ -185,6 +191,7 @@ impl Listener {
         let Word {
             verdict,
             closed,
+            trouble,
             open_ms,
             misdated_take,
             receipt,
@@ -201,6 +208,7 @@ impl Listener {
         self.loan.note(receipt);
         self.tiler.note_misdated_take(misdated_take);
         self.tiler.set_peers_word(verdict, open_ms);
+        trouble.inspect(|&trouble| self.tiler.note_trouble(trouble));
         closed.inspect(|reason| self.tiler.close(reason));
     }
 }

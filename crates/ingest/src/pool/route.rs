@@ -15,7 +15,7 @@ use super::link::{self, Declined, Link};
 use super::notices::Notices;
 use super::standby::front::Standby;
 use super::wire::{BEAT, Live, Purpose};
-use crate::closer::Verdict;
+use crate::closer::{Trouble, Verdict};
 use crate::connection::{self, Closer, Connection, Content, DRAINING, Fit, NO_ROOM, Offer, Writer};
 use crate::feed::SILENCE_TIMEOUT;
 use crate::key::Admission;
@@ -28,6 +28,8 @@ const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
 /// what comes meanwhile.
 const TILER_WAIT: Duration = Duration::from_secs(10);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
+/// Decoders that fail within this time of each other do so for their stream.
+const SAME_FAULT: Duration = Duration::from_secs(60);
 /// A camera that was heard this recently is sending.
 const JUST_HEARD: Duration = Duration::from_millis(100);
 const NO_KEYFRAME: &str = "its tiler has gone, and the stream has had no keyframe for too long";
@@ -145,6 +147,8 @@ enum Parting {
     Final(String),
     /// It has no room, or has gone before it accepted the stream.
     Passed(Declined),
+    /// Its decoder has failed, for this reason. Only a second failure shows that the stream is at fault.
+    Failed(String),
     /// It has had the stream, and another is to go on.
     Moved,
     /// Its recording has been deleted, and the rest is a new stream.
@@ -161,6 +165,21 @@ struct Search {
     left: Option<Peer>,
     /// Whether any tiler might have had room, and has not answered.
     is_unanswered: bool,
+    /// When a decoder last failed, what its tiler had made of the stream, and why.
+    failure: Option<(Instant, Verdict, String)>,
+}
+
+impl Search {
+    /// Notes that a tiler's decoder has failed, and says whether another is worth trying.
+    fn note_failure(&mut self, tiler: &Tiler, reason: &str) -> bool {
+        let (verdict, address) = (tiler.closer().verdict(), tiler.address());
+        self.choices.retain(|(peer, _)| peer.as_ref().map(|it| it.address) != address);
+        let last = self.failure.replace((Instant::now(), verdict, reason.into()));
+        // One that could not start has not looked at the stream.
+        let blames = |verdict| verdict != Verdict::Pending;
+        !(blames(verdict)
+            && last.is_some_and(|(at, it, _)| blames(it) && at.elapsed() < SAME_FAULT))
+    }
 }
 
 impl Route {
@@ -208,8 +227,14 @@ impl Route {
                     Err(reason) => return reason,
                 },
             };
-            match (self.follow(&mut tiler).await, tiler) {
-                (Parting::Final(reason), tiler) => {
+            let parting = match self.follow(&mut tiler).await {
+                Parting::Failed(reason) if search.note_failure(&tiler, &reason) => {
+                    tiler.take_back()
+                }
+                parting => parting,
+            };
+            match (parting, tiler) {
+                (Parting::Final(reason) | Parting::Failed(reason), tiler) => {
                     if search.lost_at.is_none() && self.is_refused(tiler.closer().verdict()) {
                         self.log.discard();
                     }
@@ -333,6 +358,14 @@ impl Route {
 
     /// Notes that no tiler takes the stream, and returns why.
     fn give_up(&self, search: &Search) -> String {
+        if let Some((_, verdict, why)) =
+            search.failure.as_ref().filter(|it| it.1 != Verdict::Accepted)
+        {
+            if search.lost_at.is_none() && !search.is_unanswered && self.is_refused(*verdict) {
+                self.log.discard();
+            }
+            return why.clone();
+        }
         let busy = Refusal::Busy.to_string();
         let why = if search.is_unanswered { format!("{busy}, or {UNANSWERED}") } else { busy };
         self.registry.refuse(self.admission.text(), self.protocol, self.address, Refusal::Busy);
@@ -393,6 +426,7 @@ impl Route {
                 self.standby.tend(&mut self.admission, peer, link);
             }
             let (reason, verdict) = (closer.reason(), closer.verdict());
+            let has_failed = closer.trouble() == Some(Trouble::Decoder);
             if self.registry.take_erasure(&self.closer) {
                 return Parting::Erased;
             }
@@ -400,6 +434,11 @@ impl Route {
             self.hold.take_if(|_| verdict == Verdict::Accepted);
             let parting = match tiler {
                 _ if reason.as_deref() == Some(NO_ROOM) => Some(Parting::Passed(Declined::Refused)),
+                Tiler::Own(_, Some(_))
+                    if has_failed && self.may_move && verdict != Verdict::Accepted =>
+                {
+                    reason.clone().map(Parting::Failed)
+                }
                 Tiler::Own(_, loan) => self.look_at_own(loan, reason.clone(), verdict),
                 Tiler::Peer(peer, link) => {
                     let (keys, call) = (&self.registry.config.keys, &self.admission.key.call);
@@ -455,6 +494,7 @@ impl Route {
                 self.hold = link::hold(peer, &config.keys, &self.admission.key.call).await;
                 Some(Parting::Moved)
             }
+            reason if link.tiler.trouble().is_some() => Some(Parting::Failed(reason.into())),
             // What the camera sends until it has noticed is still passed on.
             reason => Some(Parting::Final(reason.into())),
         }
@@ -467,5 +507,22 @@ impl Tiler {
             Self::Own(closer, _) => closer,
             Self::Peer(_, link) => &link.tiler,
         }
+    }
+
+    /// None for this ingest.
+    fn address(&self) -> Option<SocketAddr> {
+        match self {
+            Self::Own(..) => None,
+            Self::Peer(peer, _) => Some(peer.address),
+        }
+    }
+
+    /// Takes the stream back from one that has failed, so that another can go on.
+    fn take_back(&self) -> Parting {
+        if let Self::Peer(_, link) = self {
+            link.hang_up();
+        }
+        let has_had_it = self.closer().verdict() == Verdict::Accepted;
+        if has_had_it { Parting::Moved } else { Parting::Passed(Declined::Refused) }
     }
 }

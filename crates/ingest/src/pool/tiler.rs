@@ -17,7 +17,7 @@ use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::CLUSTER_VERSION;
-use panorelay_publisher::new_take_id;
+use panorelay_publisher::{Spool, new_take_id};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +25,7 @@ use super::standby::tiler::Standing;
 use super::wire::{
     Answer, BEAT, Live, Purpose, Request, TIMEOUT, WORDS, Word, read_line, write_line,
 };
+use crate::closer::Trouble;
 use crate::connection::{self, Connection, Content, DRAINING, Offer, REPLACED, Writer};
 use crate::key::Admission;
 use crate::params::params;
@@ -159,7 +160,7 @@ fn borrow(
     let (writer, reader) = connection::pipe();
     writer.closer.allow_moving();
     writer.closer.note_word(TIMEOUT);
-    let borrower = Borrower { registry: registry.clone(), call, watch: log.watch(), is_live: true };
+    let borrower = Borrower::new(registry, call, log.watch(), true);
     Ok((borrower, writer, Sequel::of_link(share, reader, log)))
 }
 
@@ -176,24 +177,35 @@ fn take_backlog(
     let log = log.map_err(|_| Refusal::Busy)?;
     let (writer, reader) = connection::pipe();
     let (watch, closer) = (log.watch(), writer.closer.clone());
-    let keep = move || {
-        log.borrow_backlog(&share, reader);
-        closer.close("the backlog has ended");
+    let keep = move || match log.borrow_backlog(&share, reader) {
+        Ok(()) => closer.close("the backlog has ended"),
+        Err(why) => {
+            closer.note_trouble(Trouble::Spool);
+            closer.close(&why);
+        }
     };
     std::thread::Builder::new().name("backlog".into()).spawn(keep).map_err(|_| Refusal::Busy)?;
     tracing::info!(%call, "recording a backlog that another tiler has not saved");
-    Ok((Borrower { registry: registry.clone(), call, watch, is_live: false }, writer))
+    Ok((Borrower::new(registry, call, watch, false), writer))
 }
 
 /// A share that this ingest has taken.
 struct Borrower {
     registry: Arc<Registry>,
     call: CallName,
-    watch: LogWatch,
+    watch: Arc<LogWatch>,
     is_live: bool,
 }
 
 impl Borrower {
+    fn new(registry: &Arc<Registry>, call: CallName, watch: LogWatch, is_live: bool) -> Self {
+        let watch = match &registry.config.saving.spool {
+            Some(spool) => spool.borrow(watch),
+            None => watch.into(),
+        };
+        Self { registry: registry.clone(), call, watch, is_live }
+    }
+
     async fn run(
         self,
         writer: Writer,
@@ -220,17 +232,22 @@ impl Borrower {
             let is_own = self.is_live && closed.as_deref() != Some(REPLACED);
             let misdated_take =
                 self.registry.take_of(&self.call).filter(|it| is_own && it.0 > now_ms);
-            let (is_over, is_kept) = (self.watch.is_over(), self.watch.has_kept_all());
-            let receipt = self.watch.receipt(is_kept && self.is_saved().await);
+            let is_over = self.watch.is_over();
+            let is_in_spool = !self.is_live && self.watch.is_left_whole();
+            let receipt = self.watch.receipt(is_in_spool && self.is_saved().await);
+            if is_in_spool && self.spool().is_some_and(|it| it.has_set_aside(&self.watch)) {
+                closer.note_trouble(Trouble::Decoder);
+            }
             // A drain saves its spool only at its end, for which it may be waiting for this very front.
-            let is_awaited =
-                !is_over || (is_kept && (self.is_live || !self.registry.is_draining()));
+            let is_awaited = !is_over
+                || (is_in_spool && closer.trouble().is_none() && !self.registry.is_draining());
             let is_last = receipt.is_final() || self.watch.folder().is_none() || !is_awaited;
             let (verdict, is_warm) = (closer.verdict(), standing == Some(true));
             let is_cut_off = is_tiled && self.registry.is_cut_off(&self.call);
             let word = Word {
                 verdict,
                 closed,
+                trouble: closer.trouble(),
                 open_ms,
                 misdated_take,
                 receipt,
@@ -240,6 +257,12 @@ impl Borrower {
             };
             write_line(&mut words, &word).await?;
             unreported.take_if(|_| is_over || is_last);
+            if self.watch.has_hole() {
+                // Its front then has the rest recorded again, and goes on with another take.
+                closer.abandon();
+                receiving.abort();
+                return words.shutdown().await;
+            }
             if is_whole && word.closed.is_some() && is_last {
                 return words.shutdown().await;
             }
@@ -251,15 +274,14 @@ impl Borrower {
         }
     }
 
-    /// Whether the spool has nothing left to save of the share.
+    fn spool(&self) -> Option<&Spool> {
+        self.registry.config.saving.spool.as_ref()
+    }
+
+    /// Whether the spool has nothing left to save of a backlog.
     async fn is_saved(&self) -> bool {
-        let (registry, call) = (self.registry.clone(), self.call.clone());
-        let (folder, takes) = (self.watch.folder().map(ToOwned::to_owned), self.watch.takes());
-        let look = move || {
-            let spool = registry.config.saving.spool.as_ref();
-            let has_calls = registry.config.keys.calls().is_whole();
-            spool.zip(folder).is_some_and(|(it, log)| it.has_saved(&call, &log, &takes, has_calls))
-        };
+        let (spool, call, watch) = (self.spool().cloned(), self.call.clone(), self.watch.clone());
+        let look = move || spool.is_some_and(|it| it.has_saved(&call, &watch));
         tokio::task::spawn_blocking(look).await.unwrap_or(false)
     }
 }

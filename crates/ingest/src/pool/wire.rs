@@ -61,6 +61,7 @@ pub type Answer = Result<(), String>;
 pub struct Word {
     pub verdict: crate::closer::Verdict,
     pub closed: Option<String>,
+    pub trouble: Option<crate::closer::Trouble>,
     /// When it was last seen to be open, in milliseconds since 1970.
     pub open_ms: u64,
     /// The take that it goes into, if that is numbered later than the present.

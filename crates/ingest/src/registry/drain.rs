@@ -1,6 +1,7 @@
 //! How an ingest lets go of its calls.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use panorelay_media::StreamLog;
 use panorelay_proto::call::CallName;
@@ -9,10 +10,14 @@ use super::{Registry, Routed, State, Stop};
 use crate::connection::{Closer, DRAINING, ENDED, REPLACED};
 use crate::peers::Peer;
 
+/// A camera from which nothing has come for this long has stalled, as it would have at a tiler.
+const STALL: Duration = Duration::from_secs(2);
+
 impl State {
     /// Whether it passes a camera's stream on, or may get one back.
     fn has_stream_under_way(&self) -> bool {
-        let is_sending = |it: &Routed| it.is_busy && !it.closer.has_ended();
+        let is_sending =
+            |it: &Routed| it.is_busy && !it.closer.has_ended() && it.closer.silence() < STALL;
         self.routes.iter().any(is_sending) || self.holds.iter().any(|it| it.strong_count() > 0)
     }
 }

@@ -39,7 +39,7 @@ impl Opening {
         while !watch.is_over() {
             thread::sleep(Duration::from_millis(10));
         }
-        if !watch.has_kept_all() {
+        if !watch.is_left_whole() {
             return Err(
                 io::Error::other("the spool's disk has not taken the start of a pipe").into()
             );

@@ -42,8 +42,18 @@ struct Unsaved {
     frame: Frame,
     /// None while it is only in memory.
     kept: Option<Unconfirmed>,
-    /// Whether it is saved, or has been named as lost.
-    is_done: bool,
+    /// None while it is waiting.
+    fate: Option<Fate>,
+}
+
+/// What has become of a frame.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Saved,
+    /// Its take has a tombstone.
+    Deleted,
+    /// A front has its input recorded again.
+    GivenUp,
 }
 
 /// One camera's claims.
@@ -72,7 +82,7 @@ impl Claims {
     pub fn add_frame(&mut self, units: &[Unit], Ingredients { claim, voices, .. }: Ingredients) {
         let Some(header) = units.first().map(|unit| unit.header) else { return };
         if let Some(claim) = &claim {
-            let unsaved = Unsaved { frame: header.frame, kept: None, is_done: false };
+            let unsaved = Unsaved { frame: header.frame, kept: None, fate: None };
             self.unsaved.entry(header.take).or_default().push_back(unsaved);
             self.problem = claim.log().problem().or(self.problem.take());
             if self.newest.as_ref().is_none_or(|(take, ..)| *take <= header.take) {
@@ -114,17 +124,19 @@ impl Claims {
         self.voices.drain(..).for_each(|heard| heard.release());
     }
 
-    /// Notes the frames that the camera says to be saved, or lost.
+    /// Notes the frames that the camera says to be saved, deleted or lost.
     pub fn on_output(&mut self, output: &Output) {
-        let (take, frames) = match *output {
-            Output::Saved { take, frame, .. } => (take, frame..frame + 1),
-            Output::GaveUp { take, ref frames } => (take, frames.clone()),
+        let (take, frames, fate) = match *output {
+            Output::Saved { take, frame, .. } => (take, frame..frame + 1, Fate::Saved),
+            Output::Deleted { take, .. } => (take, 0..Frame::MAX, Fate::Deleted),
+            Output::GaveUp { take, ref frames } => (take, frames.clone(), Fate::GivenUp),
             _ => return,
         };
         let Some(unsaved) = self.unsaved.get_mut(&take) else { return };
         let first = unsaved.partition_point(|it| it.frame < frames.start);
-        let done = unsaved.range_mut(first..).take_while(|it| it.frame < frames.end);
-        done.for_each(|it| it.is_done = true);
+        for frame in unsaved.range_mut(first..).take_while(|it| it.frame < frames.end) {
+            frame.fate.get_or_insert(fate);
+        }
     }
 
     /// Releases the frames of each take that come before its `first_in_memory`. That is none for a take that is done.
@@ -144,8 +156,9 @@ impl Claims {
             !frames.is_empty()
         });
         self.unsaved.retain(|&take, frames| {
-            while let Some(saved) = frames.pop_front_if(|it| it.is_done && it.kept.is_some()) {
-                saved.kept.into_iter().for_each(Unconfirmed::confirm);
+            let is_done = |it: &mut Unsaved| it.fate.is_some() && it.kept.is_some();
+            while let Some(Unsaved { kept: Some(kept), fate, .. }) = frames.pop_front_if(is_done) {
+                if fate == Some(Fate::GivenUp) { kept.give_up() } else { kept.confirm() }
             }
             !frames.is_empty() && first_in_memory(take).is_some()
         });

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::{env, io};
 
-use panorelay_media::Backlog;
+use panorelay_media::{Backlog, LogWatch};
 use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 
@@ -31,6 +31,8 @@ pub struct Spool {
     /// Those of them that are meant for another cluster.
     foreign: Arc<Mutex<BTreeSet<PathBuf>>>,
     pub(super) cluster: Arc<Mutex<MetCluster>>,
+    /// The shares whose fronts still hear of them.
+    pub(super) borrowed: Arc<Mutex<Vec<Weak<LogWatch>>>>,
 }
 
 /// The cluster that this process's own takes have last met.
@@ -77,6 +79,7 @@ impl Spool {
             set_aside: Arc::default(),
             foreign: Arc::default(),
             cluster: Arc::default(),
+            borrowed: Arc::default(),
         })
     }
 
@@ -93,6 +96,7 @@ impl Spool {
             set_aside: Arc::default(),
             foreign: Arc::default(),
             cluster: Arc::default(),
+            borrowed: Arc::default(),
         }
     }
 
@@ -107,12 +111,14 @@ impl Spool {
         list(&self.folder).unwrap_or_default().into_iter().filter_map(name).collect()
     }
 
-    /// When each take and stream of a call that is still to be saved began, in milliseconds since 1970.
+    /// When each take and stream of a call that is still to be saved began, in milliseconds since 1970. It leaves
+    /// out those that [a front answers for](Self::borrow).
     pub fn beginnings_ms(&self, call: &CallName) -> Vec<u64> {
-        let of_take = |path: &Path| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
         let mut folders = list(&self.folder.join(call.as_str())).unwrap_or_default();
         folders.retain(|it| !self.foreign.lock().contains(it) && !Backlog::is_ruled_out(it));
-        folders.iter().filter_map(|it| of_take(it).or_else(|| stream_began_ms(it))).collect()
+        let shares = Vec::from_iter(self.borrowed.lock().iter().filter_map(Weak::upgrade));
+        folders.retain(|it| !shares.iter().any(|share| is_of_share(it, share)));
+        folders.iter().filter_map(|it| take_number(it).or_else(|| stream_began_ms(it))).collect()
     }
 
     /// The folders of a call's takes and streams that this process has found it cannot save.
@@ -157,6 +163,22 @@ impl Spool {
         let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
         Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))
     }
+}
+
+/// The takes that are made of one backlog are numbered at most this much above the first.
+const MAX_PARTS: u64 = 63;
+
+/// Whether a folder is the log of a share, or a take that is made of that.
+pub(super) fn is_of_share(folder: &Path, share: &LogWatch) -> bool {
+    let is_own =
+        |number| share.takes().iter().any(|it| (it.0..=it.0 + MAX_PARTS).contains(&number));
+    let is_of_call = share.folder().is_some_and(|log| log.parent() == folder.parent());
+    share.folder() == Some(folder) || (is_of_call && take_number(folder).is_some_and(is_own))
+}
+
+/// The number of the take that a folder has, if it has one.
+pub(super) fn take_number(folder: &Path) -> Option<u64> {
+    folder.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
 }
 
 pub(super) fn stream_began_ms(folder: &Path) -> Option<u64> {

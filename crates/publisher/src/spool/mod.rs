@@ -3,6 +3,7 @@
 //! The camera decides what goes in and out, and [`SpoolTakes`](panorelay_client::camera::SpoolTakes) how that is
 //! stored. This gives those the real disk, and sees to what a process's calls share: limits, clusters and logs.
 
+mod borrowed;
 mod call;
 mod claims;
 mod disk;

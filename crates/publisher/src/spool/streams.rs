@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use super::call::CallSpool;
 use super::claims::Claims;
 use super::folder::{
-    CLUSTER_FILE, STREAM_STATE_FILE, Spool, create_private, list, stream_began_ms,
+    CLUSTER_FILE, STREAM_STATE_FILE, Spool, create_private, list, stream_began_ms, take_number,
 };
 use super::order::{claim_number, continued_by};
 use super::take::Destination;
@@ -38,8 +38,6 @@ use crate::ending::{Unfinished, combine};
 use crate::report::Report;
 
 const EXTENSION: &str = "stream";
-/// The take that is made of a backlog is numbered at most this much above the one that it follows.
-const MAX_REST_STEP: u64 = 80;
 
 /// The spool has no room for more of a backlog's frames.
 #[derive(Debug, thiserror::Error)]
@@ -70,30 +68,6 @@ impl Spool {
         let folder =
             NewLog { spool: self.clone(), path, destination, unchecked_key, lock: OnceLock::new() };
         StreamLog::start(folder, setup)
-    }
-
-    /// Whether nothing waits here of a `log` that has been closed, of its `takes`, or of those that are made of its
-    /// backlogs. What has been set aside and named does not wait. Nor does a log with a key that is not good, once
-    /// keys `can_be_checked`.
-    pub fn has_saved(
-        &self,
-        call: &CallName,
-        log: &Path,
-        takes: &[TakeId],
-        can_be_checked: bool,
-    ) -> bool {
-        let is_named =
-            self.set_aside.lock().contains(log) || (can_be_checked && unchecked::is_marked(log));
-        // A backlog's take is in the spool before its log goes, so the log is looked at first.
-        let is_own =
-            |number: u64| takes.iter().any(|it| (it.0..=it.0 + MAX_REST_STEP).contains(&number));
-        let is_gone = is_named || log.try_exists().is_ok_and(|exists| !exists);
-        let folders = match list(&self.folder().join(call.as_str())) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return false,
-            folders => folders.unwrap_or_default(),
-        };
-        let number = |path: &PathBuf| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
-        is_gone && !folders.iter().filter_map(number).any(is_own)
     }
 }
 
@@ -162,10 +136,10 @@ pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
     let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == EXTENSION);
     let mut all =
         Vec::from_iter(list(&spool.folder().join(config.call.as_str())).unwrap_or_default());
+    let mut numbers = BTreeSet::from_iter(all.iter().filter_map(|it| take_number(it)));
     all.retain(|folder| !unchecked::is_marked(folder));
     // Several connections may have fed one take, and their backlogs are numbered on from it in turn.
     all.sort_by_cached_key(|folder| stream_began_ms(folder));
-    let mut numbers = BTreeSet::from_iter(spool.beginnings_ms(&config.call));
     let (mut outcome, (losses, lost)) = (Ok(false), mpsc::channel());
     for folder in all.into_iter().filter(is_log).filter(|it| !spool.set_aside.lock().contains(it)) {
         match encode_log(config, spool, &folder, &mut numbers, &losses) {

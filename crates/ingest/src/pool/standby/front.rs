@@ -68,7 +68,7 @@ impl Standby {
         }
         if self.is_stranded(now, pulse) && !live.tiler.is_closed() {
             tracing::warn!(call = %admission.key.call, tiler = %tiler.address, "it reaches no relay, and its standby does");
-            return live.give_up();
+            return live.hang_up();
         }
         self.seat = match std::mem::replace(&mut self.seat, Seat::Empty) {
             Seat::Empty => self.ask(now, admission, tiler.address).unwrap_or(Seat::Empty),

@@ -1,4 +1,4 @@
-//! Finds out whether a standby reaches a relay. If it does not either, it has no cause to take over.
+//! Finds out whether a tiler reaches a relay. One that does not has no cause to take over, or to keep a backlog.
 
 use std::sync::Arc;
 
@@ -15,13 +15,13 @@ use super::super::link::client_of;
 use crate::peers::Peer;
 use crate::registry::Registry;
 
-/// Where a standby is asked.
+/// Where a tiler is asked.
 pub const PATH: &str = "/reaches-relays";
 
-/// Asks a standby. The answer comes only if it does.
-pub fn ask(standby: &Peer, keys: &Keys) -> Receiver<()> {
+/// Asks a tiler. The answer comes only if it does.
+pub fn ask(tiler: &Peer, keys: &Keys) -> Receiver<()> {
     let (client, address, (reached, answer)) =
-        (client_of(standby, keys), standby.address, oneshot::channel());
+        (client_of(tiler, keys), tiler.address, oneshot::channel());
     tokio::spawn(async move {
         if client.get(address, PATH).await.is_ok_and(|it| it == "true") {
             _ = reached.send(());

@@ -249,7 +249,11 @@ impl<T> Calls<T> {
         let Some(running) = self.running.get_mut(call) else { return };
         let status = self.status.calls.entry(call.clone()).or_default();
         match report {
-            Report::Notice(_) | Report::StreamDeleted(_) => {}
+            // A front records all that it has read, so it must cut the camera off at once.
+            Report::Ended if running.pending.is_empty() && running.closer.is_from_peer() => {
+                running.closer.close(connection::ENDED);
+            }
+            Report::Notice(_) | Report::StreamDeleted(_) | Report::Ended => {}
             Report::Warning(text) => running.troubles.warning = Some(text),
             Report::Carried(is_carried) => running.troubles.is_carried = Some(is_carried),
             Report::Renumbered(take) => running.take = running.take.and(Some(take)),

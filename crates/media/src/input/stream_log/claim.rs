@@ -53,12 +53,12 @@ impl Claim {
 
     /// The same, for a frame of which it may yet be heard that it is saved.
     pub fn release_unconfirmed(self) -> Unconfirmed {
-        let Self { log, take, until_s, .. } = self;
+        let Self { log, take, from_s, until_s } = self;
         log.0.change(|inner| {
             inner.state.note_kept(take, until_s);
             inner.unconfirmed += 1;
         });
-        Unconfirmed { log: log.0.clone(), take, until_s }
+        Unconfirmed { log: log.0.clone(), take, from_s, until_s }
     }
 
     /// Logs a voice that has arrived so long `after` its frame's capture, until that is
@@ -73,13 +73,19 @@ impl Claim {
 pub struct Unconfirmed {
     log: Arc<Shared>,
     take: TakeId,
+    from_s: f64,
     until_s: f64,
 }
 
 impl Unconfirmed {
-    /// Says that it, and each earlier frame of its take, is saved or has been named as lost.
+    /// Says that it, and each earlier frame of its take, is saved or deleted, unless it has been given up.
     pub fn confirm(self) {
         self.log.lock().state.note_saved(self.take, self.until_s);
+    }
+
+    /// Says that it will never be saved.
+    pub fn give_up(self) {
+        self.log.lock().state.note_given_up(self.take, self.from_s);
     }
 }
 

@@ -87,15 +87,26 @@ impl StreamLog {
         self.spawn(|intake| intake.read_link(link, false))
     }
 
-    /// Reads a backlog from a `link` into its folder, to be recorded from there as after a crash. If the link
-    /// breaks, its lender gives it to another tiler, so none of it is kept.
-    pub fn borrow_backlog(&self, share: &Share, link: impl Read) {
+    /// Reads a backlog from a `link` into its folder, to be recorded from there as after a crash. Unless all of it
+    /// gets there, its lender gives it to another tiler, so none is kept. It fails, with the reason for people, if
+    /// the folder does not take it.
+    pub fn borrow_backlog(&self, share: &Share, link: impl Read) -> Result<(), String> {
         self.0.change(|inner| {
             inner.state.borrow(share);
             inner.state.reserve(false);
         });
         Intake::new(&self.0).read_link(link, true);
-        if self.0.lock().state.is_whole() { self.leave_rest() } else { self.discard() }
+        while self.0.lock().queued_bytes > 0 {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let hole = self.0.lock().hole.as_ref().map(|(why, _)| why.clone());
+        let is_kept = hole.is_none() && self.0.lock().state.is_whole();
+        if is_kept {
+            self.leave_rest()
+        } else {
+            self.discard()
+        }
+        hole.map_or(Ok(()), Err)
     }
 
     fn spawn(&self, read: impl FnOnce(&mut Intake) -> Option<()> + Send + 'static) -> Cursor {
@@ -151,11 +162,14 @@ impl Intake {
         Some(())
     }
 
-    /// Reads a share to its end. One that is not live `awaits_disk`, so that its folder lacks nothing.
+    /// Reads a share to its end. One that is not live `awaits_disk`, and ends where its folder fails.
     fn read_link(&mut self, mut link: impl Read, awaits_disk: bool) -> Option<()> {
         loop {
             while awaits_disk && self.log.lock().queued_bytes > MAX_BYTES / 2 {
                 thread::sleep(Duration::from_millis(10));
+            }
+            if awaits_disk && self.log.lock().hole.is_some() {
+                return None;
             }
             // A link that breaks ends its share, as a camera's connection does.
             match Record::read(&mut link).ok()? {

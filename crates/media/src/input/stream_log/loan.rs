@@ -27,9 +27,10 @@ impl StreamLog {
         }
     }
 
-    /// Lends the oldest pictures that are not saved, and that no tiler has or will get live.
-    pub fn lend_backlog(self: &Arc<Self>) -> Option<Loan> {
-        let (reader, share) = self.0.lock().state.lend_backlog()?;
+    /// Lends the oldest pictures that are not saved, and that no tiler has or will get live: about `max_bytes` of
+    /// them at most, unless they cannot be divided.
+    pub fn lend_backlog(self: &Arc<Self>, max_bytes: usize) -> Option<Loan> {
+        let (reader, share) = self.0.lock().state.lend_backlog(Instant::now(), max_bytes)?;
         Some(Loan { log: self.clone(), reader, share: share.into() })
     }
 
@@ -75,6 +76,12 @@ impl StreamLog {
         self.0.lock().state.backlog().is_some()
     }
 
+    /// How many pictures of its backlogs are lost unless a tiler takes them, since its folder lacks them.
+    pub fn unkept_pictures(&self) -> u64 {
+        let has_all = self.problem().is_none();
+        self.0.lock().state.unkept_pictures(has_all)
+    }
+
     /// Whether a tiler in another process still has a share.
     pub fn has_loans(&self) -> bool {
         self.0.lock().state.has_loans()
@@ -92,6 +99,11 @@ impl Loan {
     /// What the tiler is told first.
     pub fn share(&self) -> &Share {
         &self.share
+    }
+
+    /// About how many bytes it has.
+    pub fn bytes(&self) -> usize {
+        self.log.0.lock().state.bytes_of(&self.share.pictures_s)
     }
 
     pub(in crate::input) fn log(&self) -> &Arc<StreamLog> {
@@ -148,6 +160,11 @@ impl Loan {
     /// Leaves the share for good to a tiler in this process, whose takes the log hears of by itself.
     pub fn keep(self) {
         self.log.0.lock().state.keep_loan(self.reader);
+    }
+
+    /// Leaves the share for good to tilers that cannot record it, and that keep it in their spools and name it.
+    pub fn set_aside(&self) {
+        self.log.0.change(|inner| inner.state.settle(self.share.pictures_s.clone()));
     }
 
     /// Takes the share back.

@@ -43,7 +43,7 @@ pub(super) struct Inner {
     /// Whether a piece of the newest segment has been left out.
     is_skipping: bool,
     /// Why the folder lacks some of the stream, and up to when it may. None once takes have kept all that.
-    hole: Option<(String, f64)>,
+    pub hole: Option<(String, f64)>,
     /// Whether the stream's reader has left it before its end.
     is_left: bool,
     /// How many frames are kept, and may yet be said to be saved.
@@ -308,23 +308,26 @@ impl LogWatch {
         inner.is_closed && inner.unconfirmed == 0
     }
 
-    /// Whether it is over, and what it had received is all in takes or in its folder.
-    pub fn has_kept_all(&self) -> bool {
+    /// Whether it is over, and has been left in its folder with all that it had received.
+    pub fn is_left_whole(&self) -> bool {
         let inner = self.0.lock();
-        let has_takes = inner.state.takes().len() > 1;
-        let is_kept = if inner.is_left { inner.hole.is_none() } else { has_takes };
-        inner.is_closed && inner.unconfirmed == 0 && is_kept
+        inner.is_closed && inner.is_left && inner.hole.is_none()
     }
 
-    /// The numbers that its takes have, and just below which those of its backlogs will be.
+    /// Whether a take of it goes on behind frames that were given up. Only its lender can have those recorded.
+    pub fn has_hole(&self) -> bool {
+        self.0.lock().state.has_hole()
+    }
+
+    /// The numbers that its takes have, and from which its backlogs are numbered.
     pub fn takes(&self) -> Vec<TakeId> {
         self.0.lock().state.takes()
     }
 
-    /// What its lender has yet to hear. The spool `is_clear` once it has saved all that the log [has
-    /// kept](Self::has_kept_all).
-    pub fn receipt(&self, is_clear: bool) -> Receipt {
-        self.0.lock().state.receipt(is_clear)
+    /// What its lender has yet to hear. A backlog that [is left](Self::is_left_whole) is recorded from the spool,
+    /// which knows when it `is_backlog_saved`.
+    pub fn receipt(&self, is_backlog_saved: bool) -> Receipt {
+        self.0.lock().state.receipt(is_backlog_saved)
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Position {
     lead: Option<Lead>,
     /// The time at which its share ends, if it does.
     pub until: Option<i64>,
+    /// Whether it is to wait for no more of that.
+    pub has_all: bool,
     /// For each kind, the time of the newest packet that it has passed.
     newest: [Option<i64>; 2],
     /// The name and the pieces of a segment that it has read from a disk.
@@ -130,10 +132,13 @@ impl Position {
 
     /// Whether nothing more will come of its share.
     fn is_over(&self, segments: &Segments) -> bool {
-        let [picture, sound] = segments.newest;
-        self.until.is_some_and(|until| {
-            let is_heard = sound.is_none_or(|it| it > until) || picture > Some(until + MAX_LAG);
-            is_heard && picture > Some(until + OVERLAP)
-        })
+        self.has_all || self.until.is_some_and(|until| has_all_before(segments, until))
     }
+}
+
+/// Whether all has come that a reader needs whose share ends at this time.
+pub fn has_all_before(segments: &Segments, until: i64) -> bool {
+    let [picture, sound] = segments.newest;
+    let is_heard = sound.is_none_or(|it| it > until) || picture > Some(until + MAX_LAG);
+    is_heard && picture > Some(until + OVERLAP)
 }

@@ -54,16 +54,14 @@ pub struct Receipt {
     pub(super) took_over_s: Option<f64>,
     /// The pictures before this time have been given to an encoder.
     pub(super) played_s: Option<f64>,
-    /// Those before this time need nothing more: they are saved, or have been named as lost.
-    pub(super) settled_s: Option<f64>,
-    /// Whether the call was ended there, so that the tiler has read no further.
-    pub(super) is_cut_short: bool,
+    /// Whether all of the share has come, and relays have saved it. Otherwise only `takes` count.
+    pub(super) is_saved: bool,
 }
 
 impl Receipt {
     /// Whether it is the last that the share needs.
     pub fn is_final(&self) -> bool {
-        self.settled_s.is_some()
+        self.is_saved
     }
 }
 

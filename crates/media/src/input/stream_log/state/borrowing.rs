@@ -54,42 +54,61 @@ impl State {
         self.borrowed.is_played_out = true;
     }
 
-    /// Notes that a take's frames up to a time are saved.
+    /// Notes that relays have saved a take's frames up to a time, but for any that were given up.
     pub fn note_saved(&mut self, take: TakeId, until_s: f64) {
-        self.borrowed.saved_s.insert(take, until_s);
+        let given_up_s = self.borrowed.given_up_s.get(&take).copied().unwrap_or(f64::MAX);
+        self.borrowed.has_hole |= until_s - self.half_frame_s() > given_up_s;
+        self.borrowed.saved_s.insert(take, until_s.min(given_up_s));
         self.borrowed.reported.remove(&take);
     }
 
-    /// The numbers of its takes, and of the take that it would have without any.
-    pub fn takes(&self) -> Vec<TakeId> {
-        self.coverage.stretches.keys().copied().chain([self.setup.first_take]).collect()
+    /// Notes that a take's frame at this time will never be saved.
+    pub fn note_given_up(&mut self, take: TakeId, from_s: f64) {
+        let first_s = self.borrowed.given_up_s.entry(take).or_insert(from_s);
+        *first_s = first_s.min(from_s);
     }
 
-    /// What its lender has yet to hear. With `is_spool_clear`, its takes and what they had left are all saved.
-    pub fn receipt(&mut self, is_spool_clear: bool) -> Receipt {
+    /// Whether a take goes on behind frames that it has given up. Its lender hears of none of that, and would keep
+    /// all of it until it has the share back.
+    pub fn has_hole(&self) -> bool {
+        self.borrowed.has_hole
+    }
+
+    /// The numbers of its takes, and those from which its backlogs are numbered.
+    pub fn takes(&self) -> Vec<TakeId> {
+        let stretches = self.coverage.stretches.values();
+        let numbers = stretches.map(|it| TakeId(it.take.id.0 + it.skipped_numbers));
+        numbers.chain([self.setup.first_take]).collect()
+    }
+
+    /// What its lender has yet to hear. A backlog is recorded from its folder, and its tiler says when it
+    /// `is_backlog_saved`.
+    pub fn receipt(&mut self, is_backlog_saved: bool) -> Receipt {
         let took_over_s = match self.borrowed.standing {
             None => None,
             Some(Standing::TookOver(from_s)) => Some(from_s),
             Some(Standing::By | Standing::Promoted(_)) => return Receipt::default(),
         };
+        // The last frames of a share that breaks off stand in for pictures that have not come. Any picture that
+        // is shown before the newest is decoded has.
+        let is_broken_off = self.has_ended && !self.borrowed.is_whole;
+        let received_s =
+            self.borrowed.cut_s.or(is_broken_off.then(|| self.newest_s())).unwrap_or(f64::MAX);
         let mut takes = Vec::new();
         for (id, stretch) in &self.coverage.stretches {
             if self.borrowed.reported.insert(*id) {
-                let saved_s = self.borrowed.saved_s.get(id).copied();
-                takes.push(Progress::new(stretch, saved_s.unwrap_or(stretch.from_s)));
+                let saved_s =
+                    self.borrowed.saved_s.get(id).map_or(f64::MIN, |it| it.min(received_s));
+                takes.push(Progress::new(stretch, saved_s.max(stretch.from_s)));
             }
         }
         let is_whole = self.borrowed.is_whole && self.wanted_until.is_none();
-        // Any picture that is shown before the newest is decoded has come.
-        let received_s = if is_whole { f64::MAX } else { self.newest_s() - self.half_frame_s() };
-        let is_settled = is_spool_clear || (is_whole && self.is_saved());
         Receipt {
             stream: self.setup.stream,
             takes,
             took_over_s,
             played_s: self.borrowed.played_s,
-            settled_s: is_settled.then_some(received_s),
-            is_cut_short: self.wanted_until.is_some(),
+            is_saved: is_whole && (is_backlog_saved || self.is_saved()),
         }
     }
 

@@ -1,29 +1,23 @@
 //! Which tiler has which share of a stream that this log has accepted.
 //!
-//! Each picture that is not saved is in a loan, or is reserved for the next live tiler, or else is a *backlog*.
-//! A backlog is only ever recorded: its pictures may be from before a viewer was let in.
+//! Each picture that is not saved is in a loan, or is reserved for the next live tiler, or else is a *backlog*. A loan
+//! is settled only as far as its tiler says that relays have saved it.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use panorelay_proto::unit::TakeId;
-
 use super::super::coverage::Gap;
-use super::super::files::{LogSetup, MARGIN_S, Stretch};
+use super::super::files::{LogSetup, Stretch};
 use super::super::share::{Progress, Receipt, Share};
-use super::shares::{Loan, ReaderId};
+use super::shares::{Loan, REST_NUMBERS, ReaderId};
 use super::{State, times_of};
 use crate::input::demux::SECOND;
 use crate::input::push::decoded_s;
 
 /// What has waited longer than this for a tiler is too old to go live.
-const MAX_LIVE_WAIT: Duration = Duration::from_secs(5);
+pub(super) const MAX_LIVE_WAIT: Duration = Duration::from_secs(5);
 /// A share is ended only where the next tiler has no more than this to decode before its first picture.
 const MAX_REWIND: i64 = 10 * SECOND;
-/// A tiler numbers the rest of its take just above that, even after a crash. Each other process that records what
-/// follows keeps this far above the last, up to the most that the catalog takes for a rest.
-const NUMBER_STEP: u64 = 8;
-const MAX_SKIPPED: u64 = 56;
 
 impl State {
     /// Reserves all of the stream for live tilers, or with `false` no more of it.
@@ -62,71 +56,16 @@ impl State {
         Some(self.lent.live_from_s?.max(fresh_s))
     }
 
-    /// Lends the oldest backlog, if there is one.
-    pub fn lend_backlog(&mut self) -> Option<(ReaderId, Share)> {
-        // It is lent in one piece, once a standby has said where it ends.
-        let mut gap = self.backlog().filter(|_| self.lent.promoted.is_none())?;
-        gap.after
-            .iter_mut()
-            .for_each(|it| it.skipped_numbers = it.skipped_numbers.max(NUMBER_STEP));
-        let after = gap.after.as_ref().map(|it| it.take.id);
-        let (reader, share) = self.lend(gap)?;
-        self.lent.unnumbered = Some((reader, after));
-        Some((reader, share))
-    }
-
-    /// Notes that a tiler has a backlog that comes `after` a take or before any, so that the next is numbered above.
-    fn use_number(&mut self, after: Option<TakeId>) {
-        let Some(take) = after else {
-            let first_take = TakeId(self.setup.first_take.0 + NUMBER_STEP);
-            return self.rename(LogSetup { first_take, ..self.setup });
-        };
-        if let Some(stretch) = self.coverage.stretches.get(&take).cloned() {
-            let skipped_numbers = stretch.skipped_numbers.max(NUMBER_STEP) + NUMBER_STEP;
-            self.note_take(Stretch {
-                skipped_numbers: skipped_numbers.min(MAX_SKIPPED),
-                ..stretch
-            });
-        }
-    }
-
-    fn lend(&mut self, Gap { pictures_s, after, resumes_s }: Gap) -> Option<(ReaderId, Share)> {
+    pub(super) fn lend(
+        &mut self,
+        Gap { pictures_s, after, resumes_s }: Gap,
+    ) -> Option<(ReaderId, Share)> {
         let container = self.container?;
         let reader = self.read(&pictures_s);
         self.lent.loans.insert(reader, Loan { pictures_s: pictures_s.clone(), is_own: false });
         let after = after.map(|it| Progress::new(&it, it.kept_s));
         let setup = self.setup;
         Some((reader, Share { setup, container, pictures_s, resumes_s, after, is_standby: false }))
-    }
-
-    /// The oldest pictures that are neither covered, lent nor reserved.
-    pub fn backlog(&self) -> Option<Gap> {
-        let lent = self.lent.loans.values().map(|it| it.pictures_s.clone());
-        let reserved = self.lent.live_from_s.or((!self.has_ended).then(|| self.newest_s()));
-        let mut taken = Vec::from_iter(lent.chain(reserved.map(|it| it..f64::MAX)));
-        taken.sort_by(|a, b| a.start.total_cmp(&b.start));
-        taken.push(f64::MAX..f64::MAX);
-        let mut from_s = f64::MIN;
-        let free = taken.iter().map(|it| {
-            let free = from_s..it.start;
-            from_s = from_s.max(it.end);
-            free
-        });
-        // A rest that still grows is lent once it is whole.
-        let is_whole = |it: &Range<f64>| {
-            self.has_ended || self.lent.live_from_s.is_some() || it.end < self.newest_s()
-        };
-        let free = Vec::from_iter(free.filter(is_whole));
-        let gaps = self.open_gaps().into_iter().filter(|_| self.is_recorded);
-        let mut parts = gaps.flat_map(|gap| free.iter().map(move |it| gap.within(it.clone())));
-        parts.find(|it| self.has_content(it))
-    }
-
-    /// Whether a gap has a picture, or more sound than may merely outlast the pictures before it.
-    fn has_content(&self, Gap { pictures_s, resumes_s, .. }: &Gap) -> bool {
-        let sound_s = self.segments.newest[1].map_or(f64::MIN, decoded_s).min(pictures_s.end);
-        let has_sound = resumes_s.is_some() && sound_s - pictures_s.start > MARGIN_S;
-        has_sound || self.segments.has_picture(&times_of(pictures_s))
     }
 
     /// Whether a tiler in another process still has a share.
@@ -172,15 +111,13 @@ impl State {
             self.rename(LogSetup { stream: receipt.stream, ..self.setup });
         }
         if let Some((_, after)) = self.lent.unnumbered.take_if(|it| it.0 == reader) {
-            self.use_number(after);
+            self.use_numbers(after);
         }
         for take in receipt.takes {
-            self.note_take(Stretch { skipped_numbers: NUMBER_STEP, ..take.into_stretch() });
+            self.note_take(Stretch { skipped_numbers: REST_NUMBERS, ..take.into_stretch() });
         }
-        if let Some(settled_s) = receipt.settled_s {
-            // A camera sends a little more before it knows that its call has been ended.
-            let is_after_end = receipt.is_cut_short && self.newest_s() - settled_s < MARGIN_S;
-            self.settle(start..if is_after_end { end } else { settled_s.min(end) });
+        if receipt.is_saved {
+            self.settle(start..end);
         }
     }
 

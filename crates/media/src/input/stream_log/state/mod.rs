@@ -2,9 +2,10 @@
 //!
 //! A segment stays while a reader has yet to get it, while a decoder that began now would need it, and, if the
 //! stream is recorded, while it has times that are not covered. A log that has accepted its stream lends shares to
-//! tilers (`lending`), and one that has been lent a share says what has become of it (`borrowing`).
-//! A `standby` reads the stream without a share, until it is promoted.
+//! tilers (`lending`, `backlogs`), and one that has been lent a share says what has become of it
+//! (`borrowing`). A `standby` reads the stream without a share, until it is promoted.
 
+mod backlogs;
 mod borrowing;
 mod lending;
 mod shares;
@@ -158,7 +159,10 @@ impl State {
     /// Drops a segment that no disk takes, so that the live stream goes on. False if a reader still needs it.
     pub fn give_up(&mut self, name: i64) -> bool {
         let is_read = |it: &Segment| self.readers.values().any(|reader| reader.needs(it));
+        let shown = self.segments.iter().find(|it| it.name == name).map(|it| it.shown.clone());
         self.is_full = self.segments.retain(|it| it.name != name || is_read(it)).is_empty();
+        let is_owed = !self.is_full && self.is_recorded && self.lent.is_lender;
+        self.lent.dropped.extend(shown.filter(|_| is_owed).unwrap_or_default());
         !self.is_full
     }
 
@@ -326,6 +330,7 @@ impl State {
 
     /// Has every reader end once it has all that has come, since nothing more is wanted of the stream.
     pub fn end_now(&mut self) {
+        self.borrowed.cut_s = self.borrowed.cut_s.or((!self.is_whole()).then(|| self.newest_s()));
         self.has_ended = true;
         self.wanted_until = self.segments.newest[Kind::Picture as usize].map(|it| it + OVERLAP);
     }

@@ -5,6 +5,9 @@ use std::ops::Range;
 
 use panorelay_proto::unit::TakeId;
 
+/// A tiler numbers the rest of its take just above that, even after a crash. Backlogs keep this far above it.
+pub const REST_NUMBERS: u64 = 8;
+
 /// The number of a reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReaderId(pub(super) u64);
@@ -31,6 +34,8 @@ pub struct Lent {
     pub live_from_s: Option<f64>,
     /// The newest backlog and the take that it follows, until its tiler has been heard from.
     pub unnumbered: Option<(ReaderId, Option<TakeId>)>,
+    /// When each picture is shown that was dropped before it was covered, since no disk took it.
+    pub dropped: Vec<i64>,
 }
 
 impl Lent {
@@ -39,6 +44,7 @@ impl Lent {
         self.loans.clear();
         self.standbys.clear();
         self.promoted = None;
+        self.dropped.clear();
         self.live_from_s = self.live_from_s.and(Some(from_s));
     }
 }
@@ -62,11 +68,17 @@ pub struct Borrowed {
     pub until_s: Option<f64>,
     /// Whether all of the share has come.
     pub is_whole: bool,
+    /// The newest picture's time when its call was ended before that.
+    pub cut_s: Option<f64>,
     pub played_s: Option<f64>,
     /// Whether its newest decoder has given its last frame.
     pub is_played_out: bool,
     /// Where each take's saved frames end.
     pub saved_s: BTreeMap<TakeId, f64>,
+    /// Where each take's first frame is that has been given up. No later one counts as saved.
+    pub given_up_s: BTreeMap<TakeId, f64>,
+    /// Whether a later one has been saved all the same.
+    pub has_hole: bool,
     /// The takes of which the lender knows all that.
     pub reported: BTreeSet<TakeId>,
 }

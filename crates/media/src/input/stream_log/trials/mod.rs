@@ -3,10 +3,12 @@
 //!
 //! After every step, each picture that has come is saved, deleted, or waits on the front's own disk. In the end
 //! all are saved. No deleted picture ever is, and no backlog is shown live. A standby records nothing, and
-//! shows no picture that the front knew to have been shown.
+//! shows no picture that the front knew to have been shown. `troubles` adds what a tiler or a camera may do besides.
 
 mod machine;
+mod tally;
 mod tiler;
+mod troubles;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -16,6 +18,7 @@ use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
 
 use self::machine::{Camera, Machine, Picture};
+use self::tally::Troubles;
 use self::tiler::Tiler;
 use super::files::LogSetup;
 use super::share::Record;
@@ -77,6 +80,7 @@ struct Trial {
     /// How often each fault has struck, and how many backlogs have been lent.
     faults: BTreeMap<Fault, u64>,
     backlogs: u64,
+    troubles: Option<Troubles>,
 }
 
 fn setup(step: i64) -> LogSetup {
@@ -115,21 +119,25 @@ impl Trial {
             deleted: BTreeSet::new(),
             faults: BTreeMap::new(),
             backlogs: 0,
+            troubles: None,
         }
     }
 
     fn run(&mut self) {
         // The stream ends with a whole group, so that it lacks no picture between others.
-        let length = self.random.i64(3..=8) * 60 / self.camera.group * self.camera.group;
+        let mut length = self.random.i64(3..=8) * 60 / self.camera.group * self.camera.group;
         let crashes_at = (self.random.u8(..4) == 0).then(|| self.random.i64(..length).max(1));
         while !self.is_over() {
-            assert!(self.step < length + 3000, "it never ends");
+            assert!(self.step < length + 3000 + self.silent_steps(), "it never ends");
             if Some(self.step) == crashes_at {
                 self.crash_front();
                 break;
             }
-            self.film(length);
-            if self.step < length + 100 && self.random.u8(..30) == 0 {
+            let is_silent = self.trouble(&mut length);
+            if !is_silent {
+                self.film(length);
+            }
+            if !is_silent && self.step < length + 100 && self.random.u8(..30) == 0 {
                 let fault = self.random.choice(FAULTS).unwrap();
                 self.strike(fault);
             }
@@ -248,7 +256,7 @@ impl Trial {
             self.live = Some(loan);
             self.tilers.push(Tiler::new(loan, share, true, take));
         }
-        if let Some((loan, share)) = self.front.state.lend_backlog() {
+        if let Some((loan, share)) = self.lend_backlog() {
             self.backlogs += 1;
             self.tilers.push(Tiler::new(loan, share, false, take));
         }
@@ -278,6 +286,7 @@ impl Trial {
         let [sent, received, played, kept, saved] =
             [12, 12, 12, 4, 6].map(|most| self.random.usize(..most));
         let tiler = &mut self.tilers[nth];
+        tiler.makes_stills = self.troubles.is_some();
         for _ in 0..sent {
             let Some(loan) = tiler.loan.filter(|_| !tiler.is_sent) else { break };
             let Some(piece) = self.front.read(loan) else { break };
@@ -305,7 +314,11 @@ impl Trial {
         let saved = tiler.save(if self.step < self.relays_away_until { 0 } else { saved });
         if let Some(loan) = tiler.loan {
             tiler.report();
-            for receipt in tiler.receipts.drain(..self.random.usize(..=tiler.receipts.len())) {
+            let heard = self.random.usize(..=tiler.receipts.len());
+            if let Some(troubles) = self.troubles.as_mut().filter(|_| heard > 0 && !tiler.is_live) {
+                troubles.check_number(loan, tiler.stream(), tiler.backlog_number());
+            }
+            for receipt in tiler.receipts.drain(..heard) {
                 let is_final = receipt.is_final();
                 self.front.state.note_receipt(loan, receipt);
                 if is_final {
@@ -314,7 +327,7 @@ impl Trial {
                 }
             }
         }
-        let (stream, hangs_up) = (tiler.stream(), tiler.has_stood_in_vain());
+        let (stream, hangs_up) = (tiler.stream(), tiler.hangs_up());
         self.save(stream, saved);
         if hangs_up {
             self.break_link(nth);

@@ -8,7 +8,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 
 use super::super::files::Stretch;
-use super::super::share::{Receipt, Record, Share};
+use super::super::share::{Progress, Receipt, Record, Share};
 use super::super::state::ReaderId;
 use super::machine::{Decoder, FPS, Machine, Picture, time_s};
 
@@ -31,6 +31,12 @@ pub struct Tiler {
     /// The frames that are only in memory, and those in the spool, oldest first.
     in_memory: VecDeque<Picture>,
     spool: VecDeque<Picture>,
+    /// Whether it fills the end of a share that breaks off with stills, and the frames that are such.
+    pub makes_stills: bool,
+    stills: BTreeSet<Picture>,
+    /// Whether it has heard that its call has ended.
+    is_cut_short: bool,
+    has_given_up: bool,
 }
 
 impl Tiler {
@@ -53,11 +59,21 @@ impl Tiler {
             take,
             in_memory: VecDeque::new(),
             spool: VecDeque::new(),
+            makes_stills: false,
+            stills: BTreeSet::new(),
+            is_cut_short: false,
+            has_given_up: false,
         }
     }
 
     pub fn stream(&self) -> StreamId {
         self.share.setup.stream.unwrap()
+    }
+
+    /// The first number of the takes that it makes of a backlog.
+    pub fn backlog_number(&self) -> u64 {
+        let after = self.share.after.clone().map(Progress::into_stretch);
+        after.map_or(self.share.setup.first_take.0, |it| it.take.id.0 + it.skipped_numbers)
     }
 
     /// Takes in so many records. Its stream ends with the link.
@@ -94,7 +110,8 @@ impl Tiler {
         let until_s = self.log.state.share_end_s().map_or(f64::MAX, |it| it.0);
         // A decoder holds its newest pictures back, since earlier ones may still come. A link that breaks may
         // have lost one of those.
-        let held = if has_ended && self.log.state.is_whole() { 0 } else { 2 };
+        let is_broken_off = has_ended && !self.log.state.is_whole();
+        let held = if has_ended && (!is_broken_off || self.makes_stills) { 0 } else { 2 };
         let due = self.decoded.len().saturating_sub(held);
         let pictures = std::iter::from_fn(|| self.decoded.pop_first()).take(due);
         let own_s = self.share.pictures_s.start..until_s;
@@ -108,6 +125,13 @@ impl Tiler {
             }
             !is_dropped
         });
+        // Sound outlasts the last picture.
+        if let Some(still) =
+            shown.last().map(|it| it + 1).filter(|_| is_broken_off && self.makes_stills)
+        {
+            self.stills.insert(still);
+            self.encode(still);
+        }
         if has_ended && self.log.state.is_standing_by() {
             self.reader = None;
         } else if has_ended {
@@ -141,12 +165,30 @@ impl Tiler {
         self.log.write();
     }
 
-    /// Has relays save so many, and returns those.
+    /// Gives up the frames that are only in memory, since its spool is full. False if there are none.
+    pub fn give_up(&mut self) -> bool {
+        let has_any = !self.in_memory.is_empty();
+        for picture in self.in_memory.drain(..) {
+            self.log.state.note_kept(self.take, time_s(picture) + 1.0 / FPS);
+            self.log.state.note_given_up(self.take, time_s(picture));
+        }
+        self.has_given_up |= has_any;
+        has_any
+    }
+
+    /// Plays only what has come by now, since its call has ended.
+    pub fn cut_short(&mut self) {
+        self.log.state.end_now();
+        self.is_cut_short = true;
+    }
+
+    /// Has relays save so many, and returns the pictures among those.
     pub fn save(&mut self, count: usize) -> Vec<Picture> {
-        let saved = Vec::from_iter(self.spool.drain(..count.min(self.spool.len())));
+        let mut saved = Vec::from_iter(self.spool.drain(..count.min(self.spool.len())));
         if let Some(&last) = saved.last().filter(|_| self.is_live && self.loan.is_some()) {
             self.log.state.note_saved(self.take, time_s(last) + 1.0 / FPS);
         }
+        saved.retain(|it| !self.stills.contains(it));
         saved
     }
 
@@ -156,15 +198,18 @@ impl Tiler {
         is_played && self.in_memory.is_empty() && self.spool.is_empty()
     }
 
-    /// Whether it is a standby whose stream has ended before it took over.
-    pub fn has_stood_in_vain(&self) -> bool {
-        self.is_done() && self.log.state.is_standing_by()
+    /// Whether it ends its link without a final receipt: it has stood by in vain, or cannot save all of its share.
+    pub fn hangs_up(&self) -> bool {
+        let is_short = self.is_cut_short || self.has_given_up;
+        let has_said_all = is_short && self.receipts.is_empty();
+        self.log.state.has_hole()
+            || self.is_done() && (self.log.state.is_standing_by() || has_said_all)
     }
 
     /// Sends its front a receipt.
     pub fn report(&mut self) {
-        let is_clear = self.is_done() && self.log.state.is_whole();
-        self.receipts.push_back(self.log.state.receipt(is_clear));
+        let is_backlog_saved = !self.is_live && self.is_done() && self.log.state.is_whole();
+        self.receipts.push_back(self.log.state.receipt(is_backlog_saved));
     }
 
     /// Loses its memory, and records what its disk has.
