@@ -1,5 +1,7 @@
 //! A page of takes: what the catalog and the archive say is saved, and where it can be had.
 
+pub(crate) mod stream_times;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_catalog::{Circumstances, place};
@@ -10,6 +12,8 @@ use panorelay_proto::recording::{
 };
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Refusal;
+
+use self::stream_times::{StreamTimes, ranks_in_order};
 
 /// The takes of one call, or of a page of calls.
 #[derive(Clone, Debug, Default)]
@@ -97,6 +101,8 @@ pub struct Copies {
     pub(crate) is_mirrored: bool,
     /// The rank that the catalog is about to give it.
     pub(crate) likely_rank: Option<u64>,
+    /// The rank that puts it in the order of its stream.
+    pub(crate) rank_in_stream: Option<u64>,
 }
 
 impl Copies {
@@ -119,6 +125,7 @@ impl Copies {
             archived: FrameSet::default(),
             is_mirrored: false,
             likely_rank: None,
+            rank_in_stream: None,
         }
     }
 
@@ -141,7 +148,10 @@ impl Copies {
 
     /// Its place among the takes of its call.
     pub fn rank(&self) -> u64 {
-        self.manifest.rank.or(self.likely_rank).unwrap_or(self.manifest.take.id.0)
+        self.rank_in_stream
+            .or(self.manifest.rank)
+            .or(self.likely_rank)
+            .unwrap_or(self.manifest.take.id.0)
     }
 }
 
@@ -171,6 +181,12 @@ impl Listing {
             let why = "no other relay uses the archive of the one that was asked";
             self.has_other_archives.then(|| why.into())
         }
+    }
+
+    /// Whether a stream lacks pictures between those of the kept takes that `counts`.
+    pub fn has_hole(&self, counts: impl Fn(TakeId) -> bool) -> bool {
+        let takes = self.kept().map(|it| &it.manifest).filter(|it| counts(it.take.id));
+        StreamTimes::have_hole(Vec::from_iter(takes.filter_map(StreamTimes::of)).iter())
     }
 
     /// Whether a saved take could exist that belongs on this page, and is not listed.
@@ -283,7 +299,9 @@ impl Listing {
         for of_call in all.chunk_by_mut(|one, other| one.manifest.call == other.manifest.call) {
             let mut placed = Vec::from_iter(of_call.iter().map(|it| it.manifest.clone()));
             place(&mut placed, &Circumstances::default());
-            for (copies, placed) in of_call.iter_mut().zip(placed) {
+            let ranks = ranks_in_order(&placed);
+            for ((copies, placed), rank) in of_call.iter_mut().zip(placed).zip(ranks) {
+                copies.rank_in_stream = rank;
                 copies.likely_rank = copies.likely_rank.max(placed.rank);
                 (copies.manifest.deleted, copies.manifest.extent) = (placed.deleted, placed.extent);
             }

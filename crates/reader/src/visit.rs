@@ -10,6 +10,7 @@ use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput, S
 use panorelay_proto::unit::TakeId;
 
 use crate::age::Age;
+use crate::listing::stream_times::StreamTimes;
 use crate::listing::{Copies, Listing};
 use crate::request::Request;
 use crate::take_name::TakeName;
@@ -44,6 +45,9 @@ pub struct Part {
     /// The stretches of it that can be read.
     times_s: Vec<Range<f64>>,
     saved: usize,
+    saved_times: Option<StreamTimes>,
+    /// Whether its camera is saving to it.
+    is_written: bool,
     is_readable: bool,
     /// Whether only relays that do not answer have some of its saved frames.
     pub is_out_of_reach: bool,
@@ -219,6 +223,8 @@ impl Visit {
             stream: manifest.stream.filter(|_| manifest.stream_ms.is_some()),
             times_s: times_s.collect(),
             saved: manifest.saved.len(),
+            saved_times: StreamTimes::of(manifest),
+            is_written: copies.has_camera && !manifest.is_closed(),
             is_out_of_reach: !account.unreachable.is_empty() && !account.silent.is_empty(),
             is_readable: account.is_whole(),
             is_ended_by_camera: manifest.is_ended_by_camera(),
@@ -244,14 +250,14 @@ impl Visit {
 
     /// How it stands, for one who gives up a camera that has been silent for `patience`.
     pub fn state_after(&self, patience: Duration) -> State {
-        let is_unfinished = self.is_spooled || self.parts.iter().any(|it| !it.is_ended_by_camera);
+        let is_unfinished = self.is_spooled || self.is_broken_off();
         let is_open =
             |Age { is_over, is_stuck, quiet, .. }| !is_over && !is_stuck && quiet < patience;
         if self.has_camera && is_unfinished {
             State::Growing("end the call first")
         } else if self.ages().any(is_open) {
             State::Growing("its camera is there, or has only just gone and may come back")
-        } else if self.is_spooled && self.quiet() < Duration::from_millis(MAX_PAUSE_MS) {
+        } else if self.is_spool_active() {
             State::Growing("an ingest has more of it in its spool")
         } else if self.doubt.is_some() || self.ages().any(|it| it.is_stuck) {
             State::InDoubt
@@ -260,6 +266,31 @@ impl Visit {
         } else {
             State::Final
         }
+    }
+
+    fn saved_times(&self) -> impl Iterator<Item = &StreamTimes> {
+        self.parts.iter().filter_map(|it| it.saved_times.as_ref())
+    }
+
+    /// Whether a camera has not ended its take, unless other takes have that stream on from there without a hole.
+    fn is_broken_off(&self) -> bool {
+        let mut unended = self.parts.iter().filter(|it| !it.is_ended_by_camera).peekable();
+        let is_continued = |it: &Part| {
+            it.saved_times.as_ref().is_some_and(|it| it.is_continued(self.saved_times()))
+        };
+        unended.peek().is_some()
+            && (!unended.all(is_continued) || StreamTimes::have_hole(self.saved_times()))
+    }
+
+    /// Whether a spool has more of it, and is not yet taken to be silent.
+    pub fn is_spool_active(&self) -> bool {
+        self.is_spooled && self.quiet() < Duration::from_millis(MAX_PAUSE_MS)
+    }
+
+    /// Whether a spool has more of it than is on its way from a live camera.
+    fn awaits_spool(&self) -> bool {
+        let is_live = self.parts.last().is_some_and(|it| it.is_written);
+        self.is_spooled && (!is_live || StreamTimes::have_hole(self.saved_times()))
     }
 
     /// Whether every take is over, and nothing is about to add to it.
@@ -271,6 +302,7 @@ impl Visit {
     pub fn is_whole(&self) -> bool {
         matches!(self.state(), State::Growing(_) | State::Final)
             && self.doubt.is_none()
+            && !self.awaits_spool()
             && self.parts.iter().all(|it| it.is_readable)
     }
 

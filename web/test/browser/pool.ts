@@ -85,13 +85,9 @@ export class Pool {
   /** Ends the call, and returns the file of its one recording. */
   async export(): Promise<string> {
     await this.api("POST", `calls/${CALL}/close`);
-    // What the dead tiler had not saved is a backlog, which a drain waits for. The front goes first.
-    for (const ingest of [...this.ingests.values()].reverse()) {
-      ingest.signal("SIGTERM");
-      await ingest.ended();
-    }
-    const { recordings } = await this.api<{ recordings: Recording[] }>("GET", "recordings");
-    expect(recordings).toMatchObject([{ whole: true }]);
+    // Nothing but the API's word is awaited, so the export shows whether that was true.
+    const list = () => this.api<{ recordings: Recording[] }>("GET", "recordings");
+    await expect.poll(list, PATIENT).toMatchObject({ recordings: [{ whole: true }] });
     const env = { PANORELAY_RELAY: RELAYS, PANORELAY_TOKEN: this.token };
     await this.run(`recording export ${CALL} --out @call.mp4`, env).ended();
     return this.path("call.mp4");

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
+use panorelay_catalog::Terms;
+use panorelay_node::clock;
 use panorelay_node::recording::Record;
 use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_proto::unit::Level;
-use panorelay_reader::{Account, Claimant, Finding, Listing, TakeName, Task};
+use panorelay_reader::{Account, Claimant, Finding, Listing, Request, TakeName, Task, Visit};
 
 use super::target::{Target, relays};
 use crate::output::{answer, complain};
@@ -76,6 +78,9 @@ pub fn read(
                 let frames = listing.kept().map(|copies| copies.once_and_twice().0.len() as u64);
                 progress.set_length(progress.length().unwrap_or(0) + frames.sum::<u64>());
                 reading.gaps.extend(hidden_takes(&listing).filter(|_| target.take.is_empty()));
+                if task != Task::Verify {
+                    reading.gaps.extend(unsaved_middle(target, &listing));
+                }
             }
             Finding::Take(manifest) => keep(Record::Manifest(Box::new(manifest)))?,
             Finding::Frame { frame, .. } => {
@@ -110,6 +115,28 @@ pub fn progress_bar() -> anyhow::Result<ProgressBar> {
 /// A warning, if a take could be missed altogether.
 pub fn hidden_takes(listing: &Listing) -> Option<String> {
     listing.doubt(None).map(|why| format!("whole takes may be missing: {why}"))
+}
+
+/// A warning, if a listing of a whole call has a hole that an ingest is filling, or has filled since.
+fn unsaved_middle(target: &Target, listing: &Listing) -> Option<String> {
+    let is_whole_call = target.take.is_empty() && target.camera.is_none();
+    (is_whole_call && target.source.archive.is_none() && listing.has_hole(|_| true))
+        .then_some(())?;
+    let request = target.source.request(Some(target.call.clone()), Task::List);
+    let findings = target.source.start(Request { needs_date: true, ..request });
+    let Some(Ok(Finding::Listed(present))) = findings.ok().and_then(|mut it| it.next()) else {
+        return Some(
+            "it has a hole, and the catalog does not say whether an ingest has that".into(),
+        );
+    };
+    let mut visits = present.visits(clock::wall_time().ms(), &|_| Terms::default());
+    present.expect_input(&mut visits);
+    let is_filling = |visit: &Visit| {
+        let is_own = |take| visit.has(take);
+        listing.has_hole(is_own) && (visit.is_spool_active() || !present.has_hole(is_own))
+    };
+    let why = "it has a hole, and an ingest is still saving it: try again in a moment";
+    visits.iter().any(is_filling).then(|| why.into())
 }
 
 /// What an operator should hear of a listing, although it fails no command.

@@ -90,6 +90,19 @@ fn a_visits_takes_go_by_rank_whatever_their_numbers_and_dates() {
 }
 
 #[test]
+fn a_streams_takes_go_in_its_order_although_a_tiler_has_numbered_an_earlier_connection_later() {
+    let connection = |number, nth: u64| Manifest {
+        stream: Some(StreamId::new(b"camera")),
+        stream_ms: Some(nth * 10_000_000_000),
+        saved: (0..30).into(),
+        ..take(number, 1, true)
+    };
+    let takes = [connection(1, 0), connection(2, 2), connection(3, 1)];
+    let recording = Recording::of(visits(&takes, 0).remove(0)).unwrap();
+    assert_eq!(recording.takes, [1, 3, 2].map(TakeId));
+}
+
+#[test]
 fn a_call_does_not_own_what_was_recorded_earlier_under_its_name() {
     let tag = Some(VisitTag { id: 2000, call_made_s: 50, ..VisitTag::default() });
     let by_slow_clocks = Manifest { visit: tag, ..take(2000, 0, true) };
@@ -98,7 +111,7 @@ fn a_call_does_not_own_what_was_recorded_earlier_under_its_name() {
 }
 
 #[test]
-fn input_in_a_spool_keeps_only_its_own_recording_open_and_then_marks_it_as_not_whole() {
+fn input_in_a_spool_keeps_only_its_own_recording_open_and_marks_it_as_not_whole() {
     let (store, _server, _folder) = store();
     let marked = |time_ms, ends_ms: &[u64], quiet_s| {
         let mut visits = visits(&[take(1, 1, true)], quiet_s);
@@ -106,7 +119,7 @@ fn input_in_a_spool_keeps_only_its_own_recording_open_and_then_marks_it_as_not_w
             .mark(&Terms { ends_ms: ends_ms.into(), ..Terms::default() }, &mut visits);
         (visits[0].has_ended(), visits[0].is_whole())
     };
-    assert_eq!([marked(900, &[], 60), marked(900, &[], 301)], [(false, true), (true, false)]);
+    assert_eq!([marked(900, &[], 60), marked(900, &[], 301)], [(false, false), (true, false)]);
     assert_eq!([marked(900, &[500], 60), marked(900_000, &[], 60)], [(true, true); 2]);
 }
 

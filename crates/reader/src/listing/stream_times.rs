@@ -1,0 +1,132 @@
+//! Where takes lie in their stream, which shows their order and what is missing between them.
+//!
+//! Whoever accepts a stream gives its pictures their times, and puts those of a later connection far above.
+//! Tilers number takes by their own clocks and as they come to them, so numbers and ranks can be in another order.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use panorelay_proto::recording::{Manifest, StreamId};
+
+/// Times that are further apart than this are of different connections.
+const LONGEST_CONNECTION_S: f64 = 1e6;
+
+/// The times that one take has saved.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StreamTimes {
+    stream: StreamId,
+    /// In order. There is at least one.
+    runs_s: Vec<Range<f64>>,
+    /// A smaller gap than this has no picture.
+    slack_s: f64,
+    is_ended_by_camera: bool,
+}
+
+impl StreamTimes {
+    /// None if the take has no frame, or its source has no time line. A note's time is its version.
+    pub fn of(take: &Manifest) -> Option<Self> {
+        let is_timed = take.stream_ms.is_some() && !take.call.is_notebook();
+        let stream = take.stream.filter(|_| is_timed && !take.deleted && !take.saved.is_empty())?;
+        let frame_s = 1.0 / take.take.fps;
+        let times_s =
+            |it: Range<_>| take.stream_time_s(it.start)..take.stream_time_s(it.end - 1) + frame_s;
+        Some(Self {
+            stream,
+            runs_s: take.saved.runs().map(times_s).collect(),
+            slack_s: 0.75 * frame_s,
+            is_ended_by_camera: take.is_ended_by_camera(),
+        })
+    }
+
+    /// Whether another of these takes goes on from its end.
+    pub fn is_continued<'a>(&self, takes: impl Iterator<Item = &'a Self>) -> bool {
+        let end_s = self.runs_s.last().map_or(0.0, |it| it.end);
+        let mut runs_s = takes.filter(|it| it.stream == self.stream).flat_map(|it| &it.runs_s);
+        runs_s.any(|it| it.start < end_s + self.slack_s && end_s + self.slack_s < it.end)
+    }
+
+    /// Whether a stream lacks pictures between those that these takes have.
+    pub fn have_hole<'a>(takes: impl Iterator<Item = &'a Self>) -> bool {
+        let mut runs =
+            Vec::from_iter(takes.flat_map(|it| it.runs_s.iter().map(move |run| (it, run))));
+        runs.sort_by(|a, b| a.0.stream.cmp(&b.0.stream).then(a.1.start.total_cmp(&b.1.start)));
+        runs.chunk_by(|a, b| a.0.stream == b.0.stream).any(|of_stream| {
+            let mut last = of_stream[0];
+            of_stream.iter().any(|&(take, run_s)| {
+                let gap_s = run_s.start - last.1.end;
+                let is_hole = match gap_s > LONGEST_CONNECTION_S {
+                    true => !last.0.is_ended_by_camera,
+                    false => gap_s > take.slack_s.max(last.0.slack_s),
+                };
+                last = if run_s.end > last.1.end { (take, run_s) } else { last };
+                is_hole
+            })
+        })
+    }
+}
+
+/// The rank that each of one call's placed takes is read at. Those of one stream and visit exchange theirs, so that
+/// they are in that stream's order.
+pub fn ranks_in_order(takes: &[Manifest]) -> Vec<Option<u64>> {
+    let (mut ranks, mut streams) = (vec![None; takes.len()], BTreeMap::<_, Vec<_>>::new());
+    for (at, take) in takes.iter().enumerate() {
+        if let Some(StreamTimes { stream, .. }) = StreamTimes::of(take) {
+            let start_s = take.stream_time_s(take.first_own_frame());
+            streams.entry((stream, take.visit_id())).or_default().push((take.order(), start_s, at));
+        }
+    }
+    for mut of_stream in streams.into_values() {
+        of_stream.sort_by_key(|&(rank, ..)| rank);
+        let places = Vec::from_iter(of_stream.iter().map(|&(rank, ..)| rank));
+        of_stream.sort_by(|a, b| a.1.total_cmp(&b.1));
+        of_stream.iter().zip(places).for_each(|(&(.., at), rank)| ranks[at] = Some(rank));
+    }
+    ranks
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::take::Take;
+    use panorelay_proto::unit::TakeId;
+
+    use super::*;
+
+    /// An ended take of ten frames a second.
+    fn take(number: u64, stream: u8, times_s: Range<u64>) -> Manifest {
+        let take = Take { id: TakeId(number), fps: 10.0, ..panorelay_proto::sample::take() };
+        let frames = 10 * (times_s.end - times_s.start) as u32;
+        let mut take = Manifest {
+            stream: Some(StreamId::new(&[stream])),
+            stream_ms: Some(1000 * times_s.start),
+            saved: (0..frames).into(),
+            ..Manifest::new("hall".parse().unwrap(), take)
+        };
+        take.close(frames);
+        take
+    }
+
+    fn have_hole(takes: &[Manifest]) -> bool {
+        StreamTimes::have_hole(Vec::from_iter(takes.iter().filter_map(StreamTimes::of)).iter())
+    }
+
+    #[test]
+    fn only_the_takes_of_one_stream_exchange_their_ranks() {
+        let takes = [take(1, 0, 0..3), take(2, 0, 20..21), take(3, 1, 0..1), take(4, 0, 10..11)];
+        assert_eq!(ranks_in_order(&takes), [1, 4, 3, 2].map(Some));
+    }
+
+    #[test]
+    fn one_missing_picture_is_a_hole_and_an_overlap_is_none() {
+        let late = Manifest { stream_ms: Some(3100), ..take(2, 0, 3..5) };
+        assert!(have_hole(&[take(1, 0, 0..3), late]));
+        assert!(!have_hole(&[take(1, 0, 0..9), take(2, 0, 1..2), take(3, 0, 9..12)]));
+        assert!(!have_hole(&[take(1, 0, 0..3), take(2, 1, 7..9)]));
+    }
+
+    #[test]
+    fn a_hole_lies_between_two_connections_only_if_the_first_has_broken_off() {
+        let (first, second) = (take(1, 0, 0..3), take(2, 0, 10_000_000..10_000_003));
+        assert!(!have_hole(&[first.clone(), second.clone()]));
+        assert!(have_hole(&[Manifest { ended: None, ..first }, second]));
+    }
+}
