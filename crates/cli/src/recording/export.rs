@@ -11,8 +11,10 @@ use panorelay_media::{Cut, Error, Export, Exported, Preset, WidthCheck};
 use panorelay_node::recording::{Record, read_fetched};
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::take::Take;
+use panorelay_proto::unit::Frame;
 
 use super::fetch;
+use super::order::{self, Step};
 use super::read::Reading;
 use super::target::Target;
 use crate::failure::{Outcome, bad_input};
@@ -139,12 +141,7 @@ fn takes(mut fetched: &File, reading: &Reading) -> anyhow::Result<Vec<Take>> {
     Ok(checks.into_iter().map(WidthCheck::finish).collect())
 }
 
-fn export(
-    mut fetched: File,
-    reading: &Reading,
-    args: &Args,
-    out: &Path,
-) -> anyhow::Result<Exported> {
+fn export(fetched: File, reading: &Reading, args: &Args, out: &Path) -> anyhow::Result<Exported> {
     let takes = takes(&fetched, reading)?;
     let accounts = &reading.accounts;
     // Heeding Ctrl-C lets the half-written file be removed.
@@ -159,35 +156,39 @@ fn export(
         let began = UNIX_EPOCH + Duration::from_millis(ms);
         export.set_date(humantime::format_rfc3339_seconds(began).to_string());
     }
-    for record in read_fetched(BufReader::new(&fetched)) {
+    let manifests = Vec::from_iter(accounts.iter().map(|it| &it.manifest));
+    let stretches = order::stretches(&manifests);
+    order::read(&fetched, &stretches, |step| {
         anyhow::ensure!(!stop.is_asked(), "interrupted");
-        if let Record::Frame(frame) = record? {
+        if let Step::Frame(frame) = step {
             frame.units.iter().for_each(|unit| export.survey(unit));
         }
-    }
-    fetched.rewind()?;
+        Ok(())
+    })?;
     let progress = Progress::new(args.progress)?;
-    let mut spoiled = Vec::new();
-    for record in read_fetched(BufReader::new(fetched)) {
+    let (mut spoiled, mut nth) = (vec![FrameSet::default(); manifests.len()], 0);
+    order::read(&fetched, &stretches, |step| {
         anyhow::ensure!(!stop.is_asked(), "interrupted");
-        match record? {
-            Record::Manifest(manifest) => {
+        match step {
+            Step::Begin(stretch) => {
+                nth = stretch.nth;
+                let manifest = manifests[nth];
                 export.begin(&manifest.take)?;
-                if manifest.is_end_presumed() || manifest.is_end_confirmed {
+                if stretch.frames.end < Frame::MAX {
+                    export.interrupt(manifest.take.id);
+                } else if manifest.is_end_presumed() || manifest.is_end_confirmed {
                     export.note_broken_off();
                 }
-                spoiled.push(FrameSet::default());
             }
-            Record::Frame(frame) => {
-                if !export.push(frame.best_units())?
-                    && let Some(of_take) = spoiled.last_mut()
-                {
-                    of_take.insert(frame.frame);
+            Step::Frame(frame) => {
+                if !export.push(frame.best_units())? {
+                    spoiled[nth].insert(frame.frame);
                 }
                 progress.set(export.length_s() / length_s);
             }
         }
-    }
+        Ok(())
+    })?;
     progress.bar.finish_and_clear();
     // Frames that lack their chains have been spoken of already.
     for (account, spoiled) in accounts.iter().zip(spoiled) {

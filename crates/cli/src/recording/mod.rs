@@ -8,6 +8,7 @@ mod import;
 mod list;
 mod note_import;
 mod notes;
+mod order;
 mod read;
 mod target;
 mod verify;

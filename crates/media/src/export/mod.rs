@@ -80,6 +80,9 @@ pub struct Export {
     /// Whether the present picture was outside the range, and has not been painted.
     is_unpainted: bool,
     part: Option<Part>,
+    /// Its take, if more of that follows another, and the decoders of such takes.
+    interrupting: Option<TakeId>,
+    interrupted: BTreeMap<TakeId, Stitcher>,
     /// The frame rate of each take.
     rates: BTreeMap<TakeId, f64>,
     overlaps: Overlaps,
@@ -148,6 +151,8 @@ impl Export {
             is_unpainted: false,
             part: None,
             rates: takes.iter().map(|take| (take.id, take.fps)).collect(),
+            interrupting: None,
+            interrupted: BTreeMap::new(),
             overlaps: Overlaps::default(),
             places: Places::default(),
             remarks: Remarks::default(),
@@ -177,7 +182,8 @@ impl Export {
 
     /// Begins the next take, straight after the last. A remark says how much time lay between them.
     pub fn begin(&mut self, take: &Take) -> Result<(), Error> {
-        let stitcher = Stitcher::new(take, self.written.size)?;
+        let earlier = self.interrupted.remove(&take.id);
+        let stitcher = earlier.map_or_else(|| Stitcher::new(take, self.written.size), Ok)?;
         // No take's sound is heard over another's, unless that has the same moments.
         let overlaps = self.overlaps.has_yielded();
         let shown_s = self.written.frames as f64 / self.written.fps;
@@ -197,12 +203,16 @@ impl Export {
         self.remarks.is_new_take = true;
         self.remarks.is_broken_off = false;
         self.places.begin(take.id, start_s);
-        let sound = self
-            .part
-            .take()
-            .map_or_else(|| SoundDecoder::new(start_s), |it| it.sound.next(start_s));
+        let (last, sound) = self.part.take().map(|it| (it.stitcher, it.sound)).unzip();
+        self.interrupted.extend(self.interrupting.take().zip(last));
+        let sound = sound.map_or_else(|| SoundDecoder::new(start_s), |it| it.next(start_s));
         self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None, is_followed: false });
         Ok(())
+    }
+
+    /// Notes that this, the present take, is begun once more after others, with frames whose chains may start here.
+    pub fn interrupt(&mut self, take: TakeId) {
+        self.interrupting = Some(take);
     }
 
     /// Notes that the publisher or ingest of that take had crashed or was cut off when it ended.
