@@ -1,5 +1,6 @@
 //! The API on three relays and a real etcd. Every answer is checked against the OpenAPI description.
 
+mod backlogs;
 mod budgets;
 mod calls;
 mod events;
@@ -13,6 +14,7 @@ mod recordings;
 mod rights;
 mod shares;
 mod standby;
+mod tilers;
 mod troubles;
 
 use std::process::Command;
@@ -152,17 +154,29 @@ impl Service {
     }
 
     fn ingest_dialling(&self, relays: &str, port: &str, name: &str, more: &str) -> Ingest {
+        Ingest::of(Process::start(&self.ingest_arguments(relays, port, name, more)), &self.cluster)
+    }
+
+    /// One that finds its programs on this `PATH`.
+    fn ingest_on(&self, path: &str, name: &str, more: &str) -> Ingest {
+        let arguments = self.ingest_arguments(&entries(&self.cluster), "0", name, more);
+        Ingest::of(
+            Process::spawn(Command::new(PROGRAM).env("PATH", path), &arguments),
+            &self.cluster,
+        )
+    }
+
+    fn ingest_arguments(&self, relays: &str, port: &str, name: &str, more: &str) -> String {
         let (keys, spool) =
             (self.cluster.plan().keys_file().unwrap(), self.etcd.folder.path().join(name));
-        let process = Process::start(&format!(
+        format!(
             "ingest --rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port {port} --keep-size --keys {} \
              --spool {} --relay {relays} --etcd {} {} {more}",
             keys.display(),
             spool.display(),
             self.etcd.url(),
             self.etcd.arguments()
-        ));
-        Ingest::of(process, &self.cluster)
+        )
     }
 }
 

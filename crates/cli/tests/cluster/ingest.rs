@@ -41,6 +41,18 @@ pub fn complaint(mut camera: local::Process) -> String {
     said
 }
 
+/// A `PATH` on which a stream is probed only while the file `open` is in this folder.
+pub fn gated_path(folder: &std::path::Path) -> String {
+    let (gate, stub) = (folder.join("open"), folder.join("ffprobe"));
+    let path = std::env::var("PATH").unwrap();
+    let wait =
+        format!("[ \"$1\" = -version ] || until [ -e {} ]; do sleep 0.1; done", gate.display());
+    std::fs::write(&stub, format!("#!/bin/sh\n{wait}\nPATH='{path}' exec ffprobe \"$@\"\n"))
+        .unwrap();
+    std::fs::set_permissions(&stub, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    format!("{}:{path}", folder.display())
+}
+
 pub struct Cluster {
     pub relays: LocalCluster,
     _folder: TempDir,

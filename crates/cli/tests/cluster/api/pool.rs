@@ -42,7 +42,7 @@ impl Service {
     }
 
     /// One whose calls wait for their cameras for so long.
-    fn pool_with<const N: usize>(&self, cores: [u32; N], wait_s: u32) -> [Ingest; N] {
+    pub(super) fn pool_with<const N: usize>(&self, cores: [u32; N], wait_s: u32) -> [Ingest; N] {
         let start = |nth| {
             let more =
                 format!("--cores {} --set ingest.reconnect_timeout={wait_s}000ms", cores[nth]);
@@ -564,7 +564,7 @@ fn with_side_data(flv: &[u8], bytes: usize) -> Vec<u8> {
 }
 
 /// A camera that sends the bytes of FLV that it is given.
-fn raw_camera(url: &str) -> panorelay_node::local::Process {
+pub fn raw_camera(url: &str) -> panorelay_node::local::Process {
     let arguments = format!("-v error -f data -i - -map 0 -c copy -flush_packets 1 -f data {url}");
     let mut command = Command::new("ffmpeg");
     command.args(arguments.split(' ')).stdin(std::process::Stdio::piped());

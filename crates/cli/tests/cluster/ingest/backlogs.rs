@@ -10,7 +10,7 @@ use panorelay_proto::access::Right;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use super::{Cluster, Ingest, camera};
+use super::{Cluster, Ingest, camera, gated_path};
 use crate::cameras::{children, ffmpeg, recorded_shades, shaded};
 use crate::live_call::{Process, eventually};
 
@@ -269,14 +269,8 @@ fn a_recorded_publish_whose_decoder_loses_pictures_fails() {
 
 /// One whose decoders wait for the file `open` in `parts`, so that all connections can come before one is played.
 fn gated_ingest(cluster: &Cluster, spool: &TempDir, parts: &TempDir) -> Ingest {
-    let (gate, stub) = (parts.path().join("open"), parts.path().join("ffprobe"));
-    let path = std::env::var("PATH").unwrap();
-    let wait =
-        format!("[ \"$1\" = -version ] || until [ -e {} ]; do sleep 0.1; done", gate.display());
-    fs::write(&stub, format!("#!/bin/sh\n{wait}\nPATH='{path}' exec ffprobe \"$@\"\n")).unwrap();
-    fs::set_permissions(&stub, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
     cluster.ingest_by(
-        cluster.command().env("PATH", format!("{}:{path}", parts.path().display())),
+        cluster.command().env("PATH", gated_path(parts.path())),
         &format!(
             "--cores 2 --set ingest.reconnect_timeout=5000ms --spool {}",
             spool.path().display()

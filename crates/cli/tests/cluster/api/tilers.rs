@@ -1,0 +1,77 @@
+//! A tiler's trouble is never its camera's.
+
+use std::io::Write;
+
+use rustix::process::{Signal, kill_process};
+
+use super::backlogs::{counts, film, has_numbered, numbered, part, sending};
+use super::pool::await_saving;
+use super::*;
+use crate::cameras::children;
+
+#[test]
+fn a_camera_stays_connected_when_its_tilers_decoder_dies() {
+    let service = Service::new();
+    let [front, first, second] = service.pool([0, 8, 2]);
+    let (clip, url) = (numbered(150, false), front.url("rtmp", &service.recorded_key("site")));
+    let mut camera = sending(&url, &part(&clip, 0..30).concat());
+    counts(&first, "saved", 20);
+    kill_process(children(first.process.child.id())[0], Signal::KILL).unwrap();
+    film(&mut camera, &clip, 30..150);
+    counts(&second, "saved", 20);
+    assert!(camera.is_running());
+    drop(camera.0.stdin.take());
+    await_saving(&service, &["ingest0"]);
+    has_numbered(&service, 150);
+}
+
+#[test]
+fn a_tiler_that_cannot_start_a_decoder_is_passed_over() {
+    let service = Service::new();
+    let programs = service.etcd.folder.path().join("programs");
+    std::fs::create_dir(&programs).unwrap();
+    for name in ["ffmpeg", "ffprobe"] {
+        let paths = Vec::from_iter(std::env::split_paths(&std::env::var_os("PATH").unwrap()));
+        let program = paths.iter().map(|it| it.join(name)).find(|it| it.exists()).unwrap();
+        std::os::unix::fs::symlink(program, programs.join(name)).unwrap();
+    }
+    let broken = service.ingest_on(programs.to_str().unwrap(), "broken", "--cores 8");
+    let [front, _well] = [("front", "--cores 0"), ("well", "--cores 2")]
+        .map(|(name, cores)| service.ingest_with(name, cores));
+    eventually("it knows its peers", || front.status()["peers_free_cores"] == 10.0);
+    std::fs::remove_dir_all(programs).unwrap();
+    let mut camera =
+        sending(&front.url("rtmp", &service.recorded_key("site")), &numbered(30, false));
+    broken.finds_problem("site", "ffmpeg is needed");
+    drop(camera.0.stdin.take());
+    await_saving(&service, &["front"]);
+    has_numbered(&service, 30);
+}
+
+#[test]
+fn a_silent_camera_outlasts_its_tilers_drain() {
+    let service = Service::new();
+    let [front, mut first, _second] = service.pool_with([0, 8, 2], 3);
+    let clip = numbered(60, false);
+    let mut camera =
+        sending(&front.url("rtmp", &service.recorded_key("site")), &part(&clip, 0..30).concat());
+    counts(&first, "saved", 20);
+    eventually("its call ends", || first.status()["calls"]["site"]["state"] == "ended");
+    first.process.signal(Signal::TERM);
+    assert!(first.process.succeeds());
+    camera.0.stdin.take().unwrap().write_all(part(&clip, 30..60)[1]).unwrap();
+    await_saving(&service, &["ingest0"]);
+    has_numbered(&service, 60);
+}
+
+#[test]
+fn a_silent_camera_does_not_hold_up_its_fronts_drain() {
+    let service = Service::new();
+    let [mut front, tiler] = service.pool_with([0, 8], 600);
+    let _camera = sending(&front.url("rtmp", &service.recorded_key("site")), &numbered(30, false));
+    counts(&tiler, "saved", 20);
+    front.process.signal(Signal::TERM);
+    eventually("the drain ends", || front.process.child.try_wait().unwrap().is_some());
+    assert!(front.process.succeeds());
+    has_numbered(&service, 30);
+}
