@@ -62,7 +62,9 @@ export class RecordingRow implements View<Recording> {
       ".hint",
       `${began} · ${clock(seconds)}${ended ? "" : isCurrent ? " so far" : " or more"}`,
     );
-    const missing = whole ? "" : `Part of it is ${ended ? "" : "still being saved, or "}out of reach.`;
+    const missing = whole
+      ? ""
+      : `Part of it is ${ended ? "" : "still being saved, or "}out of reach.`;
     setText(element, ".problem", file?.state === "failed" ? sentence(file.error) : missing);
     setText(element, ".notes", file?.state === "ready" ? file.notes.map(sentence).join(" ") : "");
 
