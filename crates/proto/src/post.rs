@@ -180,6 +180,8 @@ pub enum OwnerAnswer {
     Pending,
     /// This other relay is the call's ingest.
     Elsewhere(crate::member::RelayId),
+    /// Another post has the page of this one's turn. Ask again with another.
+    Taken,
     /// The post has not been sent.
     Refused(PostRefusal),
     /// The post that has been sent, or all that are kept if none was given.

@@ -19,7 +19,6 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
 use panorelay_proto::post::{Content, OwnerAnswer, Post, PostRefusal};
 use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Turn};
-use panorelay_proto::unit::checksum;
 
 use crate::recordings::Recordings;
 use crate::stored::AT_ONCE;
@@ -99,17 +98,23 @@ impl Cluster {
         name: &CallName,
         written: Option<(Option<&str>, Content)>,
     ) -> io::Result<Result<Vec<Post>, PostRefusal>> {
-        let page = |request: &str| checksum(request.as_bytes());
-        let turn = |request: Option<&str>| Turn(request.map_or_else(|| fastrand::u32(..), page), 1);
-        let body = serde_json::to_string(&written.map(|(request, it)| (turn(request), it)))?;
+        let unnamed = || fastrand::u128(..).to_string();
+        let mut written = written.map(|(request, content)| {
+            (turn_of(&request.map_or_else(unnamed, Into::into)), content)
+        });
         let (client, path) = (self.client(ORDER_TIMEOUT), format!("/calls/{name}/posts"));
         let (mut errors, mut relays) = (Vec::new(), VecDeque::from(self.entries()));
         for _ in 0..2 * ENTRIES {
             let Some(member) = relays.pop_front() else { break };
+            let body = serde_json::to_string(&written)?;
             let answer = client.request_with(http_address(&member), Method::POST, &path, &body);
             match answer.await.and_then(|it| Ok(serde_json::from_str(&it)?)) {
                 Ok(OwnerAnswer::Posts(posts)) => return Ok(Ok(posts)),
                 Ok(OwnerAnswer::Refused(refusal)) => return Ok(Err(refusal)),
+                Ok(OwnerAnswer::Taken) => {
+                    written.iter_mut().for_each(|(turn, _)| turn.0 = turn.0.wrapping_add(1));
+                    relays.push_front(member);
+                }
                 Ok(OwnerAnswer::Elsewhere(ingest)) => {
                     let found = (self.members)().into_iter().find(|it| it.id == ingest);
                     found.into_iter().for_each(|it| relays.push_front(it));
@@ -196,6 +201,13 @@ impl Cluster {
 
 pub(crate) fn http_address(member: &Member) -> SocketAddr {
     SocketAddr::new(member.host, member.web.as_ref().map_or(0, |web| web.http_port))
+}
+
+/// The turn of the post that a request sends. A page alone has too few bits to tell all requests apart.
+fn turn_of(request: &str) -> Turn {
+    let hash = blake3::hash(request.as_bytes());
+    let [page, number] = [0, 1].map(|it| u32::from_be_bytes(hash.as_bytes().as_chunks().0[it]));
+    Turn(page, number / 2 + 1)
 }
 
 #[cfg(test)]

@@ -60,6 +60,11 @@ impl CallRouter {
         if self.posts.board.has_later_than(&content) {
             return OwnerAnswer::Posts(Vec::new());
         }
+        // The owner has one post on each page, and its number tells a repeat from another request.
+        let has_had = |number| self.posts.board.has_had(ParticipantId::OWNER, Turn(turn.0, number));
+        if has_had(1) && (!has_had(turn.1) || has_had(turn.1.saturating_add(1))) {
+            return OwnerAnswer::Taken;
+        }
         let post = Post { from: ParticipantId::OWNER, turn, at_ms: clock.ms(cx.now), content };
         match self.submit(post.clone(), None, cx) {
             None => OwnerAnswer::Pending,

@@ -349,3 +349,19 @@ fn a_confirmed_message_reaches_everyone_once_and_in_order_whichever_relays_fail(
         assert!(trial(seed) >= 25, "seed {seed}: few messages were confirmed");
     }
 }
+
+#[test]
+fn an_owners_post_on_the_page_of_another_is_not_taken_for_its_repeat() {
+    let mut world = running(3, 1000.0, 0);
+    let home = ingest(&world);
+    let mut tell = |number, text| {
+        let draft = draft(text, Readers::Everyone);
+        let content = Content::Message { name: String::new(), leads: true, draft };
+        let answer = ask_as_owner(&mut world, home, Some((Turn(7, number), content)));
+        world.run(300);
+        answer
+    };
+    tell(50, "first");
+    assert_eq!([49, 51].map(|it| tell(it, "other")), [OwnerAnswer::Taken, OwnerAnswer::Taken]);
+    assert!(matches!(tell(50, "first"), OwnerAnswer::Posts(it) if it.len() == 1));
+}
