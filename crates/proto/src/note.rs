@@ -46,6 +46,9 @@ pub struct Note {
     pub text: String,
     /// Its moment, in seconds from the start of its take.
     pub at_s: f64,
+    /// When that was by the cluster's clock, in milliseconds since 1970, if its author was in the call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moment_ms: Option<u64>,
     /// Its direction, rightward from straight ahead.
     pub yaw_deg: f32,
     /// The same upward.

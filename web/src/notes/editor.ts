@@ -64,7 +64,7 @@ export class Editor {
     const place = { take, at_s: atS, yaw_deg: yawDeg, pitch_deg: pitchDeg };
     // The camera moves on while the note is typed, so its picture is taken first.
     const taken = viewer.take && viewer.snapshot().then((it) => encodeSnapshot(it, point));
-    const key = crypto.randomUUID();
+    const [key, beganMs] = [crypto.randomUUID(), Date.now()];
     const snapshot = taken?.catch((error: Error) => {
       setText(this.form, ".problem", `This note has no snapshot: ${error.message}.`);
       return undefined;
@@ -72,7 +72,9 @@ export class Editor {
     this.name.value ||= viewer.room.presence.name;
     this.open("", !viewer.room.presence.name, async (written) => {
       const author = viewer.room.presence.name || this.name.value.trim() || undefined;
-      return this.book.api.add({ ...place, ...written, author, snapshot: await snapshot }, key);
+      const note = { ...place, ...written, author, snapshot: await snapshot };
+      const agoS = isReplay(viewer) ? undefined : Math.max(0, Date.now() - beganMs) / 1000;
+      return this.book.api.add({ ...note, ago_s: agoS }, key);
     });
   }
 

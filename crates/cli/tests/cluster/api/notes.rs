@@ -185,6 +185,7 @@ fn a_change_outranks_the_version_that_a_silent_relay_may_yet_save() {
         let late = Note {
             text: "Unconfirmed".into(),
             at_s: 0.5,
+            moment_ms: None,
             yaw_deg: 0.0,
             pitch_deg: 0.0,
             author: Default::default(),

@@ -65,6 +65,9 @@ pub struct NewNote {
     /// Its moment, in seconds from the start of that take. By default it is the present.
     #[schema(minimum = 0)]
     at_s: Option<f64>,
+    /// From a viewer in the call: how many seconds ago that moment was. It dates a note whose take is not recorded.
+    #[schema(minimum = 0)]
+    ago_s: Option<f64>,
     #[serde(default)]
     #[schema(minimum = -180, maximum = 180)]
     yaw_deg: f32,
@@ -116,9 +119,10 @@ fn check_picture(field: &str, encoded: Option<String>) -> Answer<Option<Bytes>> 
     request_body = NewNote, responses((status = CREATED, body = Shown), Failure))]
 pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusCode, Json<Shown>)> {
     asker.rights.check_writer().map_err(forbidden)?;
-    let NewNote { text, author, take, at_s, yaw_deg, pitch_deg, snapshot, photo } = new;
+    let NewNote { text, author, take, at_s, ago_s, yaw_deg, pitch_deg, snapshot, photo } = new;
     check_range("take", take, 1..=MAX_TAKE)?;
     check_range("at_s", at_s, 0.0..=MAX_AT_S)?;
+    check_range("ago_s", ago_s, 0.0..=MAX_AT_S)?;
     check_range("yaw_deg", Some(yaw_deg), -180.0..=180.0)?;
     check_range("pitch_deg", Some(pitch_deg), -90.0..=90.0)?;
     let pictures = [check_picture("snapshot", snapshot)?, check_picture("photo", photo)?];
@@ -135,11 +139,13 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
         (None, None) => present(&asker, &book, made_ms)?,
         _ => return Err(invalid("give both take and at_s, or neither")),
     };
+    let ago_ms = (ago_s.unwrap_or(0.0) * 1000.0) as u64;
     let [has_snapshot, has_photo] = pictures.each_ref().map(Option::is_some);
     let name = plain_name(author.as_ref().or(asker.viewer.as_ref()).map_or("", |it| it));
     let note = Note {
         text,
         at_s,
+        moment_ms: asker.rights.seat.as_ref().map(|_| made_ms.saturating_sub(ago_ms)),
         yaw_deg,
         pitch_deg,
         author: Author { name, viewer: asker.viewer.clone(), key: asker.rights.key.clone() },

@@ -1,6 +1,7 @@
 //! The notes of those who are in a call.
 
 use panorelay_proto::access::{Pass, Terms, Ticket, ViewerId};
+use panorelay_proto::post::{Content, OwnerAnswer, Post};
 use panorelay_proto::room::Role;
 
 use super::*;
@@ -108,4 +109,39 @@ fn whoever_comes_to_an_unrecorded_visit_has_the_notes_of_all_its_takes_and_of_no
     let stranger = service.bearer(&[Right::Speak], 8, third);
     assert!(service.texts_for(&stranger).is_empty());
     assert_eq!(service.request_by(&stranger, Some(note(first, "No"))).0, 403);
+}
+
+#[test]
+fn a_viewers_note_on_an_unrecorded_take_is_dated_by_the_clusters_clock() {
+    let (service, take_of_1970) = (Service::new(), 1000);
+    let mut typed = note(take_of_1970, "Crack");
+    typed["ago_s"] = json!(30);
+    let (_, added) =
+        service.request_by(&service.bearer(&[Right::Speak], 7, take_of_1970), Some(typed));
+    assert_eq!(added["time_ms"], added["made_ms"].as_u64().unwrap() - 30_000);
+}
+
+#[test]
+fn a_deletion_that_is_repeated_is_told_once() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let (_camera, take) = service.film(0);
+    let line = format!("DELETE {}", add(&service, take));
+    let news = || {
+        let ask = |relay| {
+            let mut curl = Command::new("curl");
+            curl.args(["-s", "--noproxy", "*", "--oauth2-bearer", &service.token, "-d", "null"]);
+            curl.arg(format!("http://{}/calls/site/posts", service.cluster.http(relay)));
+            let answer = serde_json::from_slice(&curl.output().unwrap().stdout);
+            let Ok(OwnerAnswer::Posts(posts)) = answer else { return None };
+            Some(posts)
+        };
+        (0..3).find_map(ask).unwrap_or_default()
+    };
+    let is_deletion = |it: &Post| matches!(it.content, Content::Note { version: u64::MAX, .. });
+    service.ask(0, &line, NONE);
+    eventually("the call is told", || news().iter().any(is_deletion));
+    let told = news();
+    (0..3).for_each(|relay| assert_eq!(service.retry(relay, &line, &NONE).0, 404));
+    assert_eq!(news(), told);
 }
