@@ -20,6 +20,11 @@ use panorelay_membership::etcd::MAX_ANSWER_BYTES;
 /// The most transactions that wait at either end of one connection.
 pub(super) const MAX_WAITING: usize = 1024;
 
+/// The socket's name changes with the form of the frames. An earlier release's server then has no client, and ends.
+const SOCKET: &str = "socket-2";
+/// That of the releases up to 0.5.
+pub(super) const FORMER_SOCKET: &str = "socket";
+
 /// What a transaction did, or why that is not known.
 pub(super) type Answer = Result<Applied, String>;
 
@@ -43,8 +48,8 @@ impl Folder {
     /// A socket's path may have only 107 bytes. Linux has a short name for any open folder.
     pub fn socket(&self) -> PathBuf {
         match cfg!(target_os = "linux") {
-            true => format!("/proc/self/fd/{}/socket", self.handle.as_raw_fd()).into(),
-            false => self.path.join("socket"),
+            true => format!("/proc/self/fd/{}/{SOCKET}", self.handle.as_raw_fd()).into(),
+            false => self.path.join(SOCKET),
         }
     }
 

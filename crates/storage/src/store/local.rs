@@ -53,7 +53,10 @@ async fn stay_connected(folder: Folder, start_server: impl Fn(), mut queue: mpsc
         match connect(&folder, &start_server).await {
             Ok(stream) => _ = exchange(stream, &mut queue).await,
             Err(error) => {
-                let why = format!("nothing serves {}: {error}", folder.path.display());
+                let mut why = format!("nothing serves {}: {error}", folder.path.display());
+                if folder.path.join(link::FORMER_SOCKET).exists() {
+                    why += ". If a program of an earlier release still uses it, stop that";
+                }
                 while let Ok((_, asker)) = queue.try_recv() {
                     asker.send(Err(why.clone())).ok();
                 }
@@ -95,5 +98,23 @@ async fn exchange(stream: UnixStream, queue: &mut mpsc::Receiver<Job>) -> Option
     tokio::select! {
         ended = send_requests => ended,
         ended = take_answers => ended,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixListener;
+
+    use super::*;
+
+    #[test]
+    fn the_server_of_an_earlier_release_gets_no_client_and_is_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let former = UnixListener::bind(folder.path().join("socket")).unwrap();
+        former.set_nonblocking(true).unwrap();
+        let store = LocalStore::start(folder.path(), || ()).unwrap();
+        let why = RUNTIME.block_on(store.transact(Vec::new())).unwrap_err();
+        assert!(why.contains("earlier release"), "{why}");
+        assert!(former.accept().is_err());
     }
 }

@@ -52,6 +52,7 @@ impl StoreServer {
         folder.sync()?;
         // Only the holder of the lock listens, so a socket that is there was left by a dead one.
         fs::remove_file(folder.socket()).ok();
+        fs::remove_file(folder.path.join(link::FORMER_SOCKET)).ok();
         let _context = RUNTIME.enter();
         let listener = UnixListener::bind(folder.socket())?;
         // Each connection bounds its own jobs.
