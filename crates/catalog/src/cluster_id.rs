@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 
 use panorelay_store::{Applied, Op, Outcome, Revision};
 
-use crate::results::Results;
+use crate::results::{Results, if_unchanged};
 
 pub(crate) const KEY: &str = "cluster";
+/// The one of its ids, as text, that names the cluster's folder of events. No id that is added changes it.
+pub const NAME: &str = "cluster-name";
 /// The prefix of the keys of [`fence`].
 pub(crate) const FENCES: &str = "clusters/";
 /// The prefix of the calls' records.
@@ -36,6 +38,28 @@ pub fn unfenced(mut applied: Applied) -> Option<Applied> {
 /// The ids with commas, as `catalog restore --id` takes them.
 pub fn list(ids: &BTreeSet<u64>) -> String {
     Vec::from_iter(ids.iter().map(u64::to_string)).join(",")
+}
+
+/// The [`NAME`] of a cluster that has stored none: the id that sorts first as text, as in release 0.5.
+pub(crate) fn default_name(ids: &BTreeSet<u64>) -> Option<String> {
+    ids.iter().map(u64::to_string).min()
+}
+
+/// The write that stores the cluster's [`NAME`], unless it has one.
+pub fn keep_name(name: &str) -> Op {
+    if_unchanged(NAME.into(), Revision::ABSENT, vec![Op::Put(NAME.into(), name.into())])
+}
+
+/// The transaction that reads the cluster's name.
+pub fn get_name() -> Vec<Op> {
+    vec![Op::Get(NAME.into()), Op::Get(KEY.into())]
+}
+
+/// The name that [`get_name`] has read, or else the one that is to be stored. A store without ids has none.
+pub fn name_in(applied: Applied) -> Option<String> {
+    let results = Results::new(get_name(), applied);
+    let stored = results.entry(NAME).and_then(|it| String::from_utf8(it.value.clone()).ok());
+    stored.or_else(|| default_name(&ids_in(&results)))
 }
 
 /// The operations that read the ids.

@@ -137,7 +137,8 @@ impl Site {
     /// The cluster's events in the archive, as this node reaches them.
     pub(crate) fn event_objects(&self) -> NodeObjects {
         let others = Some((self.cluster.clone(), self.liveness.clone()));
-        NodeObjects { own: self.event_parts.archive.clone(), others }
+        let own = self.event_parts.archive.clone().map(|it| (it, self.directory.store.clone()));
+        NodeObjects { own, others }
     }
 
     pub(crate) fn events(&self) -> EventLog {

@@ -125,6 +125,10 @@ impl Overview {
         then.push(Op::Put(cluster_id::KEY.into(), encode(ids)));
         then.extend(ids.iter().map(|&id| put_empty(fence(id))));
         then.extend(self.ids.difference(ids).map(|&id| Op::Delete(fence(id))));
+        // Relays have used the former ids. Those of a store that none has used may be a mistake.
+        if *ids != self.ids && self.roster.iter().next().is_some() {
+            then.extend(cluster_id::default_name(&self.ids).as_deref().map(cluster_id::keep_name));
+        }
         let unchanged = vec![
             (cluster_id::KEY.into(), self.ids_revision),
             (keys::EPOCH.into(), self.epoch_revision),

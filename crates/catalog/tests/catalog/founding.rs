@@ -1,7 +1,7 @@
 //! Only a command fills an empty store, and a folder is used only with its own cluster's.
 
 use panorelay_catalog::admin::{Claim, Occupied, Unfit};
-use panorelay_catalog::cluster_id::{fenced, unfenced};
+use panorelay_catalog::cluster_id::{fenced, get_name, name_in, unfenced};
 use panorelay_catalog::{CatalogError, Scope};
 use panorelay_proto::member::RelayId;
 use panorelay_store::{MemoryStore, Op};
@@ -52,6 +52,15 @@ fn a_restore_waits_for_a_named_relay_that_nobody_remembers_even_through_another_
     [2, 3].into_iter().for_each(|relay| cluster.restart(relay));
     cluster.run(5.0);
     assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
+}
+
+#[test]
+fn an_id_that_is_added_before_any_relay_has_stored_the_clusters_name_does_not_become_it() {
+    let mut cluster = Cluster::new("aaa");
+    let ops = cluster.overview().restore(&[0, ID].into(), &[].into(), [0, 77]).unwrap();
+    cluster.store.transact(&ops).unwrap();
+    assert_eq!(cluster.overview().ids(), [0, ID].into());
+    assert_eq!(name_in(cluster.store.transact(&get_name()).unwrap()), Some(ID.to_string()));
 }
 
 #[test]

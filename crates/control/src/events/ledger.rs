@@ -39,6 +39,12 @@ pub struct Ledger {
     /// knows all that was told, and can simply go on after a loss of the catalog.
     #[serde(default)]
     pub is_copied: bool,
+    /// The latest format of its reports. A program that reports in an earlier one has been shut out.
+    #[serde(default)]
+    format: u8,
+    /// The relays with such a program that it has logged.
+    #[serde(skip)]
+    outdated: BTreeSet<u32>,
     accounts: BTreeMap<CallName, Account>,
     /// The takes of the recorded runs that have ended, until the keeper takes them.
     #[serde(skip)]
@@ -129,9 +135,17 @@ impl Ledger {
     }
 
     /// Takes the next report of the log. Those of relays take effect at a later one of the keeper.
-    pub fn apply(&mut self, report: Report) -> Vec<Event> {
+    pub fn apply(&mut self, mut report: Report) -> Vec<Event> {
+        self.format = self.format.max(report.format);
+        let is_outdated = report.format < self.format;
         if let Some(relay) = report.relay {
+            if is_outdated {
+                self.on_outdated(relay, &mut report);
+            }
             self.admit(relay, report);
+            return Vec::new();
+        }
+        if is_outdated {
             return Vec::new();
         }
         self.is_copied &= report.last_id <= self.last_id;
@@ -166,6 +180,15 @@ impl Ledger {
         until_ms.inspect(|&until_ms| self.advance(until_ms, report.time_ms, format));
         self.enter(self.now_ms, report, format);
         std::mem::take(&mut self.events)
+    }
+
+    /// Takes note of a relay that has not been upgraded. What it serves is still billed.
+    fn on_outdated(&mut self, relay: u32, report: &mut Report) {
+        if self.outdated.insert(relay) {
+            tracing::error!(relay, "a relay runs an earlier release: upgrade it");
+        }
+        // Release 0.4, whose reports have no ids, takes a log that it cannot read for one that was lost.
+        report.loss.take_if(|it| report.id.is_none() && matches!(it, Loss::Catalog { .. }));
     }
 
     /// Puts a relay's report on the timeline, unless it may have been counted already.

@@ -57,13 +57,13 @@ impl Books {
         own: &str,
         may_wait: bool,
     ) -> io::Result<Self> {
-        let snapshot = Snapshot::read(store).await?;
+        let (snapshot, span) = tokio::try_join!(Snapshot::read(store), Span::read(store))?;
+        lease.write_all(store, Vec::from_iter(span.shut_out())).await?;
         let packed = match lease.hold_during(store, snapshot.bytes(store, archive)).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound && !may_wait => Vec::new(),
             other => other?,
         };
-        let (span, archive) = (Span::read(store).await?, archive.clone());
-        let snapshot_bytes = packed.len();
+        let (archive, snapshot_bytes) = (archive.clone(), packed.len());
         let mut books = Self { span, archive, snapshot, snapshot_bytes, ..Self::default() };
         let decode = move || {
             let json = unpack(&packed);

@@ -7,6 +7,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use panorelay_catalog::cluster_id::{NAME, keep_name};
 use panorelay_catalog::liveness::Liveness;
 use panorelay_node::store::StoreClient;
 use panorelay_store::{Entry, MAX_LIST, Revision};
@@ -19,6 +20,7 @@ use super::host::blocking;
 use super::lease::{Lease, PERIOD};
 use super::liveness::AskLiveness;
 use super::log::{self, DELIVERED, SPAN, Span};
+use super::objects::folder_name;
 use super::reports::{self, KEEPER};
 use super::restore::{drop_unmade, give_back, supply_snapshot};
 use super::snapshot::{SNAPSHOT, Snapshot};
@@ -195,10 +197,15 @@ impl Copier {
 
     /// Brings the folder up to date, or nearer to that. Returns how it then stands.
     async fn copy(&mut self, epoch: u64, copies: &Copies) -> io::Result<Option<Holder>> {
-        let keys = [SPAN, SNAPSHOT, KEEPER, DELIVERED].map(String::from);
+        let keys = [SPAN, SNAPSHOT, KEEPER, DELIVERED, NAME].map(String::from);
         let entries = stored::get_all(&self.store, keys.into()).await?;
         let span: Span = stored::value(entries[0].as_ref())?.unwrap_or_default();
+        let name = match &entries[4] {
+            Some(entry) => String::from_utf8(entry.value.clone()).ok(),
+            None => self.store_name().await?,
+        };
         let position = Position {
+            name,
             epoch: Some(epoch),
             lease: stored::revision(entries[2].as_ref()),
             published: copies.published.clone(),
@@ -236,6 +243,13 @@ impl Copier {
         }
         self.copy_ledger(snapshot, stored::revision(entries[1].as_ref()), lease).await?;
         Ok(Some(Holder { through: span.last, ..own.clone() }))
+    }
+
+    /// Gives the folder of events its lasting name, now that no disk has brought one.
+    async fn store_name(&self) -> io::Result<Option<String>> {
+        let Some(name) = folder_name(&self.store).await? else { return Ok(None) };
+        stored::write(&self.store, keep_name(&name)).await?;
+        folder_name(&self.store).await
     }
 
     /// Gives the catalog the snapshot that someone cannot read in the archive, if that is the one in its folder.

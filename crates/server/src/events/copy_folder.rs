@@ -37,6 +37,9 @@ pub struct Position {
     pub lost: String,
     pub published: String,
     pub delivered: Option<String>,
+    /// The name of the cluster's folder of events in the archive.
+    #[serde(default)]
+    pub name: Option<String>,
 }
 
 #[derive(Clone)]

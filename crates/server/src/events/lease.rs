@@ -21,6 +21,13 @@ pub const LIFE: Duration = PERIOD.saturating_mul(3);
 const HELD: &[u8] = b"held";
 const URGENT: &[u8] = b"urgent";
 const FREE: &[u8] = b"free";
+/// Those of releases 0.3 and 0.4, which may hold a lease although they cannot do its job.
+const FORMER: [&[u8]; 2] = [b"", b"2"];
+
+/// The write that takes a lease from its holder, whoever that is, and lets the next node take it at once.
+pub fn free(key: &str) -> Op {
+    Op::Put(key.into(), FREE.into())
+}
 
 pub struct Lease {
     key: &'static str,
@@ -79,8 +86,10 @@ impl Lease {
         if revision != self.revision {
             (self.revision, self.seen_at, self.is_held) = (revision, None, false);
         }
-        let is_free =
-            entry.is_none_or(|it| it.value == FREE || (self.value == URGENT && it.value != URGENT));
+        let is_free = entry.is_none_or(|it| {
+            let is_outranked = self.value == URGENT && it.value != URGENT;
+            it.value == FREE || FORMER.contains(&&it.value[..]) || is_outranked
+        });
         let has_lapsed = self.seen_at.get_or_insert_with(Instant::now).elapsed() > LIFE;
         Ok(self.is_held || is_free || has_lapsed)
     }
@@ -131,7 +140,7 @@ impl Lease {
     /// Lets the next node take it at once.
     pub async fn release(&mut self, store: &StoreClient) -> io::Result<()> {
         self.is_held = false;
-        self.write(store, vec![Op::Put(self.key.into(), FREE.into())]).await
+        self.write(store, vec![free(self.key)]).await
     }
 
     /// Writes, unless the lease has been lost.

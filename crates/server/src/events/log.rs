@@ -7,7 +7,8 @@ use std::io;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_store::{List, MAX_OPS, MAX_REQUEST_BYTES, Op};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
 
 use super::lease::Lease;
 use crate::stored;
@@ -22,8 +23,15 @@ const FIRST_PAGE: usize = MAX_OPS / 8;
 /// A tour's end follows small events with large ones, and so many of those still cross a link in time.
 const LARGEST_PAGE: usize = MAX_OPS / 2;
 
+/// What an earlier release says when it fails to read the span.
+const NOTICE: &str = "a later release makes this cluster's events: upgrade this program";
+
 /// Which events the log has.
+///
+/// Every release reads it before it makes, copies, moves or posts an event. Those up to 0.5 would misread today's
+/// reports, so it is stored in a form that they cannot read.
 #[derive(Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Span {
     /// The id of the last that has been removed, and of the last that has been added.
     pub removed: String,
@@ -41,9 +49,30 @@ pub struct Span {
     #[serde(default)]
     pub thinned: String,
     /// The room that the events here take, and that the minutes do.
+    #[serde(default, rename = "event_bytes")]
     pub(super) bytes: usize,
     #[serde(default)]
     pub(super) minute_bytes: usize,
+    /// The [`NOTICE`], in the field where those releases have the events' room.
+    #[serde(rename = "bytes", serialize_with = "write_notice")]
+    notice: Value,
+}
+
+fn write_notice<S: Serializer>(_: &Value, out: S) -> Result<S::Ok, S::Error> {
+    out.serialize_str(NOTICE)
+}
+
+impl Serialize for Span {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, out)
+    }
+}
+
+impl<'de> Deserialize<'de> for Span {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let span = Self::deserialize(input)?;
+        Ok(Self { bytes: span.notice.as_u64().map_or(span.bytes, |it| it as usize), ..span })
+    }
 }
 
 /// What a call's index says of an event, so that a reader need not fetch those that it has no use for.
@@ -80,6 +109,11 @@ impl Class {
 impl Span {
     pub async fn read(store: &StoreClient) -> io::Result<Self> {
         Ok(stored::value(stored::get(store, SPAN).await?.as_ref())?.unwrap_or_default())
+    }
+
+    /// The write that shuts out earlier releases, if they could read the span that this was read from.
+    pub(super) fn shut_out(&self) -> Option<Op> {
+        (!self.notice.is_string()).then(|| stored::put(SPAN, self))
     }
 
     /// Whether the events that follow the one with this id may lack any.

@@ -6,11 +6,14 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use panorelay_catalog::cluster_id;
 use panorelay_node::recording::Archive;
 use panorelay_node::relay::Control;
+use panorelay_node::store::StoreClient;
 
 use super::liveness::AskLiveness;
 use crate::cluster::Cluster;
+use crate::stored;
 
 /// Where a relay that has the archive reads it for a node that has none.
 pub(crate) const OBJECTS_PATH: &str = "/api/event-objects";
@@ -31,24 +34,31 @@ pub trait Objects: Send + Sync {
     fn remove(&self, paths: Vec<String>) -> Reply<'_, ()>;
 }
 
+/// The name of the cluster's folder, which never changes. A catalog without ids has none.
+pub(super) async fn folder_name(store: &StoreClient) -> io::Result<Option<String>> {
+    stored::transact(store, cluster_id::get_name()).await.map(cluster_id::name_in)
+}
+
 /// A node's own archive, or else that of the relays.
 #[derive(Clone, Default)]
 pub struct NodeObjects {
-    pub own: Option<(Archive, Arc<Control>)>,
+    pub own: Option<((Archive, Arc<Control>), StoreClient)>,
     pub others: Option<(Cluster, AskLiveness)>,
 }
 
 impl NodeObjects {
-    /// Its own archive, if it relies on that, and the path of the cluster's folder there.
+    /// Its own archive, if it relies on that, and the catalog.
+    async fn own(&self) -> Option<(&Archive, &StoreClient)> {
+        let ((archive, relay), store) = self.own.as_ref()?;
+        relay.relies_on_archive().await.then_some((archive, store))
+    }
+
+    /// That archive, and the path of the cluster's folder there.
     async fn archive(&self) -> io::Result<(&Archive, String)> {
         let none = || io::Error::other("this node has no archive that it relies on and can reach");
-        let (archive, relay) = self.own.as_ref().ok_or_else(none)?;
-        let cluster = relay.member().cluster.into_iter().min().ok_or_else(none)?;
-        relay
-            .relies_on_archive()
-            .await
-            .then(|| (archive, format!("events/{cluster}/")))
-            .ok_or_else(none)
+        let (archive, store) = self.own().await.ok_or_else(none)?;
+        let name = folder_name(store).await?.ok_or(io::Error::other("the catalog is empty"))?;
+        Ok((archive, format!("events/{name}/")))
     }
 
     async fn ask<T: serde::de::DeserializeOwned>(&self, verb: &str, path: &str) -> io::Result<T> {
@@ -83,7 +93,7 @@ impl NodeObjects {
 
 impl Objects for NodeObjects {
     fn is_writable(&self) -> BoxFuture<'_, bool> {
-        self.archive().map(|it| it.is_ok()).boxed()
+        self.own().map(|it| it.is_some()).boxed()
     }
 
     fn read(&self, path: String) -> Reply<'_, Option<Vec<u8>>> {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::copies::{COPIES, Copies};
 use super::host;
+use super::lease;
 use super::log::{SPAN, Span};
 use super::packing::pack;
 use crate::stored;
@@ -70,6 +71,8 @@ struct Held {
     last_id: u64,
     /// The key of those marks and that of the keeper's lease, with their revisions.
     unchanged: [(String, Revision); 2],
+    /// While earlier releases can read the span, its revision and the write after which they cannot.
+    shut_out: Option<(Revision, Op)>,
 }
 
 impl Held {
@@ -78,12 +81,15 @@ impl Held {
         let entries = stored::get_all(store, keys.to_vec()).await?;
         // Before the log had copies, all of it was published.
         let published = intact::<Copies>(&entries[2]).map(|it| it.published);
-        let last = published.or_else(|| intact::<Span>(&entries[3]).map(|it| it.last));
+        let span = if entries[3].is_some() { intact(&entries[3]) } else { Some(Span::default()) };
+        let shut_out = span.as_ref().and_then(Span::shut_out);
+        let last = published.or(span.map(|it| it.last));
         let unchanged = |nth: usize| (keys[nth].clone(), stored::revision(entries[nth].as_ref()));
         Ok(Self {
             marks: intact(&entries[0]).unwrap_or_default(),
             last_id: last.and_then(|it| it.parse().ok()).unwrap_or(0),
             unchanged: [0, 1].map(unchanged),
+            shut_out: shut_out.map(|put| (unchanged(3).1, put)),
         })
     }
 
@@ -120,7 +126,7 @@ pub async fn append(
         if !is_former_whole && !held.covers(seen) {
             return Ok(None);
         }
-        let Held { mut marks, last_id, unchanged } = held;
+        let Held { mut marks, last_id, unchanged, shut_out } = held;
         let through = |count: usize| {
             Some((count, Seen { report: reports[count - 1].id, relay: Some(relay), last_id }))
         };
@@ -143,7 +149,13 @@ pub async fn append(
         }
         let count = then.len();
         then.push(stored::put(&unchanged[0].0, &marks));
-        let op = Op::If { unchanged: unchanged.into(), then, otherwise: Vec::new() };
+        let mut unchanged = Vec::from(unchanged);
+        // No keeper of an earlier release may get to fold these reports.
+        if let Some((revision, put)) = shut_out {
+            unchanged.push((SPAN.into(), revision));
+            then.extend([put, lease::free(KEEPER)]);
+        }
+        let op = Op::If { unchanged, then, otherwise: Vec::new() };
         let Applied { outcomes, .. } = stored::transact(store, vec![op]).await?;
         if matches!(outcomes[..], [Outcome::Then(_)]) {
             return Ok(through(count));

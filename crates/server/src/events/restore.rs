@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::io;
 
+use panorelay_catalog::cluster_id::keep_name;
 use panorelay_node::store::StoreClient;
 
 use super::archive::EventArchive;
@@ -36,6 +37,9 @@ pub async fn give_back(
     lease: &mut Lease,
     folder: &CopyFolder,
 ) -> io::Result<bool> {
+    if let Some(name) = &folder.position.name {
+        lease.write(store, vec![keep_name(name)]).await?;
+    }
     let tick = reports::last_tick(store).await?;
     let supplied = supply_snapshot((store, archive), lease, folder, tick.as_deref()).await?;
     let own = reports::part(lease.revision());

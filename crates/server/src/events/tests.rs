@@ -5,6 +5,8 @@ mod copying;
 mod distance;
 mod finishing;
 mod load;
+mod naming;
+mod outdated;
 mod storing;
 
 use std::sync::Arc;
