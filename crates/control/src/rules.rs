@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct CallRules {
     /// The tokens that are revoked or replaced, by the hash of their signed part.
     withdrawn: BTreeMap<String, Withdrawal>,
-    /// The viewers all of whose tokens are revoked.
+    /// The viewers all of whose tokens are revoked, whatever rights those give.
     pub revoked_viewers: BTreeSet<String>,
     /// Whether the call is deleted, which revokes every token for watching it.
     pub deleted: bool,
@@ -48,6 +48,11 @@ impl CallRules {
             && self.revoked_viewers == other.revoked_viewers
     }
 
+    /// How many tokens it has withdrawn. A later copy never has fewer.
+    pub fn withdrawn_tokens(&self) -> usize {
+        self.withdrawn.len()
+    }
+
     /// How many tokens and viewers it names.
     pub fn count(&self) -> usize {
         self.withdrawn.len() + self.revoked_viewers.len()
@@ -60,10 +65,9 @@ impl CallRules {
         viewer: Option<&String>,
         right: Right,
     ) -> Option<Withdrawal> {
-        let (is_live, is_replay) = (Right::Guide.includes(right), Right::Read.includes(right));
         let is_named = viewer.is_some_and(|it| self.revoked_viewers.contains(it));
         // A deleted call's recordings stay.
-        let is_barred = (is_named && (is_live || is_replay)) || (self.deleted && is_live);
+        let is_barred = is_named || (self.deleted && Right::Guide.includes(right));
         let revoked = is_barred.then_some(Withdrawal::Revoked);
         revoked.or_else(|| self.withdrawn.get(&digest(signed_part)).copied())
     }

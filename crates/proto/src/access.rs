@@ -99,6 +99,10 @@ pub trait Authority: Send + Sync {
     fn withdrawal(&self, _token: &str, _call: &CallName, _right: Right) -> Option<Withdrawal> {
         None
     }
+    /// How many of a call's tokens this node knows to be withdrawn. A node that knows of fewer is behind.
+    fn withdrawn_tokens(&self, _call: &CallName) -> usize {
+        0
+    }
     /// Whether a camera's stream key has been revoked.
     fn is_stream_key_revoked(&self, _key: &str) -> bool {
         false

@@ -46,6 +46,10 @@ impl Authority for Keys {
         by_rules.filter(|&it| it == Withdrawal::Revoked).or(by_file).or(by_rules).or(by_key)
     }
 
+    fn withdrawn_tokens(&self, call: &CallName) -> usize {
+        self.calls.get(call).map_or(0, |it| it.rules.withdrawn_tokens())
+    }
+
     fn is_stream_key_revoked(&self, key: &str) -> bool {
         self.file().withdrawn.contains_key(&key_file::plain_spelling(key))
     }

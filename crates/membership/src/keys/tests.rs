@@ -135,13 +135,15 @@ fn a_token_for_a_prefix_gives_nothing_outside_it() {
 }
 
 #[test]
-fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone() {
+fn a_calls_rules_revoke_a_name_for_its_camera_too_and_leave_other_calls_alone() {
     let keys = Keys::parse(KEY).unwrap();
     let rights = [Right::Watch, Right::Publish];
     let [here, elsewhere] = ["hall", "yard"]
         .map(|call| keys.issue_to(Bearer::named("eve"), &call.parse().unwrap(), &rights, HOUR));
     change_rules(&keys, &hall(), |rules| _ = rules.revoked_viewers.insert("eve".into()));
-    assert_eq!(keys.withdrawal(&here, &hall(), Right::Publish), None);
+    assert_eq!(keys.withdrawal(&here, &hall(), Right::Publish), Some(Withdrawal::Revoked));
+    let unnamed = keys.issue(Some(&hall()), &rights, HOUR);
+    assert_eq!(keys.check(&unnamed, &hall(), Right::Publish), Ok(()));
     assert_eq!(
         (keys.withdrawal(&elsewhere, &"yard".parse().unwrap(), Right::Watch), keys.generation()),
         (None, 1)
@@ -190,9 +192,11 @@ fn a_revoked_name_loses_the_call_and_its_recordings_whatever_its_tokens_scope() 
     let call = "acme_hall".parse().unwrap();
     change_rules(&keys, &call, |rules| _ = rules.revoked_viewers.insert("eve".into()));
     for scope in ["acme_hall", "acme_*", "*"] {
-        let rights = [Right::Guide, Right::Read];
+        let rights = [Right::Guide, Right::Publish, Right::Administer];
         let token = keys.issue_to(Bearer::named("eve"), &scope.parse().unwrap(), &rights, HOUR);
-        for right in [Right::Watch, Right::Replay, Right::Read] {
+        for right in
+            rights.into_iter().chain([Right::Watch, Right::Replay, Right::Read, Right::Note])
+        {
             assert!(keys.check(&token, &call, right).is_err(), "{scope} {right}");
             assert_eq!(keys.withdrawal(&token, &call, right), Some(Withdrawal::Revoked));
         }

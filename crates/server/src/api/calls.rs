@@ -193,7 +193,7 @@ async fn list_calls(
             .ok_or(invalid("after is not the next of a page"))
     };
     let after = after.map(place).transpose()?;
-    let all = site.directory.within(&owner.scope).into_iter();
+    let all = site.directory.within(&owner.scope).into_iter().filter(|it| owner.owns(&it.0));
     let mut places: Vec<_> = all.map(|(name, created)| (Reverse(created), name)).collect();
     places.retain(|place| Some(place) > after.as_ref());
     let limit = limit.filter(|&limit| limit < places.len());

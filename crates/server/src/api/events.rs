@@ -79,6 +79,6 @@ async fn list_events(
     let last = events.last().map(|event| event.id.clone());
     let next = if reader.is_done() { last } else { Some(reader.through.clone()) };
     let may_be_short = reader.may_be_short();
-    events.retain(|event| owner.scope.covers(Some(&event.call)));
+    events.retain(|event| owner.owns(&event.call));
     Ok(Json(EventPage { events, may_be_short, next }))
 }

@@ -8,8 +8,8 @@ use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
 use panorelay_node::http::bearer;
-use panorelay_node::keys::{Scope, claimed_call, signed_part};
-use panorelay_proto::access::{Authority, Right};
+use panorelay_node::keys::{Keys, Scope, claimed_call, signed_part};
+use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::{BadCallName, CallName};
 use panorelay_proto::decisions::MAX_RULED;
 use panorelay_proto::room::Order;
@@ -66,15 +66,32 @@ pub struct Owner {
     pub scope: Scope,
     /// What recognises a retry of its request.
     pub request: Option<String>,
+    keys: Arc<Keys>,
+    /// The viewer that its token names.
+    viewer: Option<String>,
 }
 
 impl Owner {
+    /// Whether it may do everything to this call. One call of its scope may have revoked its name.
+    pub fn owns(&self, name: &CallName) -> bool {
+        let is_revoked = |viewer: &String| {
+            let call = self.keys.calls().get(&name.without_notebook());
+            call.is_some_and(|it| it.rules.revoked_viewers.contains(viewer))
+        };
+        self.scope.covers(Some(name)) && !self.viewer.as_ref().is_some_and(is_revoked)
+    }
+
     pub fn check(&self, name: &CallName) -> Answer<()> {
         if name.is_notebook() {
             return Err(invalid(BadCallName.to_string()));
         }
-        let is_covered = self.scope.covers(Some(name));
-        is_covered.then_some(()).ok_or(unauthorized("the token is not for this call"))
+        match self.owns(name) {
+            true => Ok(()),
+            false if self.scope.covers(Some(name)) => {
+                Err(unauthorized(Withdrawal::Revoked.to_string()))
+            }
+            false => Err(unauthorized("the token is not for this call")),
+        }
     }
 }
 
@@ -82,8 +99,9 @@ impl FromRequestParts<Arc<Site>> for Owner {
     type Rejection = Failure;
 
     async fn from_request_parts(head: &mut Parts, site: &Arc<Site>) -> Answer<Self> {
-        let scope = site.keys.owned(bearer(&head.headers), &OWNER_RIGHTS).map_err(unauthorized)?;
-        Ok(Self { scope, request: digest(head) })
+        let (keys, token) = (site.keys.clone(), bearer(&head.headers));
+        let scope = keys.owned(token, &OWNER_RIGHTS).map_err(unauthorized)?;
+        Ok(Self { scope, request: digest(head), viewer: keys.viewer(token), keys })
     }
 }
 

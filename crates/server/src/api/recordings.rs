@@ -105,12 +105,13 @@ async fn list_recordings(
     check_limit(query.limit)?;
     let after = query.after.as_ref().map(CallName::without_notebook);
     query.call.iter().chain(&after).try_for_each(|name| owner.check(name))?;
-    let scope = query.call.clone().map_or(owner.scope, Scope::Call);
+    let scope = query.call.clone().map_or(owner.scope.clone(), Scope::Call);
     let (_, spooled) = tokio::try_join!(site.directory.sync(), site.spooled(query.call.as_ref()))?;
     let Page { mut recordings, may_be_short, next } =
         block_in_place(|| find(&site.recordings_with(spooled), &scope, &query))?;
     recordings.retain(|it| {
         scope.covers(Some(&it.call))
+            && owner.owns(&it.call)
             && Some(it.end_ms) >= query.from_ms
             && query.to_ms.is_none_or(|to_ms| it.began_ms < to_ms)
     });

@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
+use panorelay_node::keys::Bearer;
 use rustix::process::Signal;
 
 use super::*;
@@ -288,4 +289,23 @@ fn known_issue_a_calls_life_can_be_extended() {
     service.ask(0, "POST calls", json!({ "name": "site", "valid_days": 1 }));
     let (status, _) = service.request(0, "PATCH calls/site", &json!({ "valid_days": 2 }));
     assert_eq!(status, 200, "its life is fixed");
+}
+
+#[test]
+fn a_revoked_name_no_longer_owns_that_call() {
+    let mut service = Service::new();
+    for name in ["acme_a", "acme_b"] {
+        service.ask(0, "POST calls", json!({ "name": name }));
+        assert!(service.publish(name, "--record --duration-s 1").succeeds());
+    }
+    service.ask(0, "POST calls/acme_a/revoke", json!({ "viewer": "ann" }));
+    let keys = Keys::load(&service.cluster.plan().keys_file().unwrap()).unwrap();
+    let (ann, rights) = (Bearer::named("ann"), [Right::Administer, Right::Publish, Right::Guide]);
+    service.token = keys.issue_to(ann, &"acme_*".parse().unwrap(), &rights, 99 * TIMEOUT);
+    let status = |name| {
+        service.retry(0, &format!("POST calls/{name}/tokens"), &json!({ "viewer": "bob" })).0
+    };
+    assert!(status("acme_a") == 401 && status("acme_b") < 300);
+    assert_eq!(each(&service.ask(0, "GET calls", NONE)["calls"], "name"), ["acme_b"]);
+    assert_eq!(each(&service.ask(0, "GET recordings", NONE)["recordings"], "call"), ["acme_b"]);
 }
