@@ -33,6 +33,12 @@ export { Viewer, type ViewerEvents } from "./viewer";
 export { hasHeadset } from "./xr/headset";
 export { loadReplay, ViewerElement };
 
-if (!customElements.get("panorelay-viewer")) {
+declare global {
+  interface HTMLElementTagNameMap {
+    "panorelay-viewer": ViewerElement;
+  }
+}
+
+if (globalThis.customElements && !customElements.get("panorelay-viewer")) {
   customElements.define("panorelay-viewer", ViewerElement);
 }

@@ -20,6 +20,14 @@ test("the player is at most 200 kB gzipped", () => {
   expect(gzippedBytes()).toBeLessThanOrEqual(200_000);
 });
 
+test("a server that renders pages can import the player", () => {
+  const script = `import "${new URL("panorelay.js", DIST)}"`;
+  const { stderr, status } = spawnSync("node", ["--input-type=module", "-e", script], {
+    encoding: "utf8",
+  });
+  expect([stderr, status]).toEqual(["", 0]);
+});
+
 test("a strict TypeScript project that imports the player gets its types", () => {
   const cwd = fileURLToPath(new URL("..", import.meta.url));
   const { stdout, status } = spawnSync("npx", ["tsc", "-p", "test/site"], {

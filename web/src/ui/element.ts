@@ -32,6 +32,9 @@ const SHORTCUTS: Record<string, string> = {
   b: "back",
 };
 
+/** A site that renders on its server imports the player there too, where no element exists. */
+const BaseElement: typeof HTMLElement = globalThis.HTMLElement ?? Object;
+
 /** Loads what plays recordings, which lies beside this script. */
 export const loadReplay = () => import("../replay/replay");
 
@@ -76,7 +79,7 @@ function transportOf(text: string | null): "websocket" | "webtransport" | undefi
  * `yaw`, `pitch`, `paused` and `link`. They are read when
  * the element joins a document, and `token` and `call-title` whenever they change.
  */
-export class ViewerElement extends HTMLElement {
+export class ViewerElement extends BaseElement {
   static readonly observedAttributes = ["token", "call-title"];
   /** The picture, while the element is in a document. */
   viewer: Viewer | undefined;

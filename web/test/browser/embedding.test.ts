@@ -6,6 +6,7 @@ import { createServer, type OutgoingHttpHeaders, request, type Server } from "no
 import { type AddressInfo, connect } from "node:net";
 import type { Browser, Frame, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
+import { installPlayer } from "./bundlers";
 import {
   Cluster,
   FAKE_MICROPHONE,
@@ -136,6 +137,18 @@ test("the guide's lines work on another site, also under the guide's policy", as
   const box = await page.locator("panorelay-viewer").boundingBox();
   expect(Number(box?.width) / Number(box?.height)).toBeCloseTo(16 / 9);
   await page.evaluate(() => viewer.room.setMicrophone(true));
+});
+
+test("the npm package plays a call with its messages, bundled as the guide says by Vite and by esbuild", async () => {
+  const element = snippet().replace(/<script.*/, "");
+  const project = await installPlayer(element, GUIDE);
+  for (const serve of [project.builtByVite, project.servedByVite, project.builtByEsbuild]) {
+    const page = await openPage(browser, await listen(await serve()));
+    await plays(page);
+    await page.locator("#written").waitFor();
+    expect(await page.evaluate("loadReplay().then((it) => typeof it.Replay)")).toBe("function");
+    await page.close();
+  }
 });
 
 test("it works where Trusted Types are required, and says so if its own are forbidden", async () => {

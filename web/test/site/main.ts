@@ -6,5 +6,6 @@ const canvas = document.createElement("canvas");
 const viewer = new Viewer(canvas, { relay: "/", call: "hall", delay: "shortest" });
 export const status: Status = viewer.status;
 viewer.on("turn", ({ sharpMs }) => sharpMs.toFixed());
+document.createElement("panorelay-viewer").viewer?.close();
 // @ts-expect-error: there is no such delay.
 new Viewer(canvas, { relay: "/", call: "hall", delay: "none" });
