@@ -53,13 +53,15 @@ export function askIn(dialog: HTMLDialogElement): Promise<string> {
 /** One element that shows an item. */
 export interface View<Item> {
   readonly element: HTMLElement;
+  /** Whether it holds work of the user's. It then stays in its list, even without its item. */
+  readonly isInUse?: boolean;
   /** An item that is not current is the last that was heard, and may have changed since. */
   show(item: Item, isCurrent: boolean): void;
 }
 
 /** Keeps a view for each item of a list, so that focus and selection survive a refresh. */
 export class List<Item> {
-  private readonly views = new Map<string, View<Item>>();
+  private readonly views = new Map<string, { view: View<Item>; item: Item }>();
   private items: readonly Item[] = [];
 
   constructor(
@@ -73,15 +75,21 @@ export class List<Item> {
     this.show(this.items, false);
   }
 
+  isInUse(item: Item): boolean {
+    return Boolean(this.views.get(this.keyOf(item))?.view.isInUse);
+  }
+
   show(items: readonly Item[], isCurrent = true): void {
     this.items = items;
     const keys = new Set(items.map(this.keyOf));
-    for (const [key, view] of this.views) {
-      if (!keys.has(key) && this.views.delete(key)) view.element.remove();
+    for (const [key, { view, item }] of this.views) {
+      if (keys.has(key)) continue;
+      if (view.isInUse) view.show(item, false);
+      else if (this.views.delete(key)) view.element.remove();
     }
     for (const [index, item] of items.entries()) {
-      const view = this.views.get(this.keyOf(item)) ?? this.create(item, index);
-      this.views.set(this.keyOf(item), view);
+      const view = this.views.get(this.keyOf(item))?.view ?? this.create(item, index);
+      this.views.set(this.keyOf(item), { view, item });
       const present = this.parent.children[index] ?? null;
       if (present !== view.element) this.parent.insertBefore(view.element, present);
       view.show(item, isCurrent);

@@ -54,7 +54,8 @@ export class GoLive {
     element.hidden = true;
     this.cameras.onchange = this.microphones.onchange = () => this.reopen();
     this.video.onresize = () => this.review();
-    find(element, ".start").onclick = () => this.want(!this.isWanted && this.isUsable);
+    find(element, ".start").onclick = () =>
+      this.lacksCamera ? this.reopen() : this.want(!this.isWanted && this.isUsable);
     find(element, ".leave").onclick = () => this.close();
     find(element, ".sphere").onclick = () => host.declareSphere?.();
     navigator.mediaDevices.addEventListener("devicechange", () => {
@@ -84,7 +85,7 @@ export class GoLive {
     this.review();
   }
 
-  private close(): void {
+  close(): void {
     this.want(false);
     this.element.hidden = true;
     this.reopen();
@@ -106,8 +107,6 @@ export class GoLive {
   }
 
   private async tick(): Promise<void> {
-    // The card goes when its call is deleted.
-    if (!this.element.isConnected && !this.element.hidden) this.close();
     setText(this.element, ".uplink", (await this.describeUplink?.().catch(() => "")) ?? "");
   }
 
@@ -173,6 +172,11 @@ export class GoLive {
     return this.stream.getVideoTracks()[0]?.readyState === "live" && this.video.videoWidth > 0;
   }
 
+  /** Whether the camera could not be opened, and only the user can have that tried again. */
+  private get lacksCamera(): boolean {
+    return !this.isWanted && Boolean(this.failure) && this.stream.getVideoTracks().length === 0;
+  }
+
   private get isUsable(): boolean {
     return this.hasPicture && !this.misfit && !this.call.closed_by;
   }
@@ -213,10 +217,10 @@ export class GoLive {
   private draw(): void {
     const { element, standing, isWanted, misfit, host } = this;
     const start = find(element, ".start");
-    setText(element, ".start", isWanted ? "Stop" : "Go live");
+    setText(element, ".start", isWanted ? "Stop" : this.lacksCamera ? "Try again" : "Go live");
     start.classList.toggle("primary", !isWanted);
     // A button that is truly disabled would lose the keyboard's focus.
-    start.ariaDisabled = String(!isWanted && !this.isUsable);
+    start.ariaDisabled = String(!isWanted && !this.isUsable && !this.lacksCamera);
     find(element, ".leave").hidden = isWanted;
     setText(element, ".progress", isWanted ? this.state() : "");
     const hasSound = this.stream.getAudioTracks().length > 0;

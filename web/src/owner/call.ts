@@ -98,6 +98,16 @@ export class CallCard implements View<Call> {
     find(element, ".guide").hidden = find(element, ".delete").hidden = !actions.owner;
   }
 
+  /** Whether *Go live* is open. */
+  get isInUse(): boolean {
+    return this.live?.element.hidden === false;
+  }
+
+  /** Closes *Go live*, which stops its broadcast and frees its camera. */
+  closeLive(): void {
+    if (this.isInUse) this.live?.close();
+  }
+
   show(call: Call, isCurrent = true): void {
     this.call = call;
     this.showState(isCurrent ? call : undefined);
@@ -107,7 +117,7 @@ export class CallCard implements View<Call> {
       if (!isBeingTyped) input.value = String(call[input.name as keyof Limits] ?? "");
     }
     find<HTMLInputElement>(this.element, ".projection").checked = Boolean(call.projection);
-    find(this.element, ".send").hidden = !call.whip_url || this.live?.element.hidden === false;
+    find(this.element, ".send").hidden = !call.whip_url || this.isInUse;
     this.live?.show(call);
     if (isCurrent) this.renewCodes();
   }

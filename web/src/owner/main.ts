@@ -98,9 +98,9 @@ function showOwner(): void {
       return withdraw(cards, error);
     });
     const found = listed.filter((call) => search.finds(call.name, call.title));
-    const shown = found.filter((call, index) => index < wanted || hasCamera(call));
-    cards.show(shown);
-    more.hidden = shown.length === found.length && !pager.hasMore;
+    const shown = new Set(found.filter((call, index) => index < wanted || hasCamera(call)));
+    cards.show(listed.filter((call) => shown.has(call) || cards.isInUse(call)));
+    more.hidden = shown.size === found.length && !pager.hasMore;
     search.field.hidden = listed.length < 2 && !search.isOn;
     setText(
       document,
@@ -236,7 +236,8 @@ function cardOf(api: Api, call: Call, open: boolean, search: Search): CallCard {
       card.element.open = false;
       search.field.scrollIntoView();
     },
-    remove: () => confirm(question) && act(api.request("DELETE", path)),
+    remove: () =>
+      confirm(question) && act(api.request("DELETE", path).then(() => card.closeLive())),
     limit: (change: Partial<Limits>) => act(api.request("PATCH", path, { body: change })),
   };
   const card: CallCard = new CallCard(call, open, { ...actionsOf(api, call, path), owner });

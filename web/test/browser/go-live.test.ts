@@ -137,6 +137,47 @@ test("a guide goes live on a phone by keyboard, is not heard twice, and gives wa
   await owner.getByRole("button", { name: "Go live", exact: true, disabled: true }).waitFor();
 });
 
+test("a broadcast that began after a refusal of the camera lasts, whatever the owner's page lists", async () => {
+  const site = await siteWithCamera(768, 384);
+  const owner = await site.makeCall("Hall");
+  await owner.setViewportSize(PHONE);
+  const { connections } = await spyOnSender(owner);
+  await owner.evaluate(() => {
+    navigator.mediaDevices.getUserMedia = () =>
+      Promise.reject(new DOMException("Permission denied", "NotAllowedError"));
+  });
+  await owner.getByRole("button", { name: "Go live with a USB camera" }).click();
+  const again = owner.getByRole("button", { name: "Try again" });
+  await again.waitFor();
+  await shoot(owner, "not-allowed");
+  await owner.evaluate(() => Reflect.deleteProperty(navigator.mediaDevices, "getUserMedia"));
+  await again.click();
+  await owner.getByRole("button", { name: "Go live", exact: true }).click();
+  await owner.getByText("You are live.").waitFor();
+
+  const titles = () => owner.locator(".call h2").allTextContents();
+  const states = () => connections.evaluate((all) => all.map((it) => it.signalingState));
+  await owner.getByLabel("Title").fill("Roof");
+  await owner.getByRole("button", { name: "New call" }).click();
+  await expect.poll(titles, PATIENT).toEqual(["Roof", "Hall"]);
+  await owner.getByLabel("Search").fill("Cellar");
+  await owner.getByText("No call has that title.").waitFor();
+  expect(await titles()).toEqual(["Hall"]);
+  await shoot(owner, "searching");
+  // A list leaves out the calls that are beyond its last page.
+  await owner.route("**/api/calls?*", (it) => it.fulfill({ json: { calls: [], next: null } }));
+  await owner.getByText("State unknown").waitFor();
+  await owner.unrouteAll();
+  await owner.getByLabel("Search").fill("");
+  await expect.poll(titles, PATIENT).toEqual(["Roof", "Hall"]);
+  expect(await states()).toEqual(["stable"]);
+
+  owner.on("dialog", (dialog) => dialog.accept());
+  await owner.locator(".call", { hasText: "Hall" }).locator(".delete").click();
+  await expect.poll(titles, PATIENT).toEqual(["Roof"]);
+  await expect.poll(states, PATIENT).toEqual(["closed"]);
+});
+
 test("a picture of other proportions is refused with the reason, until the owner says that it is a sphere", async () => {
   const site = await siteWithCamera(1024, 576);
   const owner = await site.makeCall("Theta");
