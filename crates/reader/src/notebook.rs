@@ -9,6 +9,7 @@ use panorelay_proto::recording::{CameraId, Extent, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 
 use crate::listing::Listing;
+use crate::take_name::TakeName;
 
 mod arrival;
 #[cfg(test)]
@@ -71,8 +72,8 @@ pub struct Notebook {
     pub takes: BTreeMap<TakeId, Pinnable>,
     /// Those deleted ones.
     pub deleted_takes: BTreeSet<TakeId>,
-    /// Those of them that have notes which are yet to be erased.
-    pub unerased_takes: BTreeSet<TakeId>,
+    /// The versions on those that are yet to be erased.
+    pub unerased: BTreeSet<TakeName>,
     /// The versions that a later one has replaced, and that are yet to be erased.
     pub replaced: Vec<(NoteId, Key)>,
     /// When each version was written, be it deleted or unfinished.
@@ -151,7 +152,7 @@ impl Notebook {
         for manifest in manifests {
             let take = manifest.take.id;
             if !manifest.deleted && self.deleted_takes.contains(&take) {
-                self.unerased_takes.insert(take);
+                self.unerased.insert(TakeName::of(&manifest.key()));
             }
             let (Some(id), Some(number)) = (manifest.stream, manifest.stream_ms) else { continue };
             self.stages.insert(manifest.key(), Stage::of(manifest));

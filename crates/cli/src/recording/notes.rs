@@ -75,13 +75,14 @@ pub fn delete(target: &Target) -> anyhow::Result<()> {
     if target.call.is_notebook() {
         return Ok(());
     }
-    let Notebook { unerased_takes, doubt, .. } = list(&target.source, &target.call)?;
-    for take in unerased_takes {
+    let Notebook { unerased: named, doubt, .. } = list(&target.source, &target.call)?;
+    let takes = BTreeSet::from_iter(named.iter().map(|it| it.take));
+    if !named.is_empty() {
         let all = target.source.request(Some(target.call.notebook()), Task::Delete);
-        let request = Request { take: Some(take), extent: Some(Extent::Visit), ..all };
+        let request = Request { named, extent: Some(Extent::Visit), ..all };
         target.source.start(request)?.try_for_each(|finding| finding.map(drop))?;
-        answer!("Deleted the notes on take {}", take.0);
     }
+    takes.iter().for_each(|take| answer!("Deleted the notes on take {}", take.0));
     ensure!(doubt.is_none(), doubt.unwrap_or_default());
     Ok(())
 }

@@ -69,7 +69,7 @@ fn a_note_is_gone_as_soon_as_its_take_is() {
     let mut book = Notebook { deleted_takes: [TakeId(5)].into(), ..Notebook::default() };
     book.add([version("a", 1, 3)].iter());
     assert_eq!((standing(&book), book.deleted.len()), (vec![], 1));
-    assert_eq!(book.unerased_takes, [TakeId(5)].into());
+    assert_eq!(book.unerased, [TakeName::of(&version("a", 1, 3).key())].into());
 }
 
 #[test]

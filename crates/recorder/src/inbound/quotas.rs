@@ -23,8 +23,10 @@ enum Item {
 
 impl Item {
     /// How often a call may have one more.
-    fn interval(self) -> TimeDelta {
+    fn interval(self, call: &CallName) -> TimeDelta {
         match self {
+            // The API allows a change of a note each second, and that is two takes.
+            Self::Take if call.is_notebook() => TimeDelta::ms(250),
             // A camera that keeps crashing begins a take every second or two.
             Self::Take => TimeDelta::ms(1000),
             // A deletion's entry may never have known the take, and waits a tick for each.
@@ -54,8 +56,8 @@ impl Quotas {
     /// Charges a call for one item, if it can afford that.
     fn grant(&mut self, now: Time, call: &CallName, item: Item) -> bool {
         let full_at = self.full_at.entry((call.clone(), item)).or_insert(now);
-        let charged = now.max(*full_at) + item.interval();
-        let is_granted = charged <= now + item.interval() * BURST;
+        let charged = now.max(*full_at) + item.interval(call);
+        let is_granted = charged <= now + item.interval(call) * BURST;
         if is_granted {
             *full_at = charged;
         }
@@ -88,5 +90,19 @@ impl Quotas {
             return full("too many takes of this call that the relay never knew are being deleted");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_notebook_may_keep_up_two_takes_a_second() {
+        let (mut quotas, call) = (Quotas::default(), "hall".parse::<CallName>().unwrap());
+        let mut keeps_up = |call: &CallName| {
+            (0..1200).all(|nth| quotas.grant(Time(0) + TimeDelta::ms(500 * nth), call, Item::Take))
+        };
+        assert!(keeps_up(&call.notebook()) && !keeps_up(&call));
     }
 }

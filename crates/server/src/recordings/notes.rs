@@ -119,9 +119,9 @@ impl Recordings {
         Ok(())
     }
 
-    /// Erases a note with all its versions, and any that is being saved, or else only the one version.
-    pub(crate) fn erase_note(&self, version: &Key, extent: Extent) -> io::Result<()> {
-        self.delete_take(&version.call, (TakeName::of(version), extent))
+    /// Erases a note with all its versions, and any that is being saved.
+    pub(crate) fn erase_note(&self, version: &Key) -> io::Result<()> {
+        self.delete_take(&version.call, (TakeName::of(version), Extent::Visit))
     }
 
     /// Erases the notes of a call's deleted takes, and versions that have been replaced. Returns the notes that are left.
@@ -135,9 +135,13 @@ impl Recordings {
         if book.doubt.is_some() {
             return Ok(());
         }
-        for &take in &book.unerased_takes {
-            self.delete_take(&call.notebook(), (TakeName::number(take), Extent::Visit))?;
+        let replaced = book.replaced.iter().map(|(_, key)| TakeName::of(key)).collect();
+        for (named, extent) in [(book.unerased.clone(), Extent::Visit), (replaced, Extent::Take)] {
+            if !named.is_empty() {
+                let all = self.request(Some(&call.notebook()), Task::Delete);
+                self.carry_out(Request { named, extent: Some(extent), ..all })?;
+            }
         }
-        book.replaced.iter().try_for_each(|(_, key)| self.erase_note(key, Extent::Take))
+        Ok(())
     }
 }

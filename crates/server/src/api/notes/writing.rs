@@ -11,7 +11,6 @@ use base64::prelude::BASE64_STANDARD;
 use panorelay_proto::access::Authority;
 use panorelay_proto::note::{Author, MAX_NOTE_CHARS, MAX_PICTURE_BYTES, Note, NoteId, NotePart};
 use panorelay_proto::post::{plain_name, plain_text};
-use panorelay_proto::recording::Extent;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::Notebook;
 use serde::{Deserialize, Deserializer};
@@ -306,7 +305,7 @@ pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
     asker.rights.check_take(key.take, &|it| place_of(&book, it)).map_err(|_| missing())?;
     // A deletion that is sent again sees to it that the first one lasts.
     let (recordings, take) = (asker.site.recordings(), key.take);
-    asker.site.notes.run(move || recordings.erase_note(&key, Extent::Visit)).await?;
+    asker.site.notes.run(move || recordings.erase_note(&key)).await?;
     announce_deletion(&asker, id, take);
     if stands { Ok(StatusCode::NO_CONTENT) } else { Err(missing()) }
 }
@@ -354,8 +353,11 @@ async fn confirm(asker: &Asker, id: NoteId) -> Answer<Shown> {
         Err(_) => asker.known_notes().await?,
     };
     // The note's recording may have been deleted while it was being saved.
-    if !book.replaced.is_empty() || !book.unerased_takes.is_empty() {
-        let (site, call, book) = (asker.site.clone(), asker.call.clone(), book.clone());
+    if book.replaced.iter().any(|it| it.0 == id) || !book.unerased.is_empty() {
+        let (site, call, mut book) =
+            (asker.site.clone(), asker.call.clone(), Notebook::clone(&book));
+        // Each other change erases what it has replaced itself.
+        book.replaced.retain(|it| it.0 == id);
         tokio::spawn(async move {
             let recordings = site.recordings();
             if let Err(error) = site.notes.run(move || recordings.tidy_listed(&call, &book)).await {

@@ -223,3 +223,26 @@ fn verify_fails_if_the_archive_has_lost_a_note() {
     fs::remove_dir_all(trial.archive().join("frames/source@notes")).unwrap();
     assert!(!Process::start(&verify).succeeds());
 }
+
+#[test]
+#[should_panic(expected = "the other cluster's note is left out")]
+fn known_issue_a_relay_lists_the_notes_that_another_cluster_adds_to_a_shared_archive() {
+    let trial = Trial::new(0);
+    let flags = format!(" --archive {} --trust-archive-disk", trial.archive().display());
+    let other = Service::with(&flags);
+    assert!(texts(&other, 0, "unrecorded").is_empty());
+    trial.service.ask(0, "POST calls/unrecorded/notes", note(trial.take, "Elsewhere"));
+    let verify =
+        format!("recording verify unrecorded@notes --archive {}", trial.archive().display());
+    eventually("the archive has it", || {
+        is_in_files(&trial.archive(), "Elsewhere") && Process::start(&verify).succeeds()
+    });
+    eventually("a relay that is new to the call has it", || {
+        texts(&other, 1, "unrecorded") == ["Elsewhere"]
+    });
+    assert_eq!(
+        texts(&other, 0, "unrecorded"),
+        ["Elsewhere"],
+        "the other cluster's note is left out"
+    );
+}
