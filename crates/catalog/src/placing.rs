@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use panorelay_proto::recording::{Extent, Key, Manifest, StreamId, VisitTag};
+use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 
@@ -96,10 +97,16 @@ impl<'a> Call<'a> {
 
     fn spread_deletions(&mut self) {
         let tombstones = self.takes.iter().filter(|it| it.extent == Some(Extent::Visit));
-        let deleted: BTreeSet<_> = tombstones.filter_map(Whole::of).collect();
+        let mut deleted = BTreeMap::<_, Option<u64>>::new();
+        for (whole, at_ms) in tombstones.filter_map(|it| Some((Whole::of(it)?, it.deleted_ms))) {
+            deleted.entry(whole).and_modify(|it| *it = at_ms.max(*it)).or_insert(at_ms);
+        }
         for take in self.takes.iter_mut().filter(|it| it.visit.is_some()) {
-            if Whole::of(take).is_some_and(|it| deleted.contains(&it)) {
+            if let Some(&at_ms) = Whole::of(take).and_then(|it| deleted.get(&it))
+                && take.extent != Some(Extent::Visit)
+            {
                 take.delete(Extent::Visit);
+                take.deleted_ms = at_ms;
             }
         }
     }
@@ -174,11 +181,11 @@ impl<'a> Call<'a> {
         if let Some(before) = continued.filter(|_| self.takes[take].began_ms.is_none()) {
             self.takes[take].began_ms = Some(self.takes[before].captured_ms().end);
         }
-        if kin.is_some_and(|it| self.takes[it].extent == Some(Extent::Visit)) {
-            self.takes[take].delete(Extent::Visit);
+        if let Some(kin) = kin.filter(|&it| self.takes[it].extent == Some(Extent::Visit)) {
+            self.share_deletion(take, kin);
         }
         let own = self.new_tag(take);
-        let joined = kin.or_else(|| self.neighbour(take)).and_then(|it| self.takes[it].visit);
+        let joined = kin.or_else(|| self.companion(take)).and_then(|it| self.takes[it].visit);
         let tag = match joined {
             Some(joined) if self.is_old(take) => VisitTag { id: joined.id, ..own },
             joined => joined.unwrap_or(own),
@@ -188,6 +195,17 @@ impl<'a> Call<'a> {
         if self.is_old(take) && (joined.is_none() || self.migrated.contains_key(&tag.id)) {
             self.name_by_lowest(take, tag.id, own.id);
         }
+    }
+
+    /// Gives a take the tombstone of its stream. Its camera needs its date too, to find what it has filmed later.
+    fn share_deletion(&mut self, take: usize, kin: usize) {
+        let Manifest { deleted_ms, began_ms, take: Take { id, .. }, .. } = self.takes[kin];
+        let own = &mut self.takes[take];
+        own.delete(Extent::Visit);
+        own.deleted_ms = deleted_ms;
+        // A take from a spool has no age, but the other shows how wrong its camera's clock is.
+        let corrected = || began_ms?.checked_add(own.take.id.0)?.checked_sub(id.0);
+        own.began_ms = own.began_ms.or_else(corrected);
     }
 
     /// Earlier releases gave a recording the lowest of its takes' numbers.
@@ -215,13 +233,15 @@ impl<'a> Call<'a> {
         // A take can be placed long after it began, and its call may have been made meanwhile.
         let is_of_call = made_ms / 1000 >= terms.created_s
             || ages.get(&manifest.key()).is_some_and(|&age| age < JUST_BEGUN);
+        // An upload is of the call that it is sent to, and of none of its terms.
+        let is_upload = manifest.source_visit.is_some();
         let is_foreign = foreign.contains(&manifest.take.id);
         VisitTag {
             id: id.unwrap_or_default(),
             // Without a term no later take joins it, and its owner's tag wins when manifests merge.
-            term: (is_in_term && !is_foreign).then(|| terms.present()),
+            term: (is_in_term && !is_foreign && !is_upload).then(|| terms.present()),
             cluster: if is_foreign { Some(VisitTag::OTHER_CLUSTER) } else { *cluster },
-            call_made_s: if is_of_call { terms.created_s } else { 0 },
+            call_made_s: if is_of_call || is_upload { terms.created_s } else { 0 },
         }
     }
 
@@ -259,6 +279,13 @@ impl<'a> Call<'a> {
         };
         let sibling = || self.by_rank.iter().rev().map(|&(_, it)| it).find(is_sibling);
         continued.filter(is_bond).or_else(sequel).or_else(sibling)
+    }
+
+    /// A take of another stream whose visit this one joins.
+    fn companion(&self, take: usize) -> Option<usize> {
+        let Some(source) = self.takes[take].source_visit else { return self.neighbour(take) };
+        let is_kept = |it: &Manifest| it.visit.is_some() && !it.deleted;
+        self.takes.iter().position(|it| it.source_visit == Some(source) && is_kept(it))
     }
 
     /// The take just before or after this one, if no end, deletion or long pause lies between them.

@@ -61,6 +61,10 @@ pub struct Record {
     stream_ms: Option<u64>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     stream_leap: Option<(Frame, u64)>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub deleted_ms: Option<u64>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    source_visit: Option<StreamId>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -136,6 +140,8 @@ impl Record {
             stream: None,
             stream_ms: None,
             stream_leap: None,
+            deleted_ms: None,
+            source_visit: None,
             is_retired: false,
         }
     }
@@ -220,6 +226,8 @@ impl Record {
             doubted_end,
             archived,
             deleted: self.deleted,
+            deleted_ms: self.deleted_ms,
+            source_visit: self.source_visit,
             ..Manifest::new(key.call.clone(), self.take.clone())
         };
         self.relays().into_iter().for_each(|relay| manifest.add_holder(relay));
@@ -262,6 +270,8 @@ impl Record {
         self.stream = merged.stream;
         self.stream_ms = merged.stream_ms;
         self.stream_leap = merged.stream_leap;
+        self.source_visit = merged.source_visit;
+        self.deleted_ms = merged.deleted_ms;
         self.imports.extend(&manifest.imports);
         if self.progress.saved.covers(&manifest.saved) {
             self.ends = Ends::of(&merged);
@@ -283,6 +293,7 @@ impl Record {
         self.belonging.visit = self.belonging.visit.or(placed.visit.filter(|_| !self.deleted));
         if placed.deleted && self.belonging.visit == placed.visit {
             self.delete(placed.extent);
+            self.deleted_ms = self.deleted_ms.max(placed.deleted_ms);
         }
     }
 

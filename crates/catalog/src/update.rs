@@ -49,6 +49,8 @@ pub struct Update<'a> {
     /// Whether it will go on committing through its progress key.
     pub is_writer: bool,
     pub deletes: Option<Extent>,
+    /// The date, in milliseconds since 1970.
+    pub wall_clock_ms: u64,
     /// The final manifest that it has put in the archive.
     pub retired: Option<&'a Manifest>,
     pub inspection: Option<&'a Inspection>,
@@ -70,6 +72,9 @@ impl Update<'_> {
             record.place(placed);
         }
         if self.deletes.is_some_and(|extent| !record.has_outgrown(self.key, extent)) {
+            if self.deletes >= Some(Extent::Take) && self.deletes > record.belonging.extent {
+                record.deleted_ms = record.deleted_ms.max(Some(self.wall_clock_ms));
+            }
             record.delete(self.deletes);
         }
         if let Some(commit) = self.commit.filter(|_| !record.deleted) {

@@ -28,6 +28,7 @@ const MAX_ENTRY_BYTES: usize = 1024;
 /// What a transaction is made from.
 pub struct Turn<'a> {
     pub now: Time,
+    pub wall_clock_ms: u64,
     pub config: &'a Config,
     pub inventory: &'a dyn Inventory,
     pub is_ready: bool,
@@ -270,6 +271,7 @@ impl Writer {
             is_writer: (demands.commit.as_ref())
                 .map_or(job.stays_attached(turn.now), |commit| !commit.manifest.is_closed()),
             deletes: demands.deletions.iter().map(|it| it.extent).chain(refusal).max(),
+            wall_clock_ms: turn.wall_clock_ms,
             retired: demands.retired.as_ref(),
             inspection: demands.inspection.as_ref(),
         };

@@ -231,7 +231,7 @@ pub fn run(args: Args) -> Outcome {
         identity: identity.clone(),
         keys: keys.clone(),
         terms: Box::new(move |call| {
-            known.as_ref().and_then(|it| it.terms(call)).unwrap_or_default()
+            known.as_ref().map(|it| it.terms(call, Default::default())).unwrap_or_default()
         }),
         entries: entries.clone(),
         trust: trust.clone(),

@@ -12,7 +12,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_publisher::{
     Config, Publisher, RENUMBER_STEP, Refused, Report, StreamDeleted, Unfinished, combine,
     new_stream_id, new_take_id,
@@ -125,6 +125,7 @@ fn publish_streams(
         let id = take_id(registry, call, &stream, last_id);
         last_id = Some(id);
         registry.set_take(call, last_id);
+        let accepted = accepted_at(&stream);
         let feed = Feed::new(registry.clone(), call.clone(), stream, successor.clone());
         // However hard its pictures are to encode, a call cannot take the cores of the others.
         let pool =
@@ -141,6 +142,7 @@ fn publish_streams(
                     publisher.insert(Publisher::start(
                         Config { age, stream: stream_id, ..config(registry, call, record) },
                         take,
+                        accepted,
                     )?)
                 }
             };
@@ -159,6 +161,16 @@ fn publish_streams(
         last_id = last_id.max(publisher.as_ref().and_then(Publisher::renumbered));
     }
     Ok(None)
+}
+
+/// When a stream was accepted, if it has had no other connection or tiler. Its front and this tiler have both noted
+/// that, and the earlier counts, since what came before an end must be saved.
+fn accepted_at(stream: &Stream) -> Option<Time> {
+    let setup = stream.input.account().setup()?;
+    let by_front = Duration::from_millis(new_take_id().0.saturating_sub(setup.first_take.0));
+    let age = TimeDelta::secs(by_front.max(stream.closer.age()).as_secs_f64());
+    let is_first = setup.offset_s == 0.0 && stream.closer.sent_until_ms().is_none();
+    is_first.then(|| clock::now() - age)
 }
 
 /// The number of a stream's take, which ranks it against the takes of other ingests.
@@ -219,6 +231,7 @@ fn report(registry: &Registry, call: &CallName, report: Report) {
         Report::Carried(true)
         | Report::Renumbered(_)
         | Report::StreamDeleted(_)
+        | Report::TooLate(_)
         | Report::Ended
         | Report::Progress(_) => {}
     }

@@ -35,6 +35,8 @@ pub enum Verdict {
     Unusable,
     /// The recording of its stream has been deleted.
     Deleted(StreamId),
+    /// Its stream was accepted after its call had been ended.
+    TooLate(StreamId),
 }
 
 /// Why a tiler lets go of a share that another may well be able to take.
@@ -125,6 +127,11 @@ impl Closer {
         self.traffic.lock().written_at
     }
 
+    /// How long ago it began.
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
     /// For how long it has brought nothing.
     pub fn silence(&self) -> Duration {
         self.written_at().unwrap_or(self.began).elapsed()
@@ -196,10 +203,11 @@ impl Closer {
         self.writer_alive.strong_count() == 0
     }
 
-    /// Notes what its tiler has made of it. Only a deletion overrules an earlier verdict.
+    /// Notes what its tiler has made of it. Only an erasure overrules an earlier verdict.
     pub fn judge(&self, verdict: Verdict) {
         let own = &mut self.progress.lock().verdict;
-        if *own == Verdict::Pending || matches!(verdict, Verdict::Deleted(_)) {
+        if *own == Verdict::Pending || matches!(verdict, Verdict::Deleted(_) | Verdict::TooLate(_))
+        {
             *own = verdict;
         }
     }

@@ -43,6 +43,8 @@ pub struct CallTerms {
     pub salts: Vec<u64>,
     /// Whether it takes cameras.
     pub is_open: bool,
+    /// A number that changes whenever it is ended or opened again. No stream goes on across that.
+    pub term: u64,
     /// When its own key stops admitting cameras. The key itself has room only for the day.
     pub expires_s: Option<u64>,
     /// The most pixels around the horizon, if its owner has set that.
@@ -59,6 +61,7 @@ impl Default for CallTerms {
         Self {
             salts: vec![0],
             is_open: true,
+            term: 0,
             expires_s: None,
             width: None,
             standby: None,

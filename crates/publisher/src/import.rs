@@ -19,13 +19,28 @@ pub struct SpooledTake {
     pub lacking: FrameSet,
 }
 
-/// Puts one fetched take into the spool of a call. `before` is the take that came before it in the file.
+/// The date that a fetched take is given, in milliseconds since 1970. `before` is the take that came before it in the
+/// file, with its date.
+///
+/// A recording is dated by the number of its first take. A later take's number may have been counted on from that.
+pub fn date_fetched(source: &Manifest, before: Option<&(Manifest, u64)>) -> u64 {
+    let dated = before
+        .filter(|(it, _)| is_same_recording(it, source))
+        .and_then(|(it, date_ms)| date_ms.checked_add(source.began_ms?)?.checked_sub(it.began_ms?));
+    dated.unwrap_or(source.take.id.0)
+}
+
+fn is_same_recording(one: &Manifest, other: &Manifest) -> bool {
+    one.visit_id().is_some() && one.visit_id() == other.visit_id()
+}
+
+/// Puts one fetched take into the spool of a call. `before` is as for [`date_fetched`].
 ///
 /// The take's new name follows from what it holds, so that a second import finishes the first and adds nothing.
 pub fn spool_fetched(
     config: &Config,
     source: &Manifest,
-    before: Option<&Manifest>,
+    before: Option<&(Manifest, u64)>,
     frames: impl Iterator<Item = anyhow::Result<RecordedFrame>>,
 ) -> anyhow::Result<SpooledTake> {
     spool(config, source, |first| begin(config, source, before, first), frames)
@@ -80,26 +95,29 @@ fn checkpoint(spool: &mut CallSpool, state: &TakeState, needed: &FrameSet) {
     spool.serve(&key, SpoolRequest::Checkpoint { state, needed: needed.clone(), sync: false });
 }
 
-/// The state of a take that keeps the source's number, and with it the source's date.
+/// The state of a take that keeps the source's number, and states its date and the source's visit.
 fn begin(
     config: &Config,
     source: &Manifest,
-    before: Option<&Manifest>,
+    before: Option<&(Manifest, u64)>,
     first: &RecordedFrame,
 ) -> Box<TakeState> {
     // Only those who have the file know a frame's digest, so no other camera can add to the take.
     let name = format!("{} {} {:?}", source.key(), source.saved, first.digest());
     let secret = TakeSecret::new(name.as_bytes());
     let stream = source.stream.map_or_else(|| source.key().to_string(), |it| it.to_string());
-    let is_same_recording =
-        |it: &&Manifest| it.visit_id().is_some() && it.visit_id() == source.visit_id();
+    let visit = source.visit.map(|it| format!(" of {} {} {:?}", source.call, it.id, it.cluster));
+    let (began_ms, before) = (date_fetched(source, before), before.map(|it| &it.0));
+    let name_of = |what: String| StreamId::new(format!("import of {what}").as_bytes());
     let manifest = Manifest {
         is_upload: true,
         // The source's stream may have been deleted in this very cluster.
-        stream: Some(StreamId::new(format!("import of {stream}").as_bytes())),
+        stream: Some(name_of(format!("{stream}{}", visit.as_deref().unwrap_or_default()))),
+        source_visit: visit.map(name_of),
+        began_ms: Some(began_ms),
         stream_ms: source.stream_ms,
         stream_leap: source.stream_leap,
-        continues: before.filter(is_same_recording).map(|it| it.take.id),
+        continues: before.filter(|it| is_same_recording(it, source)).map(|it| it.take.id),
         follows: before.map(|it| it.take.id),
         span_ms: Some(source.length_ms()),
         ..Manifest::new(config.call.clone(), source.take.clone())
@@ -116,6 +134,7 @@ pub(crate) fn new_state(manifest: Manifest, secret: TakeSecret) -> Box<TakeState
         end: 0,
         unsaved: FrameSet::default(),
         unconfirmed: Vec::new(),
+        filming: Default::default(),
         unconfirmed_by_level: Default::default(),
     })
 }

@@ -56,11 +56,14 @@ pub struct Publisher {
 
 impl Publisher {
     /// Starts dialling. What earlier publishers of the call have left in the spool is saved behind `take`.
-    pub fn start(config: Config, take: Take) -> anyhow::Result<Self> {
+    ///
+    /// If the take is the first of its stream, `accepted` is when that began to arrive, or earlier.
+    pub fn start(config: Config, take: Take, accepted: Option<Time>) -> anyhow::Result<Self> {
         let mut tally = Tally::new(clock::now());
         announce(&config, &take, &mut tally);
         let mut camera = Camera::new(clock::now(), camera_config(&config, take));
         camera.backdate(config.age);
+        accepted.into_iter().for_each(|at| camera.note_accepted(at));
         Self::with(open_spool(&config), config, camera, tally)
     }
 

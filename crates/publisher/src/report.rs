@@ -17,6 +17,8 @@ pub enum Report {
     Renumbered(TakeId),
     /// The recording of this stream has been deleted. It may be one that an earlier publisher left in the spool.
     StreamDeleted(StreamId),
+    /// This stream was accepted after its call had been ended. Whoever keeps its log erases that.
+    TooLate(StreamId),
     /// Relays say that the call has been ended.
     Ended,
     /// The totals, every second.

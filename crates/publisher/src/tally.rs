@@ -151,6 +151,10 @@ impl Tally {
                     None => self.deleted_takes.push(take),
                 }
             }
+            Output::TooLate(stream) => {
+                self.reports.push(Report::TooLate(stream));
+                self.notice("Nothing is recorded, since the call had been ended before");
+            }
             Output::Voice(..) | Output::TookOver(_) => {}
         }
     }

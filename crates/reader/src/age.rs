@@ -44,7 +44,12 @@ impl Listing {
         let Range { start: began_ms, end: end_ms } = manifest.captured_ms();
         let heard_ms = manifest.heard_ms.unwrap_or(u64::MAX);
         // A take that names no camera was dated when a relay was upgraded, perhaps by that one alone.
-        let gone_ms = if manifest.camera.is_some() { heard_ms } else { heard_ms.max(end_ms) };
+        let gone_ms = match manifest.camera {
+            None => heard_ms.max(end_ms),
+            // What relays have heard of an upload is its importer, and not its camera.
+            Some(_) if manifest.source_visit.is_some() && manifest.is_closed() => end_ms,
+            Some(_) => heard_ms,
+        };
         let quiet = Duration::from_millis(now_ms.saturating_sub(gone_ms));
         let is_superseded = || {
             let mut others = self.takes.range(Key::of_call(&manifest.call)).map(|(_, it)| it);

@@ -53,10 +53,15 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// The takes that a camera could come back to go first, and earlier tombstones last.
+    /// Visit by visit. The takes that a camera could come back to go first, and earlier tombstones last.
     pub fn order(listing: &Listing) -> VecDeque<Key> {
         let mut takes = Vec::from_iter(listing.takes.values().map(|it| &it.manifest));
-        takes.sort_by_key(|it| (it.deleted, it.is_ended_by_camera()));
+        let open = listing.kept().map(|it| &it.manifest).filter(|it| !it.is_ended_by_camera());
+        let open = BTreeSet::from_iter(open.map(|it| (&it.call, it.visit_id())));
+        takes.sort_by_key(|it| {
+            let visit = (&it.call, it.visit_id());
+            (it.deleted, !open.contains(&visit), visit, it.is_ended_by_camera())
+        });
         takes.into_iter().map(|it| it.key()).collect()
     }
 

@@ -168,7 +168,7 @@ fn start_ingest(
         ports: config.ingest_ports,
         identity: identity.clone(),
         keys: cluster.keys.clone(),
-        terms: Box::new(move |call| known.terms(call).unwrap_or_else(unknown)),
+        terms: Box::new(move |call| known.terms(call, unknown())),
         entries: relays.entries().into(),
         trust: cluster.trust.clone(),
         tiling: config.tiling,

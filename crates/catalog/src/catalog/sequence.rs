@@ -78,6 +78,7 @@ impl Catalog {
         let (relays, mut output) = (self.relay_count(), Output::default());
         let turn = Turn {
             now,
+            wall_clock_ms,
             config: &self.config,
             inventory,
             is_ready: self.view.is_ready(),

@@ -10,7 +10,7 @@ use panorelay_proto::recording::{RecordMode, StreamId};
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, USUAL_CHAIN_FRAMES};
-use panorelay_proto::units::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_publisher::{Config, Publisher, Report};
 
 use super::spool::SpoolArgs;
@@ -133,6 +133,15 @@ pub(super) fn record_mode(text: &str) -> Result<RecordMode, &'static str> {
     }
 }
 
+/// Why nothing more of a stream is to be saved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Erasure {
+    /// Its recording has been deleted.
+    Deleted,
+    /// Its call had been ended before it began.
+    TooLate,
+}
+
 impl Args {
     pub(super) fn layout(&self) -> Layout {
         let usual = match self.projection {
@@ -145,13 +154,13 @@ impl Args {
         layout
     }
 
-    /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C. `on_deletion` is told
+    /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C. `on_erasure` is told
     /// of each stream whose recording has been deleted, before the publisher fails for that.
     pub(super) fn start(
         &self,
         take: Take,
         stream: StreamId,
-        on_deletion: impl Fn(StreamId) + Send + 'static,
+        on_erasure: impl Fn(StreamId, Erasure) + Send + 'static,
     ) -> anyhow::Result<Publisher> {
         let (stop, ends) = (Stop::listen()?, self.duration_s.map(|length| clock::now() + length));
         let should_stop = move || stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends);
@@ -159,10 +168,12 @@ impl Args {
         config.saving.spool.take_if(|_| self.record.is_none());
         let print = config.report;
         let report = Box::new(move |report| match report {
-            Report::StreamDeleted(stream) => on_deletion(stream),
+            Report::StreamDeleted(stream) => on_erasure(stream, Erasure::Deleted),
+            Report::TooLate(stream) => on_erasure(stream, Erasure::TooLate),
             other => print(other),
         });
-        Publisher::start(Config { stream, report, ..config }, take)
+        // Its input may have begun with the process.
+        Publisher::start(Config { stream, report, ..config }, take, Some(Time(0)))
     }
 
     pub(super) fn config(
@@ -176,6 +187,7 @@ impl Args {
             Report::Carried(true)
             | Report::Renumbered(_)
             | Report::StreamDeleted(_)
+            | Report::TooLate(_)
             | Report::Ended => {}
             Report::Carried(false) => complain!("WARNING: no relay answers"),
             Report::Progress(progress) => {

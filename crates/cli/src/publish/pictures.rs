@@ -17,7 +17,7 @@ use panorelay_publisher::{
     Destination, Publisher, StreamDeleted, Unfinished, combine, new_stream_id, new_take_id,
 };
 
-use super::args::{Args, DEFAULT_FPS};
+use super::args::{Args, DEFAULT_FPS, Erasure};
 use crate::failure::bad_input;
 use crate::output::{complain, say};
 
@@ -114,10 +114,10 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     }
 }
 
-/// Erases the `log` of a stream whose recording has been deleted. What still arrives is a new stream.
-fn on_deletion(log: Weak<StreamLog>) -> impl Fn(StreamId) + Send {
-    move |stream| match log.upgrade().filter(|it| it.setup().stream == Some(stream)) {
-        Some(log) if log.has_ended() => log.discard(),
+/// Erases the `log` of a stream that is not to be saved. What still arrives after a deletion is a new stream.
+fn on_erasure(log: Weak<StreamLog>) -> impl Fn(StreamId, Erasure) + Send {
+    move |stream, why| match log.upgrade().filter(|it| it.setup().stream == Some(stream)) {
+        Some(log) if log.has_ended() || why == Erasure::TooLate => log.discard(),
         Some(log) => log.begin_anew(new_stream_id(), new_take_id()),
         None => {}
     }
@@ -163,7 +163,7 @@ fn take(
         Some(publisher) => {
             publisher.begin(take, args.record.unwrap_or_default(), stream).map(|()| publisher)?
         }
-        None => publisher.insert(args.start(take, stream, on_deletion(log))?),
+        None => publisher.insert(args.start(take, stream, on_erasure(log))?),
     };
     publisher.run(live)
 }
@@ -178,7 +178,7 @@ pub fn pre_encoded(args: &Args, path: &Path) -> anyhow::Result<()> {
         PreEncodedLoop::load(path, &format).map_or_else(|| encode_loop(path, &format), Ok)?;
     let take = stored.take(new_take_id());
     let (mut id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
-    let mut publisher = args.start(take, new_stream_id(), drop)?;
+    let mut publisher = args.start(take, new_stream_id(), |_, _| ())?;
     publisher.describe(stored.catalog(id))?;
     let mut frame = 0;
     while publisher.wait_until(clock::now())? {

@@ -17,7 +17,7 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
     let new_source =
         |id: TakeId| Source::new(id, footage, Structure::default(), Payload::Random, id.0);
     let mut source = new_source(id);
-    let mut publisher = args.start(source.take().clone(), new_stream_id(), drop)?;
+    let mut publisher = args.start(source.take().clone(), new_stream_id(), |_, _| ())?;
     let mut started = clock::now();
     loop {
         if let Some(id) = publisher.take_due_number() {

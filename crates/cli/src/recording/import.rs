@@ -12,7 +12,8 @@ use panorelay_proto::recording::{CameraId, Manifest, RecordMode};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{
-    Config, Publisher, Report, Saving, Spool, SpooledTake, Unfinished, new_stream_id, spool_fetched,
+    Config, Publisher, Report, Saving, Spool, SpooledTake, Unfinished, date_fetched, new_stream_id,
+    spool_fetched,
 };
 use panorelay_reader::{Finding, Request, Task};
 
@@ -52,7 +53,7 @@ pub fn run(args: Args) -> Outcome {
     let folder = scratch.path().to_owned();
     Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
 
-    let mut before: Option<Manifest> = None;
+    let mut before: Option<(Manifest, u64)> = None;
     let mut notes = NoteImport::new(&args.cluster);
     while let Some(record) = records.next() {
         let Record::Manifest(source) = record? else {
@@ -99,7 +100,8 @@ pub fn run(args: Args) -> Outcome {
             );
         }
         say!("Imported take {take} into {call}");
-        before = Some(*source);
+        let date_ms = date_fetched(&source, before.as_ref());
+        before = Some((*source, date_ms));
     }
     if notes.finish()? == 0 && before.is_none() {
         return Err(bad_input(format!("{} has no frames", args.file.display())));

@@ -37,7 +37,7 @@ fn publish_after(cluster: &LocalCluster, call: &str, id: TakeId, wait: impl FnOn
         has_successor: Box::new(|| false),
         report: Box::new(drop),
     };
-    let mut publisher = Publisher::start(config, source.take().clone()).unwrap();
+    let mut publisher = Publisher::start(config, source.take().clone(), None).unwrap();
     wait();
     for _ in 0..60 {
         if let Some(id) = publisher.take_due_number() {

@@ -1,6 +1,7 @@
 //! `panorelay ingest` before real relays, with ffmpeg as the camera.
 
 mod backlogs;
+mod ends;
 mod whip;
 
 use std::io::{Read, Write};

@@ -97,6 +97,8 @@ pub enum Output {
     Denied(Refusal),
     /// The cluster will not have its take live. It has stopped, unless it has a recording to save.
     Refused(Refusal),
+    /// This stream was accepted after its call had been ended, so nothing of it is to be saved. The refusal follows.
+    TooLate(StreamId),
 }
 
 /// How many of a camera's frames are neither saved nor given up, by where they are.

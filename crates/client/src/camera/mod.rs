@@ -40,7 +40,7 @@ use panorelay_proto::catalog::{Budget, Catalog};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{RecordMode, StreamId};
-use panorelay_proto::unit::{TakeId, Track, Tracks, Unit};
+use panorelay_proto::unit::{Header, TakeId, Track, Tracks, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{
     Datagram, DuplicateFilter, Message, MissedVoice, Reason, Refusal, SwitchCause,
@@ -57,8 +57,8 @@ use self::search::Search;
 use self::selector::TrackSelector;
 use self::sharing::Precedence;
 pub use self::spool::{
-    Disk, DiskFile, FrameInfo, MemoryDisk, MemorySpool, SpoolEvent, SpoolRequest, SpoolTakes,
-    SpooledTake, TakeState,
+    Disk, DiskFile, Filming, FrameInfo, MemoryDisk, MemorySpool, SpoolEvent, SpoolRequest,
+    SpoolTakes, SpooledTake, TakeState,
 };
 pub use self::uploader::Uploader;
 
@@ -88,6 +88,8 @@ pub struct Camera {
     stage: Stage,
     /// When its publisher's first take began. None in any later take.
     began: Option<Time>,
+    /// When its stream was accepted, if this is that stream's first take.
+    accepted: Option<Time>,
     /// The stream that the newest take is made of.
     stream: Option<StreamId>,
     record: RecordMode,
@@ -138,6 +140,7 @@ impl Camera {
         Self {
             stage: Stage::Live,
             began: Some(now),
+            accepted: None,
             stream: config.stream,
             record: config.record.for_relays(&config.take),
             recording: config.record.is_on().then(recording),
@@ -212,7 +215,12 @@ impl Camera {
     pub fn push(&mut self, now: Time, units: impl IntoIterator<Item = Arc<Unit>>) {
         let mut units = Vec::from_iter(units);
         let original = units.pop_if(|unit| unit.header.track == Track::ORIGINAL);
-        let Some(take) = units.first().map(|unit| unit.header.take) else { return };
+        let Some(Header { take, frame, captured, .. }) = units.first().map(|it| it.header) else {
+            return;
+        };
+        if let Some(uploader) = self.uploaders_mut().find(|uploader| uploader.take() == take) {
+            uploader.note_capture(frame, captured);
+        }
         if self.stage.is_over() || take != self.cache.take().id {
             if let Some(uploader) = self.uploaders_mut().find(|uploader| uploader.take() == take) {
                 units.iter().for_each(|unit| uploader.push(now, unit));
@@ -399,17 +407,25 @@ impl Camera {
         self.recording.iter_mut().for_each(|it| it.uploader.backdate(age));
     }
 
-    /// A take that may not be live is still saved. If that is refused too, it stays in the spool.
+    /// Notes that its take is the first of a stream that was accepted at this time.
+    pub fn note_accepted(&mut self, at: Time) {
+        self.accepted = Some(at);
+    }
+
+    /// A take that may not be live is still saved, unless its stream was accepted after the call's end.
+    /// If that is refused too, it stays in the spool.
     fn on_final_refusal(&mut self, now: Time, refusal: Refusal, net: &mut dyn Net) {
         let was_over = self.stage.is_over();
         // A mistyped token should leave no recording of a second behind.
         let is_false_start = self.began.is_some_and(|began| now - began < params().attempt_memory)
             && !matches!(refusal.reason, Reason::Superseded | Reason::Ended);
-        if let Some(Recording { uploader, .. }) = &mut self.recording
-            && is_false_start
-            && !uploader.has_held_any()
-        {
+        let ended = refusal.ended_ago_ms.map(|ago_ms| now - TimeDelta::ms(ago_ms.into()));
+        let is_too_late = ended.is_some() && self.accepted > ended;
+        let take = self.cache.take().id;
+        let own = self.uploaders_mut().find(|it| it.take() == take && !it.has_held_any());
+        if let Some(uploader) = own.filter(|_| is_too_late || is_false_start && !was_over) {
             uploader.abandon();
+            self.outputs.extend(self.stream.filter(|_| is_too_late).map(Output::TooLate));
         }
         self.hang_up(net);
         self.leave_call(now, false, net);

@@ -92,7 +92,7 @@ impl Camera {
     }
 
     /// Hands an event to the uploader whose connection it is on. Only the take that is being saved hears of a
-    /// stream's deletion, so the stream's other takes are dropped here.
+    /// stream's deletion, so the stream's other takes are told here.
     pub(super) fn on_recorder_event(
         &mut self,
         now: Time,
@@ -102,10 +102,8 @@ impl Camera {
     ) {
         let Some(uploader) = self.uploaders_mut().find(|it| it.owns(conn)) else { return };
         uploader.handle(now, conn, event, net);
-        if let Some(stream) = uploader.stream().filter(|_| uploader.is_stream_deleted) {
-            self.uploaders_mut()
-                .filter(|it| it.stream() == Some(stream))
-                .for_each(|it| it.erase(true));
+        if let Some(stream) = uploader.deleted_stream.take() {
+            self.uploaders_mut().for_each(|it| it.on_stream_deleted(stream));
         }
     }
 

@@ -202,8 +202,10 @@ impl Listener {
         let words = self.pulse.lock().words + 1;
         *self.pulse.lock() =
             Pulse { words, silence: Duration::ZERO, wants_standby, is_warm, is_cut_off };
-        if let Verdict::Deleted(stream) = verdict {
-            self.registry.erase_stream(&self.call, stream);
+        match verdict {
+            Verdict::Deleted(stream) => self.registry.erase_stream(&self.call, stream),
+            Verdict::TooLate(stream) => self.registry.refuse_stream(&self.call, stream),
+            Verdict::Pending | Verdict::Accepted | Verdict::Busy | Verdict::Unusable => {}
         }
         self.loan.note(receipt);
         self.tiler.note_misdated_take(misdated_take);

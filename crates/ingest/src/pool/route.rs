@@ -236,7 +236,7 @@ impl Route {
             match (parting, tiler) {
                 (Parting::Final(reason) | Parting::Failed(reason), tiler) => {
                     if search.lost_at.is_none() && self.is_refused(tiler.closer().verdict()) {
-                        self.log.discard();
+                        self.turn_away();
                     }
                     return reason;
                 }
@@ -278,6 +278,12 @@ impl Route {
         };
         self.registry.note_outcome(call, None);
         outcome
+    }
+
+    /// Lets go of a connection that is refused, as if it had never come.
+    fn turn_away(&self) {
+        self.log.discard();
+        self.registry.forget_connection(&self.closer);
     }
 
     /// Whether a stream that no tiler has accepted is none that could be recorded, or its camera has been told
@@ -362,7 +368,7 @@ impl Route {
             search.failure.as_ref().filter(|it| it.1 != Verdict::Accepted)
         {
             if search.lost_at.is_none() && !search.is_unanswered && self.is_refused(*verdict) {
-                self.log.discard();
+                self.turn_away();
             }
             return why.clone();
         }
@@ -371,7 +377,7 @@ impl Route {
         self.registry.refuse(self.admission.text(), self.protocol, self.address, Refusal::Busy);
         self.registry.note_outcome(&self.admission.key.call, Some(why.clone()));
         if search.lost_at.is_none() && !search.is_unanswered && self.is_refused(Verdict::Busy) {
-            self.log.discard();
+            self.turn_away();
         }
         why
     }

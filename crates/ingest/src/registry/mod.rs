@@ -103,8 +103,10 @@ struct Routed {
 /// The stream that a call's camera last sent to this ingest.
 struct Named {
     stream: StreamId,
-    /// The salt of its key, which changes when that is replaced.
-    salt: u64,
+    /// The salt of its key, which changes when that is replaced, and the term in which it was accepted.
+    admitted_as: (u64, u64),
+    /// Its connections that have lately brought anything, but for refused ones.
+    recent: Vec<Closer>,
     /// Its newest connection, and how many came before that.
     camera: Closer,
     earlier: u32,
@@ -305,7 +307,15 @@ impl Registry {
     pub fn report(&self, call: &CallName, report: Report) {
         match report {
             Report::StreamDeleted(stream) => self.erase_stream(call, stream),
-            report => self.calls().report(call, report),
+            Report::TooLate(stream) => self.refuse_stream(call, stream),
+            report => {
+                let mut state = self.state.lock();
+                // An ingest without a catalog hears of an end only from relays.
+                if matches!(report, Report::Ended) {
+                    state.end_stream(call);
+                }
+                state.calls.report(call, report);
+            }
         }
     }
 

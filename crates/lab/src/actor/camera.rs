@@ -204,6 +204,7 @@ impl CameraActor {
                 | Output::NotSaving { .. }
                 | Output::Voice(..)
                 | Output::TookOver(_)
+                | Output::TooLate(_)
                 | Output::Refused(_) => {}
             }
         }

@@ -60,6 +60,9 @@ pub struct Manifest {
     /// Whether it was uploaded from a fetched file. The catalog refuses it if the call has another take of its number.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_upload: bool,
+    /// Of an upload: a name for the visit that it was fetched from. It joins the uploads with that name, and no others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_visit: Option<StreamId>,
     /// The stream that it was made of. Earlier releases named none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<StreamId>,
@@ -126,6 +129,10 @@ pub struct Manifest {
     /// What that deletion covers. Earlier releases did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub extent: Option<Extent>,
+    /// When an operator deleted it, in milliseconds since 1970 by the relays' clocks. What was filmed later is not
+    /// covered. Earlier releases did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_ms: Option<u64>,
 }
 
 /// Whose a take is, as releases without a catalog stored it.
@@ -180,6 +187,7 @@ impl Manifest {
             visit: None,
             imports: BTreeSet::new(),
             is_upload: false,
+            source_visit: None,
             stream: None,
             stream_ms: None,
             stream_leap: None,
@@ -202,6 +210,7 @@ impl Manifest {
             archived: Archived::default(),
             deleted: false,
             extent: None,
+            deleted_ms: None,
         }
     }
 
@@ -358,6 +367,7 @@ impl Manifest {
         self.visit = self.visit.max(other.visit);
         self.imports.extend(&other.imports);
         self.is_upload |= other.is_upload;
+        self.source_visit = self.source_visit.max(other.source_visit);
         self.stream = self.stream.max(other.stream);
         self.stream_ms = self.stream_ms.max(other.stream_ms);
         self.stream_leap = self.stream_leap.max(other.stream_leap);
@@ -383,6 +393,7 @@ impl Manifest {
         self.archived.merge(&other.archived);
         self.deleted |= other.deleted;
         self.extent = self.extent.max(other.extent);
+        self.deleted_ms = self.deleted_ms.max(other.deleted_ms);
     }
 
     /// What a manifest in the archive means beside `frames`. Frames past its end that it does not

@@ -20,6 +20,10 @@ pub struct Refusal {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(target_family = "wasm", serde(skip))]
     pub idle_take: Option<TakeId>,
+    /// For a camera: how long the call has been ended, if it still is. A stream that is younger is not to be saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    pub ended_ago_ms: Option<u32>,
 }
 
 impl Refusal {
@@ -31,7 +35,13 @@ impl Refusal {
 
     /// A refusal that trying again would not change.
     pub fn new(reason: Reason, detail: impl ToString) -> Self {
-        Self { reason, detail: detail.to_string(), retry_ms: None, idle_take: None }
+        Self {
+            reason,
+            detail: detail.to_string(),
+            retry_ms: None,
+            idle_take: None,
+            ended_ago_ms: None,
+        }
     }
 
     /// What a driver tells a newcomer whose handshake has been refused. No time comes with that, so

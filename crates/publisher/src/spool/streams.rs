@@ -362,6 +362,7 @@ mod tests {
             unsaved,
             unconfirmed,
             unconfirmed_by_level,
+            filming: Default::default(),
         };
         takes.serve(&key, SpoolRequest::Checkpoint { state: state.into(), needed, sync: false });
     }

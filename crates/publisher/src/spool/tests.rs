@@ -26,6 +26,7 @@ fn state() -> TakeState {
         unsaved: FrameSet::default(),
         unconfirmed: Vec::new(),
         unconfirmed_by_level: Default::default(),
+        filming: Default::default(),
     }
 }
 

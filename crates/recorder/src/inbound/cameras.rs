@@ -50,6 +50,7 @@ impl Camera<'_> {
             camera: self.key.camera,
             renewals: said.renewals,
             is_upload: said.is_upload,
+            source_visit: said.source_visit,
             stream: said.stream,
             stream_ms: said.stream_ms,
             stream_leap: said.stream_leap,
@@ -84,7 +85,10 @@ impl Camera<'_> {
         manifest.is_end_confirmed = manifest.ended.is_some()
             && (said.is_end_confirmed || known.is_some_and(Manifest::is_end_presumed));
         if known.is_none_or(|known| known.began_ms.is_none()) {
-            manifest.began_ms = age_ms.map(|age_ms| self.wall_clock_ms - age_ms);
+            // An upload states its date, since it was not made when it is sent.
+            let stated_ms =
+                said.source_visit.and(said.began_ms).map(|it| it.min(self.wall_clock_ms));
+            manifest.began_ms = stated_ms.or(age_ms.map(|age_ms| self.wall_clock_ms - age_ms));
         }
         let is_due = known.is_none_or(|known| {
             let is_stale = known.heard_ms < Some(self.wall_clock_ms.saturating_sub(HEARD_EVERY_MS));

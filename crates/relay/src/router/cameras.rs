@@ -107,7 +107,12 @@ impl CallRouter {
                 || source.credentials.missed_end(take, self.keeper.decisions.run())
         };
         let homes = match message {
-            Message::Homes(homes) if is_over(homes.take.id) => return Err(ended()),
+            Message::Homes(homes) if is_over(homes.take.id) => {
+                let now_ms = cx.shard.config.authority.now().ms();
+                let ago_ms = self.keeper.decisions.ended_ms().map(|it| now_ms.saturating_sub(it));
+                let ended_ago_ms = ago_ms.map(|it| it.try_into().unwrap_or(u32::MAX));
+                return Err(Refusal { ended_ago_ms, ..ended() });
+            }
             Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },
             Message::Catalog(catalog) if source.take == Some(catalog.take) => {
                 return self.forwarder.on_catalog(&mut self.call, *catalog, cx);

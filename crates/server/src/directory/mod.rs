@@ -123,18 +123,24 @@ impl Directory {
         Ok(())
     }
 
-    /// What an ingest must know of a call, if it has a record.
-    pub fn terms(&self, name: &CallName) -> Option<CallTerms> {
-        let call = self.cached(name)?;
-        let is_open = call.closure.is_none() && !call.rules.deleted;
-        Some(CallTerms {
+    /// What an ingest must know of a call. One that the API has not made has the terms `by_default`, until it is ended.
+    pub fn terms(&self, name: &CallName, by_default: CallTerms) -> CallTerms {
+        let Some(call) = self.any_cached(name) else { return by_default };
+        let opened_ms = call.opened_ms.max(call.room.run().opened_ms());
+        let term = opened_ms.wrapping_add(call.ends_ms.len() as u64);
+        if call.is_only_shared {
+            let is_open = by_default.is_open && !call.room.is_ended();
+            return CallTerms { is_open, term, ..by_default };
+        }
+        CallTerms {
             salts: call.salts.clone(),
-            is_open,
+            is_open: call.closure.is_none() && !call.rules.deleted,
+            term,
             expires_s: Some(call.expires_s),
             width: call.width,
             is_equirectangular: call.projection == Some(CameraProjection::Equirectangular),
             standby: call.standby,
-        })
+        }
     }
 
     /// A call as it was last heard of, even if it is deleted.

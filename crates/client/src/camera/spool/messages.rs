@@ -7,6 +7,8 @@ use panorelay_proto::recording::{
 use panorelay_proto::unit::Frame;
 use serde::{Deserialize, Serialize};
 
+use super::filming::Filming;
+
 /// What a camera must know of a frame whose units it does not have in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FrameInfo {
@@ -39,6 +41,9 @@ pub struct TakeState {
     pub unconfirmed: Vec<HeldTwice>,
     /// Those frames again: the ones with only the base, then those at each level, lowest first.
     pub unconfirmed_by_level: [FrameSet; 4],
+    /// When its frames were filmed.
+    #[serde(default, skip_serializing_if = "Filming::is_empty")]
+    pub filming: Filming,
 }
 
 impl TakeState {

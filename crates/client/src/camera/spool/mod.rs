@@ -7,6 +7,7 @@
 //! random trials run them on one that crashes.
 
 mod disk;
+mod filming;
 mod memory;
 mod memory_disk;
 mod messages;
@@ -15,6 +16,7 @@ mod take_folder;
 mod takes;
 
 pub use self::disk::{Disk, DiskFile};
+pub use self::filming::Filming;
 pub use self::memory::MemorySpool;
 pub use self::memory_disk::MemoryDisk;
 pub use self::messages::{FrameInfo, SpoolEvent, SpoolRequest, SpooledTake, TakeState};

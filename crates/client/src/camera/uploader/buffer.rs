@@ -304,6 +304,17 @@ impl Buffer {
         self.update_needed();
     }
 
+    /// Drops the frames before `first`, which have been deleted, and those that need them. Later ones that relays
+    /// have `held` must be sent again.
+    pub fn erase_before(&mut self, first: Frame, held: &FrameSet) {
+        self.decide_all();
+        let deleted = FrameSet::from(0..first.min(self.end()));
+        self.expire(&deleted, held);
+        self.give_up(&self.among(&deleted));
+        self.dropped.add(&deleted);
+        self.lost = FrameSet::default();
+    }
+
     /// Takes in an answer of the spool.
     pub fn on_spool(&mut self, now: Time, event: SpoolEvent) {
         if let Some(frame) = self.storage.on_spool(now, event, &self.needed) {

@@ -35,7 +35,7 @@ use self::receipts::Receipts;
 use self::replica::Replica;
 use crate::camera::interface::{Config, Output};
 use crate::camera::params::params;
-use crate::camera::spool::SpoolRequest;
+use crate::camera::spool::{Filming, SpoolRequest};
 
 /// The most reasons for not saving that are reported between two saved frames.
 const MAX_REFUSALS: usize = 8;
@@ -54,6 +54,7 @@ pub struct Uploader {
     began: Option<Time>,
     /// When it was given its first unit.
     first_pushed: Option<Time>,
+    filming: Filming,
     cluster: Cluster,
     buffer: Buffer,
     /// The frames whose levels the recorders know, or will as they are decided.
@@ -85,9 +86,9 @@ pub struct Uploader {
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
-    /// Whether that is because its whole stream has been deleted.
-    pub(super) is_stream_deleted: bool,
-    /// Whether it has had no frame to save since an expiry. Recorders are then told nothing.
+    /// The stream that it has heard to be deleted.
+    pub(super) deleted_stream: Option<StreamId>,
+    /// Whether it has had no frame to save since its renewal. Recorders are then told nothing.
     is_dormant: bool,
     holdup: Holdup,
     /// The reasons for not saving that have been reported since a frame was last saved.
@@ -126,6 +127,13 @@ impl Uploader {
         }
     }
 
+    /// Notes when the newest frame of a live take was captured.
+    pub fn note_capture(&mut self, frame: Frame, captured: Time) {
+        if let Some(began) = self.began {
+            self.filming.note(frame, self.manifest.take.fps, (captured - began).as_ms() as i64);
+        }
+    }
+
     /// Notes the take just before its own in their stream. A stream without a name is known only by that.
     pub fn continue_take(&mut self, earlier: TakeId) {
         self.manifest.continues = Some(earlier);
@@ -154,6 +162,7 @@ impl Uploader {
             manifest,
             began: None,
             first_pushed: None,
+            filming: Filming::default(),
             cluster: Cluster::default(),
             buffer,
             told: FrameSet::default(),
@@ -173,7 +182,7 @@ impl Uploader {
             is_news_untold: false,
             stays_until: None,
             abandoned: false,
-            is_stream_deleted: false,
+            deleted_stream: None,
             is_dormant: false,
             holdup: Holdup::default(),
             reported_refusals: Vec::new(),
@@ -405,7 +414,7 @@ impl Machine for Uploader {
                     self.report_refusal(relay, why);
                 }
             }
-            RecorderMessage::Manifest { manifest } if manifest.deleted => {
+            RecorderMessage::Manifest { manifest } if manifest.deleted && !self.abandoned => {
                 self.on_deleted(relay, &manifest, net)
             }
             RecorderMessage::Manifest { manifest } if self.began.is_none() => {

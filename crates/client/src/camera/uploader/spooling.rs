@@ -17,10 +17,17 @@ impl Uploader {
     pub fn resume(now: Time, token: String, take: SpooledTake) -> Self {
         let buffer = Buffer::resume(now, &take);
         let TakeState {
-            manifest, secret, ticket, cluster, unconfirmed, unconfirmed_by_level, ..
+            manifest,
+            secret,
+            ticket,
+            cluster,
+            unconfirmed,
+            unconfirmed_by_level,
+            filming,
+            ..
         } = take.state;
         let mut uploader = Self::with(now, token, secret, manifest, buffer);
-        uploader.hello.ticket = ticket;
+        (uploader.hello.ticket, uploader.filming) = (ticket, filming);
         uploader.receipts =
             Receipts { held: unconfirmed, by_level: unconfirmed_by_level, ..Receipts::default() };
         uploader.cluster = Cluster::expected(cluster);
@@ -98,6 +105,7 @@ impl Uploader {
             unsaved: self.buffer.unsaved().union(&self.buffer.missing),
             unconfirmed: self.receipts.held.clone(),
             unconfirmed_by_level: self.receipts.by_level.clone(),
+            filming: self.filming.clone(),
         }
     }
 }

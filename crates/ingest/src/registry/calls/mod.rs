@@ -253,7 +253,7 @@ impl<T> Calls<T> {
             Report::Ended if running.pending.is_empty() && running.closer.is_from_peer() => {
                 running.closer.close(connection::ENDED);
             }
-            Report::Notice(_) | Report::StreamDeleted(_) | Report::Ended => {}
+            Report::Notice(_) | Report::StreamDeleted(_) | Report::TooLate(_) | Report::Ended => {}
             Report::Warning(text) => running.troubles.warning = Some(text),
             Report::Carried(is_carried) => running.troubles.is_carried = Some(is_carried),
             Report::Renumbered(take) => running.take = running.take.and(Some(take)),

@@ -152,6 +152,7 @@ impl Site {
                 let reached = self.homes.iter().take(if self.trunk { 2 } else { 1 });
                 sent.extend(reached.map(|&home| (home, unit.clone())));
             }
+            uploader.note_capture(self.frames, self.now);
             self.frames += 1;
         }
         for (index, &home) in self.homes.iter().enumerate().take(if self.helping { 2 } else { 1 }) {

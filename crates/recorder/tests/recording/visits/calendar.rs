@@ -1,6 +1,14 @@
 //! The site of the tests of visits.
 
+use panorelay_client::camera::{FrameInfo, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
+use panorelay_proto::recording::{
+    CameraId, LevelRun, Manifest, RecordedFrame, Roots, recorded_tracks,
+};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Header, Level, Unit};
+
 use super::*;
+use crate::site::{take, unit};
 
 /// A site whose wall clocks can leap ahead together.
 pub struct Calendar {
@@ -33,6 +41,55 @@ impl Calendar {
         let number = self.now_ms().saturating_add_signed(clock_error_ms);
         self.site.begin_take(TakeId(number), &[0, 1]);
         number
+    }
+
+    /// Uploads a take of one second from a visit of another cluster, as an import does.
+    pub fn import(&mut self, number: u64, source_visit: &str) {
+        let (take, end) = (Take { id: TakeId(number), ..take() }, FPS as u32);
+        let whole = |frame| {
+            let header = |track| Header { take: take.id, ..unit(track, frame).header };
+            let tracks = recorded_tracks(&take, Some(Level::Top));
+            RecordedFrame {
+                frame,
+                units: tracks.map(|it| Unit::hollow(header(it)).into()).collect(),
+            }
+        };
+        let (run, mut roots) = (LevelRun { start: 0, level: Some(Level::Top) }, Roots::default());
+        let frames = (0..end).map(whole).map(|it| FrameInfo::of(&it, run, roots.add(&it, run)));
+        let manifest = Manifest {
+            camera: Some(CameraId::of(Some(self.site.secret), "")),
+            is_upload: true,
+            stream: Some(StreamId::new(&number.to_be_bytes())),
+            source_visit: Some(StreamId::new(source_visit.as_bytes())),
+            began_ms: Some(number),
+            span_ms: Some(1000),
+            ..Manifest::new(self.site.key.call.clone(), take.clone())
+        };
+        self.site.key = manifest.key();
+        let (ticket, cluster, unconfirmed, unconfirmed_by_level, filming) = Default::default();
+        let state = TakeState {
+            manifest,
+            secret: self.site.secret,
+            ticket,
+            cluster,
+            end,
+            unsaved: (0..end).into(),
+            unconfirmed,
+            unconfirmed_by_level,
+            filming,
+        };
+        self.site.resume_camera(SpooledTake { state, frames: frames.collect() });
+        for _ in 0..60 {
+            self.site.run(0.05);
+            let now = self.site.now;
+            for (_, request) in Vec::from_iter(self.site.uploader().spool_requests(now)) {
+                if let SpoolRequest::Read(frame) = request {
+                    self.site.uploader().on_spool(now, SpoolEvent::Read(whole(frame)));
+                }
+            }
+        }
+        assert_eq!(self.site.saved(), (0..end).into());
+        self.site.kill_camera();
     }
 
     /// Stores the call's record, as the API does.

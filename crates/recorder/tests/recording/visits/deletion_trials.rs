@@ -1,26 +1,45 @@
-//! Random trials of deletions by a far operator, while cameras start, dial again, come back and end.
+//! Random trials of deletions by a far operator, while cameras start, dial again, come back and end,
+//! and recordings are imported.
 //!
 //! The reader, the uploader, the recorders and the catalog are the real ones. No confirmed frame may be erased
-//! unless the deletion's listing has shown it, and no recording may span an end of the call.
+//! unless the deletion's listing has shown it, and no recording may span an end of the call or mix an import with
+//! anything else. A camera that was away must save what it has filmed after the deletion, and nothing from before.
 
 use std::collections::BTreeSet;
 
-use panorelay_proto::recording::FrameSet;
+use panorelay_proto::recording::{FrameSet, Key};
+use panorelay_proto::unit::Frame;
 
 use super::*;
+use crate::site::KEYFRAME_EVERY;
 
 const TICK_S: f64 = 0.02;
+/// So many frames after a deletion are not clearly later, or have chains that lead back to such frames.
+const UNCLEAR_FRAMES: Frame = 2 * FPS as Frame + 2 * KEYFRAME_EVERY;
+
+/// What two takes must have in common to be of one recording.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    /// The call had been ended so often when its stream was accepted.
+    Term(usize),
+    /// It was imported from this recording.
+    Import(u64),
+}
 
 /// What has been made of one take.
-#[derive(Default)]
 struct Made {
-    /// How often the call had been ended when its stream was accepted.
-    term: usize,
+    origin: Origin,
     confirmed: FrameSet,
-    /// Its frames as the listing of a deletion has shown them.
-    shown: FrameSet,
-    /// Whether a deletion has said that it is deleted.
-    is_deleted: bool,
+    /// The frames that a deletion has listed, and then said to be deleted.
+    deleted: FrameSet,
+    /// How many frames it had had when that was first said.
+    deleted_at: Option<Frame>,
+}
+
+impl Made {
+    fn new(origin: Origin, confirmed: FrameSet) -> Self {
+        Self { origin, confirmed, deleted: FrameSet::default(), deleted_at: None }
+    }
 }
 
 /// What the trials have come across, which shows that they try what they are meant to.
@@ -29,12 +48,15 @@ struct Coverage {
     deleted: usize,
     refused_by_listing: usize,
     refused_by_catalog: usize,
+    kept_after_deletion: usize,
 }
 
 struct Trial<'a> {
     calendar: Calendar,
     random: Rng,
     takes: BTreeMap<TakeId, Made>,
+    /// The saved frames of each take, as the last deletion has listed them.
+    listed: BTreeMap<Key, FrameSet>,
     streams: usize,
     /// The camera's present take, while it has one.
     running: Option<TakeId>,
@@ -60,12 +82,13 @@ impl Trial<'_> {
     fn note(&mut self, finding: Result<Finding, AdminError>) {
         match finding {
             Ok(Finding::Listed(listing)) => {
-                for (key, copies) in listing.takes {
-                    self.takes.get_mut(&key.take).unwrap().shown.add(&copies.manifest.saved);
-                }
+                let takes = listing.takes.into_iter();
+                self.listed = takes.map(|(key, copies)| (key, copies.manifest.saved)).collect();
             }
             Ok(Finding::Deleted { key, .. }) => {
-                self.takes.get_mut(&key.take).unwrap().is_deleted = true;
+                let made = self.takes.get_mut(&key.take).unwrap();
+                made.deleted.add(&self.listed[&key]);
+                made.deleted_at.get_or_insert(self.calendar.site.frames);
                 self.coverage.deleted += 1;
             }
             Err(AdminError::StillRecorded(_)) => self.coverage.refused_by_listing += 1,
@@ -81,7 +104,7 @@ impl Trial<'_> {
         self.calendar.site.stream =
             Some(StreamId::new(format!("{term} {}", self.streams).as_bytes()));
         let take = TakeId(self.calendar.begin(0));
-        self.takes.insert(take, Made { term, ..Made::default() });
+        self.takes.insert(take, Made::new(Origin::Term(term), FrameSet::default()));
         self.running = Some(take);
     }
 
@@ -103,6 +126,17 @@ impl Trial<'_> {
         self.calendar.ends_ms.push(self.calendar.now_ms());
         self.calendar.store_call();
         self.run(0.1);
+    }
+
+    /// Imports a recording of one or two takes, which were made just now.
+    fn import(&mut self) {
+        let id = self.calendar.now_ms();
+        for _ in 0..self.random.u8(1..3) {
+            let number = self.calendar.now_ms() - 1;
+            self.calendar.import(number, &id.to_string());
+            let made = Made::new(Origin::Import(id), (0..FPS as Frame).into());
+            self.takes.insert(TakeId(number), made);
+        }
     }
 
     /// Starts to delete the call as the command does, or one recording as the API does.
@@ -130,16 +164,21 @@ impl Trial<'_> {
             self.start_camera();
             self.run(1.0);
         }
-        let away = (meeting == 1).then(|| self.calendar.site.take_camera_away());
-        self.run(if away.is_some() { 4.0 } else { 0.0 });
+        if meeting == 1 {
+            self.calendar.site.set_homes(&[]);
+            self.run(4.0);
+        }
+        let filmed_before = self.calendar.site.frames;
         let visit = self.calendar.visits().pop().filter(|_| self.random.bool());
         self.start_deletion(visit);
-        let lead_s = self.random.f64() * 3.0;
+        let is_long_away = meeting == 1 && self.random.bool();
+        let lead_s = self.random.f64() * if is_long_away { 15.0 } else { 3.0 };
         self.run(lead_s);
-        match away {
-            Some(camera) => self.calendar.site.bring_camera_back(camera),
-            None if meeting == 0 => {}
-            None => self.start_camera(),
+        let filmed_away = self.calendar.site.frames;
+        match meeting {
+            0 => {}
+            1 => self.calendar.site.set_homes(&[0, 1]),
+            _ => self.start_camera(),
         }
         // A short take may be over before the tombstone comes.
         if meeting == 3 {
@@ -147,8 +186,19 @@ impl Trial<'_> {
             self.stop_camera();
         }
         self.await_deletion();
-        if self.running.is_some() {
-            self.stop_camera();
+        let Some(take) = self.running else { return };
+        self.run(if meeting == 1 { 6.0 } else { 0.0 });
+        self.stop_camera();
+        let Made { confirmed, deleted, deleted_at, .. } = &self.takes[&take];
+        // A take of a stream that had been deleted before has stopped at its start.
+        if let Some(deleted_at) = deleted_at.filter(|_| meeting == 1 && !confirmed.is_empty()) {
+            let anew = confirmed.without(deleted);
+            assert!(anew.before(filmed_before).is_empty(), "deleted frames are back: {anew}");
+            let later = deleted_at + UNCLEAR_FRAMES..filmed_away;
+            if !later.is_empty() {
+                assert!(anew.covers(&later.clone().into()), "of {later:?} only {anew} are kept");
+                self.coverage.kept_after_deletion += 1;
+            }
         }
     }
 
@@ -161,17 +211,17 @@ impl Trial<'_> {
         }
         for (take, made) in &self.takes {
             let kept = kept.remove(take).unwrap_or_default();
-            let erased = made.confirmed.without(&kept);
-            if made.is_deleted {
-                assert!(kept.common(&made.shown).is_empty(), "take {take:?} is not deleted");
-                assert!(made.shown.covers(&erased), "{erased} of {take:?} were not all shown");
-            } else {
-                assert!(erased.is_empty(), "{erased} of {take:?} are erased, and nobody said so");
-            }
+            assert!(kept.common(&made.deleted).is_empty(), "{take:?} is not deleted");
+            let erased = made.confirmed.without(&kept).without(&made.deleted);
+            assert!(erased.is_empty(), "{erased} of {take:?} are erased, and were not listed");
         }
+        let mut imports = BTreeSet::new();
         for visit in self.calendar.visits() {
-            let terms = BTreeSet::from_iter(visit.names().map(|it| self.takes[&it.take].term));
-            assert_eq!(terms.len(), 1, "recording {} spans an end", visit.id);
+            let origins = BTreeSet::from_iter(visit.names().map(|it| self.takes[&it.take].origin));
+            assert_eq!(origins.len(), 1, "recording {} mixes {origins:?}", visit.id);
+            if let Some(&Origin::Import(id)) = origins.first() {
+                assert!(imports.insert(id), "the import of {id} is split");
+            }
         }
     }
 }
@@ -191,14 +241,16 @@ fn a_deletion_erases_no_confirmed_frame_that_its_listing_has_not_shown() {
             }),
             random: Rng::with_seed(seed),
             takes: BTreeMap::new(),
+            listed: BTreeMap::new(),
             streams: 0,
             running: None,
             coverage: &mut coverage,
         };
         for _ in 0..14 {
-            match trial.random.u8(..8) {
+            match trial.random.u8(..10) {
                 0..3 => trial.film(),
                 3 => trial.end_call(),
+                4 | 5 => trial.import(),
                 _ => trial.delete(),
             }
             trial.check();
@@ -206,5 +258,5 @@ fn a_deletion_erases_no_confirmed_frame_that_its_listing_has_not_shown() {
     }
     println!("{coverage:?}");
     assert!(coverage.deleted > 0 && coverage.refused_by_listing > 0);
-    assert!(coverage.refused_by_catalog > 0);
+    assert!(coverage.refused_by_catalog > 0 && coverage.kept_after_deletion > 0);
 }

@@ -167,3 +167,40 @@ fn a_silent_holder_keeps_an_open_take_from_being_deleted_until_relays_have_ended
     site.run(260.0);
     site.operate(Task::Delete, "").unwrap();
 }
+
+#[test]
+fn what_a_camera_films_out_of_reach_after_a_deletion_is_kept() {
+    for names_take in [false, true] {
+        let mut calendar = Calendar::new(Site::new(3));
+        name_stream(&mut calendar, "one");
+        let take = Some(TakeId(calendar.begin(0))).filter(|_| names_take);
+        calendar.site.run(2.0);
+        calendar.site.set_homes(&[]);
+        calendar.site.run(6.0);
+        calendar.site.operate_with(Task::Delete, |it| Request { take, ..it }).unwrap();
+        let (site, before) = (&mut calendar.site, 8 * FPS as u32);
+        site.run(10.0);
+        site.outputs.clear();
+        site.set_homes(&[0, 1]);
+        let kept = site.record(6.0);
+        assert!(kept.covers(&(before + 4 * FPS as u32..site.frames).into()), "{kept}");
+        let mut stored = (0..3).flat_map(|relay| site.takes_on(relay));
+        assert!(stored.all(|(_, frames)| frames.before(before).is_empty()));
+        let [visit] = &calendar.visits()[..] else { panic!("not one visit") };
+        assert!(visit.is_whole() && visit.seconds() == kept.len() as f64 / FPS as f64);
+    }
+}
+
+#[test]
+fn an_import_is_of_the_call_that_it_is_sent_to_and_expires_by_the_date_that_it_states() {
+    let mut calendar = Calendar::new(Site::new(3));
+    let made_s = calendar.now_ms() / 1000;
+    let call = format!(r#"{{"created_s":{made_s}}}"#);
+    calendar.site.store.transact(&[Op::Put("calls/site".into(), call.into())]).unwrap();
+    let [old, young] = [40, 20].map(|days| calendar.now_ms() - days * DAY_MS);
+    calendar.import(old, "old");
+    calendar.import(young, "young");
+    assert!(calendar.visits().iter().all(|it| it.is_of_call_made(made_s)));
+    calendar.expire(30 * DAY_MS);
+    assert_eq!(Vec::from_iter(calendar.visits().iter().map(Visit::began_ms)), [young]);
+}
