@@ -34,6 +34,8 @@ pub struct Liveness {
     pub disks: usize,
     /// A few running relays, of as many zones as can be, which keep an eye on the catalog for all.
     pub stewards: BTreeSet<RelayId>,
+    /// Whether all relays have registered, and none has an archive. Any that the cluster had has been given up.
+    pub lacks_archive: bool,
 }
 
 /// Reads that again and again, at the cost of one comparison while no relay comes or goes.
@@ -70,9 +72,14 @@ impl LivenessReader {
             DiskState::Closed => it.is_down,
             DiskState::Drained | DiskState::Removed => true,
         };
+        let is_ready = epoch.is_some_and(|it| it.is_ready);
+        let with_archive = self.roster.those(|it| it.has_archive && it.state != DiskState::Removed);
         Ok(Some(Liveness {
             epoch: number,
-            is_ready: epoch.is_some_and(|it| it.is_ready),
+            is_ready,
+            lacks_archive: is_ready
+                && self.roster.iter().next().is_some()
+                && with_archive.is_empty(),
             running: self.roster.those(|it| !it.is_down && !is_gone(it)),
             down: self.roster.those(|it| it.is_down && !is_gone(it)),
             gone: self.roster.those(is_gone),

@@ -76,3 +76,16 @@ fn a_relay_that_fails_is_down_and_one_that_is_stopped_in_order_is_gone() {
     assert_eq!([down, gone, running], [0, 1, 2].map(|relay| [RelayId(relay)].into()));
     assert!(is_ready && disks == 2);
 }
+
+#[test]
+fn an_archive_counts_as_given_up_only_if_no_relay_has_one_whether_or_not_it_is_up() {
+    for has_archive in [false, true] {
+        let (mut cluster, mut reader) =
+            (Cluster::unstarted("aaa", has_archive), LivenessReader::default());
+        cluster.run(5.0);
+        (0..2).for_each(|relay| cluster.kill(relay));
+        cluster.run(10.0);
+        let mut read = || reader.absorb(cluster.store.transact(&reader.ops()).unwrap()).unwrap();
+        assert_eq!(read().or_else(read).unwrap().lacks_archive, !has_archive);
+    }
+}

@@ -5,11 +5,14 @@
 use std::collections::BTreeMap;
 
 use crate::usage::{CameraSample, Counts, MAX_CAMERA_WAIT_MS, Reading, ReplayReading};
+use panorelay_catalog::MAX_PAUSE_MS;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
 use super::event::{Arrival, CallUsage, EventKind, ProblemKind};
+use super::format::{Format, Source};
 use super::hearing::Hearing;
+use super::minute::Watched;
 use super::news::News;
 use super::noted::NoteState;
 use super::open_minute::OpenMinute;
@@ -17,40 +20,11 @@ use super::past::Past;
 use super::reports::{GRACE_MS, PATIENCE_MS, Row};
 use super::run::Run;
 use super::spans::Spans;
-use super::stay::{Stay, span_of};
+use super::stay::{Prospect, Stay, span_of};
 use super::troubles::Troubles;
 
 /// For how long closed runs and stays are remembered.
 pub const MEMORY_MS: u64 = 2 * 3_600_000;
-
-/// Who says something, and when that was measured: by the ledger's time, and by the relay's wall clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Source {
-    pub relay: u32,
-    pub at_ms: u64,
-    pub date_ms: u64,
-    /// Whether the ledger has gone on without it.
-    pub is_late: bool,
-    pub format: Format,
-}
-
-impl Source {
-    /// What stands for the relay in the keeper's own reports.
-    pub const KEEPER: u32 = u32::MAX;
-}
-
-/// The format of the keeper's report at which something takes effect. A stored one may have had its events told
-/// already, so it must make the same events as it did then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Format {
-    /// That of fd232922, which does not say which relays are down.
-    Second,
-    /// It gives up on a relay that has been down for two minutes.
-    Third,
-    /// It makes no minutes.
-    Fourth,
-    Fifth,
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
@@ -87,6 +61,12 @@ impl Account {
         !self.held.is_empty() || self.run.as_ref().is_some_and(|it| it.takes.contains(&take))
     }
 
+    /// Whether only the wait for a relay that cannot report holds up the end of its run.
+    pub fn awaits_relay(&self) -> bool {
+        self.run.as_ref().is_some_and(|it| it.finished_ms.is_some() && !it.is_closed)
+            && self.stays.values().any(|it| it.is_unheard)
+    }
+
     /// Forgets what was closed long ago. Returns whether anything is left.
     pub fn forget(&mut self, now_ms: u64) -> bool {
         self.live.forget_before(now_ms.saturating_sub(MAX_CAMERA_WAIT_MS + MEMORY_MS));
@@ -114,7 +94,34 @@ impl Account {
         if self.must_hold(&row, source) {
             return self.held.push((row, source));
         }
+        self.add_late(source, news, |account, news| account.apply(row, source, news));
+    }
+
+    /// Makes a change, and dates what that adds to the usage which has been told.
+    pub fn add_late(
+        &mut self,
+        source: Source,
+        news: &mut News,
+        change: impl FnOnce(&mut Self, &mut News),
+    ) {
+        if source.format < Format::Sixth {
+            return change(self, news);
+        }
+        if source.is_late {
+            self.past.tell_of_other_visit(source.at_ms, news);
+        }
+        let before = self.past.changes();
+        change(self, news);
+        if self.past.changes() != before {
+            self.past.date(source.at_ms, source.date_ms);
+        }
+    }
+
+    fn apply(&mut self, row: Row, source: Source, news: &mut News) {
         match row {
+            Row::Closed => {
+                self.run.iter_mut().for_each(|it| it.is_closed = it.finished_ms.is_some())
+            }
             Row::Live { take, record } => self.on_live(take, record, source, news),
             Row::Ingest(ingest) => {
                 self.run.iter_mut().for_each(|run| run.on_ingest(ingest, source.at_ms));
@@ -127,8 +134,12 @@ impl Account {
                 self.troubles.on_refusals(refusals, (source.at_ms, source.date_ms));
             }
             Row::Viewer(reading) => {
-                self.minute_of(source).into_iter().for_each(|it| it.on_reading(&reading));
-                self.on_reading(reading, source, news);
+                let (id, mut watched) = (reading.id.0, Watched::of(&reading));
+                let billed_ms = self.on_reading(reading, source, news);
+                if source.format >= Format::Sixth {
+                    watched.ms = billed_ms;
+                }
+                self.minute_of(source).into_iter().for_each(|it| it.on_watched(id, watched));
             }
             Row::Replay(ReplayReading { recording: TakeId(recording_id), viewer, bytes }) => {
                 news.tell(None, EventKind::Played { recording_id, viewer, bytes });
@@ -190,7 +201,11 @@ impl Account {
                 let is_known = |it: &Stay| it.has_session((relay, reading.session));
                 is_holding && !self.stays.get(&reading.id.0).is_some_and(is_known)
             }
-            Row::Replay(_) | Row::Recorded { .. } | Row::Refused(_) | Row::Noted(_) => false,
+            Row::Replay(_)
+            | Row::Recorded { .. }
+            | Row::Refused(_)
+            | Row::Noted(_)
+            | Row::Closed => false,
         }
     }
 
@@ -287,7 +302,8 @@ impl Account {
         (self.totals, self.minute) = Default::default();
     }
 
-    fn on_reading(&mut self, reading: Reading, source: Source, news: &mut News) {
+    /// Returns the time that the reading adds to the bill.
+    fn on_reading(&mut self, reading: Reading, source: Source, news: &mut News) -> u64 {
         let Source { relay, at_ms, date_ms, is_late, format } = source;
         let (id, span, is_watching) = (reading.id.0, span_of(&reading, at_ms), reading.next_s > 0);
         self.close_earlier_stay(&reading, source, news);
@@ -306,8 +322,15 @@ impl Account {
         };
         if is_addition {
             let open_ms = self.stays.get(&id).map_or(u64::MAX, |it| it.span.start);
-            let ms = self.past.stays.entry(id).or_default().add(span.start..span.end.min(open_ms));
-            return self.past.add(reading, ms);
+            let told = self.past.stays.entry(id).or_default();
+            let visit = span.start.saturating_sub(MAX_PAUSE_MS)..span.end + MAX_PAUSE_MS;
+            let is_known = open_ms < visit.end || told.overlaps(visit);
+            let ms = told.add(span.start..span.end.min(open_ms));
+            if format >= Format::Sixth && !is_known && (is_watching || ms > 0) {
+                self.past.add_arrival(&reading, date_ms.saturating_sub(at_ms - span.start));
+            }
+            self.past.add(reading, ms);
+            return ms;
         }
         let start_ms = span.start.max(told_ms.unwrap_or(0));
         let resumed =
@@ -319,8 +342,9 @@ impl Account {
             news.joined.push(arrival.clone());
             Stay { arrival, span: start_ms..start_ms, ..Stay::default() }
         });
-        stay.span.start = stay.span.start.min(start_ms);
-        stay.on_reading(reading, relay, at_ms);
+        let earlier_ms = stay.span.start.saturating_sub(start_ms);
+        stay.span.start -= earlier_ms;
+        earlier_ms + stay.on_reading(reading, relay, at_ms, format)
     }
 
     /// Whether what has been told of a participant in this run reaches up to this time.
@@ -413,16 +437,20 @@ impl Account {
             self.unseen_until_ms = now_ms + PATIENCE_MS;
         }
         let is_unseen = now_ms <= self.unseen_until_ms;
-        let mut may_go_on = false;
+        let mut prospect = Prospect::Over;
         if let Some(run) = self.run.as_mut().filter(|_| format >= Format::Fourth) {
             run.is_out_of_reach = run.finished_ms.is_none() && run.has_silent_home(hearing);
-            may_go_on = run.finished_ms.is_none() && !run.is_over(now_ms);
+            if run.is_closed {
+                prospect = Prospect::Closed;
+            } else if run.finished_ms.is_none() && !run.is_over(now_ms) {
+                prospect = Prospect::MayGoOn;
+            }
         }
         let is_over = |stay: &mut Stay| match stay.doubted_until_ms {
             Some(until_ms) => now_ms > until_ms,
             None => {
                 let may_have_moved = is_unseen || hearing.may_hide_move(stay.span.end);
-                stay.review(now_ms, hearing, may_have_moved, may_go_on)
+                stay.review(now_ms, hearing, may_have_moved, prospect)
             }
         };
         self.close_stays(is_over, news);
@@ -446,10 +474,16 @@ impl Account {
             None if self.totals.0 > 0 && now_ms > self.past.left_ms + MAX_CAMERA_WAIT_MS => {
                 let (_, watched_ms, Counts { bytes, .. }) = std::mem::take(&mut self.totals);
                 let (participant_seconds, participants) = (watched_ms as f64 / 1e3, Vec::new());
-                let live_seconds = 0.0;
+                let (live_seconds, used_ms) = (0.0, None);
                 news.tell(
                     None,
-                    EventKind::Added { live_seconds, participant_seconds, bytes, participants },
+                    EventKind::Added {
+                        live_seconds,
+                        participant_seconds,
+                        bytes,
+                        participants,
+                        used_ms,
+                    },
                 );
             }
             None => {}

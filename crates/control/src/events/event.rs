@@ -117,6 +117,9 @@ pub enum EventKind {
         bytes: u64,
         /// The part of that which no `participants.left` counts either.
         participants: Vec<Addition>,
+        /// When the first of it was used, in milliseconds since 1970, if that is known. All of it is of one visit.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        used_ms: Option<u64>,
     },
     /// A recording has ended. This comes again whenever one that has ended changes.
     #[serde(rename = "recording.finished")]
@@ -200,6 +203,9 @@ pub struct Addition {
     pub seconds: f64,
     /// What more it was sent.
     pub bytes: u64,
+    /// When it began to watch. Present only if no `participants.joined` has told of it, and no `call.ended` counts it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub joined_ms: Option<u64>,
 }
 
 /// What a call has used between its start and its end.

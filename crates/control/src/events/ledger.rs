@@ -8,8 +8,9 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
-use super::account::{Account, Format, MEMORY_MS, Source};
+use super::account::{Account, MEMORY_MS};
 use super::event::Event;
+use super::format::{Format, Source};
 use super::hearing::Hearing;
 use super::news::News;
 use super::reports::{GRACE_MS, Loss, Marks, Report, Row};
@@ -114,6 +115,11 @@ impl Ledger {
         })
     }
 
+    /// The calls whose cameras have finished, and whose ends wait for a relay that cannot report.
+    pub fn awaiting_relays(&self) -> impl Iterator<Item = &CallName> {
+        self.accounts.iter().filter(|it| it.1.awaits_relay()).map(|it| it.0)
+    }
+
     /// Notes that some usage will never be told.
     pub fn note_loss(&mut self, loss: &Loss, date_ms: u64) {
         if let Loss::Catalog { last_id, .. } = loss {
@@ -152,6 +158,7 @@ impl Ledger {
         self.last_id = self.last_id.max(report.last_id);
         let (steps, until_ms) = self.timeline.tick(&report, self.is_at_rest());
         let format = match report.down {
+            Some(_) if report.format > 0 => Format::Sixth,
             Some(_) if report.makes_minutes => Format::Fifth,
             Some(_) if report.awaits_down => Format::Fourth,
             Some(_) => Format::Third,
@@ -253,7 +260,9 @@ impl Ledger {
                     | Row::Ended(_)
                     | Row::Camera(_)
                         if is_too_old => {}
-                    Row::Viewer(reading) if is_too_old => account.past.add(reading, 0),
+                    Row::Viewer(reading) if is_too_old => {
+                        account.add_late(source, &mut news, |it, _| it.past.add(reading, 0));
+                    }
                     row => account.on_row(row, source, &mut news),
                 }
             }

@@ -6,6 +6,7 @@
 mod account;
 pub mod event;
 pub mod finished;
+mod format;
 mod hearing;
 pub mod ledger;
 pub mod minute;

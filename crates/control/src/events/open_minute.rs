@@ -9,7 +9,7 @@ use super::minute::{MAX_ROWS, MINUTE_MS, Minute, Watched};
 use super::news::News;
 use super::reports::PATIENCE_MS;
 use super::run::Run;
-use crate::usage::{CameraSample, ProblemKind, Reading};
+use crate::usage::{CameraSample, ProblemKind};
 
 /// A call's present minute. Each call has minutes of its own, so that those of all calls do not end at once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,8 +50,7 @@ impl OpenMinute {
         self.minute.problems.insert(kind);
     }
 
-    pub fn on_reading(&mut self, reading: &Reading) {
-        let (id, watched) = (reading.id.0, Watched::of(reading));
+    pub fn on_watched(&mut self, id: u64, watched: Watched) {
         if watched == Watched::default() {
             return;
         }

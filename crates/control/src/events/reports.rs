@@ -80,7 +80,7 @@ pub struct Report {
 impl Report {
     /// A relay's report of these rows.
     pub fn of(relay: u32, time_ms: u64, rows: impl IntoIterator<Item = (CallName, Row)>) -> Self {
-        let mut report = Self { time_ms, relay: Some(relay), ..Self::default() };
+        let mut report = Self { time_ms, relay: Some(relay), format: FORMAT, ..Self::default() };
         rows.into_iter().for_each(|(call, row)| report.calls.entry(call).or_default().push(row));
         report
     }
@@ -129,6 +129,8 @@ pub enum Row {
     Silent,
     /// The camera has finished this take, and with it the call.
     Ended(TakeId),
+    /// The keeper has found that the call whose camera has finished is closed.
+    Closed,
     /// How the camera stands.
     Camera(CameraSample),
     /// Some were refused.

@@ -39,6 +39,9 @@ pub struct Run {
     /// Whether only the keeper has said so. Homes that were cut off then show how long the camera went on.
     #[serde(default)]
     pub is_end_presumed: bool,
+    /// Whether the call is known to be closed. Its stays then wait for no relay.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_closed: bool,
     /// When the next run began.
     pub followed_ms: Option<u64>,
     /// It is from a backup, and is dropped at this time unless its take is reported again.

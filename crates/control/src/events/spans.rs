@@ -18,6 +18,10 @@ impl Spans {
         self.length_ms() - before_ms
     }
 
+    pub fn overlaps(&self, span: Range<u64>) -> bool {
+        self.0.iter().any(|it| it.0 < span.end && span.start <= it.1)
+    }
+
     pub fn forget_before(&mut self, at_ms: u64) {
         self.0.retain(|it| it.1 >= at_ms);
     }

@@ -6,6 +6,7 @@ use crate::usage::{Counts, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::event::{Arrival, Departure};
+use super::format::Format;
 use super::hearing::{Hearing, MAX_RELAY_WAIT_MS};
 use super::reports::{GRACE_MS, PATIENCE_MS};
 
@@ -36,6 +37,17 @@ pub struct Session {
     /// When it was last read, and when it is read next.
     pub read_ms: u64,
     pub due_ms: u64,
+}
+
+/// How a stay's call stands, which decides for how long it waits for a relay that cannot report.
+#[derive(Clone, Copy)]
+pub enum Prospect {
+    /// The stay may go on too, so the wait for a relay that is down has no limit.
+    MayGoOn,
+    /// It waits for [`MAX_RELAY_WAIT_MS`].
+    Over,
+    /// It does not wait.
+    Closed,
 }
 
 /// What a viewer was sent, and how.
@@ -72,7 +84,9 @@ impl Stay {
         self.sessions.iter().all(|it| it.read_ms <= at_ms)
     }
 
-    pub fn on_reading(&mut self, reading: Reading, relay: u32, at_ms: u64) {
+    /// Returns the time that the reading adds to it.
+    pub fn on_reading(&mut self, reading: Reading, relay: u32, at_ms: u64, format: Format) -> u64 {
+        let before_ms = self.length_ms();
         let (id, is_watching) = ((relay, reading.session), reading.next_s > 0);
         let (heard_ms, was_watching) = (span_of(&reading, at_ms).end, self.has_session(id));
         self.vouch_for(span_of(&reading, at_ms));
@@ -82,7 +96,10 @@ impl Stay {
         self.sessions.extend(is_watching.then_some(Session { id, read_ms: at_ms, due_ms }));
         // The last word of a relay that it had moved away from may come after its farewell.
         if !self.has_left || is_watching || (reading.left && was_watching) {
-            if at_ms >= self.span.end {
+            // A relay counts a silent viewer as present for a while, which undoes no farewell at another.
+            let is_from_before =
+                format >= Format::Sixth && self.has_left && heard_ms <= self.span.end;
+            if at_ms >= self.span.end && !is_from_before {
                 self.has_left = reading.left;
             }
             self.span.end = self.span.end.max(heard_ms);
@@ -90,6 +107,7 @@ impl Stay {
         if !reading.name.is_empty() {
             self.arrival.name = reading.name;
         }
+        self.length_ms().saturating_sub(before_ms)
     }
 
     /// What is left of a gap is bridged if it is short, as between any two readings.
@@ -121,14 +139,12 @@ impl Stay {
 
     /// Whether it is over. A relay's silence is not its viewer's, so it waits for one that has the last word
     /// on it, and for any if the viewer `may_have_moved` there.
-    ///
-    /// While `call_may_go_on`, so may the stay, and the wait for a relay that is down has no limit.
     pub fn review(
         &mut self,
         now_ms: u64,
         hearing: &Hearing,
         may_have_moved: bool,
-        call_may_go_on: bool,
+        call: Prospect,
     ) -> bool {
         let is_owed = |it: &&Session| {
             it.read_ms + PATIENCE_MS >= self.span.end
@@ -141,7 +157,11 @@ impl Stay {
         let since_ms = owed_ms.max(may_have_moved.then_some(self.span.end));
         let since_ms = since_ms.filter(|_| !self.has_left);
         self.is_unheard = since_ms.is_some();
-        let has_waited = |ms| now_ms > ms + MAX_RELAY_WAIT_MS && !(call_may_go_on && is_hidden);
+        let has_waited = |ms| match call {
+            Prospect::MayGoOn if is_hidden => false,
+            Prospect::MayGoOn | Prospect::Over => now_ms > ms + MAX_RELAY_WAIT_MS,
+            Prospect::Closed => true,
+        };
         now_ms > self.ends_ms() && since_ms.is_none_or(has_waited)
     }
 

@@ -25,13 +25,23 @@ pub struct Visit {
     pub end_ms: Option<u64>,
     /// Whether any of it was recorded.
     pub record: bool,
-    /// How many stays it has had, up to its last `call.ended`.
+    /// How many stays it has had, by its `call.ended` and `usage.added` events.
     pub participants: u64,
     /// For how long its camera was sending, likewise.
     pub live_seconds: f64,
     /// The id of its first event, and that of its last unless it goes on.
     #[serde(skip)]
     pub ids: (String, Option<String>),
+    /// The ids of its `usage.added` events, which may come after its last and during a later visit.
+    #[serde(skip)]
+    pub additions: Vec<String>,
+}
+
+impl Visit {
+    /// The id of the last event that its page needs, unless it goes on.
+    pub fn last_id(&self) -> Option<&str> {
+        self.ids.1.as_ref().map(|last| self.additions.last().unwrap_or(last).max(last).as_str())
+    }
 }
 
 /// A call's visits, oldest first.
@@ -57,6 +67,17 @@ impl Visits {
                 visit.participants += usage.participants;
                 visit.live_seconds += usage.live_seconds;
             }
+            EventKind::Added { live_seconds, participants, used_ms, .. } => {
+                let own = match used_ms {
+                    Some(used_ms) => self.position(*used_ms),
+                    None => self.0.len().checked_sub(1),
+                };
+                let Some(visit) = own.map(|nth| &mut self.0[nth]) else { return };
+                visit.additions.push(event.id.clone());
+                visit.participants +=
+                    participants.iter().filter(|it| it.joined_ms.is_some()).count() as u64;
+                visit.live_seconds += live_seconds;
+            }
             _ => {}
         }
     }
@@ -79,10 +100,15 @@ impl Visits {
 
     /// The one that a time is in, or else the nearest within a pause. A recording's clock is not the events'.
     pub fn at(&self, time_ms: u64) -> Option<&Visit> {
+        self.position(time_ms).map(|nth| &self.0[nth])
+    }
+
+    fn position(&self, time_ms: u64) -> Option<usize> {
         let distance = |it: &Visit| {
             let late_ms = time_ms.saturating_sub(it.end_ms.unwrap_or(u64::MAX));
             it.began_ms.saturating_sub(time_ms).max(late_ms)
         };
-        self.0.iter().filter(|it| distance(it) <= MAX_PAUSE_MS).min_by_key(|it| distance(it))
+        let near = self.0.iter().map(distance).zip(0..).filter(|it| it.0 <= MAX_PAUSE_MS);
+        near.min().map(|(_, nth)| nth)
     }
 }

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::Visit;
 use super::findings::{self, Cause, Finding, share};
-use crate::events::event::{Arrival, Departure, Event, EventKind, ProblemKind};
+use crate::events::event::{Addition, Arrival, Departure, Event, EventKind, ProblemKind};
 use crate::events::minute::{MINUTE_MS, Minute, Watched};
 
 /// A page has so many minutes at most.
@@ -50,7 +50,7 @@ pub struct VisitPage {
     pub viewers: Vec<Viewer>,
     /// The `after` of the next of them, if there are more.
     pub next: Option<u64>,
-    /// Whether any of its events or minutes may have expired or been lost.
+    /// Whether any of its events or minutes may have expired or been lost, or a relay has yet to report its part.
     pub may_be_short: bool,
 }
 
@@ -100,7 +100,7 @@ pub struct Viewer {
     pub joined_ms: u64,
     /// Whether it is still there.
     pub is_present: bool,
-    /// How long its stays that are over have lasted in all.
+    /// How long its stays that are over have lasted in all, with the time that relays have reported late.
     pub seconds: f64,
     /// The first 20 of those.
     pub stays: Vec<Departure>,
@@ -130,6 +130,8 @@ pub struct PageBuilder {
     next_from_ms: Option<u64>,
     events: Vec<Event>,
     stays: u64,
+    /// Whether something has ended without its relay's word, and no late usage has come since.
+    is_unheard: bool,
     /// One more than the page takes, which shows that there is a next.
     viewers: BTreeMap<u64, Viewer>,
     /// The names of those who have rows in its minutes, and of the latest to come, who may get some.
@@ -146,7 +148,18 @@ impl PageBuilder {
         selection.from_ms = selection.from_ms.max(visit.began_ms);
         selection.search = selection.search.trim().to_lowercase();
         let (minutes, next_from_ms, events, stays, viewers, names, newcomers) = Default::default();
-        Self { visit, selection, minutes, next_from_ms, events, stays, viewers, names, newcomers }
+        Self {
+            visit,
+            selection,
+            minutes,
+            next_from_ms,
+            events,
+            stays,
+            is_unheard: false,
+            viewers,
+            names,
+            newcomers,
+        }
     }
 
     /// Takes the call's next event or minute.
@@ -154,7 +167,14 @@ impl PageBuilder {
         let (from_ms, time_ms) = (self.selection.from_ms, event.time_ms);
         let is_later = time_ms >= from_ms.saturating_add(MAX_MINUTES * MINUTE_MS);
         let is_shown = (time_ms >= from_ms || from_ms == self.visit.began_ms) && !is_later;
+        let is_after = self.visit.ids.1.as_ref().is_some_and(|last| event.id > *last);
         match event.kind {
+            EventKind::Added { participants, .. } if self.visit.additions.contains(&event.id) => {
+                self.is_unheard = false;
+                participants.into_iter().for_each(|it| self.on_addition(it))
+            }
+            _ if is_after => {}
+            EventKind::Ended { usage } => self.is_unheard |= usage.unheard,
             EventKind::Minute(minute) if is_shown && self.minutes.len() < MAX_MINUTES as usize => {
                 for (id, _) in &minute.viewers {
                     let known = || self.newcomers.iter().find_map(|it| it.get(id)).cloned();
@@ -193,7 +213,16 @@ impl PageBuilder {
         }
     }
 
+    fn on_addition(&mut self, Addition { id, viewer, seconds, joined_ms, .. }: Addition) {
+        if let Some(joined_ms) = joined_ms {
+            self.stays += 1;
+            self.note(&Arrival { id, viewer, joined_ms, ..Arrival::default() });
+        }
+        self.viewers.entry(id).and_modify(|it| it.seconds += seconds);
+    }
+
     fn on_departure(&mut self, stay: Departure) {
+        self.is_unheard |= stay.unheard;
         if let Some(viewer) = self.note(&stay.arrival) {
             viewer.is_present = false;
             viewer.seconds += stay.seconds;
@@ -265,7 +294,7 @@ impl PageBuilder {
             stays,
             viewers,
             next,
-            may_be_short,
+            may_be_short: may_be_short || self.is_unheard,
         }
     }
 

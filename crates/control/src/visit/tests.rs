@@ -9,7 +9,7 @@ use super::*;
 use crate::events::event::ProblemKind;
 use crate::events::ledger::Ledger;
 use crate::events::minute::MAX_ROWS;
-use crate::events::reports::{Report, Row, batches};
+use crate::events::reports::{FORMAT, Report, Row, batches};
 use crate::usage::{CameraSample, Counts, Reading, Refusals, Refused};
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -37,8 +37,14 @@ impl Film {
             self.ledger.apply(Report::of(1, time_ms, rows));
         }
         let down = Some(Default::default());
-        let tick =
-            Report { time_ms, down, awaits_down: true, makes_minutes: true, ..Report::default() };
+        let tick = Report {
+            time_ms,
+            down,
+            awaits_down: true,
+            makes_minutes: true,
+            format: FORMAT,
+            ..Report::default()
+        };
         self.events.extend(self.ledger.apply(tick));
         self.now_s += 1;
     }
@@ -201,4 +207,47 @@ fn refusals_are_told_at_once_and_then_each_minute_and_a_repeated_report_counts_o
     let counts = Vec::from_iter(counts);
     assert!(counts.len() == 3 && counts[0] <= 2 && counts.iter().sum::<u64>() == 90, "{counts:?}");
     assert!(film.ledger.is_idle());
+}
+
+#[test]
+fn minutes_add_up_to_the_bill_however_many_tabs_a_viewer_has() {
+    for seed in 0..100 {
+        let (mut rng, mut film) = (fastrand::Rng::with_seed(seed), Film::default());
+        let tabs = [0; 6].map(|_| (rng.u64(1..=2), rng.u64(1..60)..rng.u64(60..150)));
+        for at_s in 0..=150 {
+            let mut rows = vec![Row::Live { take: TakeId(1), record: false }];
+            for (session, (id, during)) in (0..).zip(&tabs) {
+                let left = at_s == during.end;
+                if left || during.contains(&at_s) && (at_s - during.start) % 5 == 0 {
+                    let watched_s = (at_s - during.start).checked_sub(1).map_or(0, |it| it % 5 + 1);
+                    let (id, next_s, watched_ms) =
+                        (ParticipantId(*id), if left { 0 } else { 5 }, 1000 * watched_s);
+                    rows.push(Row::Viewer(Reading {
+                        id,
+                        session,
+                        next_s,
+                        left,
+                        watched_ms,
+                        ..Reading::default()
+                    }));
+                }
+            }
+            rows.extend((at_s == 150).then_some(Row::Ended(TakeId(1))));
+            film.second(rows);
+        }
+        film.wait(10);
+        let page = film.page(Selection::default());
+        for viewer in &page.viewers {
+            assert_eq!(
+                viewer.minutes.iter().map(|it| it.seconds).sum::<f64>(),
+                viewer.seconds,
+                "seed {seed}"
+            );
+        }
+        let Some(EventKind::Ended { usage }) = film.events.last().map(|it| &it.kind) else {
+            panic!("it has not ended")
+        };
+        let watched: f64 = page.minutes.iter().map(|it| it.audience.seconds).sum();
+        assert!(watched > 0.0 && watched == usage.participant_seconds, "seed {seed}");
+    }
 }

@@ -104,7 +104,7 @@ async fn show_visit(
     let (visits, _) = read_visits(&site, &name).await?;
     let unknown = || not_found("the call had no visit at that time, or its events have expired");
     let visit = visits.at(time_ms).ok_or_else(unknown)?.clone();
-    let (first, last) = visit.ids.clone();
+    let (first, last) = (visit.ids.0.clone(), visit.last_id().map(String::from));
     let classes = &[Class::Run, Class::Other, Class::Minute];
     let query = events::Query { classes, ..events::Query::events(Some(name)) };
     let mut reader = site.events().read(query, &first).await?;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! batches/AFTER-LAST.json                        the paths of one batch's objects, by which they expire
-//! calls/CALL/AFTER-LAST-RUNS-PREVIOUS.jsonl.gz   one call's events and minutes, of which RUNS start or end it
+//! calls/CALL/AFTER-LAST-RUNS-PREVIOUS.jsonl.gz   one call's events and minutes, of which RUNS start, end or add to it
 //! all/DAY/AFTER-LAST-EARLIEST.jsonl.gz           every call's events, whose least `time_ms` is EARLIEST
 //! ledgers/                                       large snapshots of the ledger
 //! ```

@@ -10,25 +10,24 @@ use std::time::Duration;
 use panorelay_catalog::cluster_id::{NAME, keep_name};
 use panorelay_catalog::liveness::Liveness;
 use panorelay_node::store::StoreClient;
-use panorelay_store::{Entry, MAX_LIST, Revision};
+use panorelay_store::{MAX_LIST, Revision};
 use tokio::time::{Instant, sleep};
 
 use super::archive::EventArchive;
-use super::copies::{COPIES, Copies, Holder, STALL};
+use super::copies::{Copies, Holder, STALL};
 use super::copy_folder::{CopyFolder, Position};
 use super::host::blocking;
 use super::lease::{Lease, PERIOD};
 use super::liveness::AskLiveness;
 use super::log::{self, DELIVERED, SPAN, Span};
 use super::objects::folder_name;
+use super::refill::Refill;
 use super::reports::{self, KEEPER};
 use super::restore::{drop_unmade, give_back, supply_snapshot};
 use super::snapshot::{SNAPSHOT, Snapshot};
 use crate::duty::{Duty, Pace};
 use crate::stored;
 
-/// Each relay's key under this has the last epoch to which it has given back its copy.
-const GIVEN: &str = "ledger/given/";
 /// How long a folder that has failed is left alone.
 const REST: Duration = Duration::from_secs(10);
 /// A step copies so many pages of events, of about a megabyte each, before it says how far it is.
@@ -51,6 +50,7 @@ pub struct Copier {
     lagging: BTreeMap<u32, (Holder, Instant)>,
     /// The last event that was published, and since when a later one has waited.
     waiting: Option<(String, Instant)>,
+    refill: Refill,
 }
 
 impl Copier {
@@ -76,6 +76,7 @@ impl Copier {
             copied,
             lagging,
             waiting,
+            refill: Refill::default(),
         }
     }
 
@@ -107,7 +108,7 @@ impl Copier {
         let is_needless = |it: &CopyFolder| it.is_used() && copies.has_all_up_to(&it.last);
         let mut own = None;
         if !copies.is_whole(&liveness) {
-            return self.end_restore(&liveness).await;
+            return self.refill.end(&self.store, self.relay, &liveness).await;
         } else if is_holder && self.folder.is_some() {
             own = self.copy(epoch, &copies).await?;
         } else if self.folder.as_ref().is_some_and(is_needless) {
@@ -170,27 +171,6 @@ impl Copier {
             // The others go on without this disk, and it is tried again later.
             Err(error) if error.raw_os_error().is_some() => self.keep_folder(Err(error))?,
             Err(error) => return Err(error),
-        }
-        Ok(true)
-    }
-
-    /// Says that this relay has given back its copy, and calls the catalog whole once every relay has.
-    /// Returns whether they have.
-    async fn end_restore(&self, liveness: &Liveness) -> io::Result<bool> {
-        let own = format!("{GIVEN}{}", self.relay);
-        let has_given =
-            |it: &Option<Entry>| stored::value(it.as_ref()).ok() == Some(liveness.epoch);
-        if !has_given(&stored::get(&self.store, &own).await?) {
-            stored::write(&self.store, stored::put(own, &liveness.epoch)).await?;
-        }
-        let keys = liveness.running.iter().map(|relay| format!("{GIVEN}{relay}")).collect();
-        if !liveness.is_ready || !stored::get_all(&self.store, keys).await?.iter().all(has_given) {
-            return Ok(false);
-        }
-        let (mut copies, revision, span) = Copies::read(&self.store).await?;
-        if !copies.is_whole(liveness) {
-            copies.set_whole(liveness, &span.last);
-            self.write(&copies, revision).await?;
         }
         Ok(true)
     }
@@ -319,7 +299,7 @@ impl Copier {
         }
         copies.publish(liveness, &span.last);
         if copies != before {
-            self.write(&copies, revision).await?;
+            copies.write(&self.store, revision).await?;
         }
         Ok(copies.holders.contains_key(&self.relay))
     }
@@ -341,10 +321,5 @@ impl Copier {
         } else if *copies.published < *last {
             self.waiting = Some((copies.published.clone(), since.unwrap_or_else(Instant::now)));
         }
-    }
-
-    async fn write(&self, copies: &Copies, replaces: Revision) -> io::Result<()> {
-        let put = vec![stored::put(COPIES, copies)];
-        stored::swap(&self.store, (COPIES.into(), replaces), put).await.map(drop)
     }
 }

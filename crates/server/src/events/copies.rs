@@ -51,6 +51,12 @@ impl Copies {
         Ok((copies, stored::revision(entries[0].as_ref()), span))
     }
 
+    /// Stores it, unless it has changed since it had this revision.
+    pub async fn write(&self, store: &StoreClient, replaces: Revision) -> io::Result<()> {
+        let put = vec![stored::put(COPIES, self)];
+        stored::swap(store, (COPIES.into(), replaces), put).await.map(drop)
+    }
+
     /// Whether the catalog has all that the disks had. Until then no event is made, and none is listed.
     pub fn is_whole(&self, liveness: &Liveness) -> bool {
         self.epoch.is_some() && self.epoch == liveness.epoch

@@ -222,6 +222,9 @@ impl Keeper {
         for (name, take) in ledger.lost_cameras().filter(|it| self.calls.is_closed(it.0)) {
             rows.entry(name.clone()).or_default().push(Row::Ended(take));
         }
+        for name in ledger.awaiting_relays().filter(|it| self.calls.is_closed(it)) {
+            rows.entry(name.clone()).or_default().push(Row::Closed);
+        }
         (rows, ops)
     }
 

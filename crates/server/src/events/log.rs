@@ -78,7 +78,7 @@ impl<'de> Deserialize<'de> for Span {
 /// What a call's index says of an event, so that a reader need not fetch those that it has no use for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// It starts or ends a run, or an earlier release has stored it.
+    /// It starts, ends or adds to a run, or an earlier release has stored it.
     Run,
     Minute,
     Other,
@@ -87,7 +87,9 @@ pub enum Class {
 impl Class {
     pub fn of(event: &Event) -> Self {
         match event.kind {
-            EventKind::Started { .. } | EventKind::Ended { .. } => Self::Run,
+            EventKind::Started { .. } | EventKind::Ended { .. } | EventKind::Added { .. } => {
+                Self::Run
+            }
             EventKind::Minute(_) => Self::Minute,
             _ => Self::Other,
         }

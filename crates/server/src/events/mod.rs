@@ -26,6 +26,7 @@ mod outbox;
 mod packing;
 pub mod params;
 mod reader;
+mod refill;
 pub mod reporter;
 mod reports;
 mod restore;

@@ -61,12 +61,20 @@ impl NodeObjects {
         Ok((archive, format!("events/{name}/")))
     }
 
-    async fn ask<T: serde::de::DeserializeOwned>(&self, verb: &str, path: &str) -> io::Result<T> {
+    /// Has a relay answer that has the archive. One that has been given up counts as empty.
+    async fn ask<T: Default + serde::de::DeserializeOwned>(
+        &self,
+        verb: &str,
+        path: &str,
+    ) -> io::Result<T> {
         let failure =
             |why| io::Error::other(format!("no relay can read the archive's events: {why}"));
         let (cluster, liveness) = self.others.as_ref().ok_or(failure("none is known".into()))?;
-        let (stewards, mut members) = (liveness().await?.stewards, (cluster.members)());
-        members.sort_by_key(|it| !stewards.contains(&it.id));
+        let (liveness, mut members) = (liveness().await?, (cluster.members)());
+        if liveness.lacks_archive {
+            return Ok(T::default());
+        }
+        members.sort_by_key(|it| !liveness.stewards.contains(&it.id));
         let (request, mut why) = (format!("{OBJECTS_PATH}/{verb}/{path}"), String::new());
         for member in members.iter().take(RELAYS_ASKED) {
             match cluster.get_large(member, &request).await {
@@ -129,5 +137,33 @@ impl Objects for NodeObjects {
             paths.iter_mut().for_each(|path| path.insert_str(0, &root));
             archive.remove_plain(paths).await
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_catalog::liveness::Liveness;
+    use panorelay_node::keys::Keys;
+    use panorelay_node::tls::Trust;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_archive_that_is_given_up_is_empty_and_one_that_is_out_of_reach_is_an_error() {
+        for lacks_archive in [false, true] {
+            let cluster = Cluster {
+                members: Arc::new(Vec::new),
+                knows_members: Arc::new(|| true),
+                trust: Trust::loopback(),
+                trust_flags: Vec::new(),
+                keys: Keys::parse(&Keys::generate()).unwrap().into(),
+            };
+            let liveness: AskLiveness = Arc::new(move || {
+                std::future::ready(Ok(Liveness { lacks_archive, ..Liveness::default() })).boxed()
+            });
+            let objects = NodeObjects { own: None, others: Some((cluster, liveness)) };
+            assert_eq!(objects.list("all".into()).await.ok(), lacks_archive.then(Vec::new));
+            assert_eq!(objects.read("all/1".into()).await.ok(), lacks_archive.then_some(None));
+        }
     }
 }

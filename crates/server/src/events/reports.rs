@@ -3,6 +3,7 @@
 //! A report's key begins with the revision that the keeper's lease had when it was written. So each renewal
 //! seals a part of the log, and every reader sees the sealed reports in the same order.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::LazyLock;
 
@@ -17,7 +18,7 @@ use super::copies::{COPIES, Copies};
 use super::host;
 use super::lease;
 use super::log::{SPAN, Span};
-use super::packing::pack;
+use super::packing::{pack, unpack};
 use crate::stored;
 use panorelay_control::events::setting::{ClockSetting, step_ms};
 
@@ -48,6 +49,14 @@ pub async fn page(store: &StoreClient, after: &str) -> io::Result<Page> {
 pub async fn last_tick(store: &StoreClient) -> io::Result<Option<String>> {
     let keys = stored::list_large(store, PREFIX, Revision::ABSENT).await?.into_iter();
     Ok(keys.map(|entry| entry.key).rfind(|key| key.ends_with('~')))
+}
+
+/// The relays whose last report in the catalog has no id, as those of release 0.4 have none.
+pub async fn senders_without_ids(store: &StoreClient) -> io::Result<BTreeSet<u32>> {
+    let entries = stored::list_large(store, PREFIX, Revision::ABSENT).await?.into_iter();
+    let reports = entries.filter_map(|it| serde_json::from_slice(&unpack(&it.value)).ok());
+    let last = BTreeMap::from_iter(reports.filter_map(|it: Report| Some((it.relay?, it.id))));
+    Ok(last.into_iter().filter(|it| it.1.is_none()).map(|it| it.0).collect())
 }
 
 /// How this process's wall clock is set.

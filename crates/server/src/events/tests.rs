@@ -29,7 +29,7 @@ use super::{Event, EventArchive, Listed, log};
 use crate::duty::Duty;
 use crate::stored;
 use panorelay_control::events::ledger::Ledger;
-use panorelay_control::events::reports::{Report, ReportId, Row};
+use panorelay_control::events::reports::{FORMAT, Report, ReportId, Row};
 
 const LIVE: Row = Row::Live { take: TakeId(1), record: false };
 const ENDED: Row = Row::Ended(TakeId(1));
@@ -76,6 +76,8 @@ fn tick(time_ms: u64, down: impl IntoIterator<Item = u32>) -> Report {
         time_ms,
         down: Some(down.into_iter().collect()),
         awaits_down: true,
+        makes_minutes: true,
+        format: FORMAT,
         ..Report::default()
     }
 }
@@ -96,7 +98,7 @@ impl Story {
     fn waits(&mut self, seconds: u64) -> &mut Self {
         for _ in 0..seconds {
             self.time_ms += 1000;
-            self.events.extend(self.ledger.apply(tick(self.time_ms, [])));
+            self.events.extend(without_minutes(self.ledger.apply(tick(self.time_ms, []))));
         }
         self
     }
@@ -230,6 +232,18 @@ fn a_viewer_who_closes_one_of_two_tabs_stays() {
     story.says(1, &[ENDED, tab(0, 0)]).waits(5);
     assert_eq!(types(&story.events), USUAL);
     assert_eq!(json!(story.events[3])["usage"]["participant_seconds"], 15.0);
+}
+
+#[test]
+fn a_relay_that_still_counts_a_silent_viewer_as_present_undoes_no_farewell_at_another() {
+    let silent = Reading { id: ParticipantId(7), next_s: 5, silent_ms: 2000, ..Reading::default() };
+    let mut story = Story::default();
+    story.says(1, &[LIVE, viewer(7, 5, false, 0)]).waits(4);
+    story.says(2, &[viewer(7, 0, true, 1)]).waits(1).says(1, &[Row::Viewer(silent), ENDED]);
+    story.waits(1).says(1, &[viewer(7, 0, false, 0)]).waits(30);
+    assert_eq!(types(&story.events), USUAL);
+    let stay = &json!(story.events[2])["participants"][0];
+    assert!(stay["timed_out"] == false && stay["seconds"] == 4.0, "{stay}");
 }
 
 #[test]

@@ -123,7 +123,7 @@ impl Ledger {
         for row in rows {
             match row {
                 Row::Live { take, record } => kinds.extend(call.on_live(take, record, source)),
-                Row::Ingest(_) | Row::Camera(_) | Row::Refused(_) => {}
+                Row::Ingest(_) | Row::Camera(_) | Row::Refused(_) | Row::Closed => {}
                 Row::Silent => call.on_silent(source),
                 Row::Ended(take) => call.on_ended(take, source),
                 Row::Viewer(reading) => participants.extend(call.on_reading(reading, source)),

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use super::*;
 use panorelay_control::events::reports::Loss;
 use panorelay_control::events::setting::ClockSetting;
+use panorelay_control::visit::{PageBuilder, Selection, Visits};
 
 const DATE_MS: u64 = 1_800_000_000_000;
 
@@ -76,7 +77,8 @@ impl Cluster {
             if let Some(keeper) = (0..3).find(|it| !self.is_cut[*it]) {
                 let down =
                     (0..3).filter(|&it| self.is_cut[it as usize] && !self.is_given_up[it as usize]);
-                self.events.extend(self.ledger.apply(tick(self.date_ms(keeper), down)));
+                let events = self.ledger.apply(tick(self.date_ms(keeper), down));
+                self.events.extend(without_minutes(events));
             }
         }
         // As a successor would find it.
@@ -294,6 +296,52 @@ fn usage_that_comes_after_the_wait_is_one_addition_and_starts_nothing() {
     cluster.cut(&[1], (7, 600)).run_to(700);
     assert_eq!(types(&cluster.events), [&USUAL[..], &["usage.added"]].concat());
     assert_eq!(cluster.bills(), [[45.0, 5.0, 500.0], [0.0, 40.0, 4000.0]]);
+}
+
+#[test]
+fn each_visits_page_agrees_with_its_bill_however_late_a_relay_reports() {
+    let mut late_arrivals = 0;
+    for seed in 0..200 {
+        let (mut rng, mut cluster) = (fastrand::Rng::with_seed(seed), Cluster::default());
+        let mut owed = Vec::new();
+        for (take, from_s) in [(1, 1), (2, 700)] {
+            cluster.camera(take, &[0], (from_s, from_s + 90), true);
+            let mut seconds = Vec::new();
+            for id in 1..=4 {
+                let during = (from_s + rng.u64(1..40), from_s + rng.u64(50..=90));
+                cluster.viewer(id, rng.usize(0..3), during, Some(true));
+                seconds.push((during.1 - during.0) as f64);
+            }
+            owed.push(seconds);
+        }
+        let from_s = rng.u64(1..60);
+        cluster.cut(&[1], (from_s, rng.u64(300..1200))).run_to(1500);
+        let mut visits = Visits::default();
+        cluster.events.iter().for_each(|event| visits.add(event));
+        assert_eq!(visits.0.len(), 2, "seed {seed}");
+        for (visit, owed) in visits.0.into_iter().zip(owed) {
+            let (first, last) = (visit.ids.0.clone(), visit.last_id().unwrap().to_owned());
+            let mut page = PageBuilder::new(visit, Selection { limit: 50, ..Selection::default() });
+            let own = cluster.events.iter().filter(|it| it.id > first && it.id <= last);
+            own.for_each(|event| page.add(event.clone()));
+            let page = page.finish(false);
+            let shown = Vec::from_iter(page.viewers.iter().map(|it| it.seconds));
+            assert_eq!((shown, page.stays, page.visit.participants), (owed, 4, 4), "seed {seed}");
+            assert!(!page.may_be_short, "seed {seed}");
+        }
+        late_arrivals +=
+            json!(cluster.told("usage.added")).to_string().matches("joined_ms").count();
+    }
+    assert!(late_arrivals > 50, "few came while their relay was cut off");
+}
+
+#[test]
+fn a_page_says_that_it_may_be_short_while_a_relay_has_yet_to_report() {
+    let (mut cluster, mut visits) = (one_call(), Visits::default());
+    cluster.cut(&[1], (7, 600)).events.iter().for_each(|event| visits.add(event));
+    let mut page = PageBuilder::new(visits.0.remove(0), Selection::default());
+    cluster.events.into_iter().for_each(|event| page.add(event));
+    assert!(page.finish(false).may_be_short);
 }
 
 #[test]

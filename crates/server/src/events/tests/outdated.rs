@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::*;
+use crate::events::copies::Copies;
 use crate::events::host::date_ms;
 use crate::events::lease::Lease;
 use crate::events::log::{SPAN, Span};
@@ -90,4 +92,20 @@ async fn a_relay_that_keeps_taking_the_lease_changes_no_bill() {
     let usage = &json!(events[3])["usage"];
     assert!(usage["bytes"] == 41 && usage["may_be_short"].is_null(), "{usage}");
     assert!((usage["participant_seconds"].as_f64().unwrap() - 20.0).abs() < 0.1, "{usage}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_epoch_waits_for_a_relay_unless_its_release_keeps_no_copy() {
+    let store = former_catalog().await;
+    let running = [0, 1].map(RelayId).into();
+    let liveness = Liveness { epoch: Some(2), is_ready: true, running, ..Liveness::default() };
+    let answer = liveness.clone();
+    let ask: AskLiveness = Arc::new(move || Box::pin(std::future::ready(Ok(answer.clone()))));
+    let copier = Copier::new(store.clone(), ask, (0, String::new()), None);
+    tokio::spawn(copier.run(EventArchive::default(), Duty::always()));
+    for (id, is_whole) in [(json!({"process": 1, "number": 1}), false), (Value::Null, true)] {
+        report_as_former(&store, json!({"relay": 1, "calls": {}, "id": id})).await;
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(Copies::read(&store).await.unwrap().0.is_whole(&liveness), is_whole);
+    }
 }

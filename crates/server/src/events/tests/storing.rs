@@ -199,6 +199,16 @@ async fn a_closed_call_does_not_wait_for_its_lost_camera() {
 }
 
 #[tokio::test]
+async fn a_closed_call_does_not_wait_for_the_silent_relay_of_a_viewer() {
+    let (catalog, ended_ms) = (Catalog::new(), date_ms() - 30_000);
+    catalog.send([report(1, ended_ms, &[LIVE, viewer(7, 5, false, 1), ENDED])]).await;
+    let events = catalog.fold(Closed(true)).await;
+    assert_eq!(types(&events), USUAL);
+    assert_eq!(json!(events[2])["participants"][0]["unheard"], true);
+    assert!(events[3].id < Event::id_of((ended_ms + 120_000) * 1000));
+}
+
+#[tokio::test]
 async fn a_ledger_of_the_first_format_is_carried_on_and_nothing_is_told_twice() {
     let (catalog, began_ms) = (Catalog::new(), date_ms() - 320_000);
     let stay = |id: u64| {
