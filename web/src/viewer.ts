@@ -309,8 +309,7 @@ export class Viewer {
         this.tellChange();
         break;
       case "missed":
-        void this.room.setMicrophone(false);
-        this.room.raiseHand(false);
+        this.room.onMissed();
         break;
       case "sandboxed":
       case "cause":

@@ -38,6 +38,8 @@ export interface RoomEvents {
   change: undefined;
   /** Its `isRecorded`, `isLocked`, `isOut` or `isInformed` may have changed, or its `view` have gone. */
   call: undefined;
+  /** Its microphone has gone off or its hand down, since another visit may have begun while it was offline. */
+  cut: "microphone" | "hand";
   /** The answer to `findSeats`. */
   seats: SeatPage;
   /** A message or news of a note has come. Each comes at most once, and in its sender's order. */
@@ -260,6 +262,14 @@ export class Room {
     // that nobody hears, and that goes live when the camera starts.
     if (isPutOut || (hasMissedEnd && this.view?.role !== "guide")) this.view = undefined;
     this.emit("call", undefined);
+  }
+
+  /** @internal Takes word that a take has begun while the viewer heard no relay. */
+  onMissed(): void {
+    const { microphone, hand } = this.own;
+    void this.setMicrophone(false);
+    this.raiseHand(false);
+    if (microphone || hand) this.emit("cut", microphone ? "microphone" : "hand");
   }
 
   /** @internal Takes what the network's thread has heard. */

@@ -14,6 +14,10 @@ import type { Toast } from "./toast";
 
 /** How often the list shows who is talking. */
 const TALKING_INTERVAL_MS = 150;
+const CUTS = {
+  microphone: "The connection broke, so your microphone is off. Turn it on again to be heard.",
+  hand: "The connection broke, so your hand is down.",
+};
 
 /** Brings the markup of `room.html` to life. `onName` is called when the user changes their name. */
 export function bindRoom(
@@ -34,6 +38,10 @@ export function bindRoom(
     if (room.view) showOverview(panel, room, room.view);
   });
   room.on("call", () => showButtons(player, room));
+  room.on("cut", (what) => {
+    if (what === "microphone") find(player, ".microphone-cut").hidden = false;
+    toast(CUTS[what]);
+  });
   viewer.on("change", () => {
     const { status, link } = viewer;
     // In any other status a notice says how the camera stands.

@@ -120,6 +120,7 @@ test("a microphone outlasts a new take, but not one that began while the browser
     for (const { id } of processInfo) process.kill(id, "SIGCONT");
   }
   await expect.poll(tracks, { timeout: PATIENCE_MS }).toEqual(["ended"]);
+  await page.getByText("Mic off").waitFor();
 });
 
 test("a viewer is asked once for a name, and the guide can tell apart those who give none", async () => {
