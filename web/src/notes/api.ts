@@ -51,6 +51,8 @@ export class Refused extends Error {
   constructor(
     readonly status: number,
     why: string,
+    /** Whether an earlier try of the same request may have acted. */
+    readonly followsDoubt: boolean,
   ) {
     super(why);
   }
@@ -66,6 +68,9 @@ function authorSecret(): string {
 /** Whether whoever was given a list may change one of its notes. */
 export const mayChange = (list: NoteList | undefined, note: Note) =>
   Boolean(list?.is_owner || (list?.may_write && list.you && list.you === note.author_key));
+
+const noteIn = (answer: Response): Promise<Note> =>
+  answer.json().catch(() => Promise.reject(new Error("the answer was cut short")));
 
 export class NotesApi {
   private readonly secret = authorSecret();
@@ -85,17 +90,21 @@ export class NotesApi {
     return (await this.request("GET", `.csv?${query}`)).blob();
   }
 
+  async get({ id }: Note): Promise<Note> {
+    return noteIn(await this.request("GET", `/${id}`));
+  }
+
   async picture({ id }: Note, kind: PictureKind): Promise<Blob> {
     return (await this.request("GET", `/${id}/${kind}`)).blob();
   }
 
-  /** With the same `key`, a note is added once however often this is called. */
+  /** With the same `key`, text and place, a note is added once however often this is called. */
   async add(note: object, key: string): Promise<Note> {
-    return (await this.request("POST", "", note, key)).json();
+    return noteIn(await this.request("POST", "", note, key));
   }
 
   async change({ id, version }: Note, change: object): Promise<Note> {
-    return (await this.request("PATCH", `/${id}`, { ...change, version })).json();
+    return noteIn(await this.request("PATCH", `/${id}`, { ...change, version }));
   }
 
   async delete({ id }: Note): Promise<void> {
@@ -106,7 +115,7 @@ export class NotesApi {
 
   private async request(method: string, path: string, json?: object, key = ""): Promise<Response> {
     const [beganMs, body] = [performance.now(), json ? JSON.stringify(json) : null];
-    for (let why = "no relay answers"; ; ) {
+    for (let why = "no relay answers", tries = 0; ; ) {
       const { relays, token, ticket } = this.access();
       const headers = {
         Authorization: `Bearer ${token}`,
@@ -119,13 +128,14 @@ export class NotesApi {
         const signal = AbortSignal.timeout(body ? TIMEOUT_MS.write : TIMEOUT_MS.read);
         const url = `${relay}api/calls/${encodeURIComponent(this.call)}/notes${path}`;
         const answer = await fetch(url, { method, headers, body, signal }).catch(() => undefined);
+        tries += 1;
         if (!answer) continue;
         if (answer.ok) {
           this.best = relay;
           return answer;
         }
         why = (await answer.json().catch(() => undefined))?.error ?? "this server keeps no notes";
-        if (answer.status < 500) throw new Refused(answer.status, why);
+        if (answer.status < 500) throw new Refused(answer.status, why, tries > 1);
       }
       if (performance.now() - beganMs > RETRY.forMs) throw new Error(why);
       await new Promise((resolve) => setTimeout(resolve, RETRY.pauseMs));

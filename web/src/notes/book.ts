@@ -3,6 +3,7 @@
 import { relayUrl } from "../loading";
 import type { Viewer } from "../viewer";
 import { type Note, type NoteList, NotesApi, Refused } from "./api";
+import { isReplay } from "./shown";
 
 export class Book {
   readonly api: NotesApi;
@@ -15,6 +16,8 @@ export class Book {
   private readonly known = new Map<string, { note: Note | null; sinceMs: number }>();
   private readonly listeners: (() => void)[] = [];
   private listing: Promise<void> | undefined;
+  /** Whether the recording that is played has been deleted, or its link no longer works. */
+  private isWithdrawn = false;
 
   constructor(
     private readonly element: HTMLElement,
@@ -30,10 +33,18 @@ export class Book {
       const token = seat?.token ?? element.getAttribute("token") ?? "";
       return { relays: [relay, ...others], token, ticket: seat?.ticket };
     });
+    viewer.on("change", () => {
+      const was = this.isWithdrawn;
+      const isOut = viewer.status === "denied" || viewer.reason === "closed";
+      // A link that is lost for a moment does not make it work again.
+      this.isWithdrawn = isReplay(viewer) && (isOut || (was && viewer.status !== "live"));
+      if (this.isWithdrawn !== was) this.tell();
+    });
   }
 
   /** In the order of their moments. */
   get notes(): Note[] {
+    if (this.isWithdrawn) return [];
     const notes = [...this.known.values()].flatMap((it) => it.note ?? []);
     return notes.sort((one, other) => one.take - other.take || one.at_s - other.at_s);
   }

@@ -5,6 +5,7 @@ import { tintOf } from "../room/markers";
 import type { Room } from "../room/room";
 import type { Message, MessageFailure } from "../room/types";
 import { reword, worded } from "../strings";
+import type { Unfinished } from "./unfinished";
 
 /** Beyond so many viewers, only guides write to everyone. */
 export const SMALL_CALL = 40;
@@ -26,7 +27,7 @@ export function senderOf(element: Element, { name, leads, from }: Message): stri
   return name || worded(element, from === 0 ? "Host" : leads ? "Guide" : "Guest");
 }
 
-export function bindChat(tab: HTMLElement, room: Room): void {
+export function bindChat(tab: HTMLElement, room: Room, unfinished: Unfinished): void {
   const [log, field] = [find(tab, ".log"), find<HTMLInputElement>(tab, "input")];
   const [shown, button] = [new Set<string>(), find<HTMLButtonElement>(tab, ".send")];
   const isTour = () => room.view?.role !== "guide" && !(Number(room.view?.audience) <= SMALL_CALL);
@@ -53,6 +54,9 @@ export function bindChat(tab: HTMLElement, room: Room): void {
       isNew = false;
       const isQuestion = message.to === "guide";
       setText(element, "bdi", message.asker ?? senderOf(tab, message));
+      // Anyone may take any name, so the mark is apart from it.
+      const leader = message.leads && message.asker === undefined;
+      setText(element, "mark", !leader ? "" : message.from === 0 ? "host" : "guide");
       const remark = message.asker === undefined ? "" : "asks";
       setText(
         element,
@@ -77,12 +81,21 @@ export function bindChat(tab: HTMLElement, room: Room): void {
   const submit = async () => {
     const text = field.value;
     if (!text.trim() || button.disabled) return;
-    button.disabled = true;
-    if (await send(text, { to: isTour() ? "guide" : "everyone" })) {
+    button.disabled = unfinished.isSending = true;
+    const isSent = await send(text, { to: isTour() ? "guide" : "everyone" });
+    // A player that has been replaced hears no answer.
+    if (!tab.isConnected) return;
+    if (isSent) {
       field.value = field.value.startsWith(text) ? field.value.slice(text.length) : field.value;
+      unfinished.message = field.value;
       log.scrollTop = log.scrollHeight;
     }
-    button.disabled = false;
+    button.disabled = unfinished.isSending = false;
+  };
+  field.value = unfinished.message;
+  if (unfinished.isSending) setText(tab, ".problem", FAILURES.unconfirmed);
+  field.oninput = () => {
+    [unfinished.message, unfinished.isSending] = [field.value, button.disabled];
   };
   // A form would do this by itself, but a sandboxed frame may forbid forms.
   button.onclick = submit;

@@ -2,12 +2,20 @@
 
 import { find, setText } from "../dom";
 import { type ScreenPoint, spotAt } from "../room/markers";
+import { worded } from "../strings";
 import { pointIn } from "../ui/map";
 import type { Viewer } from "../viewer";
 import type { Note } from "./api";
 import type { Book } from "./book";
-import { encodePhoto, encodeSnapshot } from "./pictures";
+import { Draft, secondsSince } from "./draft";
+import { encodeSnapshot, readPhoto } from "./pictures";
 import { isReplay, momentOf } from "./shown";
+import type { Form, Unfinished } from "./unfinished";
+
+const UNREADABLE =
+  "This browser cannot read that photo. Choose a JPEG or a PNG, or save the note without it.";
+const NOT_DONE = "Save or cancel this note first. It keeps its own moment and spot.";
+const IN_DOUBT = "The note was sent before you cancelled it. If it is listed, it has been saved.";
 
 /** Resolves to the point that is tapped, to the middle for Enter, and to nothing for Escape. */
 function choosePoint(aim: HTMLElement): Promise<ScreenPoint | undefined> {
@@ -27,95 +35,173 @@ function choosePoint(aim: HTMLElement): Promise<ScreenPoint | undefined> {
 }
 
 export class Editor {
+  private readonly element: HTMLElement;
   private readonly text: HTMLTextAreaElement;
-  private readonly photo: HTMLInputElement;
   private readonly name: HTMLInputElement;
 
   constructor(
-    private readonly form: HTMLElement,
+    private readonly tab: HTMLElement,
     private readonly viewer: Viewer,
     private readonly book: Book,
-    /** Is told when the form opens or closes, and of the note that has been saved. */
+    private readonly unfinished: Unfinished,
+    /** Is told when the form opens or closes or needs the user, and of the note that has been saved. */
     private readonly onToggle: (saved?: Note) => void,
   ) {
-    this.text = find(form, "textarea");
-    this.photo = find(form, "[type=file]");
-    this.name = find(form, ".author");
-    find(form, ".attach").onclick = () => this.photo.click();
-    this.photo.onchange = () => this.showPhoto();
-    find(form, ".cancel").onclick = () => this.close();
-    this.text.onkeydown = ({ key, ctrlKey, metaKey }) => {
-      if (key === "Enter" && (ctrlKey || metaKey)) find(form, ".save").click();
+    const element = find(tab, ".editor");
+    [this.element, this.text, this.name] = [
+      element,
+      find(element, "textarea"),
+      find(element, ".author"),
+    ];
+    const chooser = find<HTMLInputElement>(element, "[type=file]");
+    const withForm = (act: (form: Form) => unknown) => () => {
+      if (unfinished.form && !unfinished.form.isSaving) act(unfinished.form);
     };
+    element.oninput = withForm((form) => {
+      form.draft.text = this.text.value;
+      if (form.name !== undefined) form.name = this.name.value;
+    });
+    chooser.onchange = withForm((form) => {
+      for (const file of chooser.files ?? []) this.attach(form, file);
+      chooser.value = "";
+    });
+    find(element, ".attach").onclick = withForm((form) =>
+      form.draft.hasPhoto ? this.detach(form) : chooser.click(),
+    );
+    find(element, ".cancel").onclick = withForm((form) => this.cancel(form));
+    find(element, ".save").onclick = withForm((form) => this.save(form));
+    this.text.onkeydown = ({ key, ctrlKey, metaKey }) => {
+      if (key === "Enter" && (ctrlKey || metaKey)) find(element, ".save").click();
+    };
+    unfinished.editor = this;
+    this.show();
   }
 
   get isOpen(): boolean {
-    return !this.form.hidden;
+    return this.unfinished.form !== undefined;
+  }
+
+  /** Shows the open form if anything is in it, and else closes it. Returns whether it stays. */
+  resume(): boolean {
+    const { form } = this.unfinished;
+    if (form && (form.draft.text.trim() || form.draft.hasPhoto || form.draft.mayBeSaved)) {
+      if (!form.isSaving && !form.problem.startsWith(NOT_DONE))
+        form.problem = `${NOT_DONE} ${form.problem}`.trim();
+      this.open(form);
+      return true;
+    }
+    this.unfinished.form = undefined;
+    this.show();
+    return false;
   }
 
   /** Begins a note on the moment and the spot that the user picks. A page without a picture has only the present. */
   async add(aim: HTMLElement): Promise<void> {
-    const { viewer } = this;
-    const point = viewer.take ? await choosePoint(aim) : ([0, 0] as const);
-    if (!point) return this.onToggle();
+    const { viewer, unfinished } = this;
+    const point = viewer.take ? await choosePoint(aim) : null;
+    if (point === undefined || this.resume()) return this.onToggle();
     if (isReplay(viewer)) viewer.paused = true;
     const { take, atS } = momentOf(viewer);
-    const { yawDeg, pitchDeg } = spotAt(point, viewer.eye.gaze, viewer.eye.fov);
-    const place = { take, at_s: atS, yaw_deg: yawDeg, pitch_deg: pitchDeg };
+    const spot = point && spotAt(point, viewer.eye.gaze, viewer.eye.fov);
+    const place = { take, at_s: atS, yaw_deg: spot?.yawDeg, pitch_deg: spot?.pitchDeg };
     // The camera moves on while the note is typed, so its picture is taken first.
-    const taken = viewer.take && viewer.snapshot().then((it) => encodeSnapshot(it, point));
-    const [key, beganMs] = [crypto.randomUUID(), Date.now()];
+    const taken = point && viewer.snapshot().then((it) => encodeSnapshot(it, point));
     const snapshot = taken?.catch((error: Error) => {
-      setText(this.form, ".problem", `This note has no snapshot: ${error.message}.`);
+      form.problem = `This note has no snapshot: ${error.message}.`;
+      unfinished.editor?.show();
       return undefined;
     });
-    this.name.value ||= viewer.room.presence.name;
-    this.open("", !viewer.room.presence.name, async (written) => {
-      const author = viewer.room.presence.name || this.name.value.trim() || undefined;
-      const note = { ...place, ...written, author, snapshot: await snapshot };
-      const agoS = isReplay(viewer) ? undefined : Math.max(0, Date.now() - beganMs) / 1000;
-      return this.book.api.add({ ...note, ago_s: agoS }, key);
-    });
+    const [{ room }, beganMs] = [viewer, Date.now()];
+    const draft = Draft.ofNew(async () => ({
+      ...place,
+      author: (form.name ?? room.presence.name).trim() || undefined,
+      snapshot: await snapshot,
+      ago_s: isReplay(viewer) ? undefined : secondsSince(beganMs),
+    }));
+    const name = this.name.value || (room.view?.role === "guide" ? worded(aim, "Guide") : "");
+    const form: Form = { draft, problem: "", isSaving: false };
+    if (!room.presence.name) form.name = name;
+    this.open(form);
   }
 
   change(note: Note): void {
-    this.open(note.text, false, (written) => this.book.api.change(note, written));
+    this.open({ draft: Draft.ofChange(note), problem: "", isSaving: false });
   }
 
-  private open(text: string, asksName: boolean, save: (written: object) => Promise<Note>): void {
-    const [{ form }, button] = [this, find<HTMLButtonElement>(this.form, ".save")];
-    [this.text.value, this.photo.value, this.name.hidden] = [text, "", !asksName];
-    setText(form, ".problem", "");
-    this.showPhoto();
-    button.onclick = async () => {
-      if (!this.text.value.trim()) return this.text.focus();
-      button.disabled = true;
-      setText(form, ".save", "Saving…");
-      try {
-        const file = this.photo.files?.[0];
-        const note = await save({
-          text: this.text.value,
-          photo: file && (await encodePhoto(file)),
-        });
-        this.book.learn(note.id, note);
-        this.close(note);
-      } catch (error) {
-        setText(form, ".problem", `The note is not saved: ${(error as Error).message}.`);
-      }
-      button.disabled = false;
-      setText(form, ".save", "Save");
-    };
-    form.hidden = false;
+  private open(form: Form): void {
+    this.unfinished.form = form;
+    setText(this.tab, ".cancelled", "");
+    this.show();
     this.onToggle();
     this.text.focus({ preventScroll: true });
   }
 
-  private showPhoto(): void {
-    setText(this.form, ".attach", this.photo.files?.length ? "Photo added" : "Add a photo");
+  private attach(form: Form, file: File): void {
+    const attaching = readPhoto(file)
+      .catch(() => undefined)
+      .then((photo) => {
+        if (form.attaching !== attaching) return false;
+        if (photo) [form.draft.photo, form.preview] = [photo.jpeg, photo.canvas];
+        [form.attaching, form.problem] = [undefined, photo ? "" : UNREADABLE];
+        this.unfinished.editor?.show();
+        return photo !== undefined;
+      });
+    form.attaching = attaching;
   }
 
-  private close(saved?: Note): void {
-    this.form.hidden = true;
+  private detach(form: Form): void {
+    [form.draft.photo, form.preview] = [null, undefined];
+    this.show();
+  }
+
+  private async save(form: Form): Promise<void> {
+    const { unfinished } = this;
+    if (!form.draft.text.trim()) return this.text.focus();
+    [form.isSaving, form.problem] = [true, ""];
+    this.show();
+    let saved: Note | undefined;
+    try {
+      if ((await form.attaching) !== false) saved = await form.draft.save(this.book.api);
+    } catch (error) {
+      form.problem = (error as Error).message;
+    }
+    form.isSaving = false;
+    if (saved) unfinished.form = undefined;
+    unfinished.editor?.onSaveEnded(saved);
+  }
+
+  onSaveEnded(saved: Note | undefined): void {
+    if (saved) this.book.learn(saved.id, saved);
+    this.show();
     this.onToggle(saved);
+  }
+
+  private cancel({ draft }: Form): void {
+    this.unfinished.form = undefined;
+    this.show();
+    this.onToggle();
+    if (!draft.mayBeSaved) return;
+    setText(this.tab, ".cancelled", IN_DOUBT);
+    void this.book.refresh();
+  }
+
+  show(): void {
+    const [{ element, text, name }, { form }] = [this, this.unfinished];
+    element.hidden = !form;
+    if (!form) return;
+    const { draft, isSaving, preview } = form;
+    // Setting the same value would end a composition.
+    if (text.value !== draft.text) text.value = draft.text;
+    if (form.name !== undefined && name.value !== form.name) name.value = form.name;
+    // A note that has been sent cannot be called back, and its author cannot be changed.
+    [text.readOnly, name.readOnly] = [isSaving, isSaving || draft.mayBeSaved];
+    name.hidden = form.name === undefined;
+    // A button that is truly disabled would lose the keyboard's focus.
+    for (const button of element.querySelectorAll("button")) button.ariaDisabled = String(isSaving);
+    if (preview) Object.assign(preview, { role: "img", ariaLabel: worded(element, "Photo") });
+    find(element, ".preview").replaceChildren(...(preview ? [preview] : []));
+    setText(element, ".attach", draft.hasPhoto ? "Remove photo" : "Add a photo");
+    setText(element, ".save", isSaving ? "Saving…" : "Save");
+    setText(element, ".problem", form.problem);
   }
 }

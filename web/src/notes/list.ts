@@ -10,6 +10,7 @@ import { Editor } from "./editor";
 import { canvasOf } from "./pictures";
 import { showMarks, showPins, spotOf } from "./pins";
 import { isReplay } from "./shown";
+import type { Unfinished } from "./unfinished";
 
 /** How long a note that has just been written stays in the live picture. */
 const NEWS_MS = 10_000;
@@ -30,12 +31,15 @@ export class NoteTab {
     private readonly player: HTMLElement,
     private readonly viewer: Viewer,
     private readonly book: Book,
+    unfinished: Unfinished,
     /** Opens the panel at this tab, or closes it. */
     private readonly setOpen: (isOpen: boolean) => void,
   ) {
-    this.editor = new Editor(this.part(".editor"), viewer, book, (saved) => {
+    const tab = find(player, "#notes-tab");
+    this.editor = new Editor(tab, viewer, book, unfinished, (saved) => {
       if (saved) this.selected = saved.id;
-      setOpen(true);
+      // Whoever has turned to something else while it was saved may be typing there.
+      if (!saved) setOpen(true);
       this.show();
       if (!this.editor.isOpen) this.part(".add").focus();
     });
@@ -59,6 +63,8 @@ export class NoteTab {
     this.part(".add").onclick = () => this.add();
     book.onChange(() => this.show());
     viewer.room.on("change", () => this.showTools());
+    viewer.on("change", () => this.showTools());
+    this.show();
   }
 
   /** Whether the user may write, as far as is known. */
@@ -69,7 +75,9 @@ export class NoteTab {
   }
 
   add(): void {
-    if (!this.mayWrite || this.editor.isOpen) return;
+    const isResumed = this.editor.resume();
+    this.show();
+    if (isResumed || !this.mayWrite) return;
     this.setOpen(false);
     void this.editor.add(find(this.player, ".aim"));
   }

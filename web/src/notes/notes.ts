@@ -12,6 +12,7 @@ import { NoteTab } from "./list";
 import style from "./panel.css?inline";
 import markup from "./panel.html?raw";
 import { isReplay } from "./shown";
+import { unfinishedIn } from "./unfinished";
 
 /** How often notes are listed. A replay hears of them in no other way, and a live call only of its present take's. */
 const REFRESH_MS = { replay: 3000, live: 15_000 };
@@ -62,7 +63,8 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
     show(false);
     (viewer.take ? viewer.canvas : button).focus({ preventScroll: true });
   };
-  const notes = new NoteTab(player, viewer, book, (isOpen) => show(isOpen, "notes"));
+  const unfinished = unfinishedIn(element);
+  const notes = new NoteTab(player, viewer, book, unfinished, (isOpen) => show(isOpen, "notes"));
   const toggle = (byKey: boolean) => {
     show(Boolean(panel.hidden));
     // On a phone, a focused field would cover the messages with the keyboard.
@@ -121,7 +123,7 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
   };
   viewer.room.on("post", onPost);
   viewer.room.posts.forEach(onPost);
-  bindChat(find(panel, "#chat-tab"), viewer.room);
+  bindChat(find(panel, "#chat-tab"), viewer.room, unfinished);
   bindReport(find(panel, ".report"), element, book);
 
   const showButton = () => {
@@ -131,7 +133,9 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
   book.onChange(showButton);
   viewer.room.on("call", showButton);
   showButton();
-  show(false);
+  if (unfinished.form) show(true, "notes");
+  else if (unfinished.message && !plays) show(true, "chat");
+  else show(false);
   const refresher = setInterval(
     () => {
       if (!panel.isConnected || book.isAbsent) return clearInterval(refresher);

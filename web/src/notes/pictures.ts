@@ -8,6 +8,8 @@ const MAX_BYTES = 3 << 20;
 const QUALITIES = [0.9, 0.7, 0.4];
 /** The radius of the ring around a note's spot, as a share of the picture's longer side. */
 const RING = 0.035;
+/** A drawing is judged by a copy of so many pixels a side, and is light above this mean value. */
+const SAMPLE = { sidePx: 64, light: 180 };
 
 /** Draws a picture, at most so large. A canvas needs nothing of the site's content security policy. */
 export async function canvasOf(picture: Blob, sidePx: number): Promise<HTMLCanvasElement> {
@@ -36,8 +38,33 @@ export async function encodeSnapshot(snapshot: Blob, [x, y]: ScreenPoint): Promi
   return encode(canvas);
 }
 
-/** A photograph as the API takes it. Drawing it anew sets it upright, and leaves out where it was taken. */
-export const encodePhoto = async (photo: Blob) => encode(await canvasOf(photo, MAX_SIDE_PX.photo));
+/** A photograph, to show and as the API takes it. Drawing it anew sets it upright, and leaves out where it was taken. */
+export async function readPhoto(photo: Blob): Promise<{ canvas: HTMLCanvasElement; jpeg: string }> {
+  const canvas = await canvasOf(photo, MAX_SIDE_PX.photo);
+  const pen = canvas.getContext("2d");
+  if (pen) {
+    // A JPEG makes black of what is transparent. Grey shows a light drawing with its dark parts.
+    pen.fillStyle = isLight(canvas) ? "#777" : "#fff";
+    pen.globalCompositeOperation = "destination-over";
+    pen.fillRect(0, 0, canvas.width, canvas.height);
+  }
+  return { canvas, jpeg: encode(canvas) };
+}
+
+/** Whether what is opaque in a picture would be hard to see on white. */
+function isLight(picture: HTMLCanvasElement): boolean {
+  const [{ sidePx }, pen] = [SAMPLE, document.createElement("canvas").getContext("2d")];
+  if (!pen) return false;
+  pen.imageSmoothingQuality = "high";
+  pen.drawImage(picture, 0, 0, sidePx, sidePx);
+  const { data } = pen.getImageData(0, 0, sidePx, sidePx);
+  let excess = 0;
+  for (let at = 0; at < data.length; at += 4) {
+    const [red = 0, green = 0, blue = 0, alpha = 0] = data.subarray(at, at + 4);
+    excess += alpha * ((red + green + blue) / 3 - SAMPLE.light);
+  }
+  return excess > 0;
+}
 
 function encode(canvas: HTMLCanvasElement): string {
   for (const quality of QUALITIES) {

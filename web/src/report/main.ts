@@ -2,6 +2,7 @@
 
 import { find, instantiate, setText } from "../dom";
 import { mayChange, type Note, type NoteList, NotesApi } from "../notes/api";
+import { Draft } from "../notes/draft";
 import { keep, kept } from "../storage";
 
 /** How many notes' pictures are fetched at once. */
@@ -15,6 +16,7 @@ const isFilter = ([name]: [string, string]) => ["recording", "from_ms", "to_ms"]
 const query = String(new URLSearchParams([...settings].filter(isFilter)));
 // A proxy may have put the relay under a path.
 const api = new NotesApi(call, () => ({ relays: [new URL(".", location.href).href], token }));
+const shown = new Set<Note>();
 const complain = (what: string) => (error: Error) =>
   setText(document, "#problem", `${what}: ${error.message}.`);
 
@@ -32,6 +34,7 @@ async function show(): Promise<void> {
   const list = await api.list(query);
   document.title = `${list.title} · Report`;
   setText(document, "h1", list.title);
+  for (const note of list.notes) shown.add(note);
   const rows = list.notes.map((note) => ({ note, row: rowOf(note, list) }));
   find(document, "#notes").append(...rows.map((it) => it.row));
   enable("#csv", () => download().catch(complain("There is no CSV")));
@@ -41,7 +44,7 @@ async function show(): Promise<void> {
       await showPictures(next.row, next.note).catch(complain("Some pictures are missing"));
   };
   await Promise.all(Array.from({ length: AT_ONCE }, fetchNext));
-  setText(document, "#summary", summaryOf(list.notes));
+  setText(document, "#summary", summaryOf([...shown]));
   enable("#print", () => print());
 }
 
@@ -70,26 +73,63 @@ function rowOf(note: Note, list: NoteList): HTMLElement {
     timeStyle: "medium",
   });
   setText(row, ".text", note.text);
-  setText(row, "bdi", note.author);
+  setText(row, "bdi", note.author || "No name");
   setText(row, ".facts span", note.has_snapshot ? `${time} · ${directionOf(note)}` : time);
   Object.assign(find(row, "a"), { href: note.link ?? "", hidden: !note.link });
   find(row, ".tools").hidden = !mayChange(list, note);
+  bindTools(row, note);
+  return row;
+}
+
+/** A row changes in its place, so that what is being typed in the others stays. */
+function bindTools(row: HTMLElement, listed: Note): void {
   const field = find<HTMLTextAreaElement>(row, "textarea");
-  const reload = () => location.reload();
+  let [note, draft] = [listed, undefined as Draft | undefined];
+  const draw = (problem = "") => {
+    field.hidden = find(row, ".cancel").hidden = !draft;
+    find(row, ".text").hidden = find(row, ".erase").hidden = Boolean(draft);
+    for (const button of row.querySelectorAll("button"))
+      button.ariaDisabled = String(field.readOnly);
+    setText(row, ".text", note.text);
+    setText(row, ".edit", field.readOnly ? "Saving…" : draft ? "Save" : "Change");
+    setText(row, ".problem", problem);
+  };
+  const save = async (written: Draft) => {
+    [written.text, field.readOnly] = [field.value, true];
+    draw();
+    const outcome = await written.save(api).catch((error: Error) => error);
+    field.readOnly = false;
+    if (outcome instanceof Error) return draw(outcome.message);
+    // A note that was deleted meanwhile is added anew, and its pictures are gone.
+    if (outcome.id !== note.id) find(row, ".pictures").replaceChildren();
+    [note, draft] = [outcome, undefined];
+    draw();
+  };
   find(row, ".edit").onclick = () => {
-    if (!field.hidden)
-      return api
-        .change(note, { text: field.value })
-        .then(reload, complain("The note is not saved"));
-    [field.value, field.hidden, find(row, ".text").hidden] = [note.text, false, true];
-    setText(row, ".edit", "Save");
+    if (field.readOnly) return;
+    if (draft) return save(draft);
+    [draft, field.value] = [Draft.ofChange(note), note.text];
+    draw();
     return field.focus();
   };
-  find(row, ".erase").onclick = () => {
-    if (confirm("Delete this note and its pictures for good?"))
-      api.delete(note).then(reload, complain("The note is not deleted"));
+  find(row, ".cancel").onclick = () => {
+    if (field.readOnly) return;
+    const doubt = draft?.mayBeSaved ? "The change may have been saved. A reload shows that." : "";
+    [note, draft] = [draft?.note ?? note, undefined];
+    draw(doubt);
+    find(row, ".edit").focus();
   };
-  return row;
+  find(row, ".erase").onclick = async () => {
+    if (!confirm("Delete this note and its pictures for good?")) return;
+    try {
+      await api.delete(note);
+      row.remove();
+      shown.delete(listed);
+      setText(document, "#summary", summaryOf([...shown]));
+    } catch (error) {
+      draw(`The note is not deleted: ${(error as Error).message}.`);
+    }
+  };
 }
 
 async function showPictures(row: HTMLElement, note: Note): Promise<void> {
