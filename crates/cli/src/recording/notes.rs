@@ -10,7 +10,7 @@ use panorelay_reader::{Finding, Listing, Notebook, Request, Task};
 
 use super::read::{self, Reading};
 use super::target::{Source, Target};
-use crate::output::answer;
+use crate::output::{answer, complain};
 
 /// Gives `keep` the version that stands of each note on the takes that have been read. Returns how many of those
 /// have only one good copy.
@@ -28,12 +28,12 @@ pub fn read(
     let request = Request { take, ..target.source.request(Some(target.call.notebook()), task) };
     let (mut wanted, mut records) = (BTreeSet::<Key>::new(), Vec::new());
     let (mut count, mut single, mut lacking) = (0, 0, 0);
+    let (mut doubt, mut is_damaged) = (None, false);
     for finding in target.source.start(request)? {
         match finding? {
             Finding::Listed(listing) => {
-                let doubt = read::hidden_takes(&listing);
-                let doubt = doubt.filter(|_| target.take.is_empty() && task != Task::FetchPartial);
-                ensure!(doubt.is_none(), doubt.unwrap_or_default());
+                doubt = read::hidden_takes(&listing);
+                is_damaged = listing.damaged.iter().any(|it| takes.contains(&it.take));
                 let standing = Notebook::of(&listing, &Listing::default()).notes.into_values();
                 wanted.extend(standing.map(|it| it.key).filter(|it| takes.contains(&it.take)));
             }
@@ -55,6 +55,11 @@ pub fn read(
         answer!("{}: {count} note{}", target.call, if count == 1 { "" } else { "s" });
     }
     ensure!(lacking == 0, "{lacking} of them are out of reach, or have just been changed");
+    if let Some(doubt) = doubt {
+        // Naming takes is the way round a doubt about a whole call, but not round the loss of one of their notes.
+        ensure!(!is_damaged && !target.take.is_empty(), doubt);
+        complain!("WARNING: notes may be missing, since {doubt}");
+    }
     Ok(single)
 }
 

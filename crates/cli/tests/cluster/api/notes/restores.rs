@@ -246,3 +246,21 @@ fn known_issue_a_relay_lists_the_notes_that_another_cluster_adds_to_a_shared_arc
         "the other cluster's note is left out"
     );
 }
+
+#[test]
+fn a_fetch_of_a_take_fails_if_the_archive_has_lost_the_manifests_of_its_note() {
+    let mut trial = Trial::new(0);
+    trial.add(0);
+    trial.import();
+    trial.await_archive();
+    (0..3).for_each(|relay| trial.service.cluster.kill(relay).unwrap());
+    fs::remove_dir_all(trial.archive().join("manifests/source@notes")).unwrap();
+    let fetch = |option: &str| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["recording", "fetch", "source", option, "--archive", "archive"]);
+        let output = command.current_dir(&trial.apart).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("source@notes"), "{output:?}");
+        output.status.success()
+    };
+    assert!(!fetch(&format!("--take={}", trial.take)) && fetch("--partial"));
+}
