@@ -136,7 +136,7 @@ impl Seat {
             Some(true) | None => Ok(()),
         };
         // The catalog learns of a visit's next take some seconds after the ticket has.
-        let shown = Vec::from_iter(terms.take);
+        let shown = terms.shown.clone();
         let of_run = shown.iter().copied().filter(|&it| !run.follows(it));
         let mut visit = Vec::from_iter(of_run.chain([take]));
         if takes.iter().any(|it| visit.contains(it)) {
@@ -147,7 +147,7 @@ impl Seat {
             visit,
             shown,
             since_ms: *since_ms,
-            let_in_ms: room.let_in_ms(seat).filter(|_| !is_guide).unwrap_or(0),
+            let_in_ms: if is_guide { 0 } else { pass.admission(room).since_ms },
             stays: terms.stays.clone(),
             voice,
         })
@@ -245,3 +245,6 @@ impl NoteRights {
         self.check_take(take, place_of)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
-use crate::decisions::Decisions;
+use crate::decisions::{Admission, Decisions};
 use crate::room::{ParticipantId, Role, is_default};
 use crate::stays::Stays;
 use crate::unit::TakeId;
@@ -227,9 +227,15 @@ pub struct Terms {
     /// Whether the bearer was in the call when its link or its token's key was replaced.
     #[serde(skip_serializing_if = "is_default")]
     pub outlasts_link: bool,
+    /// From when the bearer may be sent what happens in the call. None until it has been in.
+    #[serde(skip_serializing_if = "is_default")]
+    pub admission: Option<Admission>,
     /// The take during which it was issued. A camera's ticket is good for no other.
     #[serde(skip_serializing_if = "is_default")]
     pub take: Option<TakeId>,
+    /// The latest takes during which a viewer has been in the call, in any run, oldest first.
+    #[serde(skip_serializing_if = "is_default")]
+    pub shown: Vec<TakeId>,
     /// A camera's take, which began before every [opening](crate::decisions::Run::opened_ms) after this one.
     #[serde(skip_serializing_if = "is_default")]
     pub tied: Option<(TakeId, u64)>,
@@ -247,10 +253,32 @@ pub struct Terms {
     pub decisions: Decisions,
 }
 
+impl Terms {
+    /// How many takes a ticket names as [shown](Self::shown).
+    const MAX_SHOWN: usize = 8;
+
+    /// Whether no lock keeps its bearer out.
+    pub fn passes_lock(&self) -> bool {
+        self.role == Role::Guide || self.named
+    }
+
+    /// Notes that the bearer is in the call during the present take, if there is one.
+    pub fn note_shown(&mut self) {
+        let new = self.take.filter(|take| !self.shown.contains(take));
+        self.shown.extend(new);
+        self.shown.drain(..self.shown.len().saturating_sub(Self::MAX_SHOWN));
+    }
+}
+
 impl Pass {
     /// A pass that is good for [`Ticket::LIFE_S`] from now.
     pub fn new(keys: &dyn Authority, viewer: ViewerId, terms: Terms) -> Self {
         Self { viewer, expiry_s: keys.now().secs() + Ticket::LIFE_S, terms }
+    }
+
+    /// Its bearer's admission, by what the call's decisions now are.
+    pub fn admission(&self, decisions: &Decisions) -> Admission {
+        decisions.admission((self.viewer.into(), self.terms.passes_lock()), self.terms.admission)
     }
 
     /// Whether it is a camera's, and good for this take.

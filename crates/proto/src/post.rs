@@ -90,7 +90,7 @@ pub enum Content {
         id: String,
         /// Its version, or the highest number if it has been deleted.
         version: u64,
-        /// The take that it is pinned to. Only the viewers of that take are told.
+        /// The take whose viewers are told, while it is live. All are told of a deletion.
         take: TakeId,
         /// When it was first written, in milliseconds since 1970.
         made_ms: u64,

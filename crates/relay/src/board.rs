@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use panorelay_proto::decisions::Run;
+use panorelay_proto::decisions::{Run, RunMark};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::post::{Content, Post, PostRefusal};
 use panorelay_proto::room::{ParticipantId, Turn};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Message;
 
@@ -25,11 +26,21 @@ const OVERHEAD_BYTES: usize = 100;
 pub(crate) struct Encoded {
     pub post: Post,
     pub json: String,
+    /// The run in which it was written. Viewers of a later one are not sent it.
+    pub run: RunMark,
 }
 
 impl Encoded {
-    pub fn new(post: Post) -> Arc<Self> {
-        Arc::new(Self { json: post.to_json(), post })
+    pub fn new(post: Post, run: RunMark) -> Arc<Self> {
+        Arc::new(Self { json: post.to_json(), post, run })
+    }
+
+    /// The take whose viewers alone may read it, if it has the words of a note.
+    pub fn noted_take(&self) -> Option<TakeId> {
+        match &self.post.content {
+            Content::Note { take, note, .. } if !note.is_null() => Some(*take),
+            _ => None,
+        }
     }
 
     /// About what it takes to send.
@@ -81,6 +92,10 @@ impl Board {
             return false;
         }
         self.last.insert((from, turn.0), (turn.1, at_ms));
+        // A relay that was cut off may still have a note that has been changed or deleted since.
+        if self.has_later_than(&new.post.content) {
+            return false;
+        }
         if new.note_id().is_some() {
             self.keep_only(|old| old.note_id() != new.note_id());
         }
@@ -126,16 +141,23 @@ impl Board {
 /// How far one reader has come on a board, and the pace that it is held to.
 pub(crate) struct Cursor {
     place: u64,
+    /// Up to this place it has been sent all but the notes.
+    rewound_from: u64,
     pace: RateLimit,
 }
 
 impl Cursor {
     pub fn new(now: Time) -> Self {
-        Self { place: 0, pace: RateLimit::new(now, params().pace_burst) }
+        Self { place: 0, rewound_from: 0, pace: RateLimit::new(now, params().pace_burst) }
     }
 
     pub fn is_behind(&self, board: &Board) -> bool {
         self.place < board.end
+    }
+
+    /// Goes back for the notes that its reader could not be sent so far.
+    pub fn rewind_for_notes(&mut self) {
+        self.rewound_from = self.rewound_from.max(std::mem::take(&mut self.place));
     }
 
     /// Takes the next post that is for this reader, unless it must wait to keep to `rate`.
@@ -143,13 +165,14 @@ impl Cursor {
         &mut self,
         now: Time,
         (board, rate): (&'a Board, Rate),
-        is_for_reader: impl Fn(&Post) -> bool,
+        is_for_reader: impl Fn(&Encoded) -> bool,
     ) -> Option<&'a Encoded> {
         if now < self.pace.free_at() {
             return None;
         }
         let unread = board.posts.range(board.posts.partition_point(|it| it.0 < self.place)..);
-        let found = unread.into_iter().find(|(_, it)| is_for_reader(&it.post));
+        let is_new = |place, it: &Encoded| place >= self.rewound_from || it.noted_take().is_some();
+        let found = unread.into_iter().find(|(place, it)| is_new(*place, it) && is_for_reader(it));
         self.place = found.map_or(board.end, |(place, _)| place + 1);
         let (_, next) = found?;
         self.pace.spend(now, rate.time_for(next.bytes()));
@@ -160,8 +183,8 @@ impl Cursor {
 /// A connection that has been sent posts.
 pub(crate) struct Reader {
     pub cursor: Cursor,
-    /// When its viewer was let into a locked call, on the call's clock. It reads nothing from before.
-    pub let_in_ms: u64,
+    /// The take whose notes it is sent.
+    pub take: Option<TakeId>,
 }
 
 /// A shard's posts of a call that has any, and how far its viewers have come.
@@ -192,4 +215,21 @@ pub(crate) fn answer(turn: Turn, refusal: Option<PostRefusal>) -> Message {
 /// The time on the call's clock before which posts are dropped: those that are old, or of an earlier run.
 pub(crate) fn kept_since_ms(now_ms: u64, run: Run) -> u64 {
     now_ms.saturating_sub(params().memory.as_ms() as u64).max(run.since_ms())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_news_of_a_note_that_comes_late_does_not_replace_its_deletion() {
+        let mut board = Board::default();
+        for (page, version, note) in [(1, u64::MAX, None), (2, 1, Some("words"))] {
+            let (id, take, note) = ("note".into(), TakeId(1), note.into());
+            let content = Content::Note { id, version, take, made_ms: 0, note };
+            let post = Post { from: ParticipantId::OWNER, turn: Turn(page, 1), at_ms: 0, content };
+            board.add(Encoded::new(post, RunMark::default()));
+        }
+        assert_eq!(Vec::from_iter(board.posts().map(|it| it.noted_take())), [None]);
+    }
 }

@@ -14,27 +14,29 @@ const FULL_BYTES: usize = 800;
 /// The most that a packet of voice adds to a bundle beside its own bytes.
 pub(super) const ENTRY_BYTES: usize = 15;
 
+/// A packet, the room that a listener needs for it, and since when it has been held, if it has.
+type Entry = (Voice, Rate, Option<u64>);
+
 /// The voices that have passed through a shard since its last bundle left.
 #[derive(Default)]
 pub(super) struct Bundle {
-    /// Each with the room that a listener needs for it.
-    voices: Vec<(Voice, Rate)>,
+    voices: Vec<Entry>,
     seen: DuplicateFilter,
     due_at: Time,
 }
 
 impl Bundle {
-    pub fn add(&mut self, signal: &Signal, need: Rate) {
+    pub fn add(&mut self, (signal, held_ms): (&Signal, Option<u64>), need: Rate) {
         for voice in self.seen.new_voices(signal.clone()) {
             let key = |it: &Voice| (it.from, it.index);
-            let place = self.voices.partition_point(|(it, _)| key(it) < key(&voice));
-            self.voices.insert(place, (voice, need));
+            let place = self.voices.partition_point(|(it, ..)| key(it) < key(&voice));
+            self.voices.insert(place, (voice, need, held_ms));
         }
     }
 
     /// Takes out what is to leave now, if anything is.
     pub fn take_due(&mut self, now: Time) -> Option<Gathered> {
-        let bytes: usize = self.voices.iter().map(|(it, _)| it.packet.len() + ENTRY_BYTES).sum();
+        let bytes: usize = self.voices.iter().map(|(it, ..)| it.packet.len() + ENTRY_BYTES).sum();
         if bytes == 0 || (now < self.due_at && bytes < FULL_BYTES) {
             return None;
         }
@@ -44,13 +46,20 @@ impl Bundle {
 }
 
 /// A bundle that is leaving.
-pub(super) struct Gathered(Vec<(Voice, Rate)>);
+pub(super) struct Gathered(Vec<Entry>);
 
 impl Gathered {
     /// What a `listener` with this much `room` is sent of it.
-    pub fn fit(&self, listener: ParticipantId, room: Rate) -> Vec<Voice> {
-        let fitting = self.0.iter().filter(|(it, need)| it.from != listener && *need <= room);
-        fitting.map(|(voice, _)| voice.clone()).collect()
+    pub fn fit(
+        &self,
+        listener: ParticipantId,
+        room: Rate,
+        may_hear: impl Fn(Option<u64>) -> bool,
+    ) -> Vec<Voice> {
+        let fitting = self.0.iter().filter(|(it, need, held_ms)| {
+            it.from != listener && *need <= room && may_hear(*held_ms)
+        });
+        fitting.map(|(voice, ..)| voice.clone()).collect()
     }
 }
 
@@ -72,11 +81,11 @@ mod tests {
     fn a_listener_gets_each_packet_once_in_order_but_not_its_own_nor_what_does_not_fit() {
         let mut bundle = Bundle::default();
         for (from, index) in [(1, 5), (2, 9), (3, 1), (1, 6), (1, 8)] {
-            bundle.add(&voice(from, index, 10), Rate(from as i64));
+            bundle.add((&voice(from, index, 10), None), Rate(from as i64));
         }
-        let voices = bundle.take_due(Time(0)).unwrap().fit(ParticipantId(2), Rate(2));
+        let voices = bundle.take_due(Time(0)).unwrap().fit(ParticipantId(2), Rate(2), |_| true);
         assert_eq!(voices.iter().map(|it| it.index).collect::<Vec<_>>(), [4, 5, 6, 7, 8]);
-        bundle.add(&voice(1, 9, 10), Rate(1));
+        bundle.add((&voice(1, 9, 10), None), Rate(1));
         assert!(bundle.take_due(Time(20_000)).is_none() && bundle.take_due(Time(60_000)).is_some());
     }
 
@@ -91,9 +100,9 @@ mod tests {
                 let signal = Signal { from: ParticipantId(1 << 47), number: nth, body };
                 let now = Time(i64::from(nth) * 20_000);
                 need = streams.add(now, &signal, false).bundled;
-                bundle.add(&signal, need);
+                bundle.add((&signal, None), need);
                 if let Some(gathered) = bundle.take_due(now) {
-                    let voices = gathered.fit(ParticipantId(0), Rate::UNLIMITED);
+                    let voices = gathered.fit(ParticipantId(0), Rate::UNLIMITED, |_| true);
                     Datagram::Voices(voices).encode(&mut bytes);
                 }
             }
@@ -107,10 +116,11 @@ mod tests {
         let (mut bundle, mut sent) = (Bundle::default(), 0);
         let largest = (1..100).map(|index| (index << 25, Signal::MAX_VOICE_BYTES));
         for (index, bytes) in largest.chain((1..200).map(|index| (index * 2, 1))) {
-            bundle.add(&voice(1 << 52, index, bytes), Rate::ZERO);
+            bundle.add((&voice(1 << 52, index, bytes), None), Rate::ZERO);
             let Some(gathered) = bundle.take_due(Time(0)) else { continue };
             let mut bytes = Vec::new();
-            Datagram::Voices(gathered.fit(ParticipantId(0), Rate::ZERO)).encode(&mut bytes);
+            Datagram::Voices(gathered.fit(ParticipantId(0), Rate::ZERO, |_| true))
+                .encode(&mut bytes);
             assert!(bytes.len() < 1100, "{} bytes", bytes.len());
             assert!(Datagram::decode(&bytes).is_ok());
             sent += 1;

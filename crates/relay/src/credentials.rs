@@ -5,7 +5,7 @@
 
 use panorelay_proto::access::{Pass, Right, Secret, Terms, Ticket, ViewerId, Withdrawal};
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::{Decisions, Entry, Run};
+use panorelay_proto::decisions::{Admission, Decisions, Entry, Run};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{ParticipantId, Role};
@@ -119,6 +119,11 @@ impl Credentials {
         &self.token
     }
 
+    /// The token that must still admit newcomers, unless its bearer was in the call when that was replaced.
+    pub fn entry_token(&self) -> Option<&str> {
+        (!self.terms.outlasts_link).then_some(&self.token)
+    }
+
     /// Whether its seat's number is settled.
     pub fn has_seat(&self) -> bool {
         self.terms.named || self.terms.has_arrived
@@ -133,7 +138,7 @@ impl Credentials {
     }
 
     pub fn passes_lock(&self) -> bool {
-        self.terms.role == Role::Guide || self.terms.named
+        self.terms.passes_lock()
     }
 
     /// The take during which its ticket was issued. A camera whose token alone would not have let it
@@ -288,6 +293,24 @@ impl Credentials {
         }
     }
 
+    /// Its admission, unless it has yet to be in the call during this run.
+    pub fn admission(&self) -> Option<Admission> {
+        self.terms.admission
+    }
+
+    /// Records the admission of a bearer that is in the call, and that `has_stayed` since this was last done.
+    pub fn admit(&mut self, decisions: &Decisions, has_stayed: bool) -> Admission {
+        let seat = (self.seat(), self.passes_lock());
+        let admission = match self.terms.admission {
+            Some(earlier) if has_stayed => decisions.lasting_admission(seat, earlier),
+            earlier => decisions.admission(seat, earlier),
+        };
+        if self.terms.admission.replace(admission) != Some(admission) {
+            self.renew_soon();
+        }
+        admission
+    }
+
     /// A ticket of an earlier run excuses nothing, so its bearer's token must be good by itself.
     pub fn check_run(
         &mut self,
@@ -300,7 +323,7 @@ impl Credentials {
         if has_waited_through || run.voids(self.run, self.terms.take) {
             cx.shard.config.authority.check(&self.token, call, Right::Watch).map_err(denial)?;
             (self.run, self.void_take, self.renew_at) = (run, self.terms.take.take(), cx.now);
-            self.terms.stays = Stays::default();
+            (self.terms.stays, self.terms.admission) = Default::default();
         }
         Ok(())
     }
@@ -315,6 +338,7 @@ impl Credentials {
     ) -> Ticket {
         (self.viewer, self.terms.waiting, self.terms.take) =
             (self.viewer.in_seat(seat), false, take.or(self.terms.take));
+        self.terms.note_shown();
         self.extend(cx);
         self.ticket(call, decisions)
     }
@@ -353,6 +377,7 @@ impl Credentials {
             || (outlasts_link && !self.terms.outlasts_link)
         {
             (self.terms.has_arrived, self.terms.take) = (true, take);
+            self.terms.note_shown();
             self.terms.outlasts_link |= outlasts_link;
             self.send(to, decisions, cx);
         }

@@ -524,12 +524,12 @@ impl Shard {
                 }
             }
             ShardMessage::SignalUp(call, signal) => {
-                self.calls.with(now, &call, |router| router.on_signal(None, signal, cx));
+                self.calls.with(now, &call, |router| router.on_signal(None, (signal, None), cx));
             }
-            ShardMessage::SignalDown(call, signal) => {
+            ShardMessage::SignalDown(call, signal, held_ms) => {
                 if let Some(subscribers) = by_call.get_mut(&call) {
                     let attendance = |conn| self.viewers.sessions.get(&conn)?.attendance(now);
-                    subscribers.room.broadcast(&signal, attendance, cx);
+                    subscribers.room.broadcast((&signal, held_ms), attendance, cx);
                     subscribers.common_target.on_signal(now, &signal.body);
                 }
             }

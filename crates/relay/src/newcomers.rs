@@ -11,7 +11,7 @@ use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Constraints, Message, Reason, Refusal};
 
 use super::context::{Context, ShardState};
-use super::credentials::{Credentials, barred, for_now};
+use super::credentials::{Credentials, barred, denial, for_now};
 use super::session::ViewerSession;
 use super::shard_message::{AssignOutcome, AssignResponse};
 use super::viewers::Viewers;
@@ -218,6 +218,7 @@ impl ViewerSession {
                 cx.shard.refused_at = Some(cx.now);
                 return Err(full("the call is full", cx));
             }
+            AssignOutcome::Withdrawn(how) => return Err(denial(how)),
             AssignOutcome::Barred(entry)
                 if self.access.newcomer.is_none()
                     || matches!(entry, Entry::Removed | Entry::Ended) =>

@@ -24,6 +24,7 @@ use super::context::Context;
 use super::credentials::Credentials;
 use super::limits::RateLimit;
 use super::room_decisions::{Decided, Request};
+use super::session::Window;
 use super::shard_message::ShardMessage;
 use super::signals::{Streams, list_interval};
 use crate::admission::{steady_reservation, voice_reservation};
@@ -43,6 +44,8 @@ const LISTED_AFTER_SIGNAL: TimeDelta = TimeDelta::ms(10_000);
 #[derive(Clone, Copy)]
 pub(super) struct Attendance {
     pub id: ParticipantId,
+    /// What it may be sent.
+    pub window: Window,
     /// What its token allows.
     pub token_role: Role,
     /// Where the viewer looks, if it takes video on this connection.
@@ -254,7 +257,7 @@ impl Room {
     /// Sends a signal to every viewer here but its sender, as far as it fits beside the bases.
     pub fn broadcast(
         &mut self,
-        signal: &Signal,
+        (signal, held_ms): (&Signal, Option<u64>),
         attendance: impl Fn(ConnId) -> Option<Attendance>,
         cx: &mut Context<'_>,
     ) {
@@ -267,6 +270,9 @@ impl Room {
             let Some(viewer) = attendance(conn).filter(|&it| attendee.listens(it)) else {
                 continue;
             };
+            if !viewer.window.may_hear(held_ms) {
+                continue;
+            }
             let room = viewer.spare.min(cap);
             if is_voice
                 && attendee.presence.bundles
@@ -282,7 +288,7 @@ impl Room {
             }
         }
         if is_bundled {
-            self.bundle.add(signal, need.bundled);
+            self.bundle.add((signal, held_ms), need.bundled);
         }
         self.send_bundle(&attendance, cx);
     }
@@ -300,7 +306,9 @@ impl Room {
             if attendee.bundled_until.is_some()
                 && let Some(viewer) = attendance(conn).filter(|&it| attendee.listens(it))
             {
-                let voices = bundle.fit(attendee.id, viewer.spare_for_bundles.min(cap));
+                let voices = bundle.fit(attendee.id, viewer.spare_for_bundles.min(cap), |it| {
+                    viewer.window.may_hear(it)
+                });
                 if !voices.is_empty() {
                     cx.net.send_datagram(conn, Datagram::Voices(voices));
                 }

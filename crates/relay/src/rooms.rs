@@ -111,7 +111,7 @@ impl Shard {
         (after, limit): (ParticipantId, usize),
     ) -> Vec<Occupant> {
         let mut sessions = Vec::from_iter(self.viewers.sessions.iter().filter(|(_, it)| {
-            let is_here = (it.access.is_in && it.is_present(now))
+            let is_here = (it.access.is_in() && it.is_present(now))
                 || (!it.access.has_ticket
                     && (it.credentials.has_seat() || it.access.knock_at.is_some()));
             it.call == *call && it.credentials.seat() > after && is_here

@@ -9,7 +9,7 @@ use super::credentials::for_now;
 use super::events::{EventKind, RelayEvent};
 use super::limits::RateLimit;
 use super::room_decisions::Request;
-use super::session::{Entrance, ViewerSession, out_of_turn};
+use super::session::{ViewerSession, Window, out_of_turn};
 use super::shard_message::ShardMessage;
 use super::subscribers::Subscribers;
 use crate::admission::params::params as admission_params;
@@ -31,16 +31,17 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         let (decided, is_held) =
-            (&subscribers.room.decided, self.access.is_in.then_some(true).or(is_held));
+            (&subscribers.room.decided, self.access.is_in().then_some(true).or(is_held));
         if decided.clock.is_none() && !decided.decisions.is_ended() {
             return Ok(());
         }
-        if !self.access.is_in {
-            self.access.entrance =
-                Entrance::new(decided.decisions.let_in_ms(self.credentials.seat()));
+        if self.credentials.check_viewer(&self.call, &decided.decisions, is_held, cx)? {
+            // The end of a run takes a seat's admission away.
+            let earlier = self.credentials.admission().and(self.access.window);
+            let admission = self.credentials.admit(&decided.decisions, earlier.is_some());
+            let window = earlier.filter(|it| it.is_of(admission));
+            self.access.window = window.or(Some(Window::new(admission)));
         }
-        self.access.is_in =
-            self.credentials.check_viewer(&self.call, &decided.decisions, is_held, cx)?;
         let mut deferred = std::mem::take(&mut self.access.deferred).into_iter();
         deferred.try_for_each(|request| self.on_request(conn, request, subscribers, cx))
     }
@@ -54,7 +55,7 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) {
         self.meter.has_left = true;
-        if std::mem::take(&mut self.access.is_in) {
+        if self.access.window.take().is_some() {
             subscribers.leases.give_up(self.credentials.seat());
         }
         subscribers.room.forget(conn);
@@ -157,7 +158,7 @@ impl ViewerSession {
         let Subscribers { room, cache, snapshots, .. } = subscribers;
         match (Request::of(&request), request) {
             (_, Message::FindSeats(query)) => {
-                if self.access.is_in && room.is_guide(conn) {
+                if self.access.is_in() && room.is_guide(conn) {
                     let find = ShardMessage::Find(
                         self.call.clone(),
                         (cx.shard.config.shard, conn.0),
@@ -167,14 +168,14 @@ impl ViewerSession {
                 }
             }
             (_, Message::Say { turn, after, draft }) => {
-                if self.access.is_in {
+                if self.access.is_in() {
                     room.on_say((conn, &self.call), (turn, after), &draft, cx);
                 }
             }
-            (Some(request), _) if self.access.is_in => {
+            (Some(request), _) if self.access.is_in() => {
                 room.on_request(conn, &self.call, request, cx)
             }
-            (_, Message::Snapshot(request)) if self.access.is_in => {
+            (_, Message::Snapshot(request)) if self.access.is_in() => {
                 self.snapshot = snapshots.ask(conn, (request, first), cache.as_ref(), cx);
             }
             _ if self.access.deferred.len() >= MAX_DEFERRED => {

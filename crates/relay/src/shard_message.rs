@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use panorelay_proto::access::Withdrawal;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::decisions::{Decisions, Entry};
@@ -85,8 +86,8 @@ pub(super) enum ShardMessage {
     PostDown(CallName, Arc<Encoded>),
     /// To a call's router: a viewer's signal.
     SignalUp(CallName, Signal),
-    /// From a router to each shard with subscribers: anyone's signal.
-    SignalDown(CallName, Signal),
+    /// From a router to each shard with subscribers: anyone's signal, and since when it has been held, if it has.
+    SignalDown(CallName, Signal, Option<u64>),
     /// From a router to each shard with subscribers: new units.
     Units(CallName, Arc<[Arc<Unit>]>),
     /// From a router to a shard that it has just sent its whole cache: when the newest base came.
@@ -107,6 +108,8 @@ pub(super) struct AssignRequest {
     pub shard: usize,
     pub conn: ConnId,
     pub newcomer: Option<Newcomer>,
+    /// The token that a newcomer comes by.
+    pub token: Option<String>,
     /// Who a newcomer says that it is. It is a guide only if its token allows that.
     pub presence: Option<Box<Presence>>,
     pub constraints: Constraints,
@@ -130,6 +133,8 @@ pub(super) enum AssignOutcome {
     Early(Vec<Endpoint>, ParticipantId),
     /// The decisions keep a newcomer out.
     Barred(Entry),
+    /// A home knows that a newcomer's token has been withdrawn.
+    Withdrawn(Withdrawal),
     /// No home has answered. A newcomer waits in this seat, which has no lease yet.
     Nobody(Option<ParticipantId>),
 }

@@ -39,7 +39,7 @@ impl ViewerSession {
         let (mut random, shard) = (cx.shard.random.fork(), &*cx.shard);
         let (partners, edge) = (&subscribers.standbys.partners, (&self.call, &shard.config.member));
         let standby = draw_standby(partners, edge, &avoid, |it| shard.member(it), &mut random);
-        let Some(standby) = standby.filter(|_| self.access.is_in) else {
+        let Some(standby) = standby.filter(|_| self.access.is_in()) else {
             let edge = Some(shard.id());
             return self.ask(conn, Constraints { edge, avoid, only_near: None }, cx);
         };

@@ -142,7 +142,7 @@ impl Viewers {
                 self.timers.set(&conn, &mut session.pacing.alarm, next);
             }
             (Event::Datagram(Datagram::Signal(signal)), Some(subscribers)) => {
-                if session.access.is_in && !subscribers.has_ended() {
+                if session.access.is_in() && !subscribers.has_ended() {
                     subscribers.room.on_signal(conn, &session.call, signal, cx);
                 }
             }
@@ -226,7 +226,7 @@ impl Viewers {
         let Some(Subscribers { room, conns, .. }) = self.by_call.get(call) else { return };
         for &(_, conn) in conns {
             let credentials =
-                self.sessions.get(&conn).filter(|it| it.access.is_in).map(|it| &it.credentials);
+                self.sessions.get(&conn).filter(|it| it.access.is_in()).map(|it| &it.credentials);
             if let Some(guide) = credentials.filter(|it| it.role() == Role::Guide) {
                 let ticket = guide.ticket(call, &room.decided.decisions);
                 cx.net.send(conn, Message::Ticket { ticket, pass_on: false });

@@ -167,7 +167,9 @@ impl Viewers {
 
 impl ViewerSession {
     fn tend(&mut self, conn: ConnId, subscribers: &mut Subscribers, cx: &mut Context<'_>) {
-        if self.access.is_in {
+        // A standby's first frame is settled now too, so that later admissions do not move it.
+        self.first_frame(cx.now, subscribers);
+        if let Some(window) = &mut self.access.window {
             let homes = subscribers.homes.as_ref().filter(|_| !subscribers.early.contains(&conn));
             // No finish voids a ticket without a take, so even an early guide's names one that is under way.
             let run = subscribers.room.decided.decisions.run();
@@ -180,11 +182,7 @@ impl ViewerSession {
                 && homes.record.is_on()
                 && cache.take().id == homes.take.id
                 && self.credentials.role() != Role::Guide
-                && self.access.entrance.may_go_back(
-                    cx.now,
-                    &subscribers.room.decided.decisions,
-                    cache,
-                )
+                && window.may_go_back(cache)
             {
                 let is_fresh = subscribers.is_live() && !subscribers.is_stale();
                 self.credentials.witness((cx.now, clock.ms(cx.now)), &homes.take, newest, is_fresh);
@@ -249,7 +247,7 @@ impl Count {
         };
         let (seat, demand) = (session.credentials.seat(), feed.demand().max(base));
         let mut has_lease = leases.covers(seat, conn);
-        if !has_lease && session.access.is_in && cache.is_some() && self.unleased > Rate::ZERO {
+        if !has_lease && session.access.is_in() && cache.is_some() && self.unleased > Rate::ZERO {
             leases.offer_lease(cx.now, seat);
             has_lease = leases.covers(seat, conn);
             self.unleased -= if has_lease { reservation } else { Rate::ZERO };

@@ -11,6 +11,7 @@
 //!   decision is void once a later [`Turn`] of its guide is known, or a much earlier reading of the same.
 
 mod act;
+mod admission;
 mod named_seats;
 mod next_run;
 mod omitted;
@@ -25,9 +26,10 @@ use std::collections::BTreeMap;
 
 use self::act::{Act, Subject};
 pub use self::act::{Author, Decision, LockId};
+pub use self::admission::Admission;
 use self::named_seats::NamedSeats;
 use self::removal_filter::OmittedRemovals;
-pub use self::run::{Finish, Run, Threshold};
+pub use self::run::{Finish, Run, RunMark, Threshold};
 pub use self::seat_set::SeatSet;
 use crate::room::{ParticipantId, Ruling, Turn};
 
@@ -373,7 +375,9 @@ impl Decisions {
         let has_seats = |act: &Act| act.lock().is_some_and(|it| self.named.contains_key(&it));
         let named = valid.iter().position(has_seats).filter(|&at| at >= KEPT).map(|at| valid[at]);
         let kept = [valid, void].into_iter().flat_map(|acts| acts.into_iter().take(KEPT));
-        self.acts.entry(subject).or_insert(kept.chain(named).collect())
+        let mut kept = Vec::from_iter(kept.chain(named));
+        kept.extend(self.replaced_unlocking(&all).filter(|it| !kept.contains(it)));
+        self.acts.entry(subject).or_insert(kept)
     }
 
     /// Takes the removals in their order, so that of two guides who have removed each other the first wins.

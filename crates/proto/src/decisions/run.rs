@@ -61,7 +61,26 @@ pub struct Run {
     pub(super) finished_s: u64,
 }
 
+/// Says in which run something was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunMark {
+    /// The rank of the last finish whose tickets were void.
+    rank: u64,
+    /// The take that was under way or had only just finished.
+    take: Option<TakeId>,
+}
+
 impl Run {
+    /// The mark of what is written now, when the call's latest take is this one.
+    pub fn mark(self, take: Option<TakeId>) -> RunMark {
+        RunMark { rank: self.void.rank, take: take.filter(|&it| !self.follows(it)) }
+    }
+
+    /// Whether what has this mark is of an earlier run.
+    pub fn has_left_behind(self, mark: RunMark) -> bool {
+        mark.rank < self.void.rank && mark.take.is_none_or(|it| self.follows(it))
+    }
+
     /// When the owner last opened the call after an end, or 0.
     pub fn opened_ms(self) -> u64 {
         self.opened_ms

@@ -117,11 +117,12 @@ impl Decisions {
         [rest, Self { named, ..Self::default() }]
     }
 
-    /// The run and the decisions that stand or say which do, and apart from those the lock's seats.
+    /// The run, the decisions that stand or say which do and the last unlocking, and apart from those the lock's seats.
     pub fn essence(&self) -> [Self; 2] {
         let guides: std::collections::BTreeSet<_> = self.guides().collect();
         let about_guides = guides.into_iter().filter_map(|it| self.acts.get(&Subject::Entry(it)));
         let acts = self.all_standing().chain(about_guides.flatten().copied());
+        let acts = acts.chain(self.last_replaced_unlocking());
         [self.completing(Self::new(self.run, acts)), self.seats_of(self.lock())]
     }
 
@@ -140,8 +141,8 @@ impl Decisions {
             }
             rulings.truncate(TICKET_RULINGS);
         }
-        let mut excerpt =
-            Self::new(self.run, self.standing(Subject::Lock).into_iter().chain(rulings));
+        let locks = self.standing(Subject::Lock).into_iter().chain(self.last_replaced_unlocking());
+        let mut excerpt = Self::new(self.run, locks.chain(rulings));
         let named = self.lock().and_then(|lock| self.named.get_key_value(&lock));
         excerpt.named.extend(named.map(|(&lock, named)| (lock, named.for_ticket(bearer))));
         Self { omitted, ..excerpt }

@@ -1,22 +1,16 @@
 //! Where the picture begins for those who are let in, so that they see nothing of the time before.
 
-use super::act::{Act, Decision, Subject};
-use super::{Decisions, ParticipantId, Ruling, Threshold};
+use super::act::{Act, Decision};
+use super::{Decisions, Ruling, Threshold};
 
 impl Act {
-    fn lets_in(&self) -> bool {
+    pub(super) fn lets_in(&self) -> bool {
         matches!(self.decision, Decision::Unlock | Decision::Rule(_, Ruling::Admitted))
     }
 }
 
 impl Decisions {
-    /// When a seat was let in or the call was unlocked, if either stands.
-    pub fn let_in_ms(&self, seat: ParticipantId) -> Option<u64> {
-        let acts = [Subject::Lock, Subject::Entry(seat)].map(|it| self.standing(it));
-        acts.into_iter().flatten().filter(Act::lets_in).map(|act| act.by.at_ms).max()
-    }
-
-    /// The latest such time of any seat, even if its decision no longer stands.
+    /// When any seat was last let in or the call was unlocked, even if that decision no longer stands.
     pub fn last_let_in_ms(&self) -> Option<u64> {
         self.all().filter(Act::lets_in).map(|act| act.by.at_ms).max()
     }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::bytes::{Malformed, Reader, parent_of, put_fields, width};
+use super::bytes::{Malformed, Reader, parent_of, put, put_fields, width};
 use super::{MissedVoice, RelayHeartbeat, Report, Signal, TransportFeedback, signal};
 use crate::prefetch::prefetch;
 use crate::room::Voice;
@@ -16,6 +16,7 @@ const HEARTBEAT: u8 = 4;
 const SIGNAL: u8 = 8;
 const VOICES: u8 = 9;
 const MISSED: u8 = 10;
+const HELD: u8 = 11;
 const FEC_SOURCE: u8 = 16;
 const FEC_PARITY: u8 = 17;
 
@@ -41,6 +42,8 @@ pub enum Datagram<'a> {
     Voices(Vec<Voice>),
     /// A voice from between two takes of a stream, from a home to the camera of the second.
     Missed(MissedVoice),
+    /// From relay to relay: a voice that has been held since this time, in milliseconds on the call's clock.
+    Held(u64, Signal),
 }
 
 /// One numbered packet of fragments, all of one take.
@@ -360,6 +363,11 @@ impl<'a> Datagram<'a> {
                 out.push(SIGNAL);
                 signal.encode(out);
             }
+            Self::Held(since_ms, signal) => {
+                out.push(HELD);
+                put(out, *since_ms);
+                signal.encode(out);
+            }
             Self::Missed(missed) => {
                 out.push(MISSED);
                 missed.encode(out);
@@ -386,6 +394,7 @@ impl<'a> Datagram<'a> {
             ARRIVALS => TransportFeedback::decode(reader).map(Self::Feedback),
             HEARTBEAT => RelayHeartbeat::decode(reader).map(Self::Heartbeat),
             SIGNAL => Signal::decode(reader).map(Self::Signal),
+            HELD => Ok(Self::Held(reader.unsigned()?, Signal::decode(reader)?)),
             MISSED => MissedVoice::decode(reader).map(Self::Missed),
             VOICES => signal::voices(reader).map(Self::Voices),
             _ => Err(Malformed("kind of datagram")),

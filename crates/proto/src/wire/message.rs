@@ -7,10 +7,10 @@ use super::{
     Block, Census, MigrationCause, Newcomer, Partner, Piece, Pull, Refusal, Route, SeatChange,
     SeatPage, SeatQuery, SwitchCause, Verdict,
 };
-use crate::access::Ticket;
+use crate::access::{Ticket, Withdrawal};
 use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
-use crate::decisions::{Decisions, SeatSet};
+use crate::decisions::{Decisions, RunMark, SeatSet};
 use crate::hosts::Hosts;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
@@ -280,6 +280,8 @@ pub enum Message {
     Post {
         /// The post.
         post: Box<Post>,
+        /// The run in which it was written.
+        run: RunMark,
         /// Whether it has entered at the sender, which waits for `HasPost`.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         asks: bool,
@@ -336,6 +338,9 @@ pub enum Message {
     AskCensus {
         /// Whether to include the seats that are held.
         with_seats: bool,
+        /// When the asker locked the call, on the call's clock, if it has yet to name that lock's seats.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        locked_ms: Option<u64>,
     },
     /// From a home: the answer to `AskCensus`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
@@ -477,6 +482,9 @@ pub enum Message {
         request_id: u64,
         /// Who the viewer is, if it has yet to be admitted.
         newcomer: Option<Newcomer>,
+        /// The token that it comes by. The home may know of a withdrawal that the asker has yet to hear of.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        token: Option<String>,
         /// Which relays the viewer needs, and which to avoid.
         constraints: Constraints,
         /// How long it has waited, if the sender has had it from another relay. It then goes no further.
@@ -494,11 +502,21 @@ pub enum Message {
         /// The seat that a newcomer has been given.
         seat: Option<ParticipantId>,
     },
+    /// From a home: the answer to an `Assign` whose token has been withdrawn.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Withdrawn {
+        /// The `request_id` of the `Assign`.
+        request_id: u64,
+        /// How.
+        how: Withdrawal,
+    },
     /// To the ingest: asks for assignments for newcomers who are about to come. Answered by `Reserved`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Reserve {
         /// For how many.
         count: u32,
+        /// How many of the call's tokens the asker knows to be withdrawn. One that is behind is given none.
+        withdrawn_tokens: usize,
     },
     /// From the ingest: the answer to `Reserve`, which may be for fewer newcomers or for none.
     #[cfg_attr(target_family = "wasm", serde(skip))]

@@ -161,9 +161,11 @@ impl Event {
     }
 
     fn census(&mut self) -> SeatSet {
-        self.ask(GUIDE, &Message::AskCensus { with_seats: true }, |answer| match answer {
-            Message::Census(census) => census.held.clone(),
-            _ => None,
+        self.ask(GUIDE, &Message::AskCensus { with_seats: true, locked_ms: None }, |answer| {
+            match answer {
+                Message::Census(census) => census.held.clone(),
+                _ => None,
+            }
         })
     }
 
@@ -182,7 +184,7 @@ impl Event {
     fn rush(&mut self) -> u32 {
         self.answers.clear();
         for relay in (1..=20).cycle().take(240) {
-            self.send(relay, &Message::Reserve { count: 125 });
+            self.send(relay, &Message::Reserve { count: 125, withdrawn_tokens: 0 });
             self.run(25);
         }
         let count = |answer: &Message| match answer {

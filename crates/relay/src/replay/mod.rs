@@ -248,7 +248,7 @@ fn check(
     let Subject::Recording(_) = subject else {
         // Whoever is put out of the call loses this very connection.
         if session.take.is_none()
-            && viewers.sessions.get(&conn).is_some_and(|live| live.access.is_in)
+            && viewers.sessions.get(&conn).is_some_and(|live| live.access.is_in())
             && let Some(subscribers) = viewers.by_call.get(call)
             && let Some(homes) = &subscribers.homes
             && ((subscribers.is_live() && !subscribers.is_stale())

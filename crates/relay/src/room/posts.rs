@@ -89,27 +89,23 @@ impl Room {
             return;
         }
         readers.retain(|conn, _| self.attendees.contains_key(conn));
+        let noted = board.posts().filter_map(|it| it.noted_take()).max();
         let member = &cx.shard.config.member;
         let egress = member.capacity * (params().egress_share / member.ports.len().max(1) as f64);
         for (&conn, attendee) in self.attendees.range(*next..).chain(self.attendees.range(..*next))
         {
-            if readers.get(&conn).is_some_and(|it| !it.cursor.is_behind(board)) {
+            if readers.get(&conn).is_some_and(|it| !it.cursor.is_behind(board) && it.take >= noted)
+            {
                 continue;
             }
             let Some(viewer) = attendance(conn) else { continue };
-            let Reader { cursor, let_in_ms } = readers.entry(conn).or_insert_with(|| Reader {
-                cursor: Cursor::new(now),
-                let_in_ms: decisions.let_in_ms(attendee.id).unwrap_or(0),
-            });
-            let is_guide = attendee.role(decisions) == Role::Guide;
-            let may_read = |post: &Post| {
-                let made_ms = match post.content {
-                    Content::Note { made_ms, .. } => made_ms,
-                    Content::Message { .. } => post.at_ms,
-                };
-                let is_public = post.readers() == Readers::Everyone && made_ms >= *let_in_ms;
-                is_public || is_guide || post.from == attendee.id
-            };
+            let new = || Reader { cursor: Cursor::new(now), take: None };
+            let Reader { cursor, take } = readers.entry(conn).or_insert_with(new);
+            if std::mem::replace(take, viewer.window.take()) != *take {
+                cursor.rewind_for_notes();
+            }
+            let reader = (attendee.id, attendee.role(decisions) == Role::Guide);
+            let may_read = |post: &Encoded| viewer.window.may_read(reader, decisions.run(), post);
             let most =
                 if attendee.listens(viewer) { params().most_pace } else { params().least_pace };
             let pace = viewer.spare.min(most).max(params().least_pace);

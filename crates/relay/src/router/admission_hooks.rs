@@ -43,20 +43,28 @@ impl CallRouter {
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         match message {
-            Message::Assign { request_id, newcomer, constraints, forwarded_after_ms } => {
-                self.on_assign((conn, request_id), (newcomer, constraints), forwarded_after_ms, cx)
+            Message::Assign { request_id, newcomer, token, constraints, forwarded_after_ms } => {
+                self.on_assign(
+                    (conn, request_id),
+                    (newcomer, token, constraints),
+                    forwarded_after_ms,
+                    cx,
+                )
             }
+            Message::Withdrawn { request_id, how } => self.on_withdrawn(request_id, how, cx),
             Message::Assigned { request_id, endpoints, seat } => {
                 self.on_assigned((conn, request_id), endpoints, seat, cx)
             }
-            Message::Reserve { count } => self.on_reserve(conn, count, cx),
+            Message::Reserve { count, withdrawn_tokens } => {
+                self.on_reserve(conn, count, withdrawn_tokens, cx)
+            }
             Message::Reserved { blocks, is_full } => {
                 self.admissions.stock.on_answer(cx.now, blocks, is_full);
                 self.nudge_admissions(cx.now);
             }
             Message::Migrate(migration) => self.on_migration(migration, cx),
             Message::Seats { changes } => self.on_seats(conn, &changes, cx),
-            Message::MoreSeats { has_more } => self.seats.on_more_seats(conn, has_more),
+            Message::MoreSeats { has_more } => self.seats.on_more_seats(conn, has_more, cx.now),
             Message::Verdicts { verdicts } => self.on_verdicts(verdicts, cx),
             Message::AskPlaces { taken } => self.on_ask_places(conn, taken, cx),
             Message::Places { seats, noted, has_more } => {

@@ -44,6 +44,8 @@ pub(super) struct Request {
     pub from: Asker,
     pub applicant: Applicant,
     pub newcomer: Option<Newcomer>,
+    /// The token that a newcomer comes by.
+    pub token: Option<String>,
     /// Who a newcomer at this relay says that it is.
     pub presence: Option<Box<Presence>>,
     pub since: Time,
@@ -67,6 +69,7 @@ impl Request {
             from,
             applicant,
             newcomer,
+            token: None,
             presence: None,
             since: now,
             is_forwarded: false,

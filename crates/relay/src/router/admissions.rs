@@ -1,5 +1,6 @@
 //! Requests for assignments: a home answers them, and any other relay passes them to a home.
 
+use panorelay_proto::access::{Right, Withdrawal};
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::decisions::Entry;
@@ -28,21 +29,21 @@ const MAX_WAITING: usize = 1 << 16;
 impl CallRouter {
     /// Takes a request from a viewer at this relay.
     pub(crate) fn on_assign_request(&mut self, request: AssignRequest, cx: &mut Context<'_>) {
-        let AssignRequest { shard, conn, newcomer, presence, constraints } = request;
+        let AssignRequest { shard, conn, newcomer, token, presence, constraints } = request;
         let near = (cx.shard.id(), cx.shard.config.member.region.clone());
         let request =
             Request::new(cx.now, (Asker::Shard(shard, conn), near), newcomer, constraints);
         if newcomer.is_some() {
             self.admissions.stock.on_arrival(cx.now);
         }
-        self.enqueue(Request { presence, ..request }, cx);
+        self.enqueue(Request { token, presence, ..request }, cx);
     }
 
     /// Takes a request that another relay has passed on.
     pub(super) fn on_assign(
         &mut self,
         (conn, request_id): (ConnId, u64),
-        (newcomer, constraints): (Option<Newcomer>, Constraints),
+        (newcomer, token, constraints): (Option<Newcomer>, Option<String>, Constraints),
         forwarded_after_ms: Option<u16>,
         cx: &mut Context<'_>,
     ) {
@@ -55,7 +56,21 @@ impl CallRouter {
             let since = cx.now - TimeDelta::ms(forwarded_after_ms.unwrap_or(0).into());
             let request = Request::new(since, from, newcomer, constraints);
             self.admissions.drop_earlier(&request);
-            self.enqueue(Request { is_forwarded: forwarded_after_ms.is_some(), ..request }, cx);
+            let request = Request { token, is_forwarded: forwarded_after_ms.is_some(), ..request };
+            let authority = &cx.shard.config.authority;
+            let withdrawal = |token| authority.withdrawal(token, &self.call.name, Right::Watch);
+            match request.token.as_deref().and_then(withdrawal) {
+                // A key that this relay lacks may be one that it has yet to be given.
+                None | Some(Withdrawal::KeyRemoved) => self.enqueue(request, cx),
+                Some(how) => self.answer(&request, AssignOutcome::Withdrawn(how), cx),
+            }
+        }
+    }
+
+    /// Takes a home's word that a newcomer's token has been withdrawn.
+    pub(super) fn on_withdrawn(&mut self, request_id: u64, how: Withdrawal, cx: &mut Context<'_>) {
+        if let Some(request) = self.admissions.take(request_id) {
+            self.answer(&request, AssignOutcome::Withdrawn(how), cx);
         }
     }
 
@@ -409,9 +424,10 @@ impl CallRouter {
             let (newcomer, constraints) = (request.newcomer, request.applicant.constraints.clone());
             let forwarded_after_ms =
                 (!request.is_local()).then(|| (cx.now - request.since).as_ms() as u16);
+            let token = request.token.clone();
             cx.net.send(
                 conn,
-                Message::Assign { request_id, newcomer, constraints, forwarded_after_ms },
+                Message::Assign { request_id, newcomer, token, constraints, forwarded_after_ms },
             );
             (request.passes, request.passed_at) = (request.passes + 1, cx.now);
         }
@@ -447,6 +463,9 @@ impl CallRouter {
                     AssignOutcome::Assigned(endpoints, seat) => (endpoints, seat),
                     // The decisions have gone ahead on this link, so the asker knows why.
                     AssignOutcome::Barred(_) => (Vec::new(), None),
+                    AssignOutcome::Withdrawn(how) => {
+                        return cx.net.send(conn, Message::Withdrawn { request_id, how });
+                    }
                     AssignOutcome::Early(..) | AssignOutcome::Nobody(_) => return,
                 };
                 cx.net.send(conn, Message::Assigned { request_id, endpoints, seat });

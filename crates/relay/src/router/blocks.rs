@@ -37,7 +37,8 @@ impl CallRouter {
         let stock = &mut self.admissions.stock;
         let endpoints = stock.take(cx.now);
         if let Some(count) = stock.ask(cx.now, self.admissions.waiting.len()) {
-            cx.net.send(ingest, Message::Reserve { count });
+            let withdrawn_tokens = cx.shard.config.authority.withdrawn_tokens(&self.call.name);
+            cx.net.send(ingest, Message::Reserve { count, withdrawn_tokens });
         }
         let Some(endpoints) = endpoints else {
             return stock.is_full(cx.now).then(|| AssignOutcome::Assigned(Vec::new(), None));
@@ -56,13 +57,22 @@ impl CallRouter {
             && cx.now - request.since < params().home_timeout
     }
 
-    /// Answers another relay's request for so many assignments.
-    pub(super) fn on_reserve(&mut self, conn: ConnId, count: u32, cx: &mut Context<'_>) {
+    /// Answers another relay's request for so many assignments. It will judge tokens by itself, so it must know
+    /// of as many `withdrawn_tokens` as this one.
+    pub(super) fn on_reserve(
+        &mut self,
+        conn: ConnId,
+        count: u32,
+        withdrawn_tokens: usize,
+        cx: &mut Context<'_>,
+    ) {
         let Some(link) = self.call.links.open.get(&conn) else { return };
         let (region, entry) = (link.region.clone().unwrap_or_default(), Some(link.relay));
         let applicant = Applicant { newcomer: true, region, entry, ..Applicant::default() };
-        let decides =
-            self.call.is_ingest(cx) && self.is_sure(cx) && !self.keeper.doubts(&self.call, false);
+        let decides = self.call.is_ingest(cx)
+            && self.is_sure(cx)
+            && !self.keeper.doubts(&self.call, false)
+            && withdrawn_tokens >= cx.shard.config.authority.withdrawn_tokens(&self.call.name);
         let blocks = if decides { self.reserve(&applicant, count, cx) } else { Vec::new() };
         let is_full = decides && blocks.is_empty() && self.is_still_full(&applicant, cx);
         let reserved = blocks.iter().map(|block| block.count).sum();

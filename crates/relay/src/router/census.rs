@@ -4,6 +4,7 @@
 //! it then reports are all that the lock has to name, however fast viewers were joining. In a large call it
 //! waits a moment for the seats that other relays have given from [blocks](super::blocks). If the homes do
 //! not answer, the lock names those that they last reported, and whoever has come since must knock.
+//! The owner's relay may have had no report. The homes then leave out whoever has come since the lock.
 
 use std::sync::Arc;
 
@@ -25,9 +26,15 @@ const SEATS_PER_INTERVAL: u32 = 20_000;
 
 impl CallRouter {
     /// What this relay knows itself.
-    pub(super) fn own_census(&mut self, with_seats: bool, cx: &Context<'_>) -> Census {
+    pub(super) fn own_census(
+        &mut self,
+        with_seats: bool,
+        locked_ms: Option<u64>,
+        cx: &Context<'_>,
+    ) -> Census {
+        let came_by = self.closed_at(cx.now, locked_ms);
         let (held, (knocking, knocks)) = self.with_ledger(cx.now, |ledger, setting| {
-            (with_seats.then(|| ledger.held()), ledger.knocks(setting))
+            (with_seats.then(|| ledger.held(came_by)), ledger.knocks(setting))
         });
         let has_camera = self.call.has_heard_camera_since(cx.now - params().absent_after, cx);
         let has_put_out_camera = self.keeper.has_put_out_camera;
@@ -43,6 +50,25 @@ impl CallRouter {
             knocks,
             is_partial: self.seats.is_partial(),
         }
+    }
+
+    /// When a lock of this date would have closed the call, if a partition has kept it from this home until after
+    /// that. A home that has been catching up on seats since the lock cannot tell who came when.
+    fn closed_at(&self, now: Time, locked_ms: Option<u64>) -> Option<Time> {
+        let age_ms = self.keeper.clock?.ms(now).checked_sub(locked_ms?)?;
+        let locked_at = now - TimeDelta::ms(age_ms as i64);
+        let closed_at = locked_at + params().census_interval;
+        let was_current = !self.seats.is_partial()
+            && self.call.home_since? < locked_at
+            && self.seats.partial_at < Some(locked_at);
+        (was_current && closed_at < now).then_some(closed_at)
+    }
+
+    /// When this relay locked the call, if it has yet to name the seats. Until it has heard of the homes, its clock
+    /// may be its own and not the call's.
+    fn locked_ms(&self) -> Option<u64> {
+        let clock = self.keeper.clock.filter(|_| self.call.homes.is_some())?;
+        Some(clock.ms(self.censuses.naming.as_ref()?.locked_at?))
     }
 
     pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {
@@ -63,7 +89,10 @@ impl CallRouter {
         let unnamed =
             self.keeper.decisions.lock().filter(|_| self.keeper.decisions.named_seats().is_none());
         if unnamed != self.censuses.naming.as_ref().map(|naming| naming.lock) {
-            self.censuses.naming = unnamed.map(|lock| Naming { lock, since: cx.now, is_own });
+            let earlier = self.censuses.naming.as_ref().and_then(|naming| naming.locked_at);
+            let locked_at = earlier.or(is_own.then_some(cx.now));
+            self.censuses.naming =
+                unnamed.map(|lock| Naming { lock, since: cx.now, is_own, locked_at });
             self.report_issued_seats(cx);
             if is_own && unnamed.is_some() {
                 self.ask_for_census(true, cx);
@@ -94,7 +123,7 @@ impl CallRouter {
         }
         self.censuses.asked_at = is_due.then_some(cx.now).or(self.censuses.asked_at);
         self.ask_for_census(with_seats, cx);
-        let own = self.own_census(false, cx);
+        let own = self.own_census(false, None, cx);
         let recent = self.censuses.since(cx.now - params().census_interval * 2.0);
         let most = recent.chain([&own]).max_by_key(|it| it.knocks).unwrap_or(&own);
         let (knocking, knocks) = (most.knocking.clone(), most.knocks);
@@ -115,13 +144,13 @@ impl CallRouter {
             (self.censuses.asked_at, self.censuses.seats_asked_at) = (Some(cx.now), Some(cx.now));
         }
         for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.call.links.to(it)) {
-            cx.net.send(conn, Message::AskCensus { with_seats });
+            cx.net.send(conn, Message::AskCensus { with_seats, locked_ms: self.locked_ms() });
         }
     }
 
     /// All the seats that are known to be held, unless this relay has never known the whole call's.
     fn held_seats(&self, cx: &Context<'_>) -> Option<SeatSet> {
-        let own = self.seats.ledger.held();
+        let own = self.seats.ledger.held(self.closed_at(cx.now, self.locked_ms()));
         let mut others =
             self.censuses.latest.values().filter_map(|(it, _)| it.held.as_ref()).peekable();
         let knows_call =
@@ -135,7 +164,7 @@ impl CallRouter {
 
     /// Names a new lock's seats, once every home has answered or has had time to.
     fn name_seats(&mut self, cx: &mut Context<'_>) {
-        let Some(Naming { lock, since, is_own }) = self.censuses.naming else { return };
+        let Some(Naming { lock, since, is_own, .. }) = self.censuses.naming else { return };
         let keepers = self.ledger_keepers(cx);
         let has_answered = |relay: &RelayId| {
             *relay == cx.shard.id()

@@ -24,6 +24,8 @@ pub(crate) struct Naming {
     pub since: Time,
     /// Whether it was made at this relay. If not, this one names them only if that fails to.
     pub is_own: bool,
+    /// When this relay locked the call, if it did. That is before `since` if the order has been given again.
+    pub locked_at: Option<Time>,
 }
 
 impl Censuses {

@@ -77,7 +77,7 @@ impl CallRouter {
             Message::RoomState(state) if state.is_valid() => {
                 self.room.on_state(cx.now, Origin::Link(conn), Some(link), state.into());
             }
-            Message::Post { post, asks } => self.on_post(conn, *post, asks, cx),
+            Message::Post { post, run, asks } => self.on_post(conn, (*post, run), asks, cx),
             Message::HasPost { from, turn } => self.on_has_post(conn, (from, turn), cx),
             Message::Briefing { decisions, clock, has_more } => {
                 let mut outcome = Ok(());
@@ -91,8 +91,8 @@ impl CallRouter {
                 self.with_keeper(cx, |keeper, call, cx| keeper.on_hosts(call, relay, &hosts, cx));
             }
             Message::Refused(_) => cx.close(conn),
-            Message::AskCensus { with_seats } => {
-                let census = self.own_census(with_seats, cx);
+            Message::AskCensus { with_seats, locked_ms } => {
+                let census = self.own_census(with_seats, locked_ms, cx);
                 cx.net.send(conn, Message::Census(Box::new(census)));
             }
             Message::Census(census) => {

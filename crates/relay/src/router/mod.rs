@@ -196,7 +196,13 @@ impl CallRouter {
             Event::Datagram(Datagram::Signal(signal))
                 if self.call.links.open.contains_key(&conn) =>
             {
-                self.on_signal(Some(conn), signal, cx);
+                self.on_signal(Some(conn), (signal, None), cx);
+                Ok(())
+            }
+            Event::Datagram(Datagram::Held(since_ms, signal))
+                if self.call.links.open.contains_key(&conn) =>
+            {
+                self.on_signal(Some(conn), (signal, Some(since_ms)), cx);
                 Ok(())
             }
             Event::Datagram(_) => Err(misbehaved("that passes only between a viewer and a relay")),
@@ -249,14 +255,20 @@ impl CallRouter {
     }
 
     /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
-    pub fn on_signal(&mut self, from: Option<ConnId>, signal: Signal, cx: &mut Context<'_>) {
+    pub fn on_signal(
+        &mut self,
+        from: Option<ConnId>,
+        signal: (Signal, Option<u64>),
+        cx: &mut Context<'_>,
+    ) {
         // Without a camera there is no feedback on the base to show that the others are in reach.
         if cx.now - self.call.advanced > peer_params().load_interval
             && self.call.links.hears(cx.now)
         {
             self.reach.partition.on_sent(cx.now);
         }
-        self.room.on_signal(from, signal, &mut self.call, cx);
+        let now_ms = self.keeper.clock.map_or(0, |it| it.ms(cx.now));
+        self.room.on_signal(from, signal, now_ms, &mut self.call, cx);
     }
 
     /// The paths by which media is reaching it, each from a home to a parent.

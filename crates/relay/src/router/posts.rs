@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use panorelay_proto::decisions::RunMark;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::post::{Content, MAX_POST_BYTES, OwnerAnswer, Post, PostRefusal};
 use panorelay_proto::room::{ParticipantId, Turn};
@@ -51,8 +52,10 @@ impl CallRouter {
                 self.posts.board.posts().map(|it| it.post.clone()).collect(),
             );
         };
-        let is_of_other_take =
-            matches!(content, Content::Note { take, .. } if take != homes.take.id);
+        let is_of_other_take = matches!(
+            &content,
+            Content::Note { take, note, .. } if *take != homes.take.id && !note.is_null()
+        );
         if is_of_other_take || homes.ended || self.keeper.decisions.is_ended() {
             return OwnerAnswer::Refused(PostRefusal::NotLive);
         }
@@ -86,7 +89,8 @@ impl CallRouter {
     ) -> Option<Result<(), PostRefusal>> {
         let name = (post.from, post.turn);
         if !self.posts.board.has_had(post.from, post.turn) {
-            let new = Encoded::new(post);
+            let take = self.call.homes.as_ref().map(|homes| homes.take.id);
+            let new = Encoded::new(post, self.keeper.decisions.run().mark(take));
             if let Err(refusal) = self.posts.admit(cx.now, &new, self.room.own_share()) {
                 return Some(Err(refusal));
             }
@@ -103,12 +107,18 @@ impl CallRouter {
     }
 
     /// Takes a post from another relay's board.
-    pub(super) fn on_post(&mut self, conn: ConnId, post: Post, asks: bool, cx: &mut Context<'_>) {
+    pub(super) fn on_post(
+        &mut self,
+        conn: ConnId,
+        (post, run): (Post, RunMark),
+        asks: bool,
+        cx: &mut Context<'_>,
+    ) {
         if asks {
             cx.net.send(conn, Message::HasPost { from: post.from, turn: post.turn });
         }
         if !self.posts.board.has_had(post.from, post.turn) {
-            let new = Encoded::new(post);
+            let new = Encoded::new(post, run);
             if new.json.len() <= MAX_POST_BYTES && Some(new.post.at_ms) >= self.kept_since_ms(cx) {
                 self.add_post(new, cx);
             }
@@ -158,7 +168,10 @@ impl CallRouter {
             let cursor = cursors.entry(conn).or_insert_with(|| Cursor::new(cx.now));
             while let Some(next) = cursor.next(cx.now, (board, params().link_pace), |_| true) {
                 let asks = unconfirmed.contains_key(&(next.post.from, next.post.turn));
-                cx.net.send(conn, Message::Post { post: Box::new(next.post.clone()), asks });
+                cx.net.send(
+                    conn,
+                    Message::Post { post: Box::new(next.post.clone()), run: next.run, asks },
+                );
             }
         });
     }

@@ -54,6 +54,8 @@ pub(super) struct Seats {
     pub unsent: BTreeMap<ConnId, Unsent>,
     /// The links on which the first report of a relay's seats has begun, and is not complete.
     pub partial: BTreeSet<ConnId>,
+    /// When any of those last said so.
+    pub partial_at: Option<Time>,
     pub inquiries: VecDeque<Inquiry>,
     /// When the next step of any long work on the ledger is due.
     pub step_at: Option<Time>,
@@ -87,7 +89,8 @@ impl Seats {
         }
     }
 
-    pub fn on_more_seats(&mut self, conn: ConnId, has_more: bool) {
+    pub fn on_more_seats(&mut self, conn: ConnId, has_more: bool, now: Time) {
+        self.partial_at = Some(now);
         _ = if has_more { self.partial.insert(conn) } else { self.partial.remove(&conn) };
     }
 

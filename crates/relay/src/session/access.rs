@@ -4,16 +4,15 @@ use panorelay_proto::room::Presence;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
-use super::entrance::Entrance;
+use super::window::Window;
 
 pub(crate) struct Access {
     /// Whether the viewer came with a ticket. Only then is it among the call's subscribers.
     pub has_ticket: bool,
-    /// Whether the call's decisions are known to let the viewer in. Until then it is neither fed, heard nor obeyed.
-    pub is_in: bool,
+    /// What it may be sent. None until the call's decisions are known to let it in.
+    pub window: Option<Window>,
     /// The requests that wait until the viewer is known to be in.
     pub deferred: Vec<Message>,
-    pub entrance: Entrance,
     /// Who a viewer without a ticket says that it is.
     pub newcomer: Option<Box<Presence>>,
     /// When to ask again whether a viewer that knocks is let in.
@@ -26,12 +25,16 @@ impl Access {
     pub fn new(has_ticket: bool) -> Self {
         Self {
             has_ticket,
-            is_in: false,
+            window: None,
             deferred: Vec::new(),
-            entrance: Entrance::Free,
             newcomer: None,
             knock_at: None,
             is_assigned: false,
         }
+    }
+
+    /// Whether the viewer is in the call. Until then it is neither fed, heard nor obeyed.
+    pub fn is_in(&self) -> bool {
+        self.window.is_some()
     }
 }

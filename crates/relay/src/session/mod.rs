@@ -2,12 +2,12 @@
 //! sent media.
 
 mod access;
-mod entrance;
 mod pacing;
 mod placement;
 mod reporting;
 mod reports;
 mod serving;
+mod window;
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::CallName;
@@ -18,10 +18,10 @@ use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Constraints, Message, Refusal, SeatUse, misbehaved};
 
 use self::access::Access;
-pub(super) use self::entrance::Entrance;
 use self::pacing::Pacing;
 use self::placement::Placement;
 use self::reports::Reports;
+pub(super) use self::window::Window;
 use super::context::Context;
 use super::credentials::Credentials;
 use super::limits::RateLimit;
@@ -82,14 +82,14 @@ impl ViewerSession {
 
     /// The first cached frame that it may have. None while it may have none.
     pub fn first_frame(&mut self, now: Time, subscribers: &Subscribers) -> Option<Frame> {
-        let cache = subscribers.cache.as_ref()?;
-        self.access.entrance.first_frame(now, &subscribers.room.decided.decisions, cache)
+        let cache = (subscribers.cache.as_ref()?, subscribers.is_live() && !subscribers.is_stale());
+        self.access.window.as_mut()?.first_frame(now, &subscribers.room.decided.decisions, cache)
     }
 
     /// How it uses its seat.
     pub fn seat_use(&self, now: Time) -> SeatUse {
         match self.active_feed(now) {
-            _ if !self.access.is_in => SeatUse::Asking,
+            _ if !self.access.is_in() => SeatUse::Asking,
             Some(_) => SeatUse::Fed,
             None => SeatUse::Connected,
         }
@@ -104,7 +104,8 @@ impl ViewerSession {
     pub fn attendance(&self, now: Time) -> Option<Attendance> {
         let feed = self.active_feed(now);
         let spare = feed.map_or(Rate::UNLIMITED, |feed| feed.spare_rate(now));
-        self.access.is_in.then(|| Attendance {
+        self.access.window.as_ref().map(|window| Attendance {
+            window: *window,
             id: self.credentials.seat(),
             token_role: self.credentials.role(),
             gaze: self.active_feed(now).map(|_| self.reports.gaze),
@@ -154,6 +155,11 @@ impl ViewerSession {
                 shard: cx.shard.config.shard,
                 conn,
                 newcomer: (!self.access.has_ticket).then(|| self.credentials.newcomer()),
+                token: self
+                    .credentials
+                    .entry_token()
+                    .filter(|_| !self.access.has_ticket)
+                    .map(str::to_owned),
                 presence: self.access.newcomer.clone(),
                 constraints,
             };

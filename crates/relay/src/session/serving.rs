@@ -51,7 +51,7 @@ impl ViewerSession {
         if subscribers.has_no_camera() {
             feed.await_camera(cx.now);
         }
-        let may_send = self.access.is_in && !subscribers.is_stale();
+        let may_send = !subscribers.is_stale();
         let Some((cache, first)) = subscribers.cache.as_ref().filter(|_| may_send).zip(first)
         else {
             feed.idle(cx.now);

@@ -24,7 +24,7 @@ fn camera(world: &World) -> (Frame, Frame) {
 }
 
 /// Runs until a keyframe and one more have reached the ingest, and returns the next frame.
-fn begin_chain(world: &mut World) -> Frame {
+pub fn begin_chain(world: &mut World) -> Frame {
     for next in [1, 2] {
         while camera(world).0 % 16 != next {
             world.run(1);
@@ -34,7 +34,7 @@ fn begin_chain(world: &mut World) -> Frame {
     camera(world).0
 }
 
-fn snapshot_bytes(world: &mut World, viewer: Puppet) -> u64 {
+pub fn snapshot_bytes(world: &mut World, viewer: Puppet) -> u64 {
     let request = SnapshotRequest { frame: 0, tiles: (0..8).collect() };
     world.wires.send(viewer.conn, Message::Snapshot(request));
     viewer.watch(world, 100);

@@ -28,6 +28,8 @@ pub struct Keys {
     pub date_part_ms: AtomicU64,
     pub revoked: Mutex<Vec<String>>,
     pub replaced: Mutex<Vec<String>>,
+    /// The relays that have yet to hear of what is `replaced`.
+    pub behind: Mutex<Vec<RelayId>>,
     /// The key file, if it is not just [`FIRST_KEY`].
     pub file: Mutex<Vec<u8>>,
     /// By how many seconds the wall clocks of some relays are behind.
@@ -42,12 +44,24 @@ pub struct Keys {
 /// The keys as one relay has them, with its own wall clock.
 pub struct KeysOf(pub RelayId, pub Arc<Keys>);
 
+impl KeysOf {
+    fn is_behind(&self) -> bool {
+        self.1.behind.lock().unwrap().contains(&self.0)
+    }
+}
+
 impl Authority for KeysOf {
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
-        self.1.check(token, call, right)
+        let is_unheard =
+            self.1.withdrawal(token, call, right) != self.withdrawal(token, call, right);
+        if is_unheard { Ok(()) } else { self.1.check(token, call, right) }
     }
     fn withdrawal(&self, token: &str, call: &CallName, right: Right) -> Option<Withdrawal> {
-        self.1.withdrawal(token, call, right)
+        let is_heard = |&it: &Withdrawal| it != Withdrawal::Replaced || !self.is_behind();
+        self.1.withdrawal(token, call, right).filter(is_heard)
+    }
+    fn withdrawn_tokens(&self, _: &CallName) -> usize {
+        if self.is_behind() { 0 } else { self.1.replaced.lock().unwrap().len() }
     }
     fn is_deleted(&self, _: &CallName) -> bool {
         self.1.deleted.load(Ordering::Relaxed)
@@ -60,7 +74,7 @@ impl Authority for KeysOf {
         *self.1.max_viewers.lock().unwrap()
     }
     fn generation(&self) -> u64 {
-        self.1.generation()
+        self.1.generation() ^ u64::from(self.is_behind())
     }
     fn viewer(&self, token: &str) -> Option<String> {
         self.1.viewer(token)

@@ -196,6 +196,18 @@ fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_wall_clock_is_not_taken_for_a
 
 const MAL: &str = "good listener for mal";
 
+#[test]
+fn a_ticket_names_the_takes_that_its_bearer_has_been_shown() {
+    let mut world = running(3, 1000.0, 0);
+    let guide = guide_at(&mut world, 0, GUS);
+    stay(&mut world, &[guide], 2000);
+    stop_camera(&mut world);
+    world.add_camera(1, take(2));
+    stay(&mut world, &[guide], 3000);
+    let pass = guide.ticket(&world).unwrap().open(&*world.keys, &"hall".parse().unwrap(), GUS);
+    assert_eq!(pass.unwrap().terms.shown, [take(1).id, take(2).id]);
+}
+
 /// A call from which [`MAL`] has been removed, and whose guide and camera have gone.
 fn without_mal(relays: u32) -> (World, Option<Ticket>) {
     let mut world = running(relays, 1000.0, 0);

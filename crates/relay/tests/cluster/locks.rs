@@ -391,3 +391,36 @@ fn a_second_lock_does_not_let_in_whom_the_first_has_put_out() {
     stay(&mut world, &[guide, peer, old, again], 1000);
     assert_eq!([old, again].map(|it| it.refusal(&world)), [None, Some(Reason::Locked)]);
 }
+
+#[test]
+fn whoever_comes_while_the_owners_lock_is_beyond_a_cut_is_out_once_that_is_heard() {
+    let (mut world, [far, _]) = homes_and_others();
+    let (home, ticket) = (ingest(&world).0, admitted(&mut world, LINK));
+    let old = show(&mut world, home, ticket);
+    let ticket = admitted(&mut world, LINK);
+    let beyond = show(&mut world, far.0, ticket);
+    stay(&mut world, &[old, beyond], 3000);
+    cut_off(&mut world, [far; 2]);
+    stay(&mut world, &[old, beyond], 3000);
+    assert!(order(&mut world, far.0, Some(Order::Lock)).pending);
+    stay(&mut world, &[old], 2000);
+    let ticket = knock(&mut world, home, LINK).ticket(&world);
+    let late = show(&mut world, home, ticket);
+    stay(&mut world, &[old, late], 3000);
+    assert!(late.was_fed(&world), "the homes had not heard of the lock");
+    heal(&mut world);
+    stay(&mut world, &[old, beyond, late], 10_000);
+    let refusals = [old, beyond, late].map(|it| it.refusal(&world));
+    assert_eq!(refusals, [None, None, Some(Reason::Locked)]);
+}
+
+#[test]
+fn a_relay_that_has_yet_to_hear_of_a_replaced_link_gets_no_seat_for_it_from_the_homes() {
+    let (mut world, [behind, _]) = homes_and_others();
+    *world.keys.behind.lock().unwrap() = vec![behind];
+    replace_link(&world, LINK);
+    let [old, new] = [LINK, "good listener"].map(|token| knock(&mut world, behind.0, token));
+    world.run(1000);
+    assert_eq!((old.refusal(&world), old.ticket(&world)), (Some(Reason::Denied), None));
+    assert!(new.is_assigned(&world));
+}

@@ -3,6 +3,8 @@
 //! These tell the stories one at a time. `panorelay chaos` mixes them, on imperfect links.
 
 mod absences;
+mod admission_trials;
+mod admissions;
 mod assignments;
 mod browsers;
 mod calls;

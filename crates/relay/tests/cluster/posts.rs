@@ -55,7 +55,7 @@ fn say_and_wait(world: &mut World, node: usize, text: &str, to: Readers) -> Stri
     outcomes(world, node)[before].to_owned()
 }
 
-fn ask_as_owner(
+pub fn ask_as_owner(
     world: &mut World,
     relay: RelayId,
     written: Option<(Turn, Content)>,
@@ -231,7 +231,7 @@ fn only_the_latest_news_of_a_note_on_the_live_take_is_kept() {
     let mut world = running(3, 1000.0, 0);
     let home = ingest(&world);
     let mut tell = |page, take, version| {
-        let (id, take, note) = (String::new(), TakeId(take), Default::default());
+        let (id, take, note) = (String::new(), TakeId(take), "words".into());
         let news = Content::Note { id, version, take, made_ms: 0, note };
         let answer = ask_as_owner(&mut world, home, Some((Turn(page, 1), news)));
         world.run(300);

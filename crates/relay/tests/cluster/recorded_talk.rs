@@ -154,7 +154,7 @@ fn the_mark_falls_while_no_camera_is_there_to_record_voices() {
 }
 
 /// Has a speaker's link deliver these packets all at once.
-fn burst(world: &mut World, speaker: usize, indices: Range<u32>) {
+pub fn burst(world: &mut World, speaker: usize, indices: Range<u32>) {
     act(world, speaker, |viewer, _, net| {
         for index in indices {
             viewer.speak(index, vec![7; 80].into(), net);

@@ -1,12 +1,14 @@
 //! Newcomers who come so fast that the relays at which they enter admit them from blocks.
 
 use panorelay_client::viewer::Output;
+use panorelay_proto::wire::Reason;
 
 use crate::calls::{ingest, running};
 use crate::knocks::is_watching;
 use crate::locks::not_homes;
 use crate::refusals::refusals;
 use crate::room::{act, join, watched};
+use crate::tickets::{LINK, knock, replace_link};
 use crate::world::World;
 
 /// Adds a viewer every 2 ms, at these relays and their shards in turn. Returns each one's node.
@@ -105,4 +107,16 @@ fn a_rush_fills_a_cluster_no_more_and_no_less_than_a_trickle_does() {
         admitted
     });
     assert!(admitted[0].abs_diff(admitted[1]) < admitted[1] / 20, "{admitted:?}");
+}
+
+#[test]
+fn a_relay_that_has_yet_to_hear_of_a_replaced_link_admits_nobody_by_it_in_a_rush() {
+    let mut world = running(4, 10_000.0, 0);
+    let behind = not_homes(&world)[0];
+    *world.keys.behind.lock().unwrap() = vec![behind];
+    rush(&mut world, &[behind.0 as usize], 400);
+    replace_link(&world, LINK);
+    rush(&mut world, &[behind.0 as usize], 500);
+    let stranger = knock(&mut world, behind.0, LINK);
+    assert_eq!(stranger.refusal(&world), Some(Reason::Denied));
 }

@@ -1,6 +1,6 @@
 //! A cluster in memory. Every packet takes [`DELAY`], and a dead relay is silent.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -126,6 +126,8 @@ pub struct Wires {
     pub oldest: BTreeMap<usize, Frame>,
     /// Likewise, when the newest was captured.
     pub newest: BTreeMap<usize, Time>,
+    /// Likewise, when each was.
+    pub captured: BTreeMap<usize, BTreeSet<Time>>,
     /// For each puppet that acknowledges packets, their arrivals.
     pub receivers: BTreeMap<usize, Receiver>,
     /// A relay that does not run, and the messages that wait for it.
@@ -566,6 +568,7 @@ impl World {
                     for captured in media.fragments.iter().map(|it| it.header.captured) {
                         let newest = net.newest.entry(owner).or_insert(captured);
                         *newest = captured.max(*newest);
+                        net.captured.entry(owner).or_default().insert(captured);
                     }
                     for frame in media.fragments.iter().map(|it| it.header.frame) {
                         net.oldest

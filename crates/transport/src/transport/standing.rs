@@ -101,7 +101,9 @@ mod tests {
         let guide @ (bearer, _) = (ParticipantId::MAX, Some(Turn(u32::MAX, u32::MAX)));
         let mut all = Decisions::default().reopening(take, ms).after_idle();
         let seats = || (0..300).map(|it| ParticipantId(bearer.0 - (it << 38)));
-        for decision in seats().map(|it| Decision::Rule(it, Ruling::Muted)).chain([Decision::Lock])
+        for decision in seats()
+            .map(|it| Decision::Rule(it, Ruling::Muted))
+            .chain([Decision::Unlock, Decision::Lock])
         {
             all.adopt(&all.deciding(decision, guide, ms));
         }
@@ -118,7 +120,9 @@ mod tests {
             waiting,
             has_arrived,
             outlasts_link,
+            admission: Some([1 << 43; 2].into()),
             take,
+            shown: vec![TakeId(u64::MAX); 8],
             tied: None,
             stays,
             decisions,

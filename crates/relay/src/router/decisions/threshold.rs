@@ -1,4 +1,4 @@
-//! The ingest's part in an [entrance](crate::session::Entrance): it names the frame, and has the camera begin new chains.
+//! The ingest's part in a viewer's [window](crate::session::Window): it names the frame, and has the camera begin new chains.
 
 use panorelay_proto::decisions::{Decisions, Threshold};
 

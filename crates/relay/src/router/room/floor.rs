@@ -70,7 +70,14 @@ impl Floor {
     }
 
     /// Whom to pass a signal on to. That is nobody unless it is the first copy, and its sender has the floor.
-    pub fn admit(&mut self, now: Time, everyone: &RoomState, signal: &Signal) -> Reach {
+    /// It has reached the relays at `came_ms` on the call's clock.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        everyone: &RoomState,
+        signal: &Signal,
+        came_ms: u64,
+    ) -> Reach {
         let Signal { from, number, body } = signal;
         if self.seen.contains(*from, *number)
             || self.held.get(from).is_some_and(|held| held.has_seen(signal))
@@ -80,7 +87,7 @@ impl Floor {
         let mut guides = everyone.participants.iter().take_while(|it| it.role == Role::Guide);
         let is_guide = guides.any(|guide| guide.id == *from);
         let reach = match body {
-            SignalBody::Voice { .. } => self.admit_voice(now, signal, is_guide),
+            SignalBody::Voice { .. } => self.admit_voice(now, (signal, came_ms), is_guide),
             SignalBody::Pointer(_) => {
                 let limit = self.pointers.admit(now, *from, is_guide);
                 let is_allowed = limit.is_some_and(|it| it.allows(now, params().pointer_interval));
@@ -95,7 +102,12 @@ impl Floor {
     }
 
     /// The same for a packet of voice. None overtakes its speaker's earlier ones.
-    fn admit_voice(&mut self, now: Time, signal: &Signal, is_guide: bool) -> Reach {
+    fn admit_voice(
+        &mut self,
+        now: Time,
+        (signal, came_ms): (&Signal, u64),
+        is_guide: bool,
+    ) -> Reach {
         let from = signal.from;
         let Some(limit) = self.voices.admit(now, from, is_guide) else { return Reach::Nobody };
         self.heard.insert(from, now);
@@ -103,13 +115,13 @@ impl Floor {
         {
             return Reach::Everyone;
         }
-        let is_held = self.held.entry(from).or_default().push(signal.clone());
+        let is_held = self.held.entry(from).or_default().push(signal.clone(), came_ms);
         if is_held { Reach::Homes } else { Reach::Nobody }
     }
 
     /// Takes the speech that has waited, as far as listeners may be sent it now. Its speaker keeps the floor until
     /// all of it has left, unless a guide takes that.
-    pub fn release(&mut self, now: Time) -> Vec<Signal> {
+    pub fn release(&mut self, now: Time) -> Vec<(Signal, u64)> {
         self.held.retain(|_, held| !held.is_done(now));
         let mut due = Vec::new();
         for (&from, held) in self.held.iter_mut().filter(|(_, held)| !held.is_empty()) {

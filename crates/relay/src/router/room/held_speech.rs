@@ -22,7 +22,8 @@ pub(super) fn cost(signal: &Signal) -> TimeDelta {
 /// One speaker's packets that listeners have yet to be sent, oldest first.
 #[derive(Default)]
 pub(super) struct HeldSpeech {
-    waiting: VecDeque<Signal>,
+    /// Each with when it reached the relays, on the call's clock.
+    waiting: VecDeque<(Signal, u64)>,
     /// How long it will take to pass those on.
     backlog: TimeDelta,
     /// The copy that took the speaker's other path has waited as well, and may come many seconds later.
@@ -47,7 +48,7 @@ impl HeldSpeech {
     }
 
     /// Keeps a packet, unless there is no room for it.
-    pub fn push(&mut self, mut signal: Signal) -> bool {
+    pub fn push(&mut self, mut signal: Signal, came_ms: u64) -> bool {
         // With its redundancy, a voice of large packets would never catch up.
         if cost(&signal) > params().catch_up_interval
             && let SignalBody::Voice { previous, .. } = &mut signal.body
@@ -60,16 +61,16 @@ impl HeldSpeech {
         }
         self.backlog = backlog;
         self.seen.admit(signal.from, signal.number);
-        self.waiting.push_back(signal);
+        self.waiting.push_back((signal, came_ms));
         true
     }
 
     /// Takes the next packet, if its speaker's `limit` allows it.
-    pub fn pop(&mut self, now: Time, limit: &mut RateLimit) -> Option<Signal> {
-        let signal = self.waiting.pop_front_if(|it| limit.allows(now, cost(it)))?;
+    pub fn pop(&mut self, now: Time, limit: &mut RateLimit) -> Option<(Signal, u64)> {
+        let (signal, came_ms) = self.waiting.pop_front_if(|(it, _)| limit.allows(now, cost(it)))?;
         self.backlog -= cost(&signal);
         self.left_at = now;
-        Some(signal)
+        Some((signal, came_ms))
     }
 
     /// Drops all that waits.

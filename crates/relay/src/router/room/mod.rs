@@ -94,24 +94,26 @@ impl RoomRouter {
         self.accounts.remove(&Origin::Link(conn));
     }
 
-    /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
+    /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`. A voice
+    /// that is held is dated by the call's clock, so that nobody who is let in meanwhile hears it.
     pub fn on_signal(
         &mut self,
         from: Option<ConnId>,
-        signal: Signal,
+        (signal, held_ms): (Signal, Option<u64>),
+        now_ms: u64,
         call: &mut Call,
         cx: &mut Context<'_>,
     ) {
-        let reach = self.floor.admit(cx.now, &self.everyone, &signal);
+        let reach = self.floor.admit(cx.now, &self.everyone, &signal, held_ms.unwrap_or(now_ms));
         if reach == Reach::Nobody {
             return;
         }
-        send_up(from, &signal, call, cx);
+        send_up(from, (&signal, held_ms), call, cx);
         if let SignalBody::Voice { .. } = signal.body {
             self.recorded_voices.pass_on(Some(&signal), call, cx);
         }
         if reach == Reach::Everyone {
-            send_down(from, &signal, call, cx);
+            send_down(from, (&signal, held_ms), call, cx);
         } else {
             self.release_speech(call, cx);
         }
@@ -119,8 +121,8 @@ impl RoomRouter {
 
     /// Sends listeners the speech that has waited long enough.
     fn release_speech(&mut self, call: &mut Call, cx: &mut Context<'_>) {
-        for signal in self.floor.release(cx.now) {
-            send_down(None, &signal, call, cx);
+        for (signal, held_ms) in self.floor.release(cx.now) {
+            send_down(None, (&signal, Some(held_ms)), call, cx);
         }
     }
 
@@ -201,7 +203,12 @@ impl RoomRouter {
 }
 
 /// Sends a signal that has come on the link `from` to the relay's parents.
-fn send_up(from: Option<ConnId>, signal: &Signal, call: &mut Call, cx: &mut Context<'_>) {
+fn send_up(
+    from: Option<ConnId>,
+    signal: (&Signal, Option<u64>),
+    call: &mut Call,
+    cx: &mut Context<'_>,
+) {
     let sender = from.and_then(|conn| call.links.open.get(&conn));
     // What comes from a home has been to both already.
     if !sender.is_some_and(|it| it.dialled && it.relay == it.pull.home) {
@@ -210,21 +217,31 @@ fn send_up(from: Option<ConnId>, signal: &Signal, call: &mut Call, cx: &mut Cont
 }
 
 /// The same to its children and its own viewers.
-fn send_down(from: Option<ConnId>, signal: &Signal, call: &mut Call, cx: &mut Context<'_>) {
+fn send_down(
+    from: Option<ConnId>,
+    signal: (&Signal, Option<u64>),
+    call: &mut Call,
+    cx: &mut Context<'_>,
+) {
     send_on_links(|conn, link| !link.dialled && Some(conn) != from, signal, call, cx);
-    call.post(|name| ShardMessage::SignalDown(name, signal.clone()), cx);
+    let (signal, held_ms) = signal;
+    call.post(|name| ShardMessage::SignalDown(name, signal.clone(), held_ms), cx);
 }
 
 fn send_on_links(
     is_onward: impl Fn(ConnId, &Link) -> bool,
-    signal: &Signal,
+    (signal, held_ms): (&Signal, Option<u64>),
     call: &mut Call,
     cx: &mut Context<'_>,
 ) {
     call.links.each_flowing(|conn, link| {
         // A relay that is not heard may still hear, and its viewers have no reason to leave it.
         if link.pull.want > Want::Nothing && is_onward(conn, link) {
-            cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
+            let datagram = match held_ms {
+                Some(since_ms) => Datagram::Held(since_ms, signal.clone()),
+                None => Datagram::Signal(signal.clone()),
+            };
+            cx.net.send_datagram(conn, datagram);
         }
     });
 }

@@ -69,7 +69,7 @@ impl Ledger {
         let record = self.records.entry(id).or_insert_with(|| Record::new(now));
         let times =
             [params().arrival_time, admission_params().assignment_timeout].map(|it| now + it);
-        record.held_until = record.held_until.max(times[0]);
+        record.hold(now, record.held_until.max(times[0]));
         record.leased_until = record.leased_until.max(times[1]);
         (record.arrives_until, record.fed_until, record.has_left) = (times[1], None, false);
         (record.passes_lock, record.is_admitted) = (passes_lock, true);
@@ -198,7 +198,7 @@ impl Ledger {
         };
         let is_counted =
             record.holders.iter().any(|it| it.has_lease && it.usage >= SeatUse::Absent);
-        record.held_until = renew(record.held_until, record.is_present(), params().seat_time);
+        record.hold(now, renew(record.held_until, record.is_present(), params().seat_time));
         record.leased_until =
             renew(record.leased_until, is_counted, admission_params().assignment_timeout);
         // An edge that its viewer has left counts the feed for one more timeout.
@@ -287,8 +287,13 @@ impl Ledger {
         }
     }
 
-    /// The seats that a lock would have to name now.
-    pub fn held(&self) -> SeatSet {
-        self.held.clone()
+    /// The seats that a lock would have to name now, but for those that have come after a time, if one is given.
+    pub fn held(&self, came_by: Option<Time>) -> SeatSet {
+        let mut held = self.held.clone();
+        if let Some(at) = came_by {
+            let late = self.records.iter().filter(|(_, record)| record.held_since > at);
+            late.for_each(|(&id, _)| held.set(id, false));
+        }
+        held
     }
 }

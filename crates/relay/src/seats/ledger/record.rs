@@ -26,6 +26,8 @@ pub(super) struct Record {
     /// Until when a lock would name it, and until when it has a lease. Never, while that is not running out.
     pub held_until: Time,
     pub leased_until: Time,
+    /// Since when a lock would have named it, without a break.
+    pub held_since: Time,
     /// Until when it has a place on the other home's word alone.
     pub vouched_until: Time,
     /// Until when its viewer may be on the way to its first edge.
@@ -51,6 +53,7 @@ impl Record {
             holders,
             held_until,
             leased_until,
+            held_since: now,
             vouched_until: now,
             arrives_until: now,
             fed_until: None,
@@ -60,6 +63,13 @@ impl Record {
             is_admitted: false,
             is_guide: false,
             name,
+        }
+    }
+
+    /// Has a lock name it `until` then.
+    pub fn hold(&mut self, now: Time, until: Time) {
+        if std::mem::replace(&mut self.held_until, until) <= now {
+            self.held_since = now;
         }
     }
 
