@@ -9,7 +9,7 @@ use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
-use panorelay_reader::{Copies, Finding, Listing, Request, Task};
+use panorelay_reader::{ArchiveAnswer, Copies, Finding, Listing, Request, Task};
 use panorelay_relay::params::replay::params;
 use panorelay_relay::{RecordingName, ReplayAnswer, ReplayRequest, Shard, StoredTake};
 use tokio::sync::Semaphore;
@@ -162,12 +162,13 @@ impl ClusterAccess {
         let listing = self.list(call, Task::List)?;
         let keys = group(&listing, name);
         let is_deleted = listing.takes.range(Key::of_number(call, *id)).next().is_some();
-        match listing.doubt(Some(call)).filter(|_| keys.is_empty() && !is_deleted) {
+        let takes = keys.iter().map(|key| Arc::new(describe(&listing, &listing.takes[key])));
+        let takes = Vec::from_iter(takes);
+        let is_unsure =
+            if takes.is_empty() { !is_deleted } else { may_end_early(&listing, &takes) };
+        match listing.doubt(Some(call)).filter(|_| is_unsure) {
             Some(why) => Err(io::Error::other(why)),
-            None => Ok(keys
-                .iter()
-                .map(|key| Arc::new(describe(&listing, &listing.takes[key])))
-                .collect()),
+            None => Ok(takes),
         }
     }
 
@@ -203,6 +204,14 @@ impl ClusterAccess {
     }
 }
 
+/// Whether a recording would be played as complete, although it may have takes that are not listed. One that is
+/// still growing claims no end, so its viewers can go back while the archive is down.
+fn may_end_early(listing: &Listing, takes: &[Arc<StoredTake>]) -> bool {
+    let may_hide_takes =
+        listing.catalog_doubt.is_some() || listing.archive == ArchiveAnswer::Silent;
+    may_hide_takes && takes.iter().all(|it| it.is_over)
+}
+
 fn describe(listing: &Listing, copies: &Copies) -> StoredTake {
     let age = listing.age(copies, clock::wall_time().ms());
     StoredTake {
@@ -210,5 +219,29 @@ fn describe(listing: &Listing, copies: &Copies) -> StoredTake {
         is_over: age.is_over || age.is_stuck,
         holders: copies.held.keys().copied().collect(),
         is_doubtful: copies.may_have_false_frames(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::Manifest;
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    #[test]
+    fn a_recording_is_not_played_as_complete_while_takes_may_be_hidden() {
+        let take = |is_over| {
+            let manifest = Manifest::new("hall".parse().unwrap(), sample::take());
+            Arc::new(StoredTake { manifest, is_over, holders: Vec::new(), is_doubtful: false })
+        };
+        let [sound, mut silent, mut restored] = <[Listing; 3]>::default();
+        silent.archive = ArchiveAnswer::Silent;
+        restored.catalog_doubt = Some("it may be an old copy".into());
+        assert!(!may_end_early(&sound, &[take(true)]));
+        for listing in [silent, restored] {
+            assert!(may_end_early(&listing, &[take(true)]));
+            assert!(!may_end_early(&listing, &[take(true), take(false)]));
+        }
     }
 }
