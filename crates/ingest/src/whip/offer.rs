@@ -10,6 +10,7 @@ use str0m::{Candidate, Rtc, RtcConfig};
 /// H.264's baseline, constrained baseline, main, high and constrained high profiles. Their level is 5.2, since some
 /// browsers keep their pictures within the level of the answer.
 const PROFILES: [u32; 5] = [0x42_0034, 0x42_e034, 0x4d_0034, 0x64_0034, 0x64_0c34];
+const PROFILE_KEY: &str = "profile-level-id=";
 /// Sound is not sent again, so a missing packet is awaited only for as long as a network reorders.
 const SOUND_REORDERING: Duration = Duration::from_millis(40);
 /// A missing packet is given up once so many later pictures are whole. Until then viewers' picture stands still.
@@ -35,14 +36,21 @@ pub struct Agreement {
 
 /// Agrees on an offer, for a sender that is to send to any of some `addresses`.
 pub fn agree(offer: &str, addresses: &[SocketAddr], now: Instant) -> Result<Agreement, BadOffer> {
-    let malformed = |error: &dyn std::error::Error| BadOffer::Malformed(error.to_string());
-    let parsed = SdpOffer::from_sdp_string(offer).map_err(|it| malformed(&it))?;
+    let offer = &with_known_profiles(offer);
+    // The parser's words have an address in memory.
+    let parsed = SdpOffer::from_sdp_string(offer).map_err(|error| {
+        let words = error.to_string();
+        BadOffer::Malformed(
+            Vec::from_iter(words.lines().filter(|it| !it.contains("PointerOffset"))).join(" "),
+        )
+    })?;
     let has_sound = check_tracks(offer).map_err(BadOffer::Unsupported)?;
-    let mut rtc = config(has_codec(offer, "H264")).build(now);
+    let mut rtc = config(has_known_h264(offer)).build(now);
     for candidate in addresses.iter().filter_map(|&it| Candidate::host(it, "udp").ok()) {
         rtc.add_local_candidate(candidate);
     }
-    let answer = rtc.sdp_api().accept_offer(parsed).map_err(|it| malformed(&it))?.to_sdp_string();
+    let answer = rtc.sdp_api().accept_offer(parsed);
+    let answer = answer.map_err(|it| BadOffer::Malformed(it.to_string()))?.to_sdp_string();
     if !has_codec(&answer, "H264") && !has_codec(&answer, "VP8") {
         return Err(BadOffer::Unsupported(
             "pictures must be H.264 of the baseline, main or high profile, or VP8",
@@ -52,6 +60,31 @@ pub fn agree(offer: &str, addresses: &[SocketAddr], now: Instant) -> Result<Agre
         return Err(BadOffer::Unsupported("sound must be Opus"));
     }
     Ok(Agreement { rtc, answer, has_sound })
+}
+
+/// The one of [`PROFILES`] that covers the profile at the start of some text, with that text's level or else 5.2.
+fn known_profile(text: &str) -> Option<u32> {
+    let stated = u32::from_str_radix(text.get(..6)?, 16).ok()?;
+    let same = |bits: u32| PROFILES.into_iter().find(|it| it >> bits == stated >> bits);
+    let known = same(8).or_else(|| same(16))?;
+    Some(known & !0xff | (stated & 0xff).min(known & 0xff))
+}
+
+/// str0m matches no level above 5.2 and few constraint flags, none of which matter to our decoder.
+fn with_known_profiles(offer: &str) -> String {
+    let mut parts = offer.split(PROFILE_KEY);
+    let start = parts.next().unwrap_or_default().to_owned();
+    parts.fold(start, |whole, part| match known_profile(part) {
+        Some(known) => format!("{whole}{PROFILE_KEY}{known:06x}{}", &part[6..]),
+        None => whole + PROFILE_KEY + part,
+    })
+}
+
+/// H.264 that states no profile is of the baseline (RFC 6184, section 8.1).
+fn has_known_h264(offer: &str) -> bool {
+    let mut stated = offer.split(PROFILE_KEY).skip(1).peekable();
+    has_codec(offer, "H264")
+        && (stated.peek().is_none() || stated.any(|it| known_profile(it).is_some()))
 }
 
 /// Whether it has sound beside its one track of pictures.
@@ -74,7 +107,7 @@ fn has_codec(description: &str, codec: &str) -> bool {
     maps.filter_map(|it| it.split([' ', '/']).nth(1)).any(|it| it.eq_ignore_ascii_case(codec))
 }
 
-/// A sender picks among the codecs of the answer, so that has VP8 only if the offer has no H.264.
+/// A sender picks among the codecs of the answer, so that has VP8 only if the offer has no H.264 that is taken.
 fn config(has_h264: bool) -> RtcConfig {
     // Without the extension for orientation, a phone turns its pictures itself.
     let mut extensions = ExtensionMap::empty();

@@ -79,8 +79,20 @@ fn a_bad_offer_is_refused_with_its_reason() {
         (of(|it| it.enable_h264(true).enable_pcmu(true, false)), "must be Opus"),
     ] {
         let why = answer(&offer).unwrap_err().to_string();
-        assert!(why.contains(words), "{why}");
+        assert!(why.contains(words) && !why.contains("0x"), "{why}");
     }
+}
+
+#[test]
+fn h264_is_taken_at_any_level_and_with_any_constraints_and_vp8_beside_another_profile() {
+    let mut config = only(|it| it.enable_vp8(true).enable_opus(true, false));
+    config.codec_config().add_h264(127.into(), None, true, 0x42_e01f);
+    let offer = Offered::new(config).offer;
+    let agreed = |id| answer(&offer.replace("42e01f", id)).unwrap();
+    for id in ["42c03c", "42003e", "64003c", "640828", "4d0c28"] {
+        assert!(agreed(id).contains("H264/90000"), "{id}");
+    }
+    assert!(agreed("f4001f").contains("VP8/90000"));
 }
 
 #[test]
@@ -169,6 +181,12 @@ fn pictures_that_wait_behind_a_lost_packet_are_given_and_the_loss_is_marked_when
             assert_eq!(end_after_losing(lost, is_by_sender), expected, "{lost:?} {is_by_sender}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the loss is not marked")]
+fn known_issue_a_last_picture_that_lacks_a_packet_is_not_counted() {
+    assert_eq!(end_after_losing(&[19], true).last(), Some(&None), "the loss is not marked");
 }
 
 #[test]

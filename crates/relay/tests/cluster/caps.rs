@@ -207,3 +207,19 @@ fn requests_of_those_who_waited_for_the_camera_die_with_them_and_take_no_place()
     world.run(3000);
     assert!(waiting.iter().all(|it| it.refusal(&world).is_none() && it.is_assigned(&world)));
 }
+
+#[test]
+#[should_panic(expected = "a viewer within the limit is refused")]
+fn known_issue_a_viewer_who_asks_at_two_relays_holds_two_places() {
+    let mut world = World::new(3, 10_000.0);
+    *world.keys.max_viewers.lock().unwrap() = Some(40);
+    world.run(1000);
+    world.add_camera(0, take(1));
+    for nth in 0..40 {
+        world.add_viewer(nth % 3);
+        world.run(10);
+    }
+    world.run(3000);
+    let watching = world.viewers().filter(|it| it.last_picture.is_some()).count();
+    assert_eq!(watching, 40, "a viewer within the limit is refused");
+}
