@@ -9,6 +9,7 @@ WASM_SOURCES := Cargo.lock scripts/wasm.sh $(shell find $(addprefix crates/,prot
 BUILD_TOOLS := c++:g++ nasm:nasm cmake:cmake perl:perl python3:python3
 RUST_TEST_TOOLS := dpkg-shlibdeps:dpkg-dev etcd:etcd-server etcdctl:etcd-client ffmpeg:ffmpeg pebble:pebble curl:curl strace:strace \
 	docker-compose:docker-compose python3-aiortc
+KNOWN_ISSUE_TOOLS := nft:nftables faketime:faketime openssl:openssl python3-numpy
 WEB_TEST_TOOLS := chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb \
 	WebKitWebDriver:webkit2gtk-driver gstreamer1.0-libav gstreamer1.0-plugins-bad
 
@@ -100,9 +101,9 @@ audit-browsers: plain
 
 ## Formatting, lints and all tests: exactly what CI runs.
 test:
-	scripts/need.sh $(BUILD_TOOLS) $(RUST_TEST_TOOLS) $(WEB_TEST_TOOLS)
+	scripts/need.sh $(BUILD_TOOLS) $(RUST_TEST_TOOLS) $(WEB_TEST_TOOLS) $(KNOWN_ISSUE_TOOLS)
 	$(MAKE) -j6 libraries lint test-binaries s3-server
-	scripts/test.sh virtual-time real-time web bench
+	scripts/test.sh virtual-time known-issues real-time web bench
 
 ## The lints and the quick tests, for before each commit.
 check: style test-binaries

@@ -4,6 +4,7 @@
 #
 #   virtual-time  The crates without I/O, and the simulator. Heavy, and exact however busy the machine is
 #   real-time     All other Rust tests: real processes, sockets, disks and encoders
+#   known-issues  Open bugs that take real processes to show. Each is expected to fail
 #   web           The player, in real browsers
 #   bench         The load driver against real relays. It times freezes, so it always runs alone
 #   quick         The Rust tests of `make check`
@@ -31,6 +32,8 @@ run() {
     # Each test is a process with a thread pool of its own, so the pools are kept small.
     virtual-time) RAYON_NUM_THREADS=4 rust "$virtual_time" && cargo test --workspace --locked --doc --quiet ;;
     real-time) rust "not ($virtual_time | $bench)" ;;
+    # Debian's modules are for its own Python.
+    known-issues) /usr/bin/python3 tests/known_issues/run.py ;;
     web) npm --prefix web test ;;
     bench) rust "$bench" ;;
     quick) RAYON_NUM_THREADS=1 rust "$quick" ;;
@@ -38,33 +41,40 @@ run() {
   esac
 }
 
-# On a large machine the simulations run beside the other suites, on half its cores and at the lowest priority.
+# On a large machine the simulations and then the known issues run beside the other suites, on half its cores and at the lowest priority.
 spare_cores=$(python3 -c '
 import os
 cores = sorted(getattr(os, "sched_getaffinity", lambda _: [])(0))
 print(",".join(map(str, cores[len(cores) // 2 :])) if len(cores) >= 16 else "")')
 
-failed=()
-simulations=
-finish_simulations() {
-  [ -n "$simulations" ] || return 0
-  wait "$simulations" || failed+=(virtual-time)
-  simulations=
-  cat target/virtual-time.log
+failed=() beside=() in_turn=()
+for suite in "$@"; do
+  if [[ $suite =~ ^(virtual-time|known-issues)$ && $# -gt 1 && -n $spare_cores ]]; then
+    beside+=("$suite")
+  else
+    in_turn+=("$suite")
+  fi
+done
+for suite in "${beside[@]}"; do
+  nice -n 19 taskset -c "$spare_cores" scripts/test.sh "$suite" >"target/$suite.log" 2>&1 || echo "$suite"
+done >"$XDG_STATE_HOME/failed" &
+beside_pid=$!
+
+finish_beside() {
+  [ ${#beside[@]} -gt 0 ] || return 0
+  wait "$beside_pid"
+  mapfile -t -O ${#failed[@]} failed <"$XDG_STATE_HOME/failed"
+  for name in "${beside[@]}"; do cat "target/$name.log"; done
+  beside=()
 }
 
-for suite in "$@"; do
-  if [ "$suite" = virtual-time ] && [ $# -gt 1 ] && [ -n "$spare_cores" ]; then
-    nice -n 19 taskset -c "$spare_cores" scripts/test.sh virtual-time >target/virtual-time.log 2>&1 &
-    simulations=$!
-    continue
-  fi
-  [ "$suite" != bench ] || finish_simulations
+for suite in "${in_turn[@]}"; do
+  [ "$suite" != bench ] || finish_beside
   began=$SECONDS
   run "$suite" > >(tee "target/$suite.out") 2>&1 || failed+=("$suite")
   echo "The suite $suite took $((SECONDS - began)) s."
 done
-finish_simulations
+finish_beside
 
 # The suites print thousands of lines, so the end names what failed.
 for suite in "${failed[@]}"; do
