@@ -1,0 +1,16 @@
+# A cut-off take is imported as whole
+
+**Found by.** an independent test of the operator's tools (admin-1). It is open.
+
+**Wrong answer. One ordinary fault. P468, P102 and P454.**
+
+A camera is killed. The API says `whole: false`, reads say that its camera never ended the take, and an export says that the recording breaks off and that speech may be lost. After a fetch and an import without `--partial`,
+the API and `recording.finished` said `whole: true`, and the reads and the export said nothing. By the code, so it is with a call that is fetched while it is live. The script sets `catalog.seal_after=5000ms`.
+
+It repeated in 3 runs of 3. The control passed.
+
+**Cause.** `begin` (`publisher/src/import.rs:112`) carries over neither a presumed or missing end nor `is_end_confirmed`, and the importer then ends the take as its camera.
+
+**An untried fix.** Carry over how the source ended.
+
+**Test.** `known_issue_a_cut_off_take_is_imported_as_whole`, which is expected to fail.
