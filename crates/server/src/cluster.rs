@@ -29,8 +29,8 @@ const EXPORT_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
 const NOTE_TOKEN_LIFE: Duration = Duration::from_secs(600);
 /// A relay answers an order within two seconds, unless it hangs.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long another node has to say what it knows.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long another node has to say what it knows. A new connection and its request take four round trips.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it has to begin sending a file. It first asks the cluster whether that has been deleted.
 const FILE_TIMEOUT: Duration = Duration::from_secs(45);
 /// How many relays are tried for what any one can do.
@@ -212,18 +212,41 @@ fn turn_of(request: &str) -> Turn {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::member::{RelayId, Web};
+    use panorelay_proto::units::Rate;
+
     use super::*;
+
+    fn cluster(members: Vec<Member>, knows_members: bool) -> Cluster {
+        Cluster {
+            members: Arc::new(move || members.clone()),
+            knows_members: Arc::new(move || knows_members),
+            trust: Trust::loopback(),
+            trust_flags: Vec::new(),
+            keys: Keys::parse(&Keys::generate()).unwrap().into(),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_takes_four_round_trips_of_260_ms_is_not_called_silent() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let answer = async || {
+            tokio::time::sleep(Duration::from_millis(4 * 260)).await;
+            "[]"
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        let web =
+            Web { name: None, certificate_hash: None, public_key: None, http_port: address.port() };
+        let member = Member::new(RelayId(1), address.ip(), vec![1], Rate::mbps(1.0));
+        let cluster = cluster(vec![Member { web: Some(web), ..member }], true);
+        assert_eq!(cluster.occupants(&"hall".parse().unwrap(), (ParticipantId(0), 9)).await.1, 0);
+    }
 
     #[tokio::test]
     async fn a_node_without_a_member_list_does_not_call_its_participants_complete() {
         for (knows_members, silent) in [(false, 2), (true, 0)] {
-            let cluster = Cluster {
-                members: Arc::new(Vec::new),
-                knows_members: Arc::new(move || knows_members),
-                trust: Trust::loopback(),
-                trust_flags: Vec::new(),
-                keys: Keys::parse(&Keys::generate()).unwrap().into(),
-            };
+            let cluster = cluster(Vec::new(), knows_members);
             let found = cluster.occupants(&"hall".parse().unwrap(), (ParticipantId(0), 9)).await;
             assert_eq!(found.1, silent);
         }

@@ -10,6 +10,7 @@ mod commands;
 mod decisions;
 mod etcd;
 mod events;
+mod far_etcd;
 mod faults;
 mod hostile;
 mod http;

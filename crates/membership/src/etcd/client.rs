@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use futures_util::{StreamExt, stream};
+use tokio::sync::{oneshot, watch};
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Uri};
@@ -62,7 +63,11 @@ impl Tls {
 
 /// One connection to one of etcd's members.
 #[derive(Clone)]
-pub struct Client(Grpc<Channel>);
+pub struct Client {
+    grpc: Grpc<Channel>,
+    /// Is told of each answer.
+    observer: Option<watch::Sender<()>>,
+}
 
 impl Client {
     /// Connects to one member of etcd.
@@ -74,7 +79,14 @@ impl Client {
             endpoint = endpoint.tls_config(config).map_err(EtcdError::from_cause)?;
         }
         let channel = promptly(endpoint.connect()).await?;
-        Ok(Self(Grpc::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES)))
+        let grpc = Grpc::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES);
+        Ok(Self { grpc, observer: None })
+    }
+
+    /// The same connection, and what changes whenever a request through it or its clones is answered.
+    pub fn observed(&self) -> (Self, watch::Receiver<()>) {
+        let (observer, answers) = watch::channel(());
+        (Self { grpc: self.grpc.clone(), observer: Some(observer) }, answers)
     }
 
     /// Every key under a prefix.
@@ -115,8 +127,9 @@ impl Client {
     pub async fn watch_all(&mut self, prefixes: &[String], from: i64) -> Result<Watch, EtcdError> {
         let create = |prefix: &String| WatchRequest { create: Range::under(prefix, from) };
         let requests = Vec::from_iter(prefixes.iter().map(create));
-        let requests = stream::iter(requests).chain(stream::pending());
-        Ok(Watch(self.open("/etcdserverpb.Watch/Watch", requests).await?))
+        let (open, dropped) = oneshot::channel::<()>();
+        let requests = stream::iter(requests).chain(stream::pending()).take_until(dropped);
+        Ok(Watch { changes: self.open("/etcdserverpb.Watch/Watch", requests).await?, _open: open })
     }
 
     /// Drops the history from before a revision.
@@ -139,6 +152,7 @@ impl Client {
         let answer = promptly(answers.message()).await?;
         // Reading to the end closes the stream without a reset.
         promptly(answers.trailers()).await?;
+        self.observer.iter().for_each(|it| it.send_replace(()));
         answer.ok_or_else(|| EtcdError("no answer".into()))
     }
 
@@ -150,19 +164,23 @@ impl Client {
         let mut request = Request::new(questions);
         // A member of etcd that is cut off from the rest then fails, instead of keeping quiet.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
-        promptly(self.0.ready()).await?;
+        promptly(self.grpc.ready()).await?;
         let path = path.parse().expect("the paths are fixed");
-        Ok(promptly(self.0.streaming(request, path, ProstCodec::default())).await?.into_inner())
+        Ok(promptly(self.grpc.streaming(request, path, ProstCodec::default())).await?.into_inner())
     }
 }
 
 /// Changes, as they happen.
-pub struct Watch(Streaming<Changes>);
+pub struct Watch {
+    changes: Streaming<Changes>,
+    /// Its drop ends the stream of requests, which would otherwise keep the connection open for ever.
+    _open: oneshot::Sender<()>,
+}
 
 impl Watch {
     /// The next changes. The first answers may have none.
     pub async fn next(&mut self) -> Result<Changes, EtcdError> {
-        let changes = self.0.message().await.map_err(EtcdError::from_cause)?;
+        let changes = self.changes.message().await.map_err(EtcdError::from_cause)?;
         changes.ok_or_else(|| EtcdError("the watch has ended".into()))
     }
 }

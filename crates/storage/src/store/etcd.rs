@@ -1,5 +1,6 @@
 //! The catalog in etcd: which member is asked, how long it is waited for, and compaction.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -94,16 +95,18 @@ impl Session {
         let timeout = *self.timeout.lock().expect("no holder panics");
         drop(timeout_at(began + timeout, members.wait_for(Result::is_ok)).await);
         let member = members.borrow().clone()?;
-        let sent = Instant::now();
-        let result = match timeout_at(sent + timeout, self.run(&member, prefix, ops)).await {
+        let (client, answers) = member.observed();
+        let (result, slowest) =
+            while_answered(self.run(&client, prefix, ops), answers, timeout).await;
+        let result = match result {
             // The member is well, and reads through it go on.
-            Ok(Err(error)) if error.0.contains("database space exceeded") => {
+            Some(Err(error)) if error.0.contains("database space exceeded") => {
                 return Err(FULL.into());
             }
-            Ok(result) => result.map_err(|error| error.to_string()),
-            Err(_) => Err(format!("etcd gave no answer within {timeout:.1?}")),
+            Some(result) => result.map_err(|error| error.to_string()),
+            None => Err(format!("etcd gave no answer within {timeout:.1?}")),
         };
-        let wanted = sent.elapsed().mul_f64(if result.is_ok() { 3.0 } else { 1.5 });
+        let wanted = slowest.mul_f64(if result.is_ok() { 3.0 } else { 1.5 });
         let mut next = self.timeout.lock().expect("no holder panics");
         *next = wanted.max(next.mul_f64(0.8)).clamp(MIN_TIMEOUT, TIMEOUT);
         if let Err(why) = &result {
@@ -206,6 +209,29 @@ impl Session {
         {
             tracing::debug!(%error, "cannot compact etcd");
         }
+    }
+}
+
+/// Waits for `work`, which may be several requests in a row, unless one of them takes longer than the `timeout`.
+/// It also returns how long the slowest took.
+async fn while_answered<T>(
+    work: impl Future<Output = T>,
+    mut answers: watch::Receiver<()>,
+    timeout: Duration,
+) -> (Option<T>, Duration) {
+    let (mut work, mut slowest) = (pin!(work), Duration::ZERO);
+    loop {
+        let sent = Instant::now();
+        let result = tokio::select! {
+            biased;
+            result = &mut work => Some(result),
+            Ok(()) = answers.changed() => {
+                slowest = slowest.max(sent.elapsed());
+                continue;
+            }
+            () = sleep(timeout) => None,
+        };
+        return (result, slowest.max(sent.elapsed()));
     }
 }
 
