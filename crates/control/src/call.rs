@@ -12,6 +12,12 @@ use utoipa::ToSchema;
 
 use crate::rules::CallRules;
 
+/// The most links that work to a call's recordings.
+pub const MAX_SHARES: usize = 256;
+/// The most times that a call's visit is ended by hand, or the call is opened again. With all its shares and
+/// revocations, its record then still fits into one request to the catalog.
+pub const MAX_ENDS: usize = 40_000;
+
 /// One call. It holds no secret, and is never removed, so that its name is never given out again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -137,6 +143,11 @@ impl Call {
     /// When it was made, as exactly as is known.
     pub fn created(&self) -> WallTime {
         self.created_ms.unwrap_or(WallTime::from_secs(self.created_s))
+    }
+
+    /// Whether it has room for another end of a visit.
+    pub fn may_end_visit(&self) -> bool {
+        self.ends_ms.len() < MAX_ENDS
     }
 
     /// Who has closed it, if it is closed.

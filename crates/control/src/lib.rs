@@ -6,6 +6,8 @@
 
 mod call;
 mod calls;
+mod derived;
+mod digest;
 pub mod events;
 mod merge;
 mod names;
@@ -16,8 +18,10 @@ mod scope;
 pub mod usage;
 pub mod visit;
 
-pub use self::call::{Call, CameraProjection, ClosedBy, Closure, Share};
+pub use self::call::{Call, CameraProjection, ClosedBy, Closure, MAX_ENDS, MAX_SHARES, Share};
 pub use self::calls::{Calls, Change};
+pub use self::derived::{DerivedLinks, Origin};
+pub use self::digest::{Viewers, digest};
 pub use self::names::names;
 pub use self::rules::CallRules;
 pub use self::scope::Scope;

@@ -16,9 +16,9 @@ const MAX_VERSIONS: usize = 1024;
 const MAX_VIEWERS: &str = "rules.max_viewers";
 const MAX_KBPS: &str = "rules.max_kbps";
 
-/// The entry for the last time that a revoked viewer was let in again.
+/// The entry for the last time that the revoked viewer of this digest was let in again.
 fn readmission(viewer: &str) -> String {
-    format!("readmitted.{:.12}", blake3::hash(viewer.as_bytes()).to_hex())
+    format!("readmitted.{viewer:.12}")
 }
 
 impl Call {
@@ -27,7 +27,7 @@ impl Call {
         let (before, after) = (old.fields(), self.fields());
         let names =
             before.keys().chain(after.keys()).filter(|it| before.get(*it) != after.get(*it));
-        let readmitted = old.rules.revoked_viewers.difference(&self.rules.revoked_viewers);
+        let readmitted = old.revoked().difference(self.revoked());
         let limit = (old.rules.max_viewers != self.rules.max_viewers).then(|| MAX_VIEWERS.into());
         let budget = (old.rules.max_kbps != self.rules.max_kbps).then(|| MAX_KBPS.into());
         let limits = limit.into_iter().chain(budget);
@@ -53,7 +53,8 @@ impl Call {
 
         merged.rules = self.rules.clone();
         merged.rules.add_withdrawals(&earlier.rules);
-        merged.rules.revoked_viewers = &self.still_revoked(earlier) | &earlier.still_revoked(self);
+        merged.rules.revoked_viewers.digests =
+            &self.still_revoked(earlier) | &earlier.still_revoked(self);
         if is_behind(MAX_VIEWERS) {
             merged.rules.max_viewers = earlier.rules.max_viewers;
         }
@@ -89,9 +90,13 @@ impl Call {
             let name = readmission(viewer);
             !is_replaced && other.versions.get(&name) <= Some(&self.version_of(&name))
         };
-        let in_both = self.rules.revoked_viewers.intersection(&other.rules.revoked_viewers);
-        let only_here = self.rules.revoked_viewers.difference(&other.rules.revoked_viewers);
+        let in_both = self.revoked().intersection(other.revoked());
+        let only_here = self.revoked().difference(other.revoked());
         in_both.chain(only_here.filter(stands)).cloned().collect()
+    }
+
+    fn revoked(&self) -> &BTreeSet<String> {
+        &self.rules.revoked_viewers.digests
     }
 
     fn version_of(&self, field: &str) -> u64 {
@@ -130,8 +135,8 @@ mod tests {
             let mut next = changed(history.last().unwrap(), version, |call| match kind {
                 0 => call.keep_s = value.checked_sub(1).map(u64::from),
                 1 => call.rules.max_viewers = value.checked_sub(1),
-                2 => _ = call.rules.revoked_viewers.insert(value.to_string()),
-                3 => _ = call.rules.revoked_viewers.remove(&value.to_string()),
+                2 => call.rules.revoked_viewers.insert(value.to_string()),
+                3 => call.rules.revoked_viewers.remove(&value.to_string()),
                 4 => call.rules.withdraw(&value.to_string(), Withdrawal::Replaced),
                 5 => call.rules.withdraw(&value.to_string(), Withdrawal::Revoked),
                 _ => call.is_only_shared = false,
@@ -148,13 +153,13 @@ mod tests {
     #[test]
     fn letting_one_viewer_in_on_an_old_copy_lets_in_no_other() {
         let revoke = |name: &'static str| {
-            move |call: &mut Call| _ = call.rules.revoked_viewers.insert(name.into())
+            move |call: &mut Call| call.rules.revoked_viewers.insert(name.into())
         };
         let backup = changed(&Call::default(), 1, revoke("ann"));
         let lost = changed(&backup, 2, revoke("eve"));
-        let restored = changed(&backup, 3, |call| call.rules.revoked_viewers.clear());
+        let restored = changed(&backup, 3, |call| call.rules.revoked_viewers.remove("ann"));
         let merged = restored.merged_with(&lost).unwrap();
-        assert_eq!(merged.rules.revoked_viewers, ["eve".into()].into());
+        assert_eq!(merged.rules.revoked_viewers, vec!["eve".into()].into());
         assert_eq!([lost, restored, backup].map(|it| merged.merged_with(&it)), [None, None, None]);
     }
 }

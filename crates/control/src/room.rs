@@ -33,8 +33,11 @@ pub fn close(call: &mut Call, asker: ClosedBy, opened_ms: u64) {
     }
 }
 
-/// Lifts a call's closure. The next camera begins another recording.
+/// Lifts a call's closure. The next camera begins another recording, so a call with no room to note that stays closed.
 pub fn open(call: &mut Call, opened_ms: u64, now: WallTime) {
+    if call.closure.is_some() && !call.may_end_visit() {
+        return;
+    }
     call.opened_ms = call.opened_ms.max(opened_ms);
     call.ends_ms.extend(call.closure.take().map(|_| now));
 }

@@ -1,9 +1,12 @@
 //! What the owner of a call has decided about the tokens for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use panorelay_proto::access::{Right, Withdrawal};
 use serde::{Deserialize, Serialize};
+
+use crate::derived::{DerivedLinks, Origin};
+use crate::digest::{Viewers, digest};
 
 /// The limits on one call's tokens, beyond what they say themselves. It holds no secret.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +15,10 @@ pub struct CallRules {
     /// The tokens that are revoked or replaced, by the hash of their signed part.
     withdrawn: BTreeMap<String, Withdrawal>,
     /// The viewers all of whose tokens are revoked, whatever rights those give.
-    pub revoked_viewers: BTreeSet<String>,
+    pub revoked_viewers: Viewers,
+    /// The links in listings of its notes and recordings.
+    #[serde(skip_serializing_if = "DerivedLinks::is_unused")]
+    pub derived: DerivedLinks,
     /// Whether the call is deleted, which revokes every token for watching it.
     pub deleted: bool,
     /// The most viewers at a time.
@@ -31,6 +37,7 @@ impl CallRules {
     /// Withdraws each token that `other` has withdrawn by itself or by deleting the call.
     pub fn add_withdrawals(&mut self, other: &Self) {
         self.deleted |= other.deleted;
+        self.derived.merge(&other.derived);
         for (digest, &how) in &other.withdrawn {
             self.withdraw_digest(digest.clone(), how);
         }
@@ -46,6 +53,7 @@ impl CallRules {
         self.deleted == other.deleted
             && self.withdrawn == other.withdrawn
             && self.revoked_viewers == other.revoked_viewers
+            && self.derived.series == other.derived.series
     }
 
     /// How many tokens it has withdrawn. A later copy never has fewer.
@@ -55,7 +63,7 @@ impl CallRules {
 
     /// How many tokens and viewers it names.
     pub fn count(&self) -> usize {
-        self.withdrawn.len() + self.revoked_viewers.len()
+        self.withdrawn.len() + self.revoked_viewers.digests.len()
     }
 
     /// How a token that names this `viewer`, and is shown for this `right`, has been withdrawn.
@@ -71,8 +79,12 @@ impl CallRules {
         let revoked = is_barred.then_some(Withdrawal::Revoked);
         revoked.or_else(|| self.withdrawn.get(&digest(signed_part)).copied())
     }
-}
 
-fn digest(signed_part: &str) -> String {
-    format!("{:.24}", blake3::hash(signed_part.as_bytes()).to_hex())
+    /// How a derived token has been withdrawn with its origin.
+    pub fn withdrawal_of(&self, Origin { token, viewer, series }: &Origin) -> Option<Withdrawal> {
+        let is_revoked =
+            viewer.as_ref().is_some_and(|it| self.revoked_viewers.digests.contains(it))
+                || series.is_some_and(|it| it < self.derived.series);
+        is_revoked.then_some(Withdrawal::Revoked).or_else(|| self.withdrawn.get(token).copied())
+    }
 }

@@ -212,6 +212,9 @@ fn turn_of(request: &str) -> Turn {
 
 #[cfg(test)]
 mod tests {
+    use axum::Router;
+    use panorelay_node::http::{Room, Routers, serve};
+    use panorelay_node::tls::Identity;
     use panorelay_proto::member::{RelayId, Web};
     use panorelay_proto::units::Rate;
 
@@ -235,7 +238,14 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(4 * 260)).await;
             "[]"
         };
-        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        let routers = Routers { private: Router::new().fallback(answer), exposed: Router::new() };
+        tokio::spawn(serve(
+            listener,
+            Identity::self_signed(),
+            routers,
+            Room::new(8),
+            ORDER_TIMEOUT,
+        ));
         let web =
             Web { name: None, certificate_hash: None, public_key: None, http_port: address.port() };
         let member = Member::new(RelayId(1), address.ip(), vec![1], Rate::mbps(1.0));

@@ -1,28 +1,47 @@
 //! Keeps a call's record in step with its [room](panorelay_control::room) in the catalog.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
+use futures_util::{StreamExt, stream};
 use panorelay_control::{Call, room};
 use panorelay_node::keys::READ_EVERY;
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_relay::{ACTIVE_ROOMS, room_key, seats_key};
-use panorelay_store::Revision;
+use panorelay_store::{Entry, Revision};
 
 use crate::directory::Directory;
 use crate::duty::Duty;
-use crate::stored;
+use crate::stored::{self, AT_ONCE};
+
+/// How far a steward has read the rooms.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The catalog's epoch, and the last revision in it.
+    seen: Option<(Option<Vec<u8>>, Revision)>,
+    /// The calls whose records could not be brought into line.
+    behind: BTreeSet<CallName>,
+}
+
+/// What came of reading one call's room.
+pub struct Reading {
+    /// If the catalog's is damaged, it is what this node knows of it.
+    pub room: Decisions,
+    /// Whether it was whole, and the call's record is in line with it.
+    pub outcome: io::Result<()>,
+}
 
 /// Brings the record of each room that changes into line, for ever. The stewards do that for the whole cluster.
 pub async fn follow(directory: Arc<Directory>, duty: Duty) -> Infallible {
-    let mut seen = (None, Revision::ABSENT);
+    let mut progress = Progress::default();
     loop {
         if duty.is_steward() {
             // The store's client logs its outages.
-            read_changed(&directory, &mut seen).await.ok();
+            read_changed(&directory, &mut progress).await.ok();
         } else {
             directory.note_reading_of_rooms();
         }
@@ -30,48 +49,71 @@ pub async fn follow(directory: Arc<Directory>, duty: Duty) -> Infallible {
     }
 }
 
-/// Reads the rooms that have been written since the epoch and the revision that were `seen` last.
-pub(crate) async fn read_changed(
-    directory: &Directory,
-    seen: &mut (Option<Vec<u8>>, Revision),
-) -> io::Result<()> {
+/// Reads the rooms that have been written since the last reading, and those whose records are behind.
+pub(crate) async fn read_changed(directory: &Directory, progress: &mut Progress) -> io::Result<()> {
     let epoch =
         stored::get(&directory.store, panorelay_catalog::EPOCH_KEY).await?.map(|it| it.value);
-    let after = if epoch == seen.0 { seen.1 } else { Revision::ABSENT };
+    let after =
+        progress.seen.as_ref().filter(|it| it.0 == epoch).map_or(Revision::ABSENT, |it| it.1);
     let marks = stored::list(&directory.store, ACTIVE_ROOMS, after).await?;
-    let names = marks.iter().filter_map(|it| it.key.strip_prefix(ACTIVE_ROOMS)?.parse().ok());
-    let names: Vec<_> = names.collect();
-    read(directory, &names).await?;
+    let mut names = progress.behind.clone();
+    names.extend(
+        marks.iter().filter_map(|it| it.key.strip_prefix(ACTIVE_ROOMS)?.parse::<CallName>().ok()),
+    );
+    let names = Vec::from_iter(names);
+    for (name, reading) in names.iter().zip(read(directory, &names).await?) {
+        match reading.outcome {
+            Ok(()) => _ = progress.behind.remove(name),
+            Err(error) if progress.behind.insert(name.clone()) => {
+                tracing::warn!(call = %name, %error, "a call's record does not follow its room yet");
+            }
+            Err(_) => {}
+        }
+    }
     directory.note_reading_of_rooms();
-    *seen = (epoch, marks.iter().map(|it| it.revision).max().unwrap_or(after));
+    progress.seen = Some((epoch, marks.iter().map(|it| it.revision).max().unwrap_or(after)));
     Ok(())
 }
 
-/// The rooms of these calls as the catalog has them. Their records are brought into line.
-pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<Decisions>> {
+/// The rooms of these calls as the catalog has them. Their records are brought into line, each whatever becomes of
+/// the others. It fails only if the catalog cannot be read.
+pub async fn read(directory: &Directory, names: &[CallName]) -> io::Result<Vec<Reading>> {
     let keys = names.iter().map(|name| room_key(name.as_str())).collect();
-    let mut rooms = Vec::new();
-    for (name, entry) in names.iter().zip(stored::get_all(&directory.store, keys).await?) {
-        let room =
-            directory.complete_room(name, stored::value(entry.as_ref())?.unwrap_or_default());
-        let follow = |call: &mut Call| {
-            room::follow(call, &room, directory.keys.now());
-            io::Result::Ok(())
-        };
-        let known = directory.any_cached(name).unwrap_or_else(Call::only_shared);
-        let mut followed = Call::clone(&known);
-        follow(&mut followed)?;
-        if followed != *known {
-            directory.update_or_add(name, follow).await?;
-        }
-        rooms.push(room);
-    }
-    Ok(rooms)
+    let entries = stored::get_all(&directory.store, keys).await?;
+    let readings =
+        Vec::from_iter(names.iter().zip(entries).map(|(name, it)| take_in(directory, name, it)));
+    Ok(stream::iter(readings).buffered(AT_ONCE).collect().await)
 }
 
-/// The same for one call.
+async fn take_in(directory: &Directory, name: &CallName, entry: Option<Entry>) -> Reading {
+    let room = match stored::value(entry.as_ref()) {
+        Ok(room) => directory.complete_room(name, room.unwrap_or_default()),
+        Err(error) => {
+            return Reading {
+                room: directory.complete_room(name, Decisions::default()),
+                outcome: Err(error),
+            };
+        }
+    };
+    let follow = |call: &mut Call| room::follow(call, &room, directory.keys.now());
+    let known = directory.any_cached(name).unwrap_or_else(Call::only_shared);
+    let mut followed = Call::clone(&known);
+    follow(&mut followed);
+    let mut outcome = Ok(());
+    if followed != *known {
+        let change = |call: &mut Call| {
+            follow(call);
+            Ok(())
+        };
+        outcome = directory.update_or_add(name, change).await;
+    }
+    Reading { room, outcome }
+}
+
+/// The room of one call. It fails unless its record is in line with that.
 pub async fn read_one(directory: &Directory, name: &CallName) -> io::Result<Decisions> {
-    Ok(read(directory, std::slice::from_ref(name)).await?.remove(0))
+    let Reading { room, outcome } = read(directory, std::slice::from_ref(name)).await?.remove(0);
+    outcome.map(|()| room)
 }
 
 /// The same, with the seats that its lock names.

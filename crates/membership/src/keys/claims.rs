@@ -1,6 +1,6 @@
 //! What a token says.
 
-use panorelay_control::Scope;
+use panorelay_control::{Origin, Scope};
 use panorelay_proto::access::{EXPIRED, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
@@ -17,6 +17,14 @@ pub fn claimed_call(token: &str) -> Option<CallName> {
 /// The one recording that a token claims to play. Nothing is verified.
 pub fn claimed_recording(token: &str) -> Option<TakeId> {
     unverified(token)?.recording
+}
+
+/// Whether a token claims no right but to play recordings. Nothing is verified.
+pub fn only_plays(token: &str) -> bool {
+    unverified(token).is_some_and(|claims| match claims.right {
+        Rights::One(right) => right == Right::Replay,
+        Rights::Several(rights) => rights.iter().all(|&it| it == Right::Replay),
+    })
 }
 
 pub(super) fn unverified(token: &str) -> Option<Claims> {
@@ -42,6 +50,9 @@ pub(super) struct Claims {
     /// Its bearer's budget.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_mbps: Option<f64>,
+    /// The token that it is derived from, and is withdrawn with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub derived_from: Option<Origin>,
     /// Only tells a token from another with the same claims (RFC 7519, 4.1.7).
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     pub jti: Option<String>,
@@ -78,6 +89,7 @@ impl Claims {
             recording: None,
             ranks: None,
             max_mbps: None,
+            derived_from: None,
             jti,
         }
     }

@@ -4,13 +4,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
-use panorelay_control::Scope;
+use panorelay_control::{Origin, Scope};
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 
-use super::Keys;
 use super::claims::{Claims, Rights, new_jti};
+use super::{Keys, signed_part};
 
 /// What a token says of its bearer, beyond its rights.
 #[derive(Clone, Debug, Default)]
@@ -64,6 +64,7 @@ impl Keys {
             recording: None,
             ranks: None,
             max_mbps,
+            derived_from: None,
             jti,
         };
         self.sign(&claims, signed_as)
@@ -91,6 +92,31 @@ impl Keys {
             claims.right = Rights::Several(vec![Right::Replay, Right::Note]);
         }
         self.sign(&claims, Right::Replay)
+    }
+
+    /// A token that only plays the takes of these `ranks` in one recording, and no more than the `asker`'s own does.
+    /// It expires and is withdrawn with that, and also with its call's links of this `series`.
+    /// None if the asker's is not genuine. Its rights are the caller's to check.
+    pub fn derive(
+        &self,
+        asker: &str,
+        (call, recording): (&CallName, TakeId),
+        ranks: RangeInclusive<u64>,
+        expires_s: u64,
+        series: Option<u64>,
+    ) -> Option<String> {
+        // The same key signs it, so that removing that key withdraws both.
+        let (own, key) = self.decode_with(asker, Right::Replay, EncodingKey::from_secret).ok()?;
+        let (first, last) = own.ranks.unwrap_or((0, u64::MAX));
+        let claims = Claims {
+            recording: own.recording.or(Some(recording)),
+            ranks: Some((first.max(*ranks.start()), last.min(*ranks.end()))),
+            max_mbps: own.max_mbps,
+            derived_from: Some(Origin::new(signed_part(asker), own.viewer.as_deref(), series)),
+            jti: None,
+            ..Claims::of_link(call, Right::Replay, expires_s.min(own.exp.as_f64()? as u64))
+        };
+        jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &key.ok()?).ok()
     }
 
     /// The token that has this signed part, under the present key. Stored links have no signature.

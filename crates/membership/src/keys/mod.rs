@@ -26,7 +26,7 @@ use panorelay_transport::wall_clock::{WALL_CLOCK, WallClock};
 
 pub use self::authority::PEER_TOKEN_LIFE;
 use self::claims::Claims;
-pub use self::claims::{claimed_call, claimed_recording};
+pub use self::claims::{claimed_call, claimed_recording, only_plays};
 pub use self::issuing::Bearer;
 use self::ring::KeyFile;
 use crate::key_file::MIN_KEY_BYTES;
@@ -160,6 +160,7 @@ impl Keys {
         }
     }
 
+    /// How its call's rules withdraw a token. One that is derived also goes with its origin.
     fn withdrawal_by_rules(
         &self,
         call: &CallName,
@@ -167,11 +168,15 @@ impl Keys {
         claims: &Claims,
         right: Right,
     ) -> Option<Withdrawal> {
-        self.calls.get(&call.without_notebook())?.rules.withdrawal(
-            signed_part(token),
-            claims.viewer.as_ref(),
-            right,
-        )
+        let (record, origin) =
+            (self.calls.get(&call.without_notebook()), claims.derived_from.as_ref());
+        let rules = record.as_ref().map(|it| &it.rules);
+        let all = [
+            rules.and_then(|it| it.withdrawal(signed_part(token), claims.viewer.as_ref(), right)),
+            rules.zip(origin).and_then(|(rules, origin)| rules.withdrawal_of(origin)),
+            origin.and_then(|it| self.file().withdrawal_of(it)),
+        ];
+        all.into_iter().flatten().max_by_key(|&it| it == Withdrawal::Revoked)
     }
 
     fn decode(
@@ -180,6 +185,17 @@ impl Keys {
         right: Right,
         must_be_current: bool,
     ) -> Result<Claims, &'static str> {
+        let (claims, ()) = self.decode_with(token, right, |_| ())?;
+        if must_be_current { claims.current_at(self.clock.now().secs()) } else { Ok(claims) }
+    }
+
+    /// A genuine token's claims, and what is made of the key that has signed it.
+    fn decode_with<T>(
+        &self,
+        token: &str,
+        right: Right,
+        of_key: impl FnOnce(&[u8]) -> T,
+    ) -> Result<(Claims, T), &'static str> {
         if token.is_empty() {
             return Err("this cluster asks for a token");
         }
@@ -187,14 +203,11 @@ impl Keys {
         // The library would judge the dates by this machine's clock.
         (validation.validate_exp, validation.validate_aud) = (false, false);
         for key in &self.file().keys {
-            let key = DecodingKey::from_secret(key.signing(right));
-            let error = match key
+            let secret = key.signing(right);
+            let error = match DecodingKey::from_secret(secret)
                 .and_then(|key| jsonwebtoken::decode::<Claims>(token, &key, &validation))
             {
-                Ok(token) if must_be_current => {
-                    return token.claims.current_at(self.clock.now().secs());
-                }
-                Ok(token) => return Ok(token.claims),
+                Ok(token) => return Ok((token.claims, of_key(secret))),
                 Err(error) => error,
             };
             return Err(match error.kind() {
@@ -218,5 +231,7 @@ impl fmt::Debug for Keys {
     }
 }
 
+#[cfg(test)]
+mod derived_tests;
 #[cfg(test)]
 mod tests;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use panorelay_control::{Origin, digest};
 use panorelay_proto::access::{Right, Secret, Withdrawal};
 
 use crate::key_file::{self, Line};
@@ -19,6 +20,8 @@ pub(super) struct KeyFile {
     listed: BTreeMap<String, Withdrawal>,
     /// Those, and any that it has listed lately.
     pub withdrawn: BTreeMap<String, Withdrawal>,
+    /// The same by their digests, by which derived tokens name them.
+    by_digest: BTreeMap<String, Withdrawal>,
     unchanged_reads: u32,
 }
 
@@ -60,7 +63,13 @@ impl KeyFile {
         if !(1..=MAX_KEYS).contains(&keys.len()) {
             return Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them"));
         }
-        Ok(Self { keys, listed: withdrawn.clone(), withdrawn, unchanged_reads: 0 })
+        let by_digest = withdrawn.iter().map(|(what, &how)| (digest(what), how)).collect();
+        Ok(Self { keys, listed: withdrawn.clone(), withdrawn, by_digest, unchanged_reads: 0 })
+    }
+
+    /// How it withdraws the token that a derived one was made from.
+    pub fn withdrawal_of(&self, origin: &Origin) -> Option<Withdrawal> {
+        self.by_digest.get(&origin.token).copied()
     }
 
     /// Takes a newer reading, and returns whether the keys or the withdrawals have changed.
@@ -71,6 +80,9 @@ impl KeyFile {
         if new.unchanged_reads < READS_TO_LIFT {
             for (what, &how) in &self.withdrawn {
                 withdraw(&mut new.withdrawn, what.clone(), how);
+            }
+            for (digest, &how) in &self.by_digest {
+                withdraw(&mut new.by_digest, digest.clone(), how);
             }
         }
         if new.keys.contains(&self.keys[0]) && self.keys.iter().any(|it| !new.keys.contains(it)) {

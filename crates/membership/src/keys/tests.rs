@@ -140,7 +140,7 @@ fn a_calls_rules_revoke_a_name_for_its_camera_too_and_leave_other_calls_alone() 
     let rights = [Right::Watch, Right::Publish];
     let [here, elsewhere] = ["hall", "yard"]
         .map(|call| keys.issue_to(Bearer::named("eve"), &call.parse().unwrap(), &rights, HOUR));
-    change_rules(&keys, &hall(), |rules| _ = rules.revoked_viewers.insert("eve".into()));
+    change_rules(&keys, &hall(), |rules| rules.revoked_viewers.insert("eve".into()));
     assert_eq!(keys.withdrawal(&here, &hall(), Right::Publish), Some(Withdrawal::Revoked));
     let unnamed = keys.issue(Some(&hall()), &rights, HOUR);
     assert_eq!(keys.check(&unnamed, &hall(), Right::Publish), Ok(()));
@@ -190,7 +190,7 @@ fn a_token_is_judged_by_the_clusters_clock_whatever_the_machines_reads() {
 fn a_revoked_name_loses_the_call_and_its_recordings_whatever_its_tokens_scope() {
     let keys = Keys::parse(KEY).unwrap();
     let call = "acme_hall".parse().unwrap();
-    change_rules(&keys, &call, |rules| _ = rules.revoked_viewers.insert("eve".into()));
+    change_rules(&keys, &call, |rules| rules.revoked_viewers.insert("eve".into()));
     for scope in ["acme_hall", "acme_*", "*"] {
         let rights = [Right::Guide, Right::Publish, Right::Administer];
         let token = keys.issue_to(Bearer::named("eve"), &scope.parse().unwrap(), &rights, HOUR);

@@ -1,10 +1,12 @@
 //! A call as its owner and its guide are shown it.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use panorelay_ingest::{StreamKey, whip};
+use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use qrcode::render::svg;
 use qrcode::{EcLevel, QrCode};
@@ -14,6 +16,7 @@ use utoipa::ToSchema;
 
 use super::answer::{Answer, not_found};
 use crate::cameras::IngestAddress;
+use crate::rooms::Reading;
 use crate::site::Site;
 use crate::{call_links, rooms};
 use panorelay_control::{Call, CameraProjection, ClosedBy};
@@ -69,6 +72,7 @@ pub struct Description {
 
 /// Describes one call, with the QR codes of its links.
 pub async fn describe_one(site: &Site, name: &CallName) -> Answer<Json<Description>> {
+    renew_dead_links(site, name).await?;
     let call = describe(site, std::slice::from_ref(name)).await?.pop();
     let call = call.ok_or(not_found("there is no such call"))?;
     // Drawing takes milliseconds, which the few threads that serve HTTP cannot spare.
@@ -93,9 +97,13 @@ pub async fn describe(site: &Site, names: &[CallName]) -> io::Result<Vec<Descrip
         site.ingest_address()
     )?;
     let mut described = Vec::new();
-    for ((name, room), camera) in names.iter().zip(rooms).zip(cameras) {
-        renew_dead_links(site, name).await?;
-        let Some(call) = site.directory.cached(name) else { continue };
+    for ((name, Reading { room, outcome }), camera) in names.iter().zip(rooms).zip(cameras) {
+        // One call's record must not fail a list. The stewards log one that stays behind its room.
+        renew_dead_links(site, name).await.ok();
+        let Some(mut call) = site.directory.cached(name) else { continue };
+        if outcome.is_err() {
+            panorelay_control::room::follow(Arc::make_mut(&mut call), &room, site.keys.now());
+        }
         let locked = room.is_locked() && !room.is_ended();
         described.push(Description {
             locked,

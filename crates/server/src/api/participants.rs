@@ -185,7 +185,7 @@ async fn remove(target: Target, Json(who): Json<Who>) -> Answer {
     request_body = Who, responses((status = NO_CONTENT), Failure))]
 async fn admit(target: Target, Json(who): Json<Who>) -> Answer {
     let lift =
-        |call: &mut Call| call.rules.revoked_viewers.retain(|it| Some(it) != who.viewer.as_ref());
+        |call: &mut Call| who.viewer.iter().for_each(|it| call.rules.revoked_viewers.remove(it));
     let ordered = target.order(Order::Rule(who.seat()?, Ruling::Admitted)).await;
     let is_revoked =
         who.viewer.as_ref().is_some_and(|it| target.call.rules.revoked_viewers.contains(it));
@@ -212,7 +212,7 @@ async fn revoke(target: Target, Json(Revocation { viewer, token }): Json<Revocat
             check_viewer(&viewer)?;
             // A removal tells its clients not to try other relays. The revocation holds without it.
             target.order(Order::Rule(ViewerId::named(&viewer).into(), Ruling::Removed)).await.ok();
-            target.commit(|call| _ = call.rules.revoked_viewers.insert(viewer.clone())).await
+            target.commit(|call| call.rules.revoked_viewers.insert(viewer.clone())).await
         }
         (None, Some(token)) if claimed_call(&token).as_ref() == Some(&target.name) => {
             let token = signed_part(&token);

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, Request};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
+use panorelay_node::http::bearer;
 use panorelay_node::keys::Scope;
 use panorelay_proto::call::CallName;
 use panorelay_reader::{AdminError, State, Visit};
@@ -101,6 +102,7 @@ async fn list_recordings(
     site: Shared,
     owner: Owner,
     Query(query): Query<RecordingQuery>,
+    headers: HeaderMap,
 ) -> Answer<Json<RecordingPage>> {
     check_limit(query.limit)?;
     let after = query.after.as_ref().map(CallName::without_notebook);
@@ -120,7 +122,7 @@ async fn list_recordings(
     let describe = |(recording, export): (Recording, _)| {
         let call = site.directory.cached(&recording.call);
         let title = call.map_or(recording.call.to_string(), |it| it.title.clone());
-        let links = ReplayLinks::of(&site, &recording);
+        let links = ReplayLinks::of(&site, &recording, bearer(&headers));
         ListedRecording { recording, title, export, links }
     };
     let recordings = recordings.into_iter().zip(exports).map(describe).collect();

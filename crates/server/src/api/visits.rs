@@ -13,11 +13,11 @@ use tokio::time::sleep;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::answer::{Answer, Failure};
+use super::answer::{Answer, Failure, conflict};
 use super::owner::{Guided, IdempotencyKey, Named, Target};
 use crate::rooms;
 use crate::site::Site;
-use panorelay_control::{Call, ClosedBy};
+use panorelay_control::{Call, ClosedBy, MAX_ENDS};
 
 /// How long ingests may take to read of a visit's end. They then cut off whichever camera they have, so no
 /// answer comes before.
@@ -38,9 +38,16 @@ pub fn routes() -> OpenApiRouter<Arc<Site>> {
 #[utoipa::path(post, path = "/api/calls/{name}/end", params(Named, IdempotencyKey),
     responses((status = NO_CONTENT), Failure))]
 async fn end_visit(target: Target) -> Answer {
+    check_room_for_end(&target)?;
     let status = target.commit(|call| call.ends_ms.push(target.site.keys.now())).await?;
     sleep(INGESTS_LAG).await;
     Ok(status)
+}
+
+/// Requests that come at once may pass together, for which a record has room to spare.
+fn check_room_for_end(target: &Target) -> Answer<()> {
+    let why = || format!("a call can be ended or opened again {MAX_ENDS} times: make a new call");
+    (target.call.may_end_visit() || target.is_retry()).then_some(()).ok_or_else(|| conflict(why()))
 }
 
 /// Puts the camera and the viewers out, until the call is opened again.
@@ -88,6 +95,9 @@ async fn open_call(target: Target) -> Answer {
     }
     if target.is_retry() {
         return Ok(StatusCode::NO_CONTENT);
+    }
+    if before.is_ended() || target.call.closure.is_some() {
+        check_room_for_end(&target)?;
     }
     target.order(Order::Reopen { ended_ms: before.ended_ms().unwrap_or_default() }).await?;
     let room = rooms::read_one(&site.directory, name).await?;

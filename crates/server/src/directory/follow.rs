@@ -14,7 +14,7 @@ use panorelay_proto::call::CallName;
 use panorelay_store::{Entry, MAX_OPS, Op, Revision};
 use tokio::time::{Instant, sleep};
 
-use super::{CALLS, Directory, HEAD, LOG, Position};
+use super::{CALLS, Directory, HEAD, LOG, Position, log};
 use crate::stored::{self, AT_ONCE};
 use panorelay_control::Call;
 
@@ -50,7 +50,10 @@ impl Directory {
     /// Takes in the changes that a watch has brought. Returns false if the catalog has to be read instead.
     fn absorb_watched(&self, mut entries: Vec<Entry>) -> bool {
         let is_new_epoch = entries.iter().any(|it| !it.key.starts_with(LOG));
-        if is_new_epoch || self.has_merged.load(Ordering::Relaxed) {
+        if is_new_epoch
+            || entries.iter().any(log::is_pointer)
+            || self.has_merged.load(Ordering::Relaxed)
+        {
             return false;
         }
         entries.retain(|it| !it.value.is_empty());
@@ -104,7 +107,8 @@ impl Directory {
 
     /// Returns whether the log still had every change after that revision.
     async fn read_log(&self, after: Revision) -> io::Result<bool> {
-        self.absorb_all(&stored::list_large(&self.store, LOG, after).await?);
+        let entries = stored::list_large(&self.store, LOG, after).await?;
+        self.absorb_all(&self.follow_pointers(entries).await?);
         let trimmed = stored::value(stored::get(&self.store, TRIMMED).await?.as_ref())?;
         Ok(trimmed <= Some(after))
     }
@@ -119,7 +123,16 @@ impl Directory {
             let (version, revision) = stored.get(&name).copied().unzip();
             if version.flatten() < Some(call.version) {
                 let (call, replaces) = (Call::clone(&call), revision.unwrap_or(Revision::ABSENT));
-                writes.push(async move { self.write(&name, call, replaces).await });
+                writes.push(async move {
+                    match self.write(&name, call, replaces).await {
+                        // Two full copies have been joined. The node goes by that, and must still follow other calls.
+                        Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
+                            tracing::error!("{error}");
+                            Ok(true)
+                        }
+                        written => written,
+                    }
+                });
             }
         }
         let written: Vec<bool> =

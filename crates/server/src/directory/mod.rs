@@ -3,7 +3,7 @@
 //! | Key in the catalog | Value |
 //! |---|---|
 //! | `calls/NAME` | The [`Call`] |
-//! | `call-log/entries/NAME` | The same, if it has changed lately. Nodes follow these |
+//! | `call-log/entries/NAME` | The same, or a pointer to a large one, if it has changed lately. Nodes follow these |
 //! | `call-log/head` | Nothing. It is written with each change |
 //! | `call-log/trimmed` | The revision up to which entries may have been removed |
 //! | `call-log/reports/RELAY` | The last epoch in which that relay has given the catalog its calls |
@@ -16,6 +16,9 @@ mod earlier;
 mod file;
 mod follow;
 pub(crate) mod handshakes;
+#[cfg(test)]
+mod limit_tests;
+mod log;
 mod lost_rooms;
 pub(crate) mod peers;
 mod rebuild;
@@ -39,7 +42,7 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::wall_clock::WallTime;
-use panorelay_store::{Op, Outcome, Revision};
+use panorelay_store::{Outcome, Revision};
 use parking_lot::Mutex;
 
 use self::file::CallFile;
@@ -259,18 +262,6 @@ impl Directory {
             self.absorb(name, call);
         }
         Ok(stored::revision(entry.as_ref()))
-    }
-
-    /// Stores a record in place of the one with this revision. Returns whether that was still there.
-    async fn write(&self, name: &CallName, call: Call, replaces: Revision) -> io::Result<bool> {
-        let key = format!("{CALLS}{name}");
-        let puts = vec![
-            stored::put(&key, &call),
-            stored::put(format!("{LOG}{name}"), &call),
-            Op::Put(HEAD.into(), Vec::new()),
-        ];
-        let revision = stored::swap(&self.store, (key, replaces), puts).await?;
-        Ok(revision.map(|_| self.absorb(name, call)).is_some())
     }
 
     /// Goes from now on by whatever a record adds to the one that is known.

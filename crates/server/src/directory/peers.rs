@@ -3,7 +3,7 @@
 //! Each node numbers the changes that it takes in. A node that is behind asks one relay after another for
 //! those that it has not had from that relay. No wall clock has a part in this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -70,7 +70,8 @@ impl Directory {
             Cursor { start: changes.start, next: first + names.len(), behind_ms: None, is_whole };
         drop(changes);
         let record = |name| self.any_cached(&name).map(|call| (name, Call::clone(&call)));
-        (names.into_iter().filter_map(record).collect(), next)
+        // A call that has changed often may have a large record.
+        (BTreeSet::from_iter(names).into_iter().filter_map(record).collect(), next)
     }
 
     /// Keeps a relay's list of whom to ask up to date, and leaves some of it in the catalog for ingests.

@@ -10,7 +10,7 @@ use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wall_clock::Estimate;
 use panorelay_relay::room_key;
-use panorelay_store::MemoryStore;
+use panorelay_store::{MemoryStore, Op};
 
 use super::*;
 use crate::rooms;
@@ -138,7 +138,7 @@ impl Trial {
                 token.is_withdrawn = true;
             }
             10..=12 => {
-                change(&|call| _ = call.rules.revoked_viewers.insert(viewer.into())).await?;
+                change(&|call| call.rules.revoked_viewers.insert(viewer.into())).await?;
                 model.revoked.push(viewer);
             }
             13..=18 => {

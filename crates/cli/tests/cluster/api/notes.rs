@@ -1,6 +1,7 @@
 //! Notes: what the API does with them, and that they last as frames do and go with their recording.
 
 mod imports;
+mod links;
 mod restores;
 mod seats;
 

@@ -187,3 +187,17 @@ fn a_link_is_listed_although_its_recordings_first_take_has_been_deleted() {
     assert_ne!(listed["takes"][0], id);
     assert_eq!(listed["shares"], json!([share]));
 }
+
+#[test]
+fn the_links_of_a_deleted_recording_make_room_and_those_of_others_do_not() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let deleted = service.record_one("site");
+    service.ask(0, "POST calls/site/end", NONE);
+    let kept = service.record_one("site");
+    let share = |id| service.retry(0, &format!("POST recordings/site/{id}/shares"), &NONE).0;
+    assert!((0..255).all(|_| share(kept) == 201));
+    assert_eq!([share(deleted), share(kept)], [201, 409]);
+    service.ask(0, &format!("DELETE recordings/site/{deleted}"), NONE);
+    assert_eq!([share(kept), share(kept)], [201, 409]);
+}

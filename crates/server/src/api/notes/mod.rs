@@ -2,6 +2,7 @@
 
 mod asker;
 mod claim;
+mod links;
 mod news;
 mod shown;
 mod table;
@@ -85,11 +86,12 @@ async fn list(asker: &Asker, query: &NoteQuery) -> Answer<Vec<Shown>> {
         let (own, named) = (recording_of(take), query.recording.map(panorelay_proto::unit::TakeId));
         named.is_none_or(|id| own.is_some() && [Some(id.0), recording_of(id)].contains(&own))
     };
-    let (book, found) = asker.find(is_wanted).await?;
-    let is_in_time = |it: &Shown| {
-        Some(it.time_ms) >= query.from_ms && query.to_ms.is_none_or(|to_ms| it.time_ms < to_ms)
-    };
-    Ok(found.iter().map(|it| asker.show(&book, it)).filter(is_in_time).collect())
+    let (book, mut found) = asker.find(is_wanted).await?;
+    found.retain(|it| {
+        let time_ms = Shown::public(&book, it).time_ms;
+        Some(time_ms) >= query.from_ms && query.to_ms.is_none_or(|to_ms| time_ms < to_ms)
+    });
+    Ok(asker.show_all(&book, &found).await)
 }
 
 /// Lists the notes that the token may read: all of a call's, those of a link's recording, or those of a viewer's visit.
@@ -117,7 +119,7 @@ async fn notes_as_csv(asker: Asker, Query(query): Query<NoteQuery>) -> Answer<im
     responses((status = OK, body = Shown), Failure))]
 async fn get_note(asker: Asker, Path(path): Path<NotePath>) -> Answer<Json<Shown>> {
     let (book, found) = asker.find_one(path.id()?).await?;
-    Ok(Json(asker.show(&book, &found)))
+    Ok(Json(asker.show(&book, &found).await))
 }
 
 /// Gives a note's snapshot.

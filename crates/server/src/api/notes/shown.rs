@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use panorelay_control::note_rights::{Place, Reach};
+use panorelay_control::note_rights::Place;
 use panorelay_proto::note::{Note, NoteId, NotePart};
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Notebook, Version};
@@ -12,7 +12,6 @@ use utoipa::ToSchema;
 
 use super::asker::Asker;
 use crate::api::answer::{Answer, forbidden, not_found};
-use crate::api::shares::watch_token;
 
 /// A note that stands, with its words.
 pub struct Found {
@@ -53,7 +52,8 @@ pub struct Shown {
     pub changed_ms: u64,
     pub has_snapshot: bool,
     pub has_photo: bool,
-    /// Plays its moment: by the token that asked if that only plays, and otherwise for a day. Null for a live viewer.
+    /// Plays its moment, and does nothing else. It bears the token that asked if that only plays. Otherwise it works
+    /// for a day, unless that token expires or is revoked first. Null if that token cannot play the moment.
     pub link: Option<String>,
 }
 
@@ -194,33 +194,19 @@ impl Asker {
         Ok((book, found.pop().ok_or(not_found("there is no such note"))?))
     }
 
-    /// A note as this asker is shown it.
-    pub fn show(&self, book: &Notebook, found: &Found) -> Shown {
-        let shown = Shown::public(book, found);
-        let viewer = found.note.author.viewer.clone().filter(|_| self.rights.is_owner);
-        Shown { viewer, link: self.link(book, &shown), ..shown }
+    /// Notes as this asker is shown them.
+    pub async fn show_all(&self, book: &Notebook, found: &[Found]) -> Vec<Shown> {
+        let show = |found: &Found| {
+            let viewer = found.note.author.viewer.clone().filter(|_| self.rights.is_owner);
+            Shown { viewer, ..Shown::public(book, found) }
+        };
+        let mut shown = Vec::from_iter(found.iter().map(show));
+        self.add_links(book, &mut shown).await;
+        shown
     }
 
-    fn link(&self, book: &Notebook, note: &Shown) -> Option<String> {
-        let &Shown { recording, take, at_s, yaw_deg, pitch_deg, .. } = note;
-        let (recording, call) = (recording?, &self.call);
-        let token = match self.rights.reach {
-            Reach::Nothing => return None,
-            Reach::Replay { .. } => {
-                let plays = self.rights.reach.has(TakeId(take), &|it| place_of(book, it));
-                plays.then(|| self.token.clone())?
-            }
-            Reach::All => {
-                let takes = book.takes.values().filter(|it| it.recording == recording);
-                let ranks = takes.map(|it| it.rank);
-                let ranks = ranks.clone().min()?..=ranks.max()?;
-                watch_token(&self.site, (call, TakeId(recording)), ranks)
-            }
-        };
-        Some(format!(
-            "{}/?call={call}&recording={recording}#take={take}&at={at_s}&yaw={yaw_deg}&pitch={pitch_deg}\
-             &paused&token={token}",
-            self.site.origin
-        ))
+    /// The same for one.
+    pub async fn show(&self, book: &Notebook, found: &Found) -> Shown {
+        self.show_all(book, std::slice::from_ref(found)).await.remove(0)
     }
 }

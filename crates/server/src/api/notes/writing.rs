@@ -373,7 +373,7 @@ async fn confirm(asker: &Asker, id: NoteId) -> Answer<Shown> {
         _ => failure,
     })?;
     announce(asker, &book, &found);
-    Ok(asker.show(&book, &found))
+    Ok(asker.show(&book, &found).await)
 }
 
 impl Asker {
