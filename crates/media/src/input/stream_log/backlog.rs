@@ -10,7 +10,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 
-use super::coverage::{Coverage, Gap};
+use super::coverage::{Coverage, Gap, least_sound_s};
 use super::files::{self, Label, LogSetup, MARGIN_S, SEGMENT, Stretch};
 use crate::input::demux::{Container, Kind, Piece};
 use crate::input::push::{Continuation, Timed, decoded_s};
@@ -149,13 +149,13 @@ impl Backlog {
         Ok(found.transpose()?.is_some())
     }
 
-    /// Whether sound goes on after the kept frames for longer than it may merely outlast its pictures.
+    /// Whether enough sound goes on after the kept frames to be worth recording.
     fn has_lasting_sound(&self) -> io::Result<bool> {
-        let Range { start, end } = self.pictures_s;
+        let from_s = self.pictures_s.start + least_sound_s(&self.pictures_s, self.after.as_ref());
         let is_own = |it: &Timed| {
             it.piece
                 .time_of(Kind::Sound)
-                .is_some_and(|it| (start + MARGIN_S..end).contains(&decoded_s(it)))
+                .is_some_and(|it| (from_s..self.pictures_s.end).contains(&decoded_s(it)))
         };
         let found = self.pieces().find(|it| it.as_ref().map_or(true, is_own));
         Ok(self.follows_kept_frames() && found.transpose()?.is_some())

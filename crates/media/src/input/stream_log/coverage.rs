@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use panorelay_proto::unit::TakeId;
 
-use super::files::Stretch;
+use super::files::{MARGIN_S, Stretch};
 
 /// Times that differ by less are the same.
 const EPSILON_S: f64 = 1e-6;
@@ -21,6 +21,13 @@ pub struct Gap {
     pub after: Option<Stretch>,
     /// Where the kept frames end from which it goes straight on, if there are such.
     pub resumes_s: Option<f64>,
+}
+
+/// How much sound is worth recording where these pictures have none, `after` a take. Within a stream that is most of
+/// a frame. At its end, sound may merely outlast the pictures.
+pub fn least_sound_s(pictures_s: &Range<f64>, after: Option<&Stretch>) -> f64 {
+    let of_frame_s = after.filter(|_| pictures_s.end < f64::MAX).map(|it| 1.5 * it.half_frame_s());
+    of_frame_s.map_or(MARGIN_S, |it| it.min(MARGIN_S))
 }
 
 impl Gap {

@@ -9,7 +9,7 @@ use std::time::Instant;
 use panorelay_proto::unit::TakeId;
 
 use super::super::coverage::Gap;
-use super::super::files::{LogSetup, MARGIN_S, Stretch};
+use super::super::files::{LogSetup, Stretch};
 use super::super::position::has_all_before;
 use super::super::segments::Place;
 use super::super::share::Share;
@@ -114,13 +114,6 @@ impl State {
         let free = Vec::from_iter(free.filter(is_whole));
         let gaps = self.coverage.gaps().into_iter().filter(|_| self.is_recorded);
         gaps.flat_map(|gap| free.iter().map(move |it| gap.within(it.clone()))).collect()
-    }
-
-    /// Whether a gap has a picture, or more sound than may merely outlast the pictures before it.
-    fn has_content(&self, Gap { pictures_s, resumes_s, .. }: &Gap) -> bool {
-        let sound_s = self.segments.newest[1].map_or(f64::MIN, decoded_s).min(pictures_s.end);
-        let has_sound = resumes_s.is_some() && sound_s - pictures_s.start > MARGIN_S;
-        has_sound || self.segments.has_picture(&times_of(pictures_s))
     }
 
     /// How many pictures of its backlogs end with this process. Unless its folder `has_all` that has been written

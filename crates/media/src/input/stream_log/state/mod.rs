@@ -20,7 +20,7 @@ use panorelay_proto::unit::TakeId;
 
 pub use self::shares::ReaderId;
 use self::shares::{Borrowed, Lent};
-use super::coverage::{Coverage, Gap};
+use super::coverage::{Coverage, Gap, least_sound_s};
 use super::files::{Label, LogSetup, MARGIN_S, Stretch};
 use super::position::{Next, OVERLAP, Position};
 use super::segments::{Place, SEGMENT_BYTES, Segment, Segments};
@@ -206,11 +206,17 @@ impl State {
     /// The gaps that have a picture, or are long enough to have sound that matters.
     fn open_gaps(&self) -> Vec<Gap> {
         let mut gaps = self.coverage.gaps();
-        gaps.retain(|Gap { pictures_s, .. }| {
-            let is_long = pictures_s.end - pictures_s.start > MARGIN_S;
-            is_long || self.segments.has_picture(&times_of(pictures_s))
+        gaps.retain(|it| {
+            it.pictures_s.end - it.pictures_s.start > MARGIN_S || self.has_content(it)
         });
         gaps
+    }
+
+    /// Whether a gap has a picture, or sound that is worth recording.
+    fn has_content(&self, Gap { pictures_s, after, resumes_s }: &Gap) -> bool {
+        let sound_s = self.segments.newest[1].map_or(f64::MIN, decoded_s).min(pictures_s.end);
+        let has_sound = sound_s - pictures_s.start > least_sound_s(pictures_s, after.as_ref());
+        (resumes_s.is_some() && has_sound) || self.segments.has_picture(&times_of(pictures_s))
     }
 
     /// Up to when the stream is covered, but for moments between one take and the next.

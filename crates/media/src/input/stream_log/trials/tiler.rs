@@ -141,7 +141,7 @@ impl Tiler {
         shown
     }
 
-    fn encode(&mut self, picture: Picture) {
+    pub fn encode(&mut self, picture: Picture) {
         let from_s = time_s(picture);
         self.log.state.note_encoded(Stretch {
             take: Take { id: self.take, fps: FPS, ..panorelay_proto::sample::take() },

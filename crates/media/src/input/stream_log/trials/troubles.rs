@@ -4,13 +4,19 @@
 //! takes. No two share a take's number, and none waits for a silent camera.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Instant;
 
+use panorelay_proto::unit::TakeId;
+
+use super::super::files::LogSetup;
 use super::super::share::Share;
 use super::super::state::ReaderId;
-use super::machine::time_s;
+use super::machine::{Camera, Machine, time_s};
 use super::tally::{Trouble, Troubles};
 use super::tiler::Tiler;
 use super::{Fault, Seed, TRIALS, Trial};
+use crate::input::demux::{Container, Kind};
 
 /// Longer than any outage, and than all backlogs take.
 const SILENT_STEPS: i64 = 1500;
@@ -80,6 +86,34 @@ impl Trial {
         *troubles.counts.entry(Trouble::BacklogIsDivided).or_default() += u64::from(is_divided);
         Some((loan, share))
     }
+}
+
+#[test]
+fn sound_without_pictures_is_lent_again_if_a_takeover_has_passed_over_it() {
+    let camera = Camera { group: 10, is_reordered: false, sound_lag: Some(0), picture_bytes: 0 };
+    let (mut front, now) = (Machine::new(LogSetup::default()), Instant::now());
+    front.state.reserve(true);
+    front.state.begin(Container::MpegTs);
+    let film = |front: &mut Machine, pictures: Range<i64>| {
+        for nth in pictures {
+            let mut pieces = camera.pieces(nth);
+            pieces.retain(|it| it.piece.kind == Kind::Sound || !(20..40).contains(&nth));
+            assert!(pieces.into_iter().all(|it| front.push(now, it)));
+        }
+    };
+    film(&mut front, 0..60);
+    for (number, frames) in [(1000, 0..25), (2000, 30..60)] {
+        let (loan, share) = front.state.lend_live(now).unwrap();
+        let mut tiler = Tiler::new(loan, share, true, TakeId(number));
+        frames.for_each(|it| tiler.encode(it));
+        tiler.keep(usize::MAX);
+        tiler.save(usize::MAX);
+        front.state.note_receipt(loan, tiler.log.state.receipt(false));
+        front.state.end_loan(loan);
+    }
+    film(&mut front, 60..200);
+    let (_, share) = front.state.lend_backlog(now, usize::MAX).expect("half a second is lost");
+    assert!(share.pictures_s.contains(&time_s(25)) && share.pictures_s.contains(&time_s(29)));
 }
 
 #[test]
