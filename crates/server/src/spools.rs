@@ -45,19 +45,27 @@ impl SpoolReporter {
             return Ok(());
         }
         let id = block_in_place(|| id_of(&self.spool))?;
-        let entries = stored::get_all(store, reported.iter().map(spools_key).collect()).await?;
-        for (call, entry) in reported.clone().into_iter().zip(entries) {
-            let before: Unsaved = stored::value(entry.as_ref())?.unwrap_or_default();
-            let (mut unsaved, key) = (before.clone(), spools_key(&call));
-            unsaved.insert(id.clone(), block_in_place(|| self.spool.beginnings_ms(&call)));
-            unsaved.retain(|_, times| !times.is_empty());
-            if unsaved != before {
-                let unchanged = (key.clone(), stored::revision(entry.as_ref()));
-                let write =
-                    if unsaved.is_empty() { Op::Delete(key) } else { stored::put(key, &unsaved) };
-                stored::swap(store, unchanged, vec![write]).await?;
-            } else if !unsaved.contains_key(&id) {
-                reported.remove(&call);
+        // A call's ingests share its key, and one that is exiting has no later turn.
+        let mut due = Vec::from_iter(reported.iter().cloned());
+        while !due.is_empty() {
+            let entries = stored::get_all(store, due.iter().map(spools_key).collect()).await?;
+            for (call, entry) in std::mem::take(&mut due).into_iter().zip(entries) {
+                let before: Unsaved = stored::value(entry.as_ref())?.unwrap_or_default();
+                let (mut unsaved, key) = (before.clone(), spools_key(&call));
+                unsaved.insert(id.clone(), block_in_place(|| self.spool.beginnings_ms(&call)));
+                unsaved.retain(|_, times| !times.is_empty());
+                if unsaved != before {
+                    let unchanged = (key.clone(), stored::revision(entry.as_ref()));
+                    let write = if unsaved.is_empty() {
+                        Op::Delete(key)
+                    } else {
+                        stored::put(key, &unsaved)
+                    };
+                    let is_written = stored::swap(store, unchanged, vec![write]).await?.is_some();
+                    due.extend((!is_written).then_some(call));
+                } else if !unsaved.contains_key(&id) {
+                    reported.remove(&call);
+                }
             }
         }
         Ok(())

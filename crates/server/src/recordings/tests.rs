@@ -124,6 +124,21 @@ fn input_in_a_spool_keeps_only_its_own_recording_open_and_marks_it_as_not_whole(
 }
 
 #[test]
+fn ingests_that_report_at_the_same_moment_each_remove_their_entry() {
+    let ((store, _server, folder), call) = (store(), "hall".parse().unwrap());
+    let takes = ["front", "tiler"].map(|it| folder.path().join(it).join("hall/1-0"));
+    let mut reporters = takes.each_ref().map(|take| {
+        std::fs::create_dir_all(take).unwrap();
+        SpoolReporter::new(Spool::open(take.ancestors().nth(2).unwrap().into(), u64::MAX).unwrap())
+    });
+    reporters.iter_mut().for_each(|it| run(it.report(&store)));
+    assert!(run(Spooled::read(&store, None)).has_any(&call));
+    takes.iter().for_each(|it| std::fs::remove_dir(it).unwrap());
+    run(futures_util::future::try_join_all(reporters.iter_mut().map(|it| it.report(&store))));
+    assert!(!run(Spooled::read(&store, None)).has_any(&call));
+}
+
+#[test]
 fn an_ingest_removes_an_entry_of_its_spool_that_a_restore_has_brought_back() {
     let (store, _server, folder) = store();
     let own = Spool::open(folder.path().join("spool"), u64::MAX).unwrap();
