@@ -73,6 +73,8 @@ pub(crate) struct Meter {
     pub sharpness: [u64; 2],
     /// Whether the viewer has said that it leaves, or has been put out.
     pub has_left: bool,
+    /// Whether the viewer has last called this relay its standby, and has not turned to it since.
+    pub is_standby: bool,
     /// The name that it gives.
     pub name: String,
     /// When the next reading is due, if the last said that it is watching.

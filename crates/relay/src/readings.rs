@@ -49,7 +49,7 @@ impl Shard {
         let interval_s = (viewers.sessions.len() as u64 / 20).clamp(5, 60);
         let read = |conn: Option<ConnId>, session: &mut ViewerSession| {
             let subscribers = viewers.by_call.get(&session.call);
-            let is_edge = session.placement.beside.is_none()
+            let is_edge = !session.meter.is_standby
                 || session.active_feed(now).is_some()
                 || conn.is_some_and(|conn| self.replays.is_playing(now, conn));
             let is_present = !is_last && pauses.is_recent(now, session.reports.heard);

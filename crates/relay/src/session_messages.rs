@@ -100,6 +100,7 @@ impl ViewerSession {
             }
             Message::Standby { beside } => {
                 (self.placement.beside, self.placement.review_at) = (Some(beside), cx.now);
+                self.meter.is_standby = true;
                 let Subscribers { fallbacks, homes, conns, .. } = subscribers;
                 let call = (&self.call, homes.as_deref());
                 let told = fallbacks.choose(call, conns.len(), beside, cx.shard);
@@ -111,6 +112,7 @@ impl ViewerSession {
                 self.placement.first_edge = first.or(Some(from));
                 self.placement.review_at = cx.now + params().migration_rest;
                 self.meter.counts.relay_changes += 1;
+                self.meter.is_standby = false;
                 let kind = EventKind::Failover(cause);
                 cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
             }

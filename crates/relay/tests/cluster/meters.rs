@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::wire::{Message, Reason, Refusal};
+use panorelay_proto::wire::{Message, Reason, Refusal, SwitchCause};
 use panorelay_relay::{CameraReading, Reading};
 
 use crate::calls::running;
@@ -120,6 +120,26 @@ fn a_viewer_whom_its_standby_puts_out_has_left_at_its_edge() {
     world.wires.send(ConnId(standby.0 ^ 1), Message::Refused(Refusal::new(Reason::Removed, "")));
     world.run(500);
     assert!(read_edge(&mut world).left);
+}
+
+#[test]
+fn a_viewer_that_takes_no_video_is_counted_at_the_relay_that_it_has_turned_to() {
+    let mut world = running(2, 1000.0, 1);
+    let Some(Node::Viewer(viewer, _)) = world.nodes.last() else { panic!("it has no viewer") };
+    let [(_, edge), (conn, standby)] = viewer.relays().map(Option::unwrap);
+    let watching_after = |world: &mut World, message: Message| {
+        world.wires.send(conn, message);
+        world.run(200);
+        let mut readings = Vec::new();
+        world
+            .each_shard(standby, |now, it, net| readings.extend(it.take_readings(now, net, false)));
+        Vec::from_iter(readings.iter().map(|it| it.1.next_s > 0))
+    };
+    let stands_by = || Message::Standby { beside: edge };
+    assert!(watching_after(&mut world, stands_by()).is_empty());
+    let switched = Message::Switched { from: edge, cause: SwitchCause::Silent, first: None };
+    assert_eq!(watching_after(&mut world, switched), [true]);
+    assert_eq!(watching_after(&mut world, stands_by()), [false]);
 }
 
 #[test]

@@ -19,6 +19,7 @@ use utoipa_axum::routes;
 use super::answer::{Answer, Failure, Shared, check_limit, check_range, conflict, invalid};
 use super::description::{Description, describe, describe_one};
 use super::owner::{IdempotencyKey, Named, Owner, Target};
+use crate::directory::Directory;
 use crate::site::Site;
 use panorelay_control::{Call, CameraProjection};
 
@@ -265,26 +266,36 @@ async fn create_call(
         settings.apply(&mut call);
         call
     };
-    let names = without_archived(&site, names).await;
+    let names = without_archived(&site.directory, names, |name| is_archived(&site, name)).await?;
     let name = site.directory.create(names, make, &request).await?;
     let name = name.ok_or(conflict("that name is taken, or was that of a deleted call"))?;
     Ok((StatusCode::CREATED, describe_one(&site, &name).await?))
 }
 
-/// Leaves out the first free names for as long as they have recordings. The archive may have some that a
-/// catalog from a backup lacks. If it does not answer in time, the catalog alone decides.
-async fn without_archived(site: &Site, mut names: Vec<CallName>) -> Vec<CallName> {
+/// Leaves out the first free names for as long as they have recordings.
+async fn without_archived<F: Future<Output = bool>>(
+    directory: &Directory,
+    mut names: Vec<CallName>,
+    is_archived: impl Fn(CallName) -> F,
+) -> std::io::Result<Vec<CallName>> {
     while names.len() > 1
-        && let Some(at) = names.iter().position(|it| site.directory.cached(it).is_none())
+        && let Some(at) = names.iter().position(|it| directory.cached(it).is_none())
+        && is_archived(names[at].clone()).await
     {
-        let (recordings, name) = (site.recordings(), names[at].clone());
-        let list = tokio::task::spawn_blocking(move || recordings.of_call(&name));
-        match tokio::time::timeout(ARCHIVE_WAIT, list).await {
-            Ok(Ok(Ok(found))) if !found.is_empty() => names.remove(at),
-            _ => break,
-        };
+        // The same request may have made that call at another node, and this node's copy may be behind.
+        if directory.read(&names[at]).await?.is_none() {
+            names.remove(at);
+        }
     }
-    names
+    Ok(names)
+}
+
+/// Whether a name has recordings. The archive may have some that a catalog from a backup lacks. If it does not
+/// answer in time, the catalog alone decides.
+async fn is_archived(site: &Site, name: CallName) -> bool {
+    let recordings = site.recordings();
+    let list = tokio::task::spawn_blocking(move || recordings.of_call(&name));
+    matches!(tokio::time::timeout(ARCHIVE_WAIT, list).await, Ok(Ok(Ok(found))) if !found.is_empty())
 }
 
 /// Describes a call.
@@ -306,4 +317,27 @@ async fn change_call(target: Target, Json(change): Json<CallChange>) -> Answer<J
 #[utoipa::path(delete, path = "/api/calls/{name}", params(Named, IdempotencyKey), responses((status = NO_CONTENT), Failure))]
 async fn delete_call(target: Target) -> Answer {
     target.commit(|call| call.rules.deleted = true).await
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_node::store::StoreClient;
+    use panorelay_store::MemoryStore;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_whose_repeat_has_made_and_recorded_its_call_elsewhere_makes_no_second() {
+        let contents = parking_lot::Mutex::new(MemoryStore::default());
+        let store = StoreClient::simulated(move |ops| contents.lock().transact(&ops));
+        let [behind, other] = [(); 2].map(|()| {
+            let keys = Arc::new(Keys::parse(&Keys::generate()).unwrap());
+            Directory::open(store.clone(), keys, None).unwrap()
+        });
+        let names = panorelay_control::names("", "Site", "a");
+        let made = other.create(names.clone(), |_| Call::default(), "a").await.unwrap();
+        let is_archived = |name| std::future::ready(Some(name) == made);
+        let names = without_archived(&behind, names, is_archived).await.unwrap();
+        assert_eq!(behind.create(names, |_| Call::default(), "a").await.unwrap(), made);
+    }
 }
