@@ -12,6 +12,9 @@ panorelay_proto::params! {
         takes_per_sync_tick: usize = 3,
         /// The most ticks between two syncs.
         max_sync_ticks: usize = 4,
+        /// The most logs that are replaced by tombstones between two syncs, and likewise by the manifests
+        /// of archived takes. Each has syncs of its own, behind which frames wait.
+        replaced_per_sync: usize = 8,
         /// How often a recorder shows cameras and peers that it is alive.
         heartbeat_interval: TimeDelta = TimeDelta::ms(250),
         /// How many takes a tick may go through for listings, and after a peer or the member list has

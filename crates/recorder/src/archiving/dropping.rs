@@ -48,6 +48,7 @@ impl Archiver {
             .map(|since| since + params().archive_stretch * (2 * turn) as f64);
         if turn_at.is_some_and(|at| now >= at.max(progress.trim_at))
             && self.checking.len() < params().archive_uploads
+            && (takes.syncs.has_room_to_empty() || !sought.covers(&take.held))
         {
             progress.trim_at = now + params().archive_stretch * 0.25;
             self.requests.push(ArchiveRequest::Check(key.clone(), sought.clone()));

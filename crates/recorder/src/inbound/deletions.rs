@@ -90,6 +90,8 @@ impl Deletions {
                 self.0[at].stage = Stage::ErasingSince(now);
                 // A tombstone's age decides when it may be forgotten.
                 takes.learn(now, &Manifest { heard_ms: Some(wall_clock_ms), ..manifest }).compare();
+                takes.write_manifest(now, &self.0[at].key);
+                takes.tombstones.hasten(&self.0[at].key);
             }
             Err(why) => {
                 let Deletion { conn, key, .. } = self.0.remove(at);
@@ -117,7 +119,7 @@ impl Deletions {
                 Erasure::Done => Some(true),
                 Erasure::Failed => Some(false),
             };
-            if !is_on_disk && now - since < params().sync_timeout {
+            if !is_on_disk && (now - since < params().sync_timeout || takes.is_erasing(key)) {
                 return true;
             }
             let outcome = Deleted {

@@ -16,6 +16,8 @@ pub(crate) struct Batch {
     pub frames: Vec<(Key, Frame, usize)>,
     /// Each manifest written, and whether it was a tombstone.
     pub manifests: Vec<(Key, bool)>,
+    /// How many logs have lost their last frames to the archive.
+    emptied: usize,
     /// How many frames and bytes each peer has sent.
     from_peers: BTreeMap<ConnId, (usize, usize)>,
 }
@@ -78,6 +80,22 @@ impl GroupCommit {
         self.open.manifests.push((key.clone(), tombstone));
     }
 
+    /// Notes a log that is replaced by its manifest, since the archive has all its frames.
+    pub fn note_emptied(&mut self) {
+        self.open.emptied += 1;
+    }
+
+    /// Whether more logs may be emptied before the next sync.
+    pub fn has_room_to_empty(&self) -> bool {
+        self.open.emptied < params().replaced_per_sync
+    }
+
+    /// Whether the sync under way covers a take's tombstone.
+    pub fn is_syncing_tombstone(&self, key: &Key) -> bool {
+        let mut manifests = self.syncing.iter().flat_map(|it| &it.manifests);
+        manifests.any(|(other, is_tombstone)| *is_tombstone && other == key)
+    }
+
     /// The least time from one sync to the next, which comes at the first tick after that.
     pub fn pause(&self) -> TimeDelta {
         let ticks = self.synced_takes.div_ceil(params().takes_per_sync_tick.max(1));
@@ -87,10 +105,14 @@ impl GroupCommit {
         }
     }
 
+    /// Whether a sync would begin now, if it had anything to cover.
+    pub fn may_sync(&self, now: Time) -> bool {
+        self.syncing.is_none() && (now - self.began >= self.pause() || self.open.fills_a_window())
+    }
+
     /// Whether to ask for a sync now.
     pub fn begin_sync(&mut self, now: Time) -> bool {
-        let is_time = now - self.began >= self.pause() || self.open.fills_a_window();
-        let due = self.syncing.is_none() && !self.open.is_empty() && is_time;
+        let due = self.may_sync(now) && !self.open.is_empty();
         if due {
             self.synced_takes = self.open.take_count();
             (self.syncing, self.began) = (Some(std::mem::take(&mut self.open)), now);

@@ -201,12 +201,24 @@ impl Takes {
         true
     }
 
-    /// Sends a take's manifest to the disk, if it has changed enough.
+    /// Sends a take's manifest to the disk, if it has changed enough. A tombstone waits for its turn.
     pub fn write_manifest(&mut self, now: Time, key: &Key) {
-        if let Some(manifest) = self.all.get_mut(key).and_then(|it| it.manifest_to_write(now)) {
-            self.syncs.add_manifest(key, manifest.deleted);
-            self.requests.push(DiskRequest::WriteManifest(Box::new(manifest)));
+        match self.all.get_mut(key).and_then(|it| it.manifest_to_write(now)) {
+            Some(manifest) if manifest.deleted => self.tombstones.write_later(key),
+            Some(manifest) => self.send_manifest(manifest),
+            None => {}
         }
+    }
+
+    fn send_manifest(&mut self, manifest: Manifest) {
+        self.syncs.add_manifest(&manifest.key(), manifest.deleted);
+        self.requests.push(DiskRequest::WriteManifest(Box::new(manifest)));
+    }
+
+    /// Whether a take's tombstone is on its way to a disk that answers.
+    pub fn is_erasing(&self, key: &Key) -> bool {
+        !self.syncs.is_hung
+            && (self.tombstones.is_unwritten(key) || self.syncs.is_syncing_tombstone(key))
     }
 
     /// Drops frames from the disk.
@@ -216,13 +228,17 @@ impl Takes {
         self.probe.suspended.get_mut(key).into_iter().for_each(|it| *it = it.without(&frames));
         self.requests.push(DiskRequest::Trim(Box::new(manifest), frames));
         self.syncs.add_manifest(key, false);
+        if !self.all[key].has_frames() {
+            self.syncs.note_emptied();
+        }
     }
 
     /// Removes a take's manifest from the disk, unless the take has frames here or is in use.
     pub fn forget(&mut self, key: &Key) {
         let is_unused =
             |it: &TakeState| !it.has_frames() && !it.is_busy() && it.followers.is_empty();
-        if self.get(key).is_some_and(is_unused) && !self.has_more(key) {
+        let is_written = !self.tombstones.is_unwritten(key);
+        if self.get(key).is_some_and(is_unused) && is_written && !self.has_more(key) {
             self.all.remove(key);
             self.fingerprint.toggle(key);
             self.tombstones.remove(key);
@@ -406,6 +422,12 @@ impl Takes {
         if self.probe.is_due(now) {
             let held = self.all.iter().map(|(key, take)| (key, &take.held));
             self.requests.extend(self.probe.begin(now, held));
+        }
+        if self.syncs.may_sync(now) {
+            for _ in 0..params().replaced_per_sync {
+                let Some(key) = self.tombstones.next_to_write() else { break };
+                self.send_manifest(self.all[&key].manifest().clone());
+            }
         }
         if self.syncs.begin_sync(now) {
             self.requests.push(DiskRequest::Sync);

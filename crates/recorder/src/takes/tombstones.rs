@@ -10,9 +10,12 @@ use panorelay_proto::recording::{Key, Manifest};
 /// Each is a file to remove, which frames wait behind.
 const FORGOTTEN_PER_TICK: usize = 16;
 
-/// The tombstones that the disk has synced.
+/// The tombstones that the disk has synced, and those that it has yet to be given.
 #[derive(Debug, Default)]
 pub(crate) struct Tombstones {
+    /// Those that wait for their turn at the disk, and the ones among them for which an operator waits.
+    unwritten: BTreeSet<Key>,
+    awaited: BTreeSet<Key>,
     keys: BTreeSet<Key>,
     /// Those for keys that had no record when they were deleted, by the time of that. Any without a date come
     /// last, in the order of their arrival.
@@ -38,7 +41,27 @@ impl Tombstones {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.has_excess
+        !self.has_excess && self.unwritten.is_empty()
+    }
+
+    /// Has a tombstone wait for its turn at the disk.
+    pub fn write_later(&mut self, key: &Key) {
+        self.unwritten.insert(key.clone());
+    }
+
+    pub fn is_unwritten(&self, key: &Key) -> bool {
+        self.unwritten.contains(key)
+    }
+
+    /// Puts a tombstone ahead of those that nobody waits for, if it is unwritten.
+    pub fn hasten(&mut self, key: &Key) {
+        self.awaited.extend(self.unwritten.get(key).cloned());
+    }
+
+    /// The tombstone whose turn at the disk has come.
+    pub fn next_to_write(&mut self) -> Option<Key> {
+        let awaited = self.awaited.pop_first().and_then(|key| self.unwritten.take(&key));
+        awaited.or_else(|| self.unwritten.pop_first())
     }
 
     /// The oldest invented tombstones, to be forgotten in this tick, if there are more than `most`.

@@ -88,6 +88,8 @@ pub struct Store {
     unconfirmed: BTreeMap<Key, FrameSet>,
     /// Whether the names of all its files are known.
     is_listed: bool,
+    /// Whether a log has been replaced since the directory was last synced.
+    has_new_names: bool,
     dirty: BTreeMap<Key, Dirty>,
     /// The end of each segment that the last sync wrote directly. None if no write may be direct.
     tails: Option<BTreeMap<(Key, u32), Tail>>,
@@ -131,6 +133,7 @@ impl Store {
             unproven: BTreeMap::new(),
             unconfirmed: BTreeMap::new(),
             is_listed: true,
+            has_new_names: false,
             dirty: BTreeMap::new(),
             tails: None,
             buffers: Buffers::default(),
@@ -280,8 +283,8 @@ impl Store {
         (self.waiting_bytes, self.free_bytes) = (0, None);
         let mut outcome =
             self.failure.take().map_or_else(|| write_and_sync(&mut dirty, &mut self.buffers), Err);
-        if dirty.values().any(|log| log.synced_bytes == 0) {
-            outcome = outcome.and_then(|()| self.directory.sync_all());
+        if self.has_new_names || dirty.values().any(|log| log.synced_bytes == 0) {
+            outcome = outcome.and_then(|()| self.sync_directory());
         }
         self.tails.iter_mut().for_each(BTreeMap::clear);
         for (key, log) in dirty {
@@ -416,8 +419,18 @@ impl Store {
             self.set_size(&key, log.segment, log.bytes);
         }
         self.set_size(&key, 0, bytes);
+        self.has_new_names = true;
+        // Other segments may go only once the new name lasts. Without any, it shares the next sync.
+        if !self.segments[&key].since(1).is_empty() {
+            self.sync_directory()?;
+            self.remove_segments(&key, &[0].into());
+        }
+        Ok(())
+    }
+
+    fn sync_directory(&mut self) -> io::Result<()> {
         self.directory.sync_all()?;
-        self.remove_segments(&key, &[0].into());
+        self.has_new_names = false;
         Ok(())
     }
 
