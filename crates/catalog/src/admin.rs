@@ -94,7 +94,8 @@ impl Overview {
     /// Why reads fail until [`Self::accept_losses`]. Nothing can be accepted during a rebuild.
     pub fn losses(&self) -> Vec<Loss> {
         let epoch = self.epoch.as_ref().filter(|it| it.is_ready);
-        let of_epoch = |it| doubt::losses(it, &self.roster, self.tally.judge(&Scope::All, it));
+        let of_epoch =
+            |it| doubt::losses(&Scope::All, it, &self.roster, self.tally.judge(&Scope::All, it));
         epoch.map(of_epoch).unwrap_or_default()
     }
 
@@ -103,8 +104,8 @@ impl Overview {
         let mut then = Vec::new();
         if let Some(epoch) = self.epoch.as_ref().filter(|it| it.is_ready) {
             then.extend(self.roster.write_verdict());
-            let (missing, missed_before) = Default::default();
-            then.push(Epoch { missing, missed_before, ..epoch.clone() }.put());
+            let (missing, missed_before, forgotten) = Default::default();
+            then.push(Epoch { missing, missed_before, forgotten, ..epoch.clone() }.put());
             if self.tally.judge(&Scope::All, epoch) != Retired::Whole {
                 then.push(Op::Put(keys::TALLY.into(), encode(&self.tally.clone().accepted(epoch))));
             }

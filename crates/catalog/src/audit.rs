@@ -21,7 +21,7 @@ use crate::record::Record;
 use crate::results::{Results, if_unchanged};
 use crate::roster::{DiskState, RelayRecord, Roster};
 use crate::shortfall::{Shortfall, lacking_elsewhere};
-use crate::status::{AuditRecord, Counts};
+use crate::status::AuditRecord;
 use crate::tally::{Counter, Retired};
 use crate::update::{self, MAX_BATCH};
 
@@ -241,7 +241,7 @@ impl Auditor {
         pass.find_replaced(&page, context.roster);
         let mut work = PageWork::default();
         for item in &page.items {
-            work.examine(item, context, &mut pass.record.counts);
+            work.examine(item, context, &mut pass.record);
             events.extend(self.inspector.recheck(item));
         }
         events.extend(work.retirements.drain(..).take(MAX_BATCH));
@@ -285,13 +285,18 @@ struct PageWork {
 }
 
 impl PageWork {
-    fn examine(&mut self, item: &Item, context: &Context<'_>, counts: &mut Counts) {
+    fn examine(&mut self, item: &Item, context: &Context<'_>, audit: &mut AuditRecord) {
+        let AuditRecord { counts, lost, .. } = audit;
         let (Item { key, record, revision, .. }, roster) = (item, context.roster);
         let is_older = |age| context.ages.is_older(context.sent_at, *revision, age);
         let manifest = record.manifest(key);
         let shortfall = Shortfall::to_report(record, roster, context.config.replicas);
         if !record.deleted {
             counts.add(&manifest, &shortfall);
+        }
+        // What an archive has lost is still in its manifests or in the tally, and may be put back.
+        if !record.archived().covers(&shortfall.lost) {
+            lost.add(key);
         }
         let is_abandoned = is_older(params().seal_after);
         let has_stopped = |&&writer: &&RelayId| {

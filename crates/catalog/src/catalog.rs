@@ -12,7 +12,6 @@ use panorelay_store::{Op, Reply, Request, RequestId, Revision};
 use crate::ages::Ages;
 use crate::audit::{self, Auditor};
 use crate::deletion::{Check, Deletion};
-use crate::encoding::decode;
 use crate::handover::Handover;
 use crate::interface::{CatalogError, Config, Drain, Event, Inspection, Inventory, QueryId, Scope};
 use crate::job::Placement;
@@ -83,7 +82,7 @@ impl Catalog {
     /// [`Event::Remember`], or none.
     pub fn new(config: Config, memory: &[u8]) -> Self {
         let is_blank = memory.is_empty() && (config.is_new_disk || config.disk.is_none());
-        let memory = decode::<Memory>(memory).unwrap_or_default();
+        let memory = Memory::read(memory).unwrap_or_default();
         Self {
             members: None,
             registration: Registration::new(&config, is_blank, &memory),

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
 
+use crate::groups;
 use crate::interface::Scope;
 use crate::rebuild::Epoch;
 use crate::roster::Roster;
@@ -21,12 +22,12 @@ pub struct Loss {
 
 /// The first reason that holds for a listing. `retired` is what the tally says of it.
 pub fn first(scope: &Scope, epoch: &Epoch, roster: &Roster, retired: Retired) -> Option<String> {
-    let loss = losses(epoch, roster, retired).first().map(Loss::to_string);
+    let loss = losses(scope, epoch, roster, retired).first().map(Loss::to_string);
     loss.or_else(|| unreadable(scope, roster))
 }
 
 /// The reasons that an operator can accept.
-pub fn losses(epoch: &Epoch, roster: &Roster, retired: Retired) -> Vec<Loss> {
+pub fn losses(scope: &Scope, epoch: &Epoch, roster: &Roster, retired: Retired) -> Vec<Loss> {
     let mut losses = Vec::new();
     if let Some(relays) = roster.missing_witnesses() {
         let cause = format!(
@@ -49,6 +50,12 @@ pub fn losses(epoch: &Epoch, roster: &Roster, retired: Retired) -> Vec<Loss> {
                 "start them on those disks and then confirm that with the command that follows"
             }
         };
+        losses.push(Loss { cause, remedy });
+    }
+    if epoch.forgotten.range(groups::within(scope)).next().is_some() {
+        let cause = "the catalog was rebuilt, and may lack takes that had lost saved frames".into();
+        let remedy =
+            "start their relays on their disks and then confirm that with the command that follows";
         losses.push(Loss { cause, remedy });
     }
     if retired == Retired::Missed {

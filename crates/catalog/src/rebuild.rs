@@ -38,6 +38,9 @@ pub struct Epoch {
     /// The relays that earlier epochs had to do without, if nobody has accepted that.
     #[serde(deserialize_with = "encoding::or_default")]
     pub missed_before: BTreeSet<RelayId>,
+    /// The groups of calls in which it may lack takes that were known to have lost frames, if nobody has accepted that.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub forgotten: BTreeSet<u64>,
 }
 
 impl Epoch {
@@ -53,7 +56,8 @@ impl Epoch {
         // Every saved frame was on two disks, so one missing disk hides nothing.
         missed_before
             .extend(present.iter().filter(|it| it.missing.len() > 1).flat_map(|it| &it.missing));
-        Self { number, earlier, named, missed_before, ..Self::default() }
+        let forgotten = present.map(|it| it.forgotten.clone()).unwrap_or_default();
+        Self { number, earlier, named, missed_before, forgotten, ..Self::default() }
     }
 
     /// Begins the epoch `number`, if the present one still has `revision`. It leaves a store without one empty.

@@ -160,6 +160,8 @@ impl Registration {
             let (missed_in, missed) = &view.memory.missed;
             if *missed_in != epoch.number {
                 amended.missed_before.extend(missed);
+                let audited = view.audited_losses.clone().unwrap_or_default();
+                amended.forgotten.extend(view.memory.lost.forgotten_by(&audited));
             }
             ops.extend((amended != *epoch).then(|| amended.put()));
             ops

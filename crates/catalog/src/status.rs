@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::doubt;
 use crate::interface::Scope;
+use crate::lost::LostTakes;
 use crate::rebuild::Epoch;
 use crate::roster::{DiskState, RelayRecord, Roster, Unchecked};
 use crate::shortfall::Shortfall;
@@ -74,6 +75,9 @@ pub struct AuditRecord {
     /// When the last inspection of the whole archive began, in milliseconds since 1970.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub inspected_ms: Option<u64>,
+    /// The takes that have lost frames which never reached an archive.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub lost: LostTakes,
 }
 
 /// The state of the whole cluster's catalog.

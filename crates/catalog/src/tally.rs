@@ -5,27 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_proto::call::CallName;
-use panorelay_proto::recording::Key;
-use panorelay_proto::unit::{TakeId, checksum};
+use panorelay_proto::recording::{Key, Manifest};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
 use crate::interface::{CatalogError, Scope};
-use crate::keys;
 use crate::lookup::{Item, Lookup};
 use crate::params::params;
 use crate::rebuild::Epoch;
 use crate::results::{Results, if_unchanged};
-
-/// Calls are counted in so many groups, so that a loss fails the reads of few others.
-const GROUPS: u64 = 256;
-
-fn group_of(call: &CallName) -> u64 {
-    u64::from(checksum(call.as_str().as_bytes())) % GROUPS
-}
+use crate::{groups, keys};
 
 /// The retired takes of some calls. The catalog forgets none, so it never has fewer up to that number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +39,26 @@ pub struct Tally {
     /// The revision of that epoch's store up to which all retired records are counted.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     counted_to: Revision,
+    /// For each group, when the last of its takes was heard. Notes and imports have old numbers, and new ones must
+    /// not make up for a lost take either.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    heard_ms: BTreeMap<u64, u64>,
+}
+
+/// A tally without dates, as disks of earlier releases have it in the middle of their memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UndatedTally {
+    version: u64,
+    epoch: u64,
+    groups: BTreeMap<u64, Group>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    counted_to: Revision,
+}
+
+impl From<UndatedTally> for Tally {
+    fn from(UndatedTally { version, epoch, groups, counted_to }: UndatedTally) -> Self {
+        Self { version, epoch, groups, counted_to, heard_ms: BTreeMap::new() }
+    }
 }
 
 /// What a tally says of the retired takes of some calls.
@@ -62,12 +74,18 @@ pub enum Retired {
 
 impl Tally {
     fn groups_of(&self, scope: &Scope) -> impl Iterator<Item = &Group> {
-        let only = match scope {
-            Scope::All => None,
-            Scope::Call(call) | Scope::Expiring(call) => Some(group_of(call)),
-            Scope::Take(key) => Some(group_of(&key.call)),
-        };
-        self.groups.range(only.map_or(0..GROUPS, |id| id..id + 1)).map(|(_, group)| group)
+        self.groups.range(groups::within(scope)).map(|(_, group)| group)
+    }
+
+    /// Whether a take may be one of those that it has counted in a group.
+    fn may_include(&self, id: u64, take: &Manifest, epoch: &Epoch) -> bool {
+        let Some(group) = self.groups.get(&id) else { return false };
+        // A take is heard again when its camera returns, which matters only once records have been lost.
+        let has_all_records = self.epoch == epoch.number && !group.is_short;
+        // A deletion dates a take anew.
+        let date_ms = if take.deleted { take.began_ms } else { take.heard_ms };
+        let is_later = self.heard_ms.get(&id).is_some_and(|&last_ms| date_ms > Some(last_ms));
+        take.take.id <= group.last && (has_all_records || !is_later)
     }
 
     /// Whether a listing in this epoch has all retired takes.
@@ -127,6 +145,7 @@ struct Count {
     /// For each group, how many records may be among those that `old` counted.
     found: BTreeMap<u64, u64>,
     retired: BTreeMap<u64, Group>,
+    heard_ms: BTreeMap<u64, u64>,
 }
 
 impl Counter {
@@ -162,10 +181,19 @@ impl Counter {
         if self.count.is_none() && is_due && adopted_in == epoch.number {
             let (lookup, old_revision) =
                 (Lookup::new(&Scope::All, None, usize::MAX), results.revision_of(keys::TALLY));
-            let (has_new, found, retired) = Default::default();
+            let (has_new, found, retired, heard_ms) = Default::default();
             let began_at = results.revision;
-            self.count =
-                Some(Count { lookup, epoch, old, old_revision, began_at, has_new, found, retired });
+            self.count = Some(Count {
+                lookup,
+                epoch,
+                old,
+                old_revision,
+                began_at,
+                has_new,
+                found,
+                retired,
+                heard_ms,
+            });
             (self.due, self.adopted) = (now, adopted);
         }
         Some(())
@@ -194,9 +222,9 @@ impl Counter {
 }
 
 impl Count {
-    fn add(&mut self, Item { key, is_retired, revision, .. }: &Item) {
-        let id = group_of(&key.call);
-        if self.old.groups.get(&id).is_some_and(|old| key.take <= old.last) {
+    fn add(&mut self, Item { key, record, is_retired, revision, .. }: &Item) {
+        let (id, take) = (groups::of(&key.call), record.manifest(key));
+        if self.old.may_include(id, &take, &self.epoch) {
             *self.found.entry(id).or_default() += 1;
         }
         if *is_retired {
@@ -204,22 +232,41 @@ impl Count {
             let first = Group { takes: 0, last: key.take, is_short: false };
             let group = self.retired.entry(id).or_insert(first);
             (group.takes, group.last) = (group.takes + 1, group.last.max(key.take));
+            // A take that has no date yet may be given any.
+            let heard_ms = take.heard_ms.or((!take.deleted).then_some(u64::MAX));
+            let last_ms = self.heard_ms.entry(id).or_default();
+            *last_ms = heard_ms.max(take.began_ms).unwrap_or(0).max(*last_ms);
         }
     }
 
     fn write(self) -> Option<Op> {
         let Self {
-            epoch, old, old_revision, began_at, has_new, found, retired: mut groups, ..
+            epoch,
+            old,
+            old_revision,
+            began_at,
+            has_new,
+            found,
+            retired: mut groups,
+            mut heard_ms,
+            ..
         } = self;
         for (&id, group) in &old.groups {
             if found.get(&id).copied().unwrap_or(0) < group.takes {
                 groups.insert(id, Group { is_short: true, ..*group });
+                heard_ms.insert(id, old.heard_ms.get(&id).copied().unwrap_or(u64::MAX));
             }
         }
         let is_outdated = old.epoch != epoch.number || old.counted_to == Revision::ABSENT;
-        let has_news = has_new || groups != old.groups || is_outdated && !groups.is_empty();
-        let new =
-            Tally { version: old.version + 1, epoch: epoch.number, groups, counted_to: began_at };
+        let has_changed = groups != old.groups || heard_ms != old.heard_ms;
+        let has_news = has_new || has_changed || is_outdated && !groups.is_empty();
+        let new = Tally {
+            version: old.version + 1,
+            epoch: epoch.number,
+            groups,
+            counted_to: began_at,
+            heard_ms,
+        };
         let put = Op::Put(keys::TALLY.into(), encode(&new));
         has_news.then(|| if_unchanged(keys::TALLY.into(), old_revision, vec![put]))
     }

@@ -6,13 +6,15 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::{Op, Revision};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode;
+use crate::encoding::{decode, encode};
 use crate::interface::CatalogError;
 use crate::keys;
+use crate::lost::LostTakes;
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::{DiskState, RelayRecord, Roster};
-use crate::tally::Tally;
+use crate::status::AuditRecord;
+use crate::tally::{Tally, UndatedTally};
 
 /// How far a relay has seen the store come. In the same epoch, no later request finds less.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +40,7 @@ pub struct Memory {
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub removed: BTreeSet<RelayId>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
-    pub tally: Tally,
+    undated_tally: UndatedTally,
     /// The region and the zone of each registered disk, when the catalog was last ready and witnessed.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub zones: BTreeMap<RelayId, (String, String)>,
@@ -46,9 +48,24 @@ pub struct Memory {
     /// epoch is told of them, so that no loss of the store passes for an operator's acceptance.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub missed: (u64, BTreeSet<RelayId>),
+    /// The takes that were known in that epoch to have lost frames.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub lost: LostTakes,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub tally: Tally,
 }
 
 impl Memory {
+    /// Decodes what a disk of any release has kept.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        let mut memory: Self = decode(bytes)?;
+        let undated = Tally::from(std::mem::take(&mut memory.undated_tally));
+        if undated.version > memory.tally.version {
+            memory.tally = undated;
+        }
+        Some(memory)
+    }
+
     /// The remembered disks in the other zones of a region.
     pub fn in_other_zones(&self, region: &str, zone: &str) -> impl Iterator<Item = RelayId> {
         let others = self.zones.iter().filter(move |(_, it)| it.0 == region && it.1 != zone);
@@ -87,6 +104,8 @@ pub struct View {
     needs_epoch: bool,
     /// The revision and version of the store's tally, when it was last read.
     stored_tally: (Revision, u64),
+    /// The takes with lost frames that the store's last audit has found, once that has been read.
+    pub audited_losses: Option<LostTakes>,
 }
 
 impl View {
@@ -101,6 +120,7 @@ impl View {
             epoch_revision,
             needs_epoch: false,
             stored_tally,
+            audited_losses: None,
         }
     }
 
@@ -185,6 +205,10 @@ impl View {
         }
         self.roster.absorb(results)?;
         self.absorb_tally(results);
+        if results.was_read(keys::AUDIT) {
+            let audit: Option<AuditRecord> = results.value(keys::AUDIT).ok().flatten();
+            self.audited_losses = Some(audit.unwrap_or_default().lost);
+        }
         if results.revision_of(keys::EPOCH) > self.epoch_revision {
             (self.epoch, self.epoch_revision) = (epoch, results.revision_of(keys::EPOCH));
         }
@@ -203,7 +227,7 @@ impl View {
         let epoch: Option<Epoch> = results.value(keys::EPOCH)?;
         let number = epoch.as_ref().map(|epoch| epoch.number);
         let is_new = number.is_some() && number != self.memory.position.epoch;
-        (self.roster, self.stored_tally) = Default::default();
+        (self.roster, self.stored_tally, self.audited_losses) = Default::default();
         if is_new && had_roster {
             *self = Self::new(self.relay, self.memory.clone());
             return Ok(());
@@ -244,7 +268,11 @@ impl View {
         let own = self.roster.get(self.relay).filter(|it| it.state != DiskState::Removed);
         let has_reported = own.map(|it| it.report.epoch) == self.memory.position.epoch;
         if let Some(epoch) = self.epoch().filter(|_| has_reported) {
+            let lost = self.audited_losses.as_ref().map(|it| it.with_forgotten(&epoch.forgotten));
             self.memory.missed = (epoch.number, epoch.to_remember(&self.roster));
+            if let Some(lost) = lost {
+                self.memory.lost = lost;
+            }
         }
         if self.is_ready() && has_reported {
             self.memory.relays.clear();
@@ -257,5 +285,22 @@ impl View {
         *removed =
             &(&*removed - &reporters) | &self.roster.those(|it| it.state == DiskState::Removed);
         relays.extend(self.roster.those(RelayRecord::may_be_needed).difference(removed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tally_of_an_earlier_release_is_kept() {
+        // Version 3 of a tally, with five takes up to number 9 in group 7.
+        let tally = [3, 1, 1, 7, 5, 9, 0, 4];
+        let zones_and_missed = [0, 1, 0];
+        let stored = [&[1, 0, 0, 0, 0, 0, 0, 0][..], &tally, &zones_and_missed].concat();
+        let memory = Memory::read(&stored).unwrap();
+        assert_eq!(encode(&memory.tally), [&[1][..], &tally, &[0]].concat());
+        assert_eq!(memory.missed.0, 1);
+        assert_eq!(Memory::read(&encode(&memory)), Some(memory));
     }
 }

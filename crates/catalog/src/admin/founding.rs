@@ -9,7 +9,7 @@ use panorelay_store::{Op, Revision};
 
 use super::Overview;
 use crate::cluster_id::{self, fence, list};
-use crate::encoding::{decode, encode};
+use crate::encoding::encode;
 use crate::keys;
 use crate::rebuild::Epoch;
 use crate::results::{if_unchanged, put_empty};
@@ -176,7 +176,7 @@ pub fn list_heartbeats(after: Revision) -> Vec<Op> {
 /// The bytes of an [`Event::Remember`](crate::Event::Remember), for another relay of the same cluster. That has
 /// written nothing to the store yet, and must not take this for a sign that the store has gone back.
 pub fn memory_for_another_relay(memory: &[u8]) -> Option<Vec<u8>> {
-    let mut memory: Memory = decode(memory)?;
+    let mut memory = Memory::read(memory)?;
     memory.position = Position { own_revision: Revision::ABSENT, ..memory.position };
     Some(encode(&memory))
 }

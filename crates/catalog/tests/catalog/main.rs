@@ -5,6 +5,7 @@ mod cluster;
 mod draining;
 mod exploring;
 mod founding;
+mod known_losses;
 mod load;
 mod marking;
 mod rebuilding;
