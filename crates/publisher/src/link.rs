@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
-use panorelay_client::camera::{Camera, Output, Unsaved};
+use panorelay_client::camera::{Camera, Output, SpoolRequest, Unsaved};
 use panorelay_media::{Ingredients, VoiceInbox};
 use panorelay_node::runner::{Handle, Runner, Running, Stopped};
 use panorelay_proto::recording::StreamId;
@@ -52,7 +52,10 @@ impl Outlets {
         self.claims.lock().release(|take| camera.first_in_memory(take));
         if let Some(jobs) = &self.jobs {
             for (key, request) in camera.spool_requests(now) {
-                _ = jobs.send(Job::Request(key, request));
+                let is_behind = matches!(&request, SpoolRequest::Write(info, _)
+                    if self.claims.lock().is_behind(key.take, info.frame));
+                let job = if is_behind { Job::LastingWrite } else { Job::Request };
+                _ = jobs.send(job(key, request));
             }
         }
     }

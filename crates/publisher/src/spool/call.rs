@@ -11,6 +11,7 @@ use panorelay_proto::unit::TakeId;
 
 use super::disk::SpoolDisk;
 use super::folder::{Spool, list};
+use super::lasting::Unsynced;
 use super::take::{Destination, StateFile};
 
 /// A segment is a few seconds of a call. While saving keeps up, it is mostly removed before the kernel has
@@ -28,6 +29,7 @@ pub(crate) struct CallSpool {
     predecessors: BTreeMap<Key, TakeId>,
     /// If its takes are made of a stream's backlog: the numbers of that stream's cluster.
     backlog_cluster: Option<Vec<u64>>,
+    unsynced: Unsynced,
     /// What has gone wrong since these were last taken.
     pub problems: Vec<String>,
     /// What the user should know of takes that stay in the spool.
@@ -49,6 +51,7 @@ impl CallSpool {
             begun: None,
             predecessors: BTreeMap::new(),
             backlog_cluster: None,
+            unsynced: Unsynced::default(),
             problems,
             notices,
         }
@@ -113,8 +116,34 @@ impl CallSpool {
         self.check_room(self.bytes_on_disk(), SEGMENT_BYTES.min(self.spool.limit_bytes / 2))
     }
 
-    /// Carries out a request of the camera, and returns its answer if it has one.
-    pub fn serve(&mut self, key: &Key, mut request: SpoolRequest) -> Option<SpoolEvent> {
+    /// Carries out a request of the camera, and returns its answer if it has one. A backlog's frame is synced.
+    pub fn serve(&mut self, key: &Key, request: SpoolRequest) -> Option<SpoolEvent> {
+        if self.backlog_cluster.is_none() {
+            return self.carry_out(key, request);
+        }
+        self.serve_lasting(key, request).or_else(|| Some(self.sync_written().pop()?.1))
+    }
+
+    /// The same, except that only [`Self::sync_written`] says that a frame is written.
+    pub fn serve_lasting(&mut self, key: &Key, request: SpoolRequest) -> Option<SpoolEvent> {
+        let answer = self.carry_out(key, request)?;
+        self.unsynced.keep_back(key, answer)
+    }
+
+    /// Whether any frames wait for that.
+    pub fn has_unsynced(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// Syncs the frames that [`Self::serve_lasting`] has written, and returns their answers.
+    pub fn sync_written(&mut self) -> Vec<(Key, SpoolEvent)> {
+        self.unsynced.settle(|key| {
+            let note = |error: &_| self.problems.push(self.spool.describe(error));
+            self.takes.sync(key).inspect_err(note).is_ok()
+        })
+    }
+
+    fn carry_out(&mut self, key: &Key, mut request: SpoolRequest) -> Option<SpoolEvent> {
         match &mut request {
             SpoolRequest::Checkpoint { state, .. } => self.complete(key, state),
             SpoolRequest::SetAside => {

@@ -139,6 +139,14 @@ impl Claims {
         }
     }
 
+    /// Whether a frame that is only in memory is [behind](Claim::is_behind) its stream.
+    pub fn is_behind(&self, take: TakeId, frame: Frame) -> bool {
+        let claim = self.frames.get(&take).and_then(|frames| {
+            frames[frames.binary_search_by_key(&frame, |it| it.frame).ok()?].claim.as_ref()
+        });
+        claim.is_some_and(Claim::is_behind)
+    }
+
     /// Releases the frames of each take that come before its `first_in_memory`. That is none for a take that is done.
     pub fn release(&mut self, first_in_memory: impl Fn(TakeId) -> Option<Frame>) {
         self.frames.retain(|&take, frames| {

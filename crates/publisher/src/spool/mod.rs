@@ -8,6 +8,7 @@ mod call;
 mod claims;
 mod disk;
 mod folder;
+mod lasting;
 mod order;
 mod service;
 mod streams;

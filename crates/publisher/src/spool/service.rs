@@ -16,6 +16,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 /// Something for the spool's thread to do.
 pub(crate) enum Job {
     Request(Key, SpoolRequest),
+    /// The write of a frame that must be synced before it is answered. Those that wait together share a sync.
+    LastingWrite(Key, SpoolRequest),
     /// Is answered once all earlier jobs are done.
     Flush(Sender<()>),
     /// Lets go of all takes, and is then answered.
@@ -30,6 +32,7 @@ pub(crate) fn serve(
     news: &Sender<News>,
 ) -> Result<(), Stopped> {
     let (mut look_at, mut warn_at) = (Instant::now(), Instant::now());
+    let answer = |key: Key, event| camera.act(move |now, it, _| it.on_spool(now, &key, event));
     loop {
         if Instant::now() >= look_at {
             for take in spool.adopt() {
@@ -44,11 +47,17 @@ pub(crate) fn serve(
             _ = news.send(News::Report(Report::Warning(problem)));
             warn_at = Instant::now() + REVIEW_INTERVAL;
         }
-        match jobs.recv_timeout(look_at.saturating_duration_since(Instant::now())) {
+        let until = if spool.has_unsynced() { Instant::now() } else { look_at };
+        let job = jobs.recv_timeout(until.saturating_duration_since(Instant::now()));
+        if !matches!(job, Ok(Job::LastingWrite(..))) {
+            spool.sync_written().into_iter().try_for_each(|(key, event)| answer(key, event))?;
+        }
+        match job {
             Ok(Job::Request(key, request)) => {
-                if let Some(event) = spool.serve(&key, request) {
-                    camera.act(move |now, camera, _| camera.on_spool(now, &key, event))?;
-                }
+                spool.serve(&key, request).map_or(Ok(()), |event| answer(key, event))?
+            }
+            Ok(Job::LastingWrite(key, request)) => {
+                spool.serve_lasting(&key, request).map_or(Ok(()), |event| answer(key, event))?
             }
             Ok(Job::Flush(done)) => _ = done.send(()),
             Ok(Job::Close(done)) => {

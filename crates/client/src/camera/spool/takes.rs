@@ -99,6 +99,11 @@ impl<D: Disk> SpoolTakes<D> {
         }
     }
 
+    /// Makes all that has been written of a take outlast a power cut.
+    pub fn sync(&mut self, key: &Key) -> io::Result<()> {
+        self.take(key)?.sync()
+    }
+
     fn take(&mut self, key: &Key) -> io::Result<&mut TakeFolder<D>> {
         self.takes
             .get_mut(key)

@@ -12,6 +12,9 @@ use super::log::{Shared, StreamLog};
 use super::writer::Entry;
 use crate::Origin;
 
+/// So much of the end of a stream may wait for a sync of its log.
+const LAST_MOMENT_S: f64 = 1.0;
+
 /// Keeps the input of one frame in its log, until the frame would itself outlast the process.
 #[derive(Clone)]
 pub struct Claim {
@@ -44,6 +47,11 @@ impl Claim {
     /// Its log.
     pub fn log(&self) -> &Arc<StreamLog> {
         &self.log
+    }
+
+    /// Whether its input is from before the last moment that has arrived, and so has to outlast a power cut.
+    pub fn is_behind(&self) -> bool {
+        self.log.0.lock().state.newest_s() > self.until_s + LAST_MOMENT_S
     }
 
     /// Says that its frame, and each earlier one of the take, is in the spool or on two relays.
