@@ -170,8 +170,12 @@ fn encode_log(
     losses: &Sender<u64>,
 ) -> anyhow::Result<bool> {
     let Some(lock) = adopt(folder)? else { return Ok(false) };
-    let StateFile::First { destination } = serde_json::from_reader(&lock)?;
-    if spool.is_shared && !destination.overlaps(&Destination::new(&config.entries, &config.token)) {
+    let own = Destination::new(&config.entries, &config.token);
+    let (destination, is_foreign) = match read_destination(&lock)? {
+        Some(destination) => (destination.clone(), !destination.overlaps(&own)),
+        None => (own, Opening::find(folder)?.is_some() || !Backlog::find(folder)?.is_empty()),
+    };
+    if spool.is_shared && is_foreign {
         (config.report)(Report::Notice(spool.leave_to_other_cluster(folder.into())));
         return Ok(false);
     }
@@ -196,6 +200,15 @@ fn encode_log(
     encoded?;
     remove(folder)?;
     Ok(!backlogs.is_empty())
+}
+
+/// Whom a log's stream was being sent to. None if the power failed before the log's first sync.
+fn read_destination(state: &File) -> io::Result<Option<Destination>> {
+    if state.metadata()?.len() == 0 {
+        return Ok(None);
+    }
+    let StateFile::First { destination } = serde_json::from_reader(state)?;
+    Ok(Some(destination))
 }
 
 /// The numbers of the cluster that a log is meant for. A spool that was named is meant for any.
@@ -403,6 +416,38 @@ mod tests {
         spool.end_visit(&"hall".parse().unwrap(), Some(TakeId(7)));
         let continued = [before, other, log("hall/after")].map(|it| continued_by(&it));
         assert_eq!(continued, [Some(TakeId(7)), None, None]);
+    }
+
+    #[test]
+    fn a_log_that_lost_power_before_its_first_sync_is_removed_and_fails_nothing() {
+        for is_shared in [false, true] {
+            let folder = tempfile::TempDir::new().unwrap();
+            let mut spool = Spool::open(folder.path().into(), u64::MAX).unwrap();
+            spool.is_shared = is_shared;
+            let log = folder.path().join("hall/cut.stream");
+            create_private(&log).unwrap();
+            for name in [STREAM_STATE_FILE, "setup.json", "0.pieces"] {
+                File::create(log.join(name)).unwrap();
+            }
+            let config = Config {
+                entries: Default::default(),
+                trust: panorelay_node::tls::Trust::loopback(),
+                call: "hall".parse().unwrap(),
+                token: String::new(),
+                renew_token: Box::new(|| None),
+                record: RecordMode::Top,
+                stream: StreamId::new(&[1]),
+                saving: crate::Saving { spool: Some(spool.clone()), patience: TimeDelta::ZERO },
+                should_stop: Box::new(|| false),
+                age: TimeDelta::ZERO,
+                on_superseded: None,
+                has_successor: Box::new(|| false),
+                report: Box::new(drop),
+            };
+            assert_eq!(spool.beginnings_ms(&config.call).len(), 1);
+            assert!(!encode_backlogs(&config).unwrap());
+            assert_eq!(spool.calls(), []);
+        }
     }
 
     #[test]
