@@ -41,6 +41,8 @@ pub struct Stored {
     pub frames: FrameSet,
     /// Those of them that it cannot read at present.
     pub unreadable: FrameSet,
+    /// Whether the manifest is a tombstone that the disk has yet to sync.
+    pub awaits_tombstone: bool,
 }
 
 /// The takes on a relay's disk.

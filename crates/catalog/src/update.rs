@@ -17,10 +17,12 @@ pub const MAX_BATCH: usize = 64;
 /// The most index and inbox keys that are written with one record. A holder that gets no
 /// notice learns the news at its next scan.
 const MAX_SIDE_KEYS: usize = 32;
-/// A commit may not make a record larger than this, which takes about a thousand gaps.
-const MAX_COMMITTED_BYTES: usize = 16 << 10;
-/// Nothing may make a record larger than this, and a batch ends once its records have as much together.
+/// A commit may not break a take's saved frames into more runs than this. A publisher begins a new take long before.
+const MAX_SAVED_RUNS: usize = 4096;
+/// Only a commit may make a record larger than this, and a batch ends once its records have as much together.
 pub const MAX_RECORD_BYTES: usize = 192 << 10;
+/// Commits have so much more room, so that what holders report of their disks never stops a camera.
+const COMMIT_RESERVE_BYTES: usize = 32 << 10;
 
 /// A camera's request to have frames confirmed.
 #[derive(Clone, Debug)]
@@ -78,9 +80,12 @@ impl Update<'_> {
             record.delete(self.deletes);
         }
         if let Some(commit) = self.commit.filter(|_| !record.deleted) {
+            let most_runs = MAX_SAVED_RUNS.max(record.progress.saved.run_count());
             record.progress.merge(&commit.progress);
             record.merge_manifest(&commit.manifest);
-            if !commit.progress.saved.is_empty() && encode(&record).len() > MAX_COMMITTED_BYTES {
+            let is_too_large = record.progress.saved.run_count() > most_runs
+                || encode(&record).len() > MAX_RECORD_BYTES + COMMIT_RESERVE_BYTES;
+            if !commit.progress.saved.is_empty() && is_too_large {
                 return Err(TooLarge);
             }
         }
@@ -91,7 +96,8 @@ impl Update<'_> {
         if let Some(inspection) = self.inspection.filter(|_| !record.deleted) {
             reported.note_inspection(inspection);
         }
-        if encode(&reported).len() <= MAX_RECORD_BYTES {
+        let reported_bytes = encode(&reported).len();
+        if reported_bytes <= MAX_RECORD_BYTES || reported_bytes <= encode(&record).len() {
             record = reported;
         } else if self.is_recovery {
             record.doubt();
@@ -137,7 +143,7 @@ impl Update<'_> {
         record.progress.copies.remove(own.relay);
         record.unreadable.remove(own.relay);
         let has_erased = self.stored.as_ref().is_some_and(|stored| stored.manifest.deleted);
-        if has_erased {
+        if has_erased && self.stored.as_ref().is_some_and(|stored| !stored.awaits_tombstone) {
             record.keepers.retain(|keeper| keeper.relay != own.relay);
             record.keepers.insert(own);
         }

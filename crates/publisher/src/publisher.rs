@@ -163,7 +163,8 @@ impl Publisher {
     }
 
     /// The number with which to [`Self::begin`] again, if a wrong clock has left the call with a higher one than
-    /// this take's, or this take alone has been deleted. [`Self::run`] sees to that itself.
+    /// this take's, or this take alone has been deleted or has too many gaps.
+    /// [`Self::run`] sees to that itself.
     pub fn take_due_number(&mut self) -> Option<TakeId> {
         self.due_number.take()
     }
@@ -391,8 +392,7 @@ impl Publisher {
                 .warn("the call's last take is dated in the future, so a clock is or was wrong");
         }
         // The rest of its stream is still to be recorded.
-        if std::mem::take(&mut self.tally.deleted_takes).contains(&self.take)
-            && !self.tally.has_ended
+        if std::mem::take(&mut self.tally.spent_takes).contains(&self.take) && !self.tally.has_ended
         {
             self.due_number = Some(TakeId(self.take.0 + 1));
             self.renumbered = self.due_number;

@@ -1,9 +1,9 @@
 //! Counts what a publisher's threads tell it, and decides what the user should hear of that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_client::camera::{Output, Unsaved};
-use panorelay_proto::recording::StreamId;
+use panorelay_proto::recording::{FrameSet, StreamId};
 use panorelay_proto::unit::{Frame, Level, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Reason, Refusal};
@@ -14,6 +14,8 @@ use crate::report::{News, Progress, Report};
 const SECOND: TimeDelta = TimeDelta::secs(1.0);
 /// How long frames may wait for relays or the catalog before the user is told. An election takes less.
 pub(crate) const WAIT_NOTICE: TimeDelta = TimeDelta::secs(3.0);
+/// A take with so many gaps is followed by a new one. The catalog confirms a take with up to four times as many.
+const MAX_GAPS: usize = 1024;
 
 /// The cluster will not have the take live.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -49,9 +51,12 @@ pub(crate) struct Tally {
     /// When it first had a home.
     pub live_since: Option<Time>,
     pub refused: Option<Refused>,
-    /// The streams that have been deleted, and the takes that have been so alone since these were last taken.
+    /// The streams that have been deleted.
     pub deleted_streams: BTreeSet<StreamId>,
-    pub deleted_takes: Vec<TakeId>,
+    /// The takes that cannot go on, since these were last taken. Each has been deleted alone, or has too many gaps.
+    pub spent_takes: Vec<TakeId>,
+    /// The frames that each take has given up.
+    gaps: BTreeMap<TakeId, FrameSet>,
     frames: u64,
     bytes: usize,
     saved: u64,
@@ -127,6 +132,12 @@ impl Tally {
                 self.lost += frames.len();
                 let (first, last) = (frames.start, frames.end - 1);
                 self.warn(format!("frames {first} to {last} of take {} are lost unsaved", take.0));
+                let gaps = self.gaps.entry(take).or_default();
+                gaps.add(&frames.into());
+                if gaps.run_count() >= MAX_GAPS {
+                    self.gaps.remove(&take);
+                    self.spent_takes.push(take);
+                }
             }
             Output::NotSaving { relay, why } => {
                 self.warn(format!("relay {relay} is not saving the recording: {why}"));
@@ -148,7 +159,7 @@ impl Tally {
                         self.reports.push(Report::StreamDeleted(stream));
                     }
                     Some(_) => {}
-                    None => self.deleted_takes.push(take),
+                    None => self.spent_takes.push(take),
                 }
             }
             Output::TooLate(stream) => {
@@ -230,5 +241,22 @@ impl Tally {
             viewers: self.viewers,
             has_unlogged_input: self.has_unlogged_input(now),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_take_is_spent_by_the_number_of_its_gaps_and_not_by_their_length() {
+        let mut tally = Tally::new(Time(0));
+        for nth in 0..MAX_GAPS as Frame {
+            assert_eq!(tally.spent_takes, []);
+            for (take, first) in [(TakeId(1), nth), (TakeId(2), 2 * nth)] {
+                tally.on_output(Time(0), Output::GaveUp { take, frames: first..first + 1 });
+            }
+        }
+        assert_eq!(tally.spent_takes, [TakeId(2)]);
     }
 }

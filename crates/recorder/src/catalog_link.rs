@@ -83,7 +83,8 @@ impl Inventory for Takes {
             frames.add(&unproven.common(&take.manifest().saved));
         }
         let unreadable = frames.without(&take.held);
-        Some(Stored { manifest: take.manifest().clone(), frames, unreadable })
+        let awaits_tombstone = take.manifest().deleted && !take.erased;
+        Some(Stored { manifest: take.manifest().clone(), frames, unreadable, awaits_tombstone })
     }
 
     fn key_after(&self, after: Option<&Key>) -> Option<Key> {

@@ -38,6 +38,7 @@ impl Disk {
             manifest: manifest.clone(),
             frames: FrameSet::default(),
             unreadable: FrameSet::default(),
+            awaits_tombstone: false,
         };
         let stored = self.takes.entry(manifest.key()).or_insert_with(new);
         stored.manifest.merge(manifest);

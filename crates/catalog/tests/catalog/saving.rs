@@ -68,6 +68,26 @@ fn a_take_with_thousands_of_gaps_is_refused_and_others_are_still_saved() {
     cluster.record("hall", [0, 1]);
 }
 
+#[test]
+fn a_holder_that_has_thousands_of_holes_stops_no_confirmation() {
+    let mut cluster = Cluster::new("aaaa");
+    let mut take = manifest("hall", 1);
+    cluster.save(&mut take, 0..20_000, [0, 1]);
+    cluster.run(0.2);
+    // A damaged disk has every second frame, and repair has put the others on a fourth.
+    for (relay, first) in [(2, 0), (3, 1)] {
+        cluster.relays[relay].write(cluster.now, &take, &(first..20_000).step_by(2).collect());
+    }
+    cluster.run(2.0);
+    let runs = cluster.find(0, &take).copies.iter().map(|it| it.frames.run_count()).sum::<usize>();
+    assert!(runs > 10_000, "the record has only {runs} runs");
+
+    cluster.save(&mut take, 20_000..20_030, [1, 0]);
+    cluster.run(1.0);
+    assert_eq!(cluster.answers, []);
+    assert_eq!(cluster.told[&take.key()], (0..20_030).into());
+}
+
 /// Saves ten seconds of a take that began at `began`, and returns its rank.
 fn rank(cluster: &mut Cluster, mut take: Manifest, began: Time) -> u64 {
     let held = cluster.hold(&mut take, &(0..300).into(), [0, 1]);

@@ -369,7 +369,9 @@ impl Takes {
             if !has_succeeded {
                 take.forget_written_manifest(now);
             } else if is_tombstone {
-                take.erased = true;
+                if !std::mem::replace(&mut take.erased, true) {
+                    self.unreported.insert(key.clone());
+                }
                 self.tombstones.insert(self.all[&key].manifest());
             }
             covered.insert(key);

@@ -103,3 +103,18 @@ fn a_new_disk_that_is_given_ten_times_the_tombstones_has_no_more_syncs_ahead_of_
         SlowDisk::default().erase(&mut site, takes)
     }));
 }
+
+#[test]
+fn a_tombstone_that_was_waiting_for_the_disk_at_a_crash_is_given_to_it_again() {
+    let mut site = recorded(1);
+    site.operate(Task::Delete, "").unwrap();
+    site.run(10.0);
+    site.replace_disks(&[SLOW]);
+    site.relays[SLOW].syncs_stuck = true;
+    site.run(60.0);
+    assert_eq!(site.manifest_on(SLOW), None);
+    site.relays[SLOW].syncs_stuck = false;
+    site.start(SLOW);
+    site.run(30.0);
+    assert!(site.manifest_on(SLOW).is_some_and(|it| it.deleted));
+}
