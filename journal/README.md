@@ -224,3 +224,16 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 ## Bugs
 
 [Each bug has an entry](bugs/README.md) that says how it showed, its cause, the fix and its test.
+
+## Since 0.5
+
+- [Events with a far catalog](a-far-catalog.md)
+- [A seat has one admission](a-seat-has-one-admission.md)
+- [Deletions are decided in the catalog](deletions-are-decided-in-the-catalog.md)
+- [What frames wait for, and what a disk remembers](limits-of-housekeeping-and-memory.md)
+- [Links that listings make](links-that-listings-make.md)
+- [One date, also before the clocks have agreed](one-date.md)
+- [Shutting old programs out of the events](shutting-out-old-programs.md)
+- [What settles a share](what-settles-a-share.md)
+- [Where notes are listed from](where-notes-are-listed-from.md)
+- [Which notes a seat has](which-notes-a-seat-has.md)

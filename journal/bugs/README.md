@@ -737,3 +737,107 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An export ended with its last picture twice](an-export-ended-with-its-last-picture-twice.md)
 - [A front's full disk went unnamed](a-fronts-full-disk-went-unnamed.md)
 - [A feed never measured its link](a-feed-never-measured-its-link.md)
+
+## Found in 0.5 and since
+
+- [A cut-off take is imported as whole](a-cut-off-take-is-imported-as-whole.md): admin-1 (open)
+- [A moved catalog forgot lost frames](a-moved-catalog-forgot-lost-frames.md): admin-2
+- [A relay moves while others use the first catalog](a-relay-moves-while-others-use-the-first-catalog.md): admin-3 (open)
+- [A fetch of a take dropped a note in silence](a-fetch-of-a-take-dropped-a-note.md): admin-4
+- [An old backup taints the bills](an-old-backup-taints-the-bills.md): admin-6 (open)
+- [A new note hid the loss of an old one](a-new-note-hid-a-loss-in-the-archive.md): admin-7
+- [A new key strands a saved take in the spool](a-new-key-strands-a-saved-take-in-the-spool.md): admin-8 (open)
+- [One call's revocations broke the API and the ingest for other calls](one-calls-revocations-broke-other-calls.md): bills-1
+- [A paused relay made a call twice](a-paused-relay-made-a-call-twice.md): bills-2
+- [The links of a deleted recording used up a call's shares](the-links-of-a-deleted-recording-used-up-shares.md): bills-5
+- [A tour without a guide has no room](a-tour-without-a-guide-has-no-room.md): clients-1 (open)
+- [A tour without a guide keeps passing for a small call](a-tour-without-a-guide-passes-for-a-small-call.md): clients-2 (open)
+- [Speech that a WebSocket has held up is dropped from the export, in silence](held-up-speech-by-websocket-is-not-exported.md): clients-3 (open)
+- [A lost tiler takes the talk of a camera's stall with it, unnamed](a-lost-tiler-takes-the-talk-of-a-stall.md): clients-4 (open)
+- [A tiler's crash in a stall puts talk 11 s early, and on top of itself](a-tilers-crash-in-a-stall-puts-speech-on-top-of-itself.md): clients-5 (open)
+- [After a takeover from a tiler that is cut off, voices are 2.1 s late](voices-are-two-seconds-late-after-a-takeover.md): clients-6 (open)
+- [An outage turned a microphone off in silence](an-outage-turned-a-microphone-off-in-silence.md): clients-7
+- [A tour's guide does not see raised hands](a-tours-guide-does-not-see-raised-hands.md): clients-8 (open)
+- [A pool never names the faults of an SRT link](a-pool-never-names-an-srt-links-fault.md): clients-9 (open)
+- [A paused relay has listeners hear speech again](a-paused-relay-repeats-speech.md): clients-10 (open)
+- [A front's restart drops saved talk from the export](a-fronts-restart-drops-talk-from-the-export.md): clients-11 (open)
+- [A replaced link got in at a relay whose partition had just ended](a-replaced-link-got-in-after-a-partition.md): doors-1
+- [A second lock showed a newcomer the locked time, and an unlocking hid it from those who were there](a-second-lock-showed-the-locked-time.md): doors-2, screens-22
+- [A clock that had been outvoted prolonged every ticket](an-outvoted-clock-prolonged-tickets.md): doors-3
+- [One wrong clock prevailed over two right ones](one-clock-prevailed-over-two.md): doors-4
+- [The API answered before its relay had the time](the-api-answered-before-it-had-the-time.md): doors-5
+- [A token that was revoked by its name went on publishing](a-revoked-name-went-on-publishing.md): doors-6
+- [A guide whom the owner had muted was not told](a-muted-guide-was-not-told.md): doors-7
+- [A second lock let in someone whom the first had put out](a-second-lock-let-a-knocker-in.md): doors-8
+- [The owner's pending lock kept whoever came in after it](the-owners-pending-lock-kept-who-came-later.md): doors-9
+- [An expired ticket excused a token that had just expired](an-expired-ticket-excused-an-expired-token.md): doors-11
+- [The next visit's guide got the last pictures of an unrecorded visit](the-next-guide-got-the-last-visits-pictures.md): doors-13
+- [Requests for seats went round between the homes for ever](requests-went-round-between-the-homes.md): edge-1, edge-2
+- [Deleting a call erased what had arrived](deleting-a-call-erased-what-had-arrived.md): feed-1
+- [A stream went on across an end](a-stream-went-on-across-an-end.md): feed-2, feed-14
+- [A tiler's drain cut off a silent camera](a-tilers-drain-cut-off-a-silent-camera.md): feed-3
+- [An ended call recorded each dial](an-ended-call-recorded-each-dial.md): feed-4
+- [A front dropped what its tiler never saved](a-front-dropped-what-a-tiler-never-saved.md): feed-5
+- [A backlog waited at the tiler that reached no relay](a-backlog-waited-at-a-tiler-without-relays.md): feed-6
+- [A backlog that was larger than a spool made its recording unreadable](a-large-backlog-made-a-recording-unreadable.md): feed-7
+- [A tiler's decoder cut its camera off](a-tilers-decoder-cut-its-camera-off.md): feed-8, feed-10
+- [A takeover lost sound that had no picture beside it](a-takeover-lost-sound-without-pictures.md): feed-9
+- [A silent camera held up its front's drain](a-silent-camera-held-up-a-fronts-drain.md): feed-11
+- [A backlog waited for a silent camera](a-backlog-waited-for-a-silent-camera.md): feed-12
+- [A paused tiler swapped two connections in the export](a-paused-tiler-swapped-two-connections.md): leads-1
+- [A lost tiler left a recording that was never whole](a-lost-tiler-left-a-recording-never-whole.md): leads-3
+- [`whole` was said while a front had a backlog](whole-was-said-while-a-front-had-a-backlog.md): leads-4
+- [A replay ended early in silence](a-replay-ended-early-in-silence.md): leads-5
+- [A newcomer heard talk from before an unlocking](a-newcomer-heard-talk-that-relays-had-held.md): leads-6
+- [A call's end erased the last second that a front had](an-end-erased-a-fronts-last-second.md): leads-10
+- [Deleting a note erased another](deleting-a-note-erased-another.md): notes-1
+- [A listing lacked the notes in the bucket](a-listing-lacked-the-notes-in-the-bucket.md): notes-2, notes-13, ops-2
+- [A newcomer was sent notes of an earlier visit, and deleted ones](a-newcomer-was-sent-notes-that-it-may-not-read.md): notes-3
+- [A token that can replay lost its seat's rights to notes](a-token-that-replays-lost-its-seats-notes.md): notes-4
+- [A listener used up the guides' messages](a-listener-used-up-the-guides-messages.md): notes-5
+- [A camera's clock dated notes](a-cameras-clock-dated-notes.md): notes-7, notes-9, notes-16
+- [A message passed for a repeat of another](a-message-passed-for-a-repeat.md): notes-11
+- [Steady changes in one call stalled the notes of all](steady-changes-stalled-all-notes.md): notes-14
+- [A lock took notes away from those who were in](a-lock-took-notes-away.md): notes-15
+- [An import dropped notes, or a later change](an-import-dropped-notes.md): ops-1, notes-12
+- [An import joined two recordings, and never expired](an-import-joined-two-recordings.md): ops-4, ops-5, takes-9
+- [An archive that was given up stopped the events](a-given-up-archive-stopped-events.md): ops-7
+- [An old relay spoiled all bills](an-old-relay-spoiled-all-bills.md): ops-8
+- [With certificates, a slow clock could not ask for the time](a-slow-clock-could-not-ask-for-the-time.md): ops-9
+- [An added id renamed the folder of events](an-added-id-renamed-the-folder-of-events.md): ops-10, ops-3
+- [`verify` passed over lost notes](verify-passed-over-lost-notes.md): ops-11
+- [A quick upgrade found its catalog empty](a-quick-upgrade-found-its-catalog-empty.md): ops-12
+- [A lost catalog billed a call twice](a-lost-catalog-billed-a-call-twice.md): ops-13
+- [A late note swallowed `recording.finished`](a-late-note-swallowed-recording-finished.md): record-1
+- [A visit's page left out late usage](a-visits-page-left-out-late-usage.md): record-2
+- [A viewer who left was called timed out](a-viewer-who-left-was-called-timed-out.md): record-3
+- [Two tabs doubled a viewer's minutes](two-tabs-doubled-a-viewers-minutes.md): record-4
+- [No event was made while etcd was far](no-event-was-made-while-etcd-was-far.md): record-7
+- [A power cut left a log that nothing could read or remove](a-power-cut-left-a-log-that-nothing-removed.md): regions-1
+- [A power cut tore a hole in a backlog that was safe in the spool](a-power-cut-tore-a-hole-in-a-backlog.md): regions-2
+- [A note "on the present moment" is pinned far in the past](a-note-on-the-present-is-pinned-to-the-past.md): regions-3 (open)
+- [The participants of a far region were never listed](participants-of-a-far-region-were-never-listed.md): regions-4
+- [A relay that was far from etcd never listed the events](a-far-relay-never-listed-the-events.md): regions-5
+- [A note is kept in another region than its recording](a-note-is-kept-in-another-region-than-its-recording.md): regions-6 (open)
+- [A voice was recorded on a page that showed no mark](a-voice-was-recorded-without-the-mark.md): screens-1
+- [A revoked replay kept its notes](a-revoked-replay-kept-its-notes.md): screens-3
+- [A search ended the owner's broadcast](a-search-ended-the-owners-broadcast.md): screens-4
+- [A corrected note was saved twice, and a cancelled one once](a-corrected-note-was-saved-twice.md): screens-6
+- [A draft ended with its player](a-draft-ended-with-its-player.md): screens-7
+- [A transparent picture turned black](a-transparent-picture-turned-black.md): screens-10
+- [A guest could pass for the guide, and the guide for a guest](a-guest-could-pass-for-the-guide.md): screens-23
+- [The npm package could not be bundled](the-npm-package-could-not-be-bundled.md): site-1
+- [A report's links could rewrite its notes, and outlasted every revocation](a-reports-links-could-rewrite-its-notes.md): site-2, site-7, screens-2
+- [A guide's stay ended at a change of relay](a-guides-stay-ended-at-a-change-of-relay.md): site-3
+- [A close did not end the wait for a bill](a-close-did-not-end-the-wait-for-a-bill.md): site-5
+- [A new take emptied the notes](a-new-take-emptied-the-notes.md): site-6, screens-5
+- [Each stall of etcd leaked a connection](each-stall-of-etcd-leaked-a-connection.md): site-11
+- [A deletion erased a running recording](a-deletion-erased-a-running-recording.md): takes-1, takes-3, takes-8
+- [Deleting one recording stopped the saving of every call](one-deletion-stopped-all-saving.md): takes-4
+- [One damaged disk ended the confirmation of a running take](one-damaged-disk-ended-confirmation.md): takes-5
+- [WHIP refused H.264 of level 6](whip-refused-level-6.md): whip-1
+- [WHIP lost the pictures behind a lost packet at its end](whip-lost-its-last-pictures.md): whip-4
+- [WHIP lost its first group of pictures to a late packet](whip-lost-its-first-pictures.md): whip-6
+- [A refused offer showed an address in memory](a-refused-offer-showed-an-address.md): whip-9
+- [A deletion erased what was filmed later](a-deletion-erased-what-was-filmed-later.md)
+- [An exiting ingest left its spool's entry in the catalog](an-exiting-ingest-left-its-spools-entry.md)

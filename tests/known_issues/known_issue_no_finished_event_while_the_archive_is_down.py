@@ -5,11 +5,11 @@ the bucket runs.
 """
 
 from harness import bills
-from harness.common import CONTROL, Webhook, wait
+from harness.common import CONTROL, wait
 
 
 def case():
-    bucket, hook = bills.Bucket(), Webhook()
+    bucket, hook = bills.Bucket(), bills.Webhook()
     c = bills.Cluster(
         [1, 2, 3], bills.Etcd(), flags=lambda n: f"{bucket.flags} {hook.flags}", env=bucket.env
     )

@@ -1,7 +1,9 @@
 """A cluster whose events are read as a back end reads them."""
 
 import asyncio
+import base64
 import contextlib
+import http.server
 import json
 import os
 import pathlib
@@ -12,6 +14,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 import uuid
@@ -130,6 +133,32 @@ class Bucket:
 
     def stop(self):
         kill(self.process)
+
+
+class Webhook(http.server.ThreadingHTTPServer):
+    """A back end that keeps the events which it accepts."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            if is_up := self.server.is_up:
+                self.server.events += body["events"]
+                self.server.short += bool(body.get("may_be_short"))
+            self.send_response(204 if is_up else 503)
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    def __init__(self, port=9800):
+        super().__init__(("127.0.0.1", port), self.Handler)
+        self.events, self.short, self.is_up = [], 0, True
+        pathlib.Path("webhook-secret").write_bytes(base64.b64encode(os.urandom(32)) + b"\n")
+        self.flags = f"--webhook http://127.0.0.1:{port}/ --webhook-secret webhook-secret"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, *_):
+        """A sender may be killed in the middle of a request."""
 
 
 class Etcd:

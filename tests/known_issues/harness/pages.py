@@ -19,7 +19,6 @@ from harness.common import PROGRAM, need
 
 ROOT = pathlib.Path.cwd()
 CAMERA = "--synthetic walk --grid 4x2 --top-mbps 0.5"
-REAL_CAMERA = "--width 512 --grid 4x2 --fps 10 --keep-size"
 
 
 def main(case, seconds=230):
@@ -197,38 +196,3 @@ class Cluster:
         ingest = spawn([PROGRAM, *words.split()], f"ingest{n}.log")
         need(ingest.stdout.readline(), f"ingest {n} did not start")
         return ingest
-
-
-BROWSER = """
-const { createRequire } = require("module"), readline = require("readline");
-(async () => {
-  const { chromium } = createRequire(process.argv[1] + "/web/")("playwright-core");
-  const args = ["--enable-unsafe-swiftshader", "--disable-background-networking", "--disable-component-update", "--no-proxy-server"];
-  const browser = await chromium.launch({ executablePath: process.argv[2], args });
-  const page = await browser.newPage({ viewport: { width: 400, height: 300 } });
-  await page.goto(process.argv[3]);
-  console.log("true");
-  for await (const line of readline.createInterface({ input: process.stdin }))
-    console.log(JSON.stringify((await page.evaluate(JSON.parse(line)).catch(() => null)) ?? null));
-})();
-"""
-
-
-class Page:
-    """A page in Chromium. Calling it evaluates an expression there, which gives None if it fails."""
-
-    def __init__(self, url):
-        chromium = need(
-            os.environ.get("CHROMIUM") or shutil.which("chromium"), "Chromium is not installed"
-        )
-        self.node = spawn(
-            ["node", "-e", BROWSER, str(ROOT), chromium, url], "browser.log", stdin=subprocess.PIPE
-        )
-        need(
-            self.node.stdout.readline(),
-            "Chromium did not open the page: " + pathlib.Path("browser.log").read_text()[-300:],
-        )
-
-    def __call__(self, expression):
-        print(json.dumps(expression), file=self.node.stdin, flush=True)
-        return json.loads(self.node.stdout.readline())

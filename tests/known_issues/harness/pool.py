@@ -568,10 +568,6 @@ def recordings(lab, call):
     )
 
 
-def is_spool_empty(ingests, call):
-    return not any(it.spooled(call) for it in ingests)
-
-
 def order(lab, call, what):
     """Gives an order with `panorelay call`, and returns its answer."""
     token = lab.run("token --keys keys --call * --right administer")

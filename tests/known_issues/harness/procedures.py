@@ -147,11 +147,6 @@ class Etcd:
             errors="replace",
         )
 
-    def lose(self):
-        self.stop()
-        shutil.rmtree(self.folder)
-        self.start()
-
 
 class Owner:
     """What the owner of a cluster or of `serve` does, by the API and the commands."""
@@ -350,8 +345,3 @@ def push(call, seconds):
     """Starts a small camera that pushes by RTMP."""
     source = f"-re -f lavfi -i testsrc2=size=384x192:rate=10 -t {seconds} -c:v libx264 -preset ultrafast -g 10 -pix_fmt yuv420p"
     return spawn(f"ffmpeg -v error {source} -f flv {call['rtmp_url']}/{call['stream_key']}".split())
-
-
-def clock(offset):
-    """What makes a command run with a wall clock that is off by so much, such as -2d."""
-    return ["faketime", "--exclude-monotonic", "-f", offset]

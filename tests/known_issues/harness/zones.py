@@ -14,7 +14,6 @@ import shutil
 import signal
 import socket
 import ssl
-import struct
 import subprocess
 import sys
 import tempfile
@@ -371,11 +370,6 @@ class Cluster:
         for node in nodes:
             self.running[node].wait()
 
-    def drain(self, node, seconds=50):
-        self.running[node].was_told = True
-        self.signal([node], signal.SIGTERM)
-        return finish(self.running[node], seconds)
-
     def wipe(self, *nodes):
         for node in nodes:
             shutil.rmtree(self.folder / f"disk-{node}", ignore_errors=True)
@@ -544,31 +538,6 @@ class Cluster:
             node,
         )
 
-    def numbers_in(self, mp4):
-        """The number that each picture of an export shows."""
-        command = [
-            "ffmpeg",
-            "-v",
-            "error",
-            "-threads",
-            "1",
-            "-i",
-            str(mp4),
-            "-vf",
-            "crop=iw:ih/4,scale=48:1:flags=area",
-            "-vsync",
-            "0",
-        ]
-        data = subprocess.run(
-            [*command, "-pix_fmt", "gray", "-f", "rawvideo", "-"],
-            cwd=self.folder,
-            capture_output=True,
-        ).stdout
-        return [
-            sum((data[at + 3 * bit + 1] > 125) << bit for bit in range(16))
-            for at in range(0, len(data), 48)
-        ]
-
     def close(self):
         for child in self.children:
             child.kill()
@@ -581,111 +550,6 @@ def json_in(output):
         return json.JSONDecoder().raw_decode(output[re.search(r"(?m)^\{", output).start() :])[0]
     except (AttributeError, ValueError):
         return None
-
-
-def ranges(numbers):
-    """Runs of consecutive numbers, in the order given, as [first, one past the last]."""
-    runs = []
-    for number in numbers:
-        if runs and runs[-1][1] == number:
-            runs[-1][1] += 1
-        else:
-            runs.append([number, number + 1])
-    return runs
-
-
-class Socket:
-    """A viewer's WebSocket to one relay, as docs/dev/protocol.md describes it."""
-
-    def __init__(self, cluster, shard):
-        host = shard.split(":")[0]
-        self.link, self.data = (
-            cluster.tls.wrap_socket(socket.create_connection((host, 8080), 1.5)),
-            b"",
-        )
-        self.link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.link.sendall(
-            (
-                f"GET /ws?shard={shard} HTTP/1.1\r\nHost: {host}:8080\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n"
-            ).encode()
-        )
-        while b"\r\n\r\n" not in self.data:
-            self.fill()
-        head, self.data = self.data.split(b"\r\n\r\n", 1)
-        if b" 101 " not in head:
-            raise ConnectionError(head[:40])
-
-    def fill(self):
-        if not (more := self.link.recv(65536)):
-            raise ConnectionError("closed")
-        self.data += more
-
-    def write(self, payload):
-        size = (
-            bytes([128 | len(payload)])
-            if len(payload) < 126
-            else b"\xfe" + struct.pack(">H", len(payload))
-        )
-        self.link.settimeout(2)
-        self.link.sendall(b"\x82" + size + bytes(4) + payload)
-
-    def send(self, **message):
-        self.write(b"\0" + json.dumps(message).encode())
-
-    def next(self, seconds):
-        """A message as a dict, a datagram as bytes, or None if neither comes in time."""
-        ends = now() + seconds
-        while True:
-            if len(self.data) >= 2:
-                size, start = self.data[1] & 127, 2
-                if size >= 126:
-                    start = 4 if size == 126 else 10
-                    size = int.from_bytes(self.data[2:start], "big")
-                if len(self.data) >= start + size:
-                    kind, payload, self.data = (
-                        self.data[0] & 15,
-                        self.data[start : start + size],
-                        self.data[start + size :],
-                    )
-                    if kind == 8:
-                        raise ConnectionError("closed")
-                    if kind == 2:
-                        return json.loads(payload[1:]) if payload[0] == 0 else payload[1:]
-                    continue
-            if now() >= ends:
-                return None
-            self.link.settimeout(max(ends - now(), 0.001))
-            try:
-                self.fill()
-            except TimeoutError:
-                return None
-
-    def close(self):
-        self.link.close()
-
-
-def knock(cluster, relay, call, token, seconds=3, version=5, **more):
-    """Asks one relay for admission as a newcomer. Returns `assignment`, `waiting`, `knocking`, a refusal's reason,
-    `silent` or `unreachable`, and the message."""
-    link = None
-    try:
-        link, ends = Socket(cluster, f"{address(relay)}:4433"), now() + seconds
-        link.send(type="join", version=version, call=call, token=token, **more)
-        while (message := link.next(ends - now())) is not None:
-            if isinstance(message, dict) and message["type"] in (
-                "assignment",
-                "waiting",
-                "knocking",
-                "refused",
-            ):
-                return message.get("reason", message["type"]), message
-        return "silent", {}
-    except OSError:
-        return "unreachable", {}
-    finally:
-        if link:
-            link.close()
 
 
 def leb(number):

@@ -256,8 +256,7 @@ fn a_tone_goes_on_through_the_loss_of_a_tiler() {
         drop(open);
         middle.0.recv().unwrap();
         let played_s = (frames as f64 - 0.5) / 30.0;
-        let receipt =
-            serde_json::json!({ "takes": [], "played_s": played_s, "is_saved": false });
+        let receipt = serde_json::json!({ "takes": [], "played_s": played_s, "is_saved": false });
         lost.note(serde_json::from_value(receipt).unwrap());
         let next = log.lend_live().unwrap();
         drop(middle);
