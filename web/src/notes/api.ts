@@ -24,6 +24,8 @@ export interface Note {
 export interface NoteList {
   readonly title: string;
   readonly notes: readonly Note[];
+  /** Whether the recording that was asked for is not there. */
+  readonly no_recording: boolean;
   readonly may_write: boolean;
   readonly is_owner: boolean;
   readonly you: string | null;

@@ -142,7 +142,8 @@ export class Editor {
       .then((photo) => {
         if (form.attaching !== attaching) return false;
         if (photo) [form.draft.photo, form.preview] = [photo.jpeg, photo.canvas];
-        [form.attaching, form.problem] = [undefined, photo ? "" : UNREADABLE];
+        form.attaching = undefined;
+        form.problem = photo ? form.problem.replace(UNREADABLE, "").trim() : UNREADABLE;
         this.unfinished.editor?.show();
         return photo !== undefined;
       });

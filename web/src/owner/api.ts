@@ -61,6 +61,8 @@ export interface Share {
   readonly link: string;
   readonly expires_s: number;
   readonly partial: boolean;
+  /** Whether it stands for all the links in the call's reports. */
+  readonly of_reports: boolean;
 }
 
 export interface Recording {

@@ -246,11 +246,12 @@ function cardOf(api: Api, call: Call, open: boolean, search: Search): CallCard {
 
 function rowOf(api: Api, recording: Recording): RecordingRow {
   const question = (which: string) =>
-    `Delete this recording of "${recording.title}" for good?\n${which}`;
-  const [shares, revoke] = [
-    `${pathOf(recording)}/shares`,
-    "Revoke this link? It stops working at once.",
-  ];
+    `Delete this recording of "${recording.title}" for good? Its notes go too.\n${which}`;
+  const shares = `${pathOf(recording)}/shares`;
+  const revoke = ({ of_reports }: Share) =>
+    of_reports
+      ? "Revoke the links in this call's reports, for all its recordings? They stop working at once."
+      : "Revoke this link? It stops working at once.";
   const askForFile = () => api.request<Export>("POST", `${pathOf(recording)}/export`);
   return new RecordingRow({
     share: (valid_s) => act(api.create(shares, { valid_s })),
@@ -260,7 +261,8 @@ function rowOf(api: Api, recording: Recording): RecordingRow {
       act(made);
       return made;
     },
-    revoke: ({ id }) => confirm(revoke) && act(api.request("DELETE", `${shares}/${id}`)),
+    revoke: (share) =>
+      confirm(revoke(share)) && act(api.request("DELETE", `${shares}/${share.id}`)),
     // The first answer may only tell of an earlier failure, after which the server tries again.
     makeFile: () =>
       act(askForFile().then((file) => (file.state === "failed" ? askForFile() : file))),

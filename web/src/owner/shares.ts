@@ -46,7 +46,9 @@ function viewOf(share: Share, actions: ShareActions): View<Share> {
   find(element, ".revoke").onclick = () => actions.revoke(share);
   const show = ({ link, expires_s, partial }: Share) => {
     const format = { dateStyle: "medium", timeStyle: "short" } as const;
-    const until = `${isOwn(share) ? "Yours, from Watch, until" : "Until"} ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`;
+    const own = isOwn(share) ? "Yours, from Watch, until" : "Until";
+    const start = share.of_reports ? "The links in this call's reports, until" : own;
+    const until = `${start} ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`;
     setText(element, "span", partial ? `${until}, without the parts added since` : until);
     setText(element, "code", link);
   };

@@ -5,6 +5,7 @@ import type { Invitation } from "../messages";
 import { trusted } from "../policy";
 import { gaze } from "../sphere";
 import { reword } from "../strings";
+import { expiryOf } from "../token";
 import type { Toast } from "../ui/toast";
 import type { Notices } from "../ui/words";
 import style from "./controls.css?inline";
@@ -183,16 +184,6 @@ function bindMoment(button: HTMLElement, link: string | null, replay: Replay, to
 
 const date = (ms: number) =>
   new Date(ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
-
-/** When a token expires, in milliseconds since 1970, if it can be read. */
-function expiryOf(token: string | null): number | undefined {
-  try {
-    const claims = String(token?.split(".")[1]).replaceAll("-", "+").replaceAll("_", "/");
-    return 1000 * JSON.parse(atob(claims)).exp;
-  } catch {
-    return undefined;
-  }
-}
 
 /** Says beside a recording's title when it began. In a call, the mark that this is not live never fades. */
 function showHeader(player: HTMLElement, replay: Replay): void {

@@ -4,6 +4,7 @@ import { find, instantiate, setText } from "../dom";
 import { mayChange, type Note, type NoteList, NotesApi } from "../notes/api";
 import { Draft } from "../notes/draft";
 import { keep, kept } from "../storage";
+import { expiryOf } from "../token";
 
 /** How many notes' pictures are fetched at once. */
 const AT_ONCE = 4;
@@ -34,6 +35,8 @@ async function show(): Promise<void> {
   const list = await api.list(query);
   document.title = `${list.title} · Report`;
   setText(document, "h1", list.title);
+  if (list.no_recording) throw new Error("this recording has been deleted, or the link is wrong");
+  setText(document, "#links", lifeOfLinks(list.notes));
   for (const note of list.notes) shown.add(note);
   const rows = list.notes.map((note) => ({ note, row: rowOf(note, list) }));
   find(document, "#notes").append(...rows.map((it) => it.row));
@@ -58,6 +61,16 @@ function summaryOf(notes: readonly Note[]): string {
   const format = new Intl.DateTimeFormat(undefined, { dateStyle: "long", timeStyle: "short" });
   const span = format.formatRange(Math.min(...times), Math.max(...times));
   return `${notes.length} ${notes.length === 1 ? "note" : "notes"} · ${span}`;
+}
+
+/** Whoever is handed the report cannot otherwise tell that its links may last only a day. */
+function lifeOfLinks(notes: readonly Note[]): string {
+  const tokens = notes.map((it) => new URLSearchParams(it.link?.split("#")[1]).get("token"));
+  const ends = tokens.flatMap((it) => expiryOf(it) ?? []);
+  if (ends.length === 0) return "";
+  const format = { dateStyle: "medium", timeStyle: "short" } as const;
+  const end = new Date(Math.min(...ends)).toLocaleString(undefined, format);
+  return `Its links work until ${end}, unless they are revoked.`;
 }
 
 function directionOf({ yaw_deg, pitch_deg }: Note): string {

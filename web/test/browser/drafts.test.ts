@@ -276,6 +276,7 @@ test("in the report, saving or deleting one note leaves what is typed in another
   const { origin, hash } = new URL(cluster.link("site"));
   const report = await openPage(browser, `${origin}/report${hash}&call=site`, { viewport: PHONE });
   await report.locator("#print:enabled").waitFor();
+  await report.getByText(/Its links work until \w+/).waitFor();
   const order = await report.locator(".text").allTextContents();
   const row = (text: string) => report.locator("li").nth(order.indexOf(text));
   for (const text of ["One", "Two"]) {
@@ -296,6 +297,34 @@ test("in the report, saving or deleting one note leaves what is typed in another
   await shoot(report, "report-conflict");
   await button(report, "Save").click();
   await expect.poll(texts, soon).toEqual(["One, changed", "Two, changed"]);
+});
+
+test("the links of a report are named under Share, and a deleted recording has no empty report", async () => {
+  const camera = cluster.publish("shed", ...SMALL, "--record");
+  await recordedFor(cluster, "shed", 1);
+  await ask(cluster, "POST", "calls/shed/notes", { text: "Rot" });
+  await camera.stop();
+  await expect.poll(async () => (await recordingOf(cluster, "shed")).ended, soon).toBe(true);
+  const [{ origin, hash }, { id }] = [
+    new URL(cluster.link("")),
+    await recordingOf(cluster, "shed"),
+  ];
+  const report = await openPage(browser, `${origin}/report${hash}&call=shed&recording=${id}`);
+  await report.getByText("Rot").waitFor();
+  const owner = await openPage(browser, `${origin}/owner${hash}`, { viewport: PHONE });
+  const row = owner.locator("#recordings li", { hasText: "shed" });
+  await row.locator(".share").click();
+  await row.getByText("The links in this call's reports").waitFor();
+  await row.scrollIntoViewIfNeeded();
+  await shoot(owner, "links-of-reports");
+  const asked = owner.waitForEvent("dialog").then((it) => it.accept().then(() => it.message()));
+  await row.getByRole("button", { name: "Delete" }).click();
+  expect(await asked).toContain("Its notes go too.");
+  await row.waitFor({ state: "detached" });
+  await report.reload();
+  await report.getByText("this recording has been deleted").waitFor();
+  await shoot(report, "deleted");
+  expect(await report.locator("#print").isDisabled()).toBe(true);
 });
 
 test("a replay's notes go when its link is revoked", async () => {

@@ -20,6 +20,7 @@ use axum::http::header::{
 };
 use axum::response::IntoResponse;
 use panorelay_proto::note::{MAX_PICTURE_BYTES, NotePart};
+use panorelay_proto::unit::TakeId;
 use panorelay_reader::Notebook;
 use serde::{Deserialize, Serialize};
 use tower_http::cors::{Any, CorsLayer};
@@ -66,12 +67,24 @@ struct NoteQuery {
     to_ms: Option<u64>,
 }
 
+impl NoteQuery {
+    /// Whether a take is of the recording that it names, if it names one.
+    fn has_take(&self, book: &Notebook, take: TakeId) -> bool {
+        let recording_of = |take| book.takes.get(&take).map(|it| it.recording);
+        let own = recording_of(take);
+        self.recording
+            .is_none_or(|id| own.is_some() && [Some(id), recording_of(TakeId(id))].contains(&own))
+    }
+}
+
 #[derive(Serialize, ToSchema)]
 struct NoteList {
     /// The call's title.
     title: String,
     /// In the order of their moments.
     notes: Vec<Shown>,
+    /// Whether the `recording` that was asked for is deleted, unknown, or none that the token may read.
+    no_recording: bool,
     /// Whether whoever asks may add notes.
     may_write: bool,
     /// Whether they may change anyone's.
@@ -80,36 +93,34 @@ struct NoteList {
     you: Option<String>,
 }
 
-async fn list(asker: &Asker, query: &NoteQuery) -> Answer<Vec<Shown>> {
-    let is_wanted = |book: &Notebook, _, take| {
-        let recording_of = |take| book.takes.get(&take).map(|it| it.recording);
-        let (own, named) = (recording_of(take), query.recording.map(panorelay_proto::unit::TakeId));
-        named.is_none_or(|id| own.is_some() && [Some(id.0), recording_of(id)].contains(&own))
-    };
-    let (book, mut found) = asker.find(is_wanted).await?;
+async fn list(asker: &Asker, query: &NoteQuery) -> Answer<(Arc<Notebook>, Vec<Shown>)> {
+    let (book, mut found) = asker.find(|book, _, take| query.has_take(book, take)).await?;
     found.retain(|it| {
         let time_ms = Shown::public(&book, it).time_ms;
         Some(time_ms) >= query.from_ms && query.to_ms.is_none_or(|to_ms| time_ms < to_ms)
     });
-    Ok(asker.show_all(&book, &found).await)
+    let notes = asker.show_all(&book, &found).await;
+    Ok((book, notes))
 }
 
 /// Lists the notes that the token may read: all of a call's, those of a link's recording, or those of a viewer's visit.
 #[utoipa::path(get, path = "/api/calls/{name}/notes", params(Named, NoteQuery, AskerHeaders),
     responses((status = OK, body = NoteList), Failure))]
 async fn list_notes(asker: Asker, Query(query): Query<NoteQuery>) -> Answer<Json<NoteList>> {
-    let notes = list(&asker, &query).await?;
+    let (book, notes) = list(&asker, &query).await?;
+    let is_asked_for = |&take: &TakeId| query.has_take(&book, take) && asker.reaches(&book, take);
+    let no_recording = query.recording.is_some() && !book.takes.keys().any(is_asked_for);
     let Asker { site, call, rights, .. } = asker;
     let title = site.directory.cached(&call).map_or(call.to_string(), |it| it.title.clone());
     let (may_write, is_owner) = (rights.check_writer().is_ok(), rights.is_owner);
-    Ok(Json(NoteList { title, notes, may_write, is_owner, you: rights.key }))
+    Ok(Json(NoteList { title, notes, no_recording, may_write, is_owner, you: rights.key }))
 }
 
 /// Gives the same notes as CSV.
 #[utoipa::path(get, path = "/api/calls/{name}/notes.csv", params(Named, NoteQuery, AskerHeaders),
     responses((status = OK, body = String, content_type = "text/csv"), Failure))]
 async fn notes_as_csv(asker: Asker, Query(query): Query<NoteQuery>) -> Answer<impl IntoResponse> {
-    let table = table::csv(&list(&asker, &query).await?).map_err(io::Error::other)?;
+    let table = table::csv(&list(&asker, &query).await?.1).map_err(io::Error::other)?;
     let name = format!("attachment; filename=\"{}-notes.csv\"", asker.call);
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, name)], table))
 }
