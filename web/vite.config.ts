@@ -35,11 +35,20 @@ const markup: Plugin = {
       : null,
 };
 
+/** Vite wraps each `import()` in 600 gzipped bytes that preload style sheets. The player has its own as text. */
+const plainImports: Plugin = {
+  name: "plain-imports",
+  enforce: "pre",
+  apply: (_, { mode }) => mode === "production",
+  load: (id) =>
+    id === "\0vite/preload-helper.js" ? "export const __vitePreload = (load) => load();" : null,
+};
+
 // The owner's page and the report are built apart, or else what they share with the player would be a third file
 // that every embedding site needs.
 export default defineConfig(({ mode }) => ({
   base: "./",
-  plugins: [scripts, markup],
+  plugins: [scripts, markup, plainImports],
   build: {
     target: "es2022",
     minify: "terser",
