@@ -130,6 +130,12 @@ impl Request {
     pub fn cursor(&self) -> Option<Key> {
         self.after.as_ref().map(|call| Key::of_call(call).into_inner().1)
     }
+
+    /// Whether it is about one take. In a notebook, a number alone stands for all the notes on a take.
+    fn names_one_take(&self) -> bool {
+        let is_of_notes = self.call.as_ref().is_some_and(CallName::is_notebook);
+        self.take.is_some() && (!is_of_notes || self.camera.is_some() || !self.named.is_empty())
+    }
 }
 
 impl Listing {
@@ -139,7 +145,7 @@ impl Listing {
         self.takes.retain(|key, _| request.has(key));
         // No later state of the catalog has more of a take that its camera has ended.
         let is_final = |it: &Copies| it.manifest.is_ended_by_camera();
-        if request.take.is_some() && !self.takes.is_empty() && self.takes.values().all(is_final) {
+        if request.names_one_take() && !self.takes.is_empty() && self.takes.values().all(is_final) {
             self.catalog_doubt = None;
         }
         // Where a damaged take's path names no camera, it may be any.
@@ -236,5 +242,37 @@ impl AdminError {
     /// Whether a deletion has been refused for the sake of a camera.
     pub fn is_for_camera(&self) -> bool {
         matches!(self, Self::StillRecorded(_) | Self::MayBeRecorded(..) | Self::Resumed(_))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::Found;
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    #[test]
+    fn a_whole_note_does_not_end_the_doubt_about_the_other_notes_on_its_take() {
+        let hall: CallName = "hall".parse().unwrap();
+        for (call, stays) in [(hall.notebook(), true), (hall, false)] {
+            let mut manifest = Manifest::new(call.clone(), sample::take());
+            manifest.saved = (0..3).into();
+            manifest.close(3);
+            let all = Request::new(Vec::new(), String::new(), Some(call), Task::Fetch);
+            let request = Request { take: Some(manifest.take.id), ..all };
+            let mut listing = Listing::default();
+            let (copies, uncertainty, has_camera, has_writer) = Default::default();
+            listing.add_from_catalog(Found {
+                manifest,
+                copies,
+                uncertainty,
+                has_camera,
+                has_writer,
+            });
+            listing.catalog_doubt = Some("it was rebuilt".into());
+            listing.narrow(&request);
+            assert_eq!(listing.may_hide_takes(), stays);
+        }
     }
 }
