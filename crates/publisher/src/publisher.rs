@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{anyhow, ensure};
-use panorelay_client::camera::{self, Camera};
+use panorelay_client::camera::{self, Acceptance, Camera};
 use panorelay_media::{Ingredients, LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
@@ -63,7 +63,11 @@ impl Publisher {
         announce(&config, &take, &mut tally);
         let mut camera = Camera::new(clock::now(), camera_config(&config, take));
         camera.backdate(config.age);
-        accepted.into_iter().for_each(|at| camera.note_accepted(at));
+        if let Some(at) = accepted {
+            let before = clock::suspended();
+            let suspended = Box::new(move || clock::suspended() - before);
+            camera.note_accepted(Acceptance { at, suspended });
+        }
         Self::with(open_spool(&config), config, camera, tally)
     }
 

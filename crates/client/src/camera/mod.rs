@@ -6,6 +6,7 @@
 //! (`search`). A recorded frame is kept until both homes have it on disk (`uploader`), in memory and in
 //! the `spool`. What is unsaved when a take ceases to be live goes behind the next (`earlier`).
 
+mod acceptance;
 mod allocator;
 mod audience;
 mod audition;
@@ -46,6 +47,7 @@ use panorelay_proto::wire::{
     Datagram, DuplicateFilter, Message, MissedVoice, Reason, Refusal, SwitchCause,
 };
 
+pub use self::acceptance::Acceptance;
 use self::audience::Audience;
 use self::burst::Burst;
 use self::earlier::EarlierTakes;
@@ -89,7 +91,7 @@ pub struct Camera {
     /// When its publisher's first take began. None in any later take.
     began: Option<Time>,
     /// When its stream was accepted, if this is that stream's first take.
-    accepted: Option<Time>,
+    accepted: Option<Acceptance>,
     /// The stream that the newest take is made of.
     stream: Option<StreamId>,
     record: RecordMode,
@@ -407,9 +409,9 @@ impl Camera {
         self.recording.iter_mut().for_each(|it| it.uploader.backdate(age));
     }
 
-    /// Notes that its take is the first of a stream that was accepted at this time.
-    pub fn note_accepted(&mut self, at: Time) {
-        self.accepted = Some(at);
+    /// Notes that its take is the first of a stream that was accepted then.
+    pub fn note_accepted(&mut self, acceptance: Acceptance) {
+        self.accepted = Some(acceptance);
     }
 
     /// A take that may not be live is still saved, unless its stream was accepted after the call's end.
@@ -419,8 +421,11 @@ impl Camera {
         // A mistyped token should leave no recording of a second behind.
         let is_false_start = self.began.is_some_and(|began| now - began < params().attempt_memory)
             && !matches!(refusal.reason, Reason::Superseded | Reason::Ended);
-        let ended = refusal.ended_ago_ms.map(|ago_ms| now - TimeDelta::ms(ago_ms.into()));
-        let is_too_late = ended.is_some() && self.accepted > ended;
+        let frames = self.cache.newest().unwrap_or(0);
+        let length = self.cache.take().frame_interval() * f64::from(frames);
+        let ended_ago = refusal.ended_ago_ms.map(|ago_ms| TimeDelta::ms(ago_ms.into()));
+        let is_too_late = (self.accepted.as_ref().zip(ended_ago))
+            .is_some_and(|(accepted, ago)| accepted.is_after_end(now, ago, length));
         let take = self.cache.take().id;
         let own = self.uploaders_mut().find(|it| it.take() == take && !it.has_held_any());
         if let Some(uploader) = own.filter(|_| is_too_late || is_false_start && !was_over) {

@@ -2,19 +2,54 @@ use panorelay_proto::sample;
 
 use super::*;
 
+fn config(id: TakeId) -> Config {
+    Config {
+        entries: Vec::new(),
+        call: "hall".parse().unwrap(),
+        token: String::new(),
+        take: panorelay_proto::take::Take { id, ..sample::take() },
+        secret: Default::default(),
+        record: RecordMode::Fit,
+        stream: None,
+    }
+}
+
+#[test]
+fn an_end_erases_only_a_short_stream_that_is_surely_younger() {
+    // Seconds of frames, on the camera's clock, in a suspension, and since the end.
+    let cases = [
+        ([1, 2, 0, 60], false),
+        ([1, 2, 0, 1], true),
+        ([1, 2, 3600, 60], true),
+        ([1, 14, 0, 60], true),
+        ([5, 6, 0, 60], true),
+    ];
+    for (case @ [length, age, slept, ended], is_kept) in cases {
+        let stream = Some(StreamId::new(b"one"));
+        let mut camera = Camera::new(Time(0), Config { stream, ..config(sample::take().id) });
+        let suspended = Box::new(move || TimeDelta::ms(1000 * slept));
+        camera.note_accepted(Acceptance { at: Time(0), suspended });
+        let frames = (length as f64 * sample::take().fps) as u32;
+        for frame in 0..frames {
+            let units = Vec::from_iter(sample::take().tracks().map(|it| sample::unit(it, frame)));
+            camera.push(units[0].header.captured, units.into_iter().map(Arc::new));
+        }
+        let ended_ago_ms = Some(1000 * ended as u32);
+        let refusal = Refusal { ended_ago_ms, ..Refusal::new(Reason::Ended, "") };
+        camera.on_final_refusal(Time(age * 1_000_000), refusal, &mut sample::Wire(0));
+        assert_eq!(
+            camera.outputs().any(|it| matches!(it, Output::TooLate(_))),
+            !is_kept,
+            "{case:?}"
+        );
+        assert_eq!(camera.unsaved().in_memory > 0, is_kept, "{case:?}");
+    }
+}
+
 #[test]
 fn a_refusal_drops_the_frames_only_of_a_first_take_whose_token_is_wrong() {
     let cases = [(1, Reason::Denied, 0), (1, Reason::Ended, 1), (2, Reason::Denied, 1)];
     for (takes, reason, kept) in cases {
-        let config = |id| Config {
-            entries: Vec::new(),
-            call: "hall".parse().unwrap(),
-            token: String::new(),
-            take: panorelay_proto::take::Take { id, ..sample::take() },
-            secret: Default::default(),
-            record: RecordMode::Fit,
-            stream: None,
-        };
         let (now, net, id) = (Time(0), &mut sample::Wire(0), sample::take().id);
         let mut camera = Camera::new(now, config(panorelay_proto::unit::TakeId(id.0 + 1 - takes)));
         if takes > 1 {
