@@ -186,6 +186,8 @@ impl Camera {
         if let Some(Recording { uploader, .. }) = &mut self.recording {
             if uploader.stream() == stream {
                 uploader.continue_take(cache.take().id);
+                let last = earlier.uploaders.iter().find(|it| it.take() == cache.take().id);
+                uploader.stream_clock = last.map(|it| it.stream_clock).unwrap_or_default();
             } else {
                 uploader.follow_take(cache.take().id);
             }

@@ -15,6 +15,23 @@ fn config(id: TakeId) -> Config {
 }
 
 #[test]
+fn a_take_that_begins_with_input_that_was_held_back_dates_it_by_its_stream() {
+    let config = |id| Config { stream: Some(StreamId::new(b"one")), ..config(id) };
+    let push = |camera: &mut Camera, captured: Time, time_s: f64| {
+        let (take, unit) = (camera.take(), sample::unit(Track::BASE, 0));
+        camera.note_stream_time(take, TimeDelta::secs(time_s));
+        camera.push(captured, [Arc::new(Unit::hollow(Header { take, captured, ..unit.header }))]);
+    };
+    let mut camera = Camera::new(Time(0), config(TakeId(1)));
+    push(&mut camera, Time(0), 0.0);
+    let resumed = Time(70_000_000);
+    camera.begin(resumed, config(TakeId(2)), &mut sample::Wire(0));
+    push(&mut camera, resumed, 40.0);
+    let mut clock = camera.recording.unwrap().uploader.stream_clock;
+    assert_eq!(clock.filmed(resumed), Time(40_000_000));
+}
+
+#[test]
 fn an_end_erases_only_a_short_stream_that_is_surely_younger() {
     // Seconds of frames, on the camera's clock, in a suspension, and since the end.
     let cases = [

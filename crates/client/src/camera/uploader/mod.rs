@@ -13,6 +13,7 @@ mod receipts;
 mod replica;
 mod spooling;
 mod storage;
+mod stream_clock;
 mod trend;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::confirm::Confirmations;
 use self::holdup::Holdup;
 use self::receipts::Receipts;
 use self::replica::Replica;
+use self::stream_clock::StreamClock;
 use crate::camera::interface::{Config, Output};
 use crate::camera::params::params;
 use crate::camera::spool::{Filming, SpoolRequest};
@@ -55,6 +57,7 @@ pub struct Uploader {
     /// When it was given its first unit.
     first_pushed: Option<Time>,
     filming: Filming,
+    pub(super) stream_clock: StreamClock,
     cluster: Cluster,
     buffer: Buffer,
     /// The frames whose levels the recorders know, or will as they are decided.
@@ -118,6 +121,7 @@ impl Uploader {
 
     /// Notes the time in its stream of the frame that it is about to be given.
     pub fn note_stream_time(&mut self, time: TimeDelta) {
+        self.stream_clock.note(time);
         let (frame, time_ms) = (self.buffer.pushed_end(), time.as_ms().round() as u64);
         if frame == 0 {
             self.manifest.stream_ms = Some(time_ms);
@@ -130,7 +134,8 @@ impl Uploader {
     /// Notes when the newest frame of a live take was captured.
     pub fn note_capture(&mut self, frame: Frame, captured: Time) {
         if let Some(began) = self.began {
-            self.filming.note(frame, self.manifest.take.fps, (captured - began).as_ms() as i64);
+            let filmed = self.stream_clock.filmed(captured);
+            self.filming.note(frame, self.manifest.take.fps, (filmed - began).as_ms() as i64);
         }
     }
 
@@ -163,6 +168,7 @@ impl Uploader {
             began: None,
             first_pushed: None,
             filming: Filming::default(),
+            stream_clock: StreamClock::default(),
             cluster: Cluster::default(),
             buffer,
             told: FrameSet::default(),
