@@ -111,7 +111,17 @@ impl Story {
         let hello = RecorderHello::new(String::new(), Right::Administer, Some(visit.call.clone()));
         let delete = RecorderMessage::Delete { key, extent: Extent::Visit, shown: None };
         self.calendar.site.pester(0, 1, &[RecorderMessage::Hello(hello), delete]);
-        self.calendar.site.run(0.3);
+        // An operator waits for twenty seconds.
+        for _ in 0..60 {
+            self.calendar.site.run(0.3);
+            if !self.calendar.site.deletions_answered.is_empty() {
+                break;
+            }
+        }
+        let answers = std::mem::take(&mut self.calendar.site.deletions_answered);
+        let [answer] = &answers[..] else { panic!("the deletion's answers are {answers:?}") };
+        let is_erased = answer.is_on_disk && answer.is_in_archive != Some(false);
+        assert!(answer.failure.is_none() && is_erased, "{answer:?}");
         self.model.visits.remove(&visit.id);
         self.model.current.take_if(|id| *id == visit.id);
         self.model.deleted.push(visit.id);

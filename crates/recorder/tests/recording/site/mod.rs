@@ -110,6 +110,8 @@ pub struct Site {
     pub archive_mode: ArchiveMode,
     /// Whether connections with no operator behind them stay open.
     pestering: bool,
+    /// What relays have said of deletions on those.
+    pub deletions_answered: Vec<Deleted>,
     /// The relay that stands still, when its socket is full, and what waits there.
     paused: Option<(usize, Time, Vec<Flying>)>,
     /// What is on a slow way to or from the operator, and when it arrives.
@@ -232,6 +234,7 @@ impl Site {
             checks: Vec::new(),
             archive_mode: ArchiveMode::Off,
             pestering: false,
+            deletions_answered: Vec::new(),
             paused: None,
             delayed: Vec::new(),
             key: Key { call: "hall".parse().unwrap(), take: take().id, camera: None },
@@ -373,6 +376,7 @@ impl Site {
     /// Opens so many connections to a relay's recorder, which say this and no more.
     pub fn pester(&mut self, relay: usize, count: usize, notes: &[RecorderMessage]) {
         self.pestering = true;
+        self.operator.take_if(|it| it.is_done());
         for _ in 0..count {
             let conn = self.wires.of(OPERATOR).dial(self.members[relay].recorder());
             notes

@@ -67,7 +67,13 @@ impl Site {
         };
         match machine {
             Some(machine) => machine.handle(self.now, conn, event, self.wires.of(node)),
-            None if node == OPERATOR && self.pestering => {}
+            None if node == OPERATOR && self.pestering => {
+                if let Event::Message(Message::Recording(message)) = event
+                    && let RecorderMessage::Deleted(answer) = *message
+                {
+                    self.deletions_answered.push(answer);
+                }
+            }
             None => self.wires.forget(node),
         }
     }
