@@ -6,6 +6,6 @@
 
 **Cause.** str0m's levels end at 5.2, and its table of profiles is short. What it cannot parse matches nothing.
 
-**Fix.** Each stated profile is put as the known one that covers it before str0m reads the offer. VP8 is agreed on unless one of them is known.
+**Fix.** Each stated profile is put as the known one that covers it before str0m reads the offer. Its first version answered `42c0` with the plain baseline, which a test of that change found (spools-4). Every spelling of the constrained baseline now gets that. VP8 is agreed on unless one of them is known.
 
 **Test.** `h264_is_taken_at_any_level_and_with_any_constraints_and_vp8_beside_another_profile`.

@@ -9,7 +9,9 @@ use str0m::{Candidate, Rtc, RtcConfig};
 
 /// H.264's baseline, constrained baseline, main, high and constrained high profiles. Their level is 5.2, since some
 /// browsers keep their pictures within the level of the answer.
-const PROFILES: [u32; 5] = [0x42_0034, 0x42_e034, 0x4d_0034, 0x64_0034, 0x64_0c34];
+const PROFILES: [u32; 5] = [BASELINE, CONSTRAINED_BASELINE, 0x4d_0034, 0x64_0034, 0x64_0c34];
+const BASELINE: u32 = 0x42_0034;
+const CONSTRAINED_BASELINE: u32 = 0x42_e034;
 const PROFILE_KEY: &str = "profile-level-id=";
 /// Sound is not sent again, so a missing packet is awaited only for as long as a network reorders.
 const SOUND_REORDERING: Duration = Duration::from_millis(40);
@@ -66,7 +68,13 @@ pub fn agree(offer: &str, addresses: &[SocketAddr], now: Instant) -> Result<Agre
 fn known_profile(text: &str) -> Option<u32> {
     let stated = u32::from_str_radix(text.get(..6)?, 16).ok()?;
     let same = |bits: u32| PROFILES.into_iter().find(|it| it >> bits == stated >> bits);
-    let known = same(8).or_else(|| same(16))?;
+    // Each baseline profile has several spellings, and the answer must keep it (RFC 6184, table 5).
+    let known = match stated.to_be_bytes() {
+        [_, 0x42, flags, _] if flags & 0x40 != 0 => CONSTRAINED_BASELINE,
+        [_, 0x4d, 0x80..=0xff, _] | [_, 0x58, 0xc0..=0xff, _] => CONSTRAINED_BASELINE,
+        [_, 0x58, 0x80..=0xff, _] => BASELINE,
+        _ => same(8).or_else(|| same(16))?,
+    };
     Some(known & !0xff | (stated & 0xff).min(known & 0xff))
 }
 
@@ -82,9 +90,8 @@ fn with_known_profiles(offer: &str) -> String {
 
 /// H.264 that states no profile is of the baseline (RFC 6184, section 8.1).
 fn has_known_h264(offer: &str) -> bool {
-    let mut stated = offer.split(PROFILE_KEY).skip(1).peekable();
-    has_codec(offer, "H264")
-        && (stated.peek().is_none() || stated.any(|it| known_profile(it).is_some()))
+    let unknown = offer.split(PROFILE_KEY).skip(1).filter(|it| known_profile(it).is_none());
+    count_codec(offer, "H264") > unknown.count()
 }
 
 /// Whether it has sound beside its one track of pictures.
@@ -103,8 +110,14 @@ fn check_tracks(offer: &str) -> Result<bool, &'static str> {
 }
 
 fn has_codec(description: &str, codec: &str) -> bool {
+    count_codec(description, codec) > 0
+}
+
+fn count_codec(description: &str, codec: &str) -> usize {
     let maps = description.lines().filter_map(|line| line.strip_prefix("a=rtpmap:"));
-    maps.filter_map(|it| it.split([' ', '/']).nth(1)).any(|it| it.eq_ignore_ascii_case(codec))
+    maps.filter_map(|it| it.split([' ', '/']).nth(1))
+        .filter(|it| it.eq_ignore_ascii_case(codec))
+        .count()
 }
 
 /// A sender picks among the codecs of the answer, so that has VP8 only if the offer has no H.264 that is taken.

@@ -17,7 +17,7 @@ const MAX_HELD: usize = 4096;
 /// A packet, with when it came and from where.
 pub type Arrival = (Instant, SocketAddr, Vec<u8>);
 
-/// The packets that wait. While any does all media does, so that sound stays beside its picture.
+/// The packets that wait. While any does all do, so that sound stays beside its picture, and a goodbye behind both.
 #[derive(Default)]
 pub struct Opening {
     sources: Vec<u32>,
@@ -28,8 +28,11 @@ pub struct Opening {
 impl Opening {
     /// Keeps a packet if it has to wait, and says whether it has.
     pub fn holds(&mut self, now: Instant, from: SocketAddr, packet: &[u8]) -> bool {
-        let Some((source, number)) = source_and_number(packet) else { return false };
-        if !self.sources.contains(&source) && self.sources.len() < MAX_SOURCES {
+        let media = source_and_number(packet);
+        if let Some((source, _)) = media
+            && !self.sources.contains(&source)
+            && self.sources.len() < MAX_SOURCES
+        {
             self.sources.push(source);
             self.until = Some(now + WAIT);
         }
@@ -37,8 +40,8 @@ impl Opening {
             return false;
         }
         let is_later = |(_, _, held): &Arrival| {
-            source_and_number(held)
-                .is_some_and(|it| it.0 == source && it.1.wrapping_sub(number) as i16 > 0)
+            let both = source_and_number(held).zip(media);
+            both.is_some_and(|(held, new)| held.0 == new.0 && held.1.wrapping_sub(new.1) as i16 > 0)
         };
         let place = self.held.iter().position(is_later).unwrap_or(self.held.len());
         self.held.insert(place, (now, from, packet.into()));
@@ -46,6 +49,11 @@ impl Opening {
             self.until = None;
         }
         true
+    }
+
+    /// Ends the wait.
+    pub fn hurry(&mut self) {
+        self.until = None;
     }
 
     /// When the wait ends.

@@ -31,6 +31,7 @@ const KEYFRAME_WAIT: Duration = Duration::from_secs(1);
 const MAX_REORDERED: u32 = 10;
 /// str0m waits three round trips for a missing packet, which is never as long as this.
 const LONGEST_REPAIR: Duration = Duration::from_secs(10);
+const MAX_PREFACE_BYTES: usize = 1 << 16;
 
 /// What a session needs done.
 pub enum Output {
@@ -69,7 +70,10 @@ pub struct Session {
     began: Option<Instant>,
     /// How many pictures are known to be missing before that.
     lost_before: u32,
+    /// What has come apart from any slice before that, such as H.264's parameter sets.
+    preface: Vec<u8>,
     opening: Opening,
+    is_closing: bool,
     sync: LipSync,
     ceiling: Ceiling,
     /// What the times of sending are counted from, and a limit that the sender has yet to be told, in bits a second.
@@ -101,7 +105,9 @@ impl Session {
             heard: now,
             began: None,
             lost_before: 0,
+            preface: Vec::new(),
             opening: Opening::default(),
+            is_closing: false,
             sync: LipSync::default(),
             ceiling: Ceiling::default(),
             epoch: now,
@@ -142,11 +148,10 @@ impl Session {
         self.handle(Input::Timeout(now));
     }
 
-    /// Says goodbye to the sender.
+    /// Says goodbye to the sender, once all that has come from it has been taken.
     pub fn close(&mut self) {
-        // One that has yet to connect needs no goodbye.
-        _ = self.rtc.close();
-        self.finish();
+        self.opening.hurry();
+        self.is_closing = true;
     }
 
     /// Has str0m give out the pictures that wait behind a missing packet, since no repair will come now.
@@ -174,6 +179,11 @@ impl Session {
                     if let Some((at, from, packet)) = self.opening.release(now) =>
                 {
                     self.take_packet(at, from, &packet);
+                }
+                Ok(Polled::Timeout(_)) if std::mem::take(&mut self.is_closing) => {
+                    // One that has yet to connect needs no goodbye.
+                    _ = self.rtc.close();
+                    self.finish();
                 }
                 Ok(Polled::Timeout(_)) if self.ask_for_keyframe(now) || self.tell_limit() => {}
                 Ok(Polled::Timeout(at)) => return self.wait(now, at),
@@ -209,6 +219,10 @@ impl Session {
                 let time_ms = self.time_ms(&data, true);
                 self.flv.extend(time_ms.map(|time_ms| tags::opus(time_ms, &data.data)));
             }
+            Event::MediaData(data) if self.awaits_h264(&data) && !tags::has_slice(&data.data) => {
+                self.preface.extend_from_slice(&data.data);
+                self.preface.drain(..self.preface.len().saturating_sub(MAX_PREFACE_BYTES));
+            }
             Event::MediaData(data) => self.see_picture(now, &data),
             Event::RawPacket(packet) => {
                 if let RawPacket::RtpRx(header, payload) = *packet
@@ -225,12 +239,16 @@ impl Session {
         }
     }
 
+    fn awaits_h264(&self, data: &MediaData) -> bool {
+        self.began.is_none() && data.params.spec().codec == Codec::H264
+    }
+
     fn see_picture(&mut self, now: Instant, data: &MediaData) {
+        let joined = self
+            .awaits_h264(data)
+            .then(|| [&std::mem::take(&mut self.preface), &data.data[..]].concat());
         // A keyframe whose first packets are missing passes for whole if a slice begins in the next.
-        let is_key = data.is_keyframe()
-            && (self.began.is_some()
-                || data.params.spec().codec == Codec::Vp8
-                || tags::has_configuration(&data.data));
+        let is_key = data.is_keyframe() && joined.as_deref().is_none_or(tags::has_configuration);
         if self.request.is_none() {
             self.request = Some((data.mid, now));
             self.lost_before += u32::from(!data.is_keyframe());
@@ -257,7 +275,11 @@ impl Session {
             (Some(time_ms), Codec::Vp8) => {
                 self.flv.push_back(tags::vp8(time_ms, is_key, &data.data))
             }
-            (Some(time_ms), _) => self.flv.extend(tags::h264(time_ms, is_key, &data.data)),
+            (Some(time_ms), _) => self.flv.extend(tags::h264(
+                time_ms,
+                is_key,
+                joined.as_deref().unwrap_or(&data.data),
+            )),
             (None, _) => self.lost_before += 1,
         }
     }

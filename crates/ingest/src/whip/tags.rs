@@ -40,6 +40,11 @@ pub fn loss_of(count: u32) -> Bytes {
     flv::tag(Container::FLV_LOSS, 0, &count.to_be_bytes())
 }
 
+/// Whether some units of H.264 have any part of a picture.
+pub fn has_slice(bytes: &[u8]) -> bool {
+    units(bytes).iter().any(|unit| (1..=5).contains(&(unit[0] & 0x1f)))
+}
+
 /// Whether a picture of H.264 brings the parameter sets that it needs.
 pub fn has_configuration(picture: &[u8]) -> bool {
     configuration(&units(picture)).is_some()

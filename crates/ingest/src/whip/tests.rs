@@ -17,6 +17,8 @@ fn answer(offer: &str) -> Result<String, BadOffer> {
     Session::answer(Instant::now(), offer, vec![SERVER]).map(|(_, answer)| answer)
 }
 
+/// The first byte of a tag that has the parameter sets.
+const CONFIGURATION: u8 = 0x90;
 /// Both parameter sets in one packet.
 const PARAMETER_SETS: &[u8] = &[0x78, 0, 4, 0x67, 0x42, 0xe0, 0x1f, 0, 2, 0x68, 0xce];
 
@@ -43,7 +45,7 @@ fn pictures(pair: &Pair) -> Vec<Option<u8>> {
         let len = u32::from_be_bytes([0, high, middle, low]) as usize;
         let tag = rest.split_off(..11 + len + 4).unwrap();
         match kind {
-            9 if len > 500 => found.push(Some(tag[10 + len] & 0x7f)),
+            9 if tag[11] != CONFIGURATION => found.push(Some(tag[10 + len] & 0x7f)),
             Container::FLV_LOSS => {
                 let count = tag[11..11 + len].try_into().map_or(1, u32::from_be_bytes);
                 found.extend((0..count).map(|_| None));
@@ -91,6 +93,9 @@ fn h264_is_taken_at_any_level_and_with_any_constraints_and_vp8_beside_another_pr
     let agreed = |id| answer(&offer.replace("42e01f", id)).unwrap();
     for id in ["42c03c", "42003e", "64003c", "640828", "4d0c28"] {
         assert!(agreed(id).contains("H264/90000"), "{id}");
+    }
+    for id in ["42c01f", "42401f", "4d801f", "58c01f"] {
+        assert!(agreed(id).contains("profile-level-id=42e0"), "{id}");
     }
     assert!(agreed("f4001f").contains("VP8/90000"));
 }
@@ -151,6 +156,35 @@ fn a_first_keyframe_without_its_first_packet_is_counted_and_another_is_asked_for
     assert_eq!(pictures(&pair), Vec::from_iter((0..10).map(|it| Some(it).filter(|&it| it >= 5))));
 }
 
+#[test]
+fn a_stream_that_ends_while_its_first_packets_wait_is_whole() {
+    for is_by_sender in [false, true] {
+        let mut pair = Offered::new(Rtc::builder()).connect();
+        film(&mut pair, 0..2, |it| it == 0);
+        hang_up(&mut pair, is_by_sender);
+        assert_eq!(pictures(&pair), [Some(0), Some(1)]);
+    }
+}
+
+#[test]
+fn parameter_sets_may_come_as_a_picture_of_their_own() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    pair.send(false, 0, true, PARAMETER_SETS);
+    pair.send(false, 0, true, &[0x65, 0x88, 0x80]);
+    film(&mut pair, 1..10, |_| false);
+    assert_eq!(pictures(&pair), Vec::from_iter((0..10).map(Some)));
+}
+
+fn hang_up(pair: &mut Pair, is_by_sender: bool) {
+    match is_by_sender {
+        true => pair.rtc.close().unwrap(),
+        false => pair.session.close(),
+    }
+    pair.settle();
+    pair.wait(3 * INTERVAL);
+    assert_eq!(pair.ending, Some(Ending::Closed));
+}
+
 /// What a session gives of 20 pictures, of which some are `lost` for good just before either end hangs up.
 fn end_after_losing(lost: &[u8], is_by_sender: bool) -> Vec<Option<u8>> {
     let mut pair = Offered::new(Rtc::builder()).connect();
@@ -164,12 +198,7 @@ fn end_after_losing(lost: &[u8], is_by_sender: bool) -> Vec<Option<u8>> {
         });
         film(&mut pair, number..number + 1, |it| it == 0);
     }
-    match is_by_sender {
-        true => pair.rtc.close().unwrap(),
-        false => pair.session.close(),
-    }
-    pair.settle();
-    assert_eq!(pair.ending, Some(Ending::Closed));
+    hang_up(&mut pair, is_by_sender);
     pictures(&pair)
 }
 
