@@ -130,8 +130,10 @@ pub struct PageBuilder {
     next_from_ms: Option<u64>,
     events: Vec<Event>,
     stays: u64,
-    /// Whether something has ended without its relay's word, and no late usage has come since.
+    /// Whether it has ended without some relay's word, and no late usage has come since.
     is_unheard: bool,
+    /// Those whose stays have ended so, and for whom none has come.
+    unheard: BTreeSet<u64>,
     /// One more than the page takes, which shows that there is a next.
     viewers: BTreeMap<u64, Viewer>,
     /// The names of those who have rows in its minutes, and of the latest to come, who may get some.
@@ -156,6 +158,7 @@ impl PageBuilder {
             events,
             stays,
             is_unheard: false,
+            unheard: BTreeSet::new(),
             viewers,
             names,
             newcomers,
@@ -214,6 +217,7 @@ impl PageBuilder {
     }
 
     fn on_addition(&mut self, Addition { id, viewer, seconds, joined_ms, .. }: Addition) {
+        self.unheard.remove(&id);
         if let Some(joined_ms) = joined_ms {
             self.stays += 1;
             self.note(&Arrival { id, viewer, joined_ms, ..Arrival::default() });
@@ -222,7 +226,7 @@ impl PageBuilder {
     }
 
     fn on_departure(&mut self, stay: Departure) {
-        self.is_unheard |= stay.unheard;
+        self.unheard.extend(stay.unheard.then_some(stay.arrival.id));
         if let Some(viewer) = self.note(&stay.arrival) {
             viewer.is_present = false;
             viewer.seconds += stay.seconds;
@@ -294,7 +298,7 @@ impl PageBuilder {
             stays,
             viewers,
             next,
-            may_be_short: may_be_short || self.is_unheard,
+            may_be_short: may_be_short || self.is_unheard || !self.unheard.is_empty(),
         }
     }
 

@@ -345,6 +345,24 @@ fn a_page_says_that_it_may_be_short_while_a_relay_has_yet_to_report() {
 }
 
 #[test]
+fn a_page_may_be_short_until_the_last_of_two_relays_has_reported() {
+    let may_be_short = |events: &[Event]| {
+        let mut visits = Visits::default();
+        events.iter().for_each(|event| visits.add(event));
+        let mut page = PageBuilder::new(visits.0.remove(0), Selection::default());
+        events.iter().for_each(|event| page.add(event.clone()));
+        page.finish(false).may_be_short
+    };
+    let mut cluster = one_call();
+    cluster.viewer(8, 0, (1, 46), Some(true));
+    cluster.cut(&[0, 1], (7, 600)).cut(&[0], (600, 700));
+    assert!(
+        types(&cluster.events).contains(&json!("usage.added")) && may_be_short(&cluster.events)
+    );
+    assert!(!may_be_short(&cluster.run_to(800).events));
+}
+
+#[test]
 fn a_relay_that_everyone_has_left_revives_nothing_when_it_returns() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1], (1, 5), false);
