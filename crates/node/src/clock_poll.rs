@@ -7,12 +7,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use axum::http::Uri;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use panorelay_proto::member::Member;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wall_clock::{agree, median_bounds};
-use panorelay_transport::wall_clock::{WALL_CLOCK, machine_setting, since_boot};
+use panorelay_transport::wall_clock::{WALL_CLOCK, machine_date, machine_setting, since_boot};
 use tokio::time::{Instant, sleep};
 
 use crate::http::Client;
@@ -24,6 +25,8 @@ use crate::{pins, vital};
 /// Where a relay tells its machine's clock, in microseconds since 1970. It needs no token, which could have
 /// expired by that clock.
 pub(crate) const PATH: &str = "/clock";
+/// Asks for the cluster's date too, which then follows on a second line if most clocks have agreed on it.
+const QUERY: &str = "agreed";
 /// In a larger cluster so many other machines are drawn for each poll. Four wrong clocks could outvote the rest.
 const MAX_ASKED: usize = 6;
 /// A clock is read halfway through its request, so it is misread by at most half of this.
@@ -76,16 +79,17 @@ impl ClockPoll {
             return;
         }
         let mut answers = FuturesUnordered::from_iter(voters.iter().map(|it| self.read(it)));
-        let mut readings = vec![None; voters.len()];
+        let (mut readings, mut told) = (vec![None; voters.len()], None);
         for index in 0..readings.len() {
-            readings[index] = answers.next().await.flatten();
+            let (reading, agreed) = answers.next().await.flatten().unzip();
+            (readings[index], told) = (reading, told.or(agreed.flatten()));
             // No later answer could change that.
             if finding(self.own, &readings) == Finding::Right {
                 break;
             }
         }
         drop(answers);
-        WALL_CLOCK.set(Some(WALL_CLOCK.estimate().revised(self.own, &readings)));
+        WALL_CLOCK.set(Some(WALL_CLOCK.estimate().revised(self.own, &readings).or_told(told)));
         self.report(finding(self.own, &readings));
     }
 
@@ -98,13 +102,17 @@ impl ClockPoll {
         }
     }
 
-    /// The setting of a relay's machine's clock.
-    async fn read(&self, relay: &Member) -> Option<TimeDelta> {
+    /// The setting of a relay's machine's clock, and the one that it goes by if most clocks have agreed on that.
+    async fn read(&self, relay: &Member) -> Option<(TimeDelta, Option<TimeDelta>)> {
         let address = SocketAddr::new(relay.host, relay.web.as_ref()?.http_port);
         let asked = since_boot();
-        let date = TimeDelta(self.client.get(address, PATH).await.ok()?.trim().parse().ok()?);
+        let answer = self.client.get(address, &format!("{PATH}?{QUERY}")).await.ok()?;
         let halfway = asked + (since_boot() - asked) * 0.5;
-        (TimeDelta::ZERO..MAX_DATE).contains(&date).then(|| date - halfway)
+        let mut settings = answer.lines().map(|line| {
+            let date = TimeDelta(line.parse().ok()?);
+            (TimeDelta::ZERO..MAX_DATE).contains(&date).then(|| date - halfway)
+        });
+        Some((settings.next()??, settings.next().flatten()))
     }
 
     fn report(&mut self, finding: Finding) {
@@ -118,11 +126,19 @@ impl ClockPoll {
                 "this machine's clock is wrong, so the cluster's is used: run NTP"
             ),
             Finding::Undecided => tracing::warn!(
-                "the machines' clocks differ, and too few answer to tell which is right, so the later is used: run NTP"
+                "the machines' clocks differ, and too few answer to tell which is right, so dates may be wrong: run NTP"
             ),
             Finding::Unknown | Finding::Right => {}
         }
     }
+}
+
+/// What a relay answers at [`PATH`].
+pub(crate) async fn tell(uri: Uri) -> String {
+    let estimate = WALL_CLOCK.estimate();
+    let is_told = estimate.is_borne_out && uri.query() == Some(QUERY);
+    let dates = [Some(machine_date()), is_told.then(|| since_boot() + estimate.setting)];
+    dates.iter().flatten().map(|it| format!("{}\n", it.0)).collect()
 }
 
 fn finding(own: TimeDelta, readings: &[Option<TimeDelta>]) -> Finding {

@@ -5,7 +5,7 @@
 //!
 //! The clocks that have been read place the median within an interval, as in Marzullo's algorithm. That is a
 //! point if an odd number have all answered. It is wide if two clocks differ and no third one decides. Until it has
-//! once been a point, a node goes by the median of the clocks that answer.
+//! once been a point, a node goes by the date of another for which it has, or else by the median of the clocks that answer.
 
 use std::ops::{Add, Sub};
 
@@ -69,32 +69,50 @@ pub struct Estimate {
     pub setting: TimeDelta,
     /// Whether most clocks have ever agreed on it. It is then carried on while too few answer.
     pub is_borne_out: bool,
+    /// Until they have, how far ahead the latest clock is that has answered. Its node may be going by that.
+    pub lead: TimeDelta,
 }
 
 impl Estimate {
     /// The estimate of a node that has only this one clock to go by.
     pub fn of(setting: TimeDelta) -> Self {
-        Self { setting, is_borne_out: false }
+        Self { setting, is_borne_out: false, lead: TimeDelta::ZERO }
+    }
+
+    /// The estimate of a node that knows most clocks to have agreed on this setting.
+    pub fn agreed(setting: TimeDelta) -> Self {
+        Self { is_borne_out: true, ..Self::of(setting) }
+    }
+
+    /// This one, unless no majority has borne it out and another node has `told` of a setting that one has. Two
+    /// nodes that hear each other would otherwise go by different dates, and refuse each other's tokens.
+    pub fn or_told(self, told: Option<TimeDelta>) -> Self {
+        match told.filter(|_| !self.is_borne_out) {
+            Some(told) if agree(told, self.setting) => Self::agreed(self.setting),
+            Some(setting) => Self::agreed(setting),
+            None => self,
+        }
     }
 
     /// The estimate once the node has read its `own` machine's clock and has asked `others`, of which some may
     /// be silent.
     pub fn revised(self, own: TimeDelta, others: &[Option<TimeDelta>]) -> Self {
-        let bounds = median_bounds(own, others);
+        let (bounds, heard) = (median_bounds(own, others), sorted(own, others));
         let is_borne_out = self.is_borne_out || bounds.is_some_and(|it| agree(it.0, it.1));
         let (earliest, latest) = match bounds {
             Some(bounds) if is_borne_out => bounds,
             None if is_borne_out => return self,
-            // Of two clocks the later prevails, since the earlier would let expired tokens in.
-            _ => {
-                let heard = sorted(own, others);
-                (heard[heard.len() / 2], heard[heard.len() / 2])
-            }
+            // In a tie a node keeps its own clock. To follow another would give that one two votes on what expires.
+            _ => (heard[(heard.len() - 1) / 2], heard[heard.len() / 2]),
         };
         let last = if self.is_borne_out { self.setting } else { own };
         let possible = earliest - TOLERANCE..=latest + TOLERANCE;
         let setting = [last, own].into_iter().find(|it| possible.contains(it));
-        Self { setting: setting.unwrap_or(last.clamp(earliest, latest)), is_borne_out }
+        let setting = setting.unwrap_or(last.clamp(earliest, latest));
+        match is_borne_out {
+            true => Self::agreed(setting),
+            false => Self { lead: heard[heard.len() - 1] - setting, ..Self::of(setting) },
+        }
     }
 }
 
@@ -132,7 +150,7 @@ mod tests {
     /// The setting in minutes of a node that a majority had given the `last`, or that has just started.
     fn revised(last: Option<i64>, own: i64, others: &[i64]) -> i64 {
         let others = Vec::from_iter(others.iter().map(|&it| (it != SILENT).then(|| minutes(it))));
-        let last = Estimate { setting: minutes(last.unwrap_or(own)), is_borne_out: last.is_some() };
+        let last = last.map_or(Estimate::of(minutes(own)), |it| Estimate::agreed(minutes(it)));
         last.revised(minutes(own), &others).setting.0 / minutes(1).0
     }
 
@@ -165,17 +183,32 @@ mod tests {
     }
 
     #[test]
-    fn two_clocks_that_have_never_agreed_both_go_by_the_later() {
-        assert_eq!([revised(None, 0, &[60]), revised(None, 60, &[0])], [60, 60]);
+    fn two_clocks_that_have_never_agreed_each_stand_and_know_of_the_later() {
+        for (own, other, lead) in [(0, 60, 60), (60, 0, 0)] {
+            let it = Estimate::of(minutes(own)).revised(minutes(own), &[Some(minutes(other))]);
+            assert_eq!(it, Estimate { lead: minutes(lead), ..Estimate::of(minutes(own)) });
+        }
     }
 
     #[test]
-    fn a_clock_that_was_followed_for_want_of_a_third_is_left_once_that_answers() {
+    fn a_clock_that_has_been_outvoted_counts_for_nothing_when_a_right_one_falls_silent() {
         let (right, fast) = (minutes(0), Some(minutes(60)));
         let unsure = Estimate::of(right).revised(right, &[fast, None]);
         let sure = unsure.revised(right, &[fast, Some(right)]);
-        assert_eq!(sure, Estimate { setting: right, is_borne_out: true });
+        assert_eq!(sure, Estimate::agreed(right));
         assert_eq!(sure.revised(right, &[fast, None]), sure);
+    }
+
+    #[test]
+    fn a_node_that_restarts_beside_one_other_takes_the_date_that_most_clocks_had_agreed_on() {
+        let agreed = Estimate::agreed(minutes(0));
+        for (own, other) in
+            [(60, 0), (-60, 0), (0, 60), (0, -60)].map(|it| (minutes(it.0), minutes(it.1)))
+        {
+            let started = Estimate::of(own).revised(own, &[Some(other), None]);
+            assert_eq!(started.or_told(Some(agreed.setting)), agreed);
+            assert_eq!(agreed.revised(other, &[Some(own), None]).or_told(Some(own)), agreed);
+        }
     }
 
     /// Every cluster of up to five clocks that are slow, right or fast, with any of them silent.
@@ -192,7 +225,7 @@ mod tests {
                     kinds.map(|kind| all().filter(|&&it| it == kind).count());
                 let started = revised(None, own, &others);
                 assert!(right <= slow + fast || started == 0, "{own} {others:?}");
-                assert!(slow > right + fast || started >= 0, "{own} {others:?}");
+                assert!(slow + fast > right || own != 0 || started == 0, "{own} {others:?}");
                 if slow + fast < right + silent {
                     assert_eq!(revised(Some(0), own, &others), 0, "{own} {others:?}");
                 }

@@ -29,8 +29,11 @@ impl Bearer {
 }
 
 impl Keys {
-    /// A token for this node's own use, with rights in one call or in every call.
+    /// A token for this node's own use, with rights in one call or in every call. It has this `life`
+    /// also at a node whose clock is ahead, while no majority has told either the date.
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
+        let lead = Duration::from_micros(self.clock.estimate().lead.0.max(0) as u64);
+        let life = life.saturating_add(lead);
         self.issue_to(
             Bearer::default(),
             &call.cloned().map_or(Scope::Every, Scope::Call),

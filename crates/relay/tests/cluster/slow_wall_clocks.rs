@@ -4,8 +4,6 @@ use std::sync::atomic::Ordering;
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::units::TimeDelta;
-use panorelay_proto::wall_clock::Estimate;
 use panorelay_proto::wire::Reason;
 
 use crate::calls::ranked;
@@ -23,16 +21,6 @@ fn call(rank: usize, entry: usize) -> (World, RelayId) {
     world.add_camera(entry, take(1));
     world.run(3000);
     (world, slow)
-}
-
-/// Has a relay go by what it makes of its own clock and one right one, which is no majority.
-fn read_one_other_clock(world: &mut World, relay: RelayId) {
-    let mut behind_s = world.keys.behind_s.lock().unwrap();
-    let own = TimeDelta::secs(-(behind_s[&relay] as f64));
-    let setting = Estimate::of(own).revised(own, &[Some(TimeDelta::ZERO), None]).setting;
-    behind_s.insert(relay, (-setting.as_ms() / 1000.0) as u64);
-    drop(behind_s);
-    world.run(1000);
 }
 
 #[test]
@@ -53,7 +41,6 @@ fn a_camera_and_a_viewer_whose_tokens_have_expired_come_back_after_a_wall_clock_
 fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
     for rank in 0..3 {
         let (mut world, slow) = call(rank, 0);
-        read_one_other_clock(&mut world, slow);
         let first = knock(&mut world, slow.0, LINK).ticket(&world);
         world.keys.expired.store(true, Ordering::Relaxed);
         let mut tickets = vec![first.clone()];
@@ -67,6 +54,8 @@ fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
             let viewer = Puppet::join(&mut world, address, LINK, ticket);
             viewer.watch(&mut world, 500);
             assert_eq!(viewer.refusal(&world), None, "{rank}");
+            // A ticket that is past its date is admitted anew, which one viewer may not be in quick succession.
+            world.run(2000);
         }
     }
 }

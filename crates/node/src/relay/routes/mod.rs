@@ -22,7 +22,6 @@ use tokio::time::{Instant, sleep};
 use super::control::Control;
 use crate::http::{Entry, Page, Room, Routers, WebSocketRoom, allow_all_files, files_of, serve};
 use crate::origin::require_local;
-use crate::wall_clock::machine_date;
 
 /// Enough that a browser can still get in when some relays are dead.
 const MAX_ENTRIES: usize = 4;
@@ -47,7 +46,7 @@ pub(super) fn spawn(
     let (has_keys, websockets) = (control.keys().is_some(), WebSocketRoom::new(1));
     let dated = middleware::from_fn_with_state(control.clone(), await_date);
     let mut private = probes
-        .route(crate::clock_poll::PATH, get(async || format!("{}\n", machine_date().0)))
+        .route(crate::clock_poll::PATH, get(crate::clock_poll::tell))
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
         .merge(operator::routes(&control, sync_log))
