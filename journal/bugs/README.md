@@ -773,6 +773,8 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [An expired ticket excused a token that had just expired](an-expired-ticket-excused-an-expired-token.md): doors-11
 - [The next visit's guide got the last pictures of an unrecorded visit](the-next-guide-got-the-last-visits-pictures.md): doors-13
 - [Requests for seats went round between the homes for ever](requests-went-round-between-the-homes.md): edge-1, edge-2
+- [A sleep erased a spooled visit](a-sleep-erased-a-spooled-visit.md): erase-1, erase-4
+- [Deleted pictures returned after a pause](deleted-pictures-returned-after-a-pause.md): erase-2
 - [Deleting a call erased what had arrived](deleting-a-call-erased-what-had-arrived.md): feed-1
 - [A stream went on across an end](a-stream-went-on-across-an-end.md): feed-2, feed-14
 - [A tiler's drain cut off a silent camera](a-tilers-drain-cut-off-a-silent-camera.md): feed-3
@@ -790,6 +792,8 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A replay ended early in silence](a-replay-ended-early-in-silence.md): leads-5
 - [A newcomer heard talk from before an unlocking](a-newcomer-heard-talk-that-relays-had-held.md): leads-6
 - [A call's end erased the last second that a front had](an-end-erased-a-fronts-last-second.md): leads-10
+- [A visit's page stopped saying that it may be short](a-page-stopped-saying-that-it-may-be-short.md): ledger-1
+- [Usage is dropped if relays restart between two losses of the catalog](a-second-loss-drops-usage.md): ledger-3 (open)
 - [Deleting a note erased another](deleting-a-note-erased-another.md): notes-1
 - [A listing lacked the notes in the bucket](a-listing-lacked-the-notes-in-the-bucket.md): notes-2, notes-13, ops-2
 - [A newcomer was sent notes of an earlier visit, and deleted ones](a-newcomer-was-sent-notes-that-it-may-not-read.md): notes-3
@@ -825,13 +829,18 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A corrected note was saved twice, and a cancelled one once](a-corrected-note-was-saved-twice.md): screens-6
 - [A draft ended with its player](a-draft-ended-with-its-player.md): screens-7
 - [A transparent picture turned black](a-transparent-picture-turned-black.md): screens-10
+- [A deleted recording had an empty report](a-deleted-recording-had-an-empty-report.md): screens-15
 - [A guest could pass for the guide, and the guide for a guest](a-guest-could-pass-for-the-guide.md): screens-23
+- [Relays with two dates shut each other out](relays-with-two-dates-shut-each-other-out.md): seats-1
+- [One fast clock erased recordings](one-fast-clock-erased-recordings.md): seats-2, seats-3
 - [The npm package could not be bundled](the-npm-package-could-not-be-bundled.md): site-1
 - [A report's links could rewrite its notes, and outlasted every revocation](a-reports-links-could-rewrite-its-notes.md): site-2, site-7, screens-2
 - [A guide's stay ended at a change of relay](a-guides-stay-ended-at-a-change-of-relay.md): site-3
 - [A close did not end the wait for a bill](a-close-did-not-end-the-wait-for-a-bill.md): site-5
 - [A new take emptied the notes](a-new-take-emptied-the-notes.md): site-6, screens-5
 - [Each stall of etcd leaked a connection](each-stall-of-etcd-leaked-a-connection.md): site-11
+- [WHIP lost a stream that ended while its first packets waited](whip-lost-a-very-short-stream.md): spools-1
+- [WHIP never began a stream whose parameter sets came apart](whip-never-began-with-separate-parameter-sets.md): spools-2
 - [A deletion erased a running recording](a-deletion-erased-a-running-recording.md): takes-1, takes-3, takes-8
 - [Deleting one recording stopped the saving of every call](one-deletion-stopped-all-saving.md): takes-4
 - [One damaged disk ended the confirmation of a running take](one-damaged-disk-ended-confirmation.md): takes-5

@@ -189,6 +189,11 @@ class Etcd:
             errors="replace",
         )
 
+    def lose(self):
+        self.stop()
+        shutil.rmtree(self.folder)
+        self.start()
+
 
 class Owner:
     """What the owner of a cluster or of `serve` does, by the API and the commands."""
