@@ -2,8 +2,10 @@
 
 use rustix::process::Signal;
 
+use super::backlogs::{counts, film, has_numbered, numbered, part, sending};
 use super::*;
 use crate::cameras::{ffmpeg, shaded};
+use crate::ingest::gated_path;
 
 const PICTURES: usize = 400;
 
@@ -41,6 +43,31 @@ fn standbys_take_over_from_tilers_that_die_hang_or_drain_and_each_picture_is_rec
     super::pool::await_saving(&service, &["ingest0", "ingest2", "ingest4"]);
     let numbers = service.exported_shades().into_iter().map(|it| usize::from(it - 16) / 8);
     assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..PICTURES).map(|it| it % 25)));
+}
+
+#[test]
+fn a_standby_takes_over_although_its_front_has_not_heard_that_it_is_warm() {
+    let (service, gate) = (Service::new(), tempfile::TempDir::new().unwrap());
+    let standby = service.ingest_on(&gated_path(gate.path()), "standby", "--cores 2");
+    let [front, tiler] = [("front", "--cores 0"), ("tiler", "--cores 8")]
+        .map(|(name, cores)| service.ingest_with(name, cores));
+    eventually("it knows its peers", || front.status()["peers_free_cores"] == 10.0);
+    let asked = json!({ "name": "site", "record": true, "standby": true });
+    let url = front.url("rtmp", text(&service.ask(0, "POST calls", asked)["stream_key"]));
+    let clip = numbered(100, false);
+    let mut camera = sending(&url, &part(&clip, 0..30).concat());
+    let log = service.etcd.folder.path().join("standby/site");
+    eventually("it is sent the stream", || log.exists());
+    film(&mut camera, &clip, 30..45);
+    counts(&tiler, "saved", 35);
+    drop(tiler);
+    film(&mut camera, &clip, 45..60);
+    std::fs::write(gate.path().join("open"), "").unwrap();
+    film(&mut camera, &clip, 60..100);
+    drop(camera.0.stdin.take());
+    super::pool::await_saving(&service, &["front"]);
+    assert_eq!(standby.status()["takeovers"], 1);
+    has_numbered(&service, 100);
 }
 
 #[test]

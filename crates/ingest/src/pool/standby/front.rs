@@ -127,11 +127,12 @@ impl Standby {
         Seat::Empty
     }
 
-    /// Makes it the live tiler in place of one that has `left`, if it is warm. Either way there is no standby then.
+    /// Makes it the live tiler in place of one that has `left`. It need not be known to be warm, since it has a head
+    /// start on any other, and itself declines if it is far behind. Either way there is no standby then.
     pub fn promote(&mut self, left: &Peer, terms: &Live) -> Option<(Peer, Link)> {
         self.pass_over(left);
         let is_promoted = match &self.seat {
-            Seat::Taken(_, link) => self.is_warm() && link.promote(terms),
+            Seat::Taken(_, link) => !link.tiler.is_closed() && link.promote(terms),
             _ => false,
         };
         if !is_promoted {

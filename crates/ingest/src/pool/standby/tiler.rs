@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use panorelay_media::{Advance, Input, Push, Sequel, Source};
 
 use super::super::wire::Live;
@@ -17,6 +17,8 @@ use crate::status::Incoming;
 const WARM_S: f64 = 2.0;
 /// One that is further behind than this is quicker to begin again.
 const MAX_BEHIND_S: f64 = 30.0;
+/// One that was not warm at its promotion declines if it has more than this to decode.
+const MAX_COLD_S: f64 = 10.0;
 
 /// A stream that this ingest stands by for.
 pub struct Standing {
@@ -60,7 +62,10 @@ impl Standing {
                 Advance::Ended => bail!("the stream has ended or changed"),
                 Advance::Stalled if log.is_promoted() => bail!("the stream has stalled"),
                 _ if input.behind_s() > MAX_BEHIND_S => bail!("it has fallen behind"),
-                _ if log.is_promoted() => {}
+                _ if log.is_promoted() => {
+                    let is_warm = self.registry.standing_of(&self.closer) == Some(true);
+                    ensure!(is_warm || input.behind_s() <= MAX_COLD_S, "it has not caught up");
+                }
                 _ => _ = self.reserve(Incoming { size: input.size(), ..incoming }, Some(&input))?,
             }
         }
