@@ -21,6 +21,9 @@ In each, something inferred that pictures were no longer needed: from the call's
 | | Readers exchange the ranks of one stream's takes | **Chosen.** It changes nothing stored, and lifts the limit on backlogs' numbers |
 | Is a recording whole? | The front says in the catalog that it has a backlog | Rejected. That word comes up to 2 s late |
 | | A spool has more, and the stream has a hole or no live camera | **Chosen.** Both are in the listing |
+| Which holes does a live recording wait for? | Any, since its own log is always in a spool | Chosen first, and wrong: [a camera's own gap](bugs/a-cameras-own-gap-stopped-exports.md) is never filled |
+| | The front tells the catalog up to which time all is saved | Rejected. That is a write for each call every 2 s |
+| | The front names the take up to which all is saved | **Chosen.** It changes once for each take, needs no new format, and only makes readers wait when it is late |
 | A tiler gives frames up | It hangs up at once | Rejected. While relays are down and spools are full, each new take would do the same |
 | | It hangs up once a later frame is saved | **Chosen** |
 

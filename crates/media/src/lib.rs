@@ -38,8 +38,8 @@ pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
     Account, Backlog, Balance, Claim, Container, Fisheye, Input, InputTakes, Loan, LogFolder,
-    LogSetup, LogWatch, NewLog, Opening, Optics, Original, Probe, Push, Receipt, Sequel, Share,
-    StreamLog, Unconfirmed, mpegts_loss_mark,
+    LogMarker, LogSetup, LogWatch, NewLog, Opening, Optics, Original, Probe, Push, Receipt, Sequel,
+    Share, StreamLog, Unconfirmed, mpegts_loss_mark,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::{Lineage, Provenance};

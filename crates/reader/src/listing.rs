@@ -186,7 +186,7 @@ impl Listing {
     /// Whether a stream lacks pictures between those of the kept takes that `counts`.
     pub fn has_hole(&self, counts: impl Fn(TakeId) -> bool) -> bool {
         let takes = self.kept().map(|it| &it.manifest).filter(|it| counts(it.take.id));
-        StreamTimes::have_hole(Vec::from_iter(takes.filter_map(StreamTimes::of)).iter())
+        !StreamTimes::holes(Vec::from_iter(takes.filter_map(StreamTimes::of)).iter()).is_empty()
     }
 
     /// Whether a saved take could exist that belongs on this page, and is not listed.

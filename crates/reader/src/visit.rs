@@ -10,10 +10,13 @@ use panorelay_proto::recording::{Extent, Manifest, PendingInput, SpooledInput, S
 use panorelay_proto::unit::TakeId;
 
 use crate::age::Age;
-use crate::listing::stream_times::StreamTimes;
+use crate::listing::stream_times::{Hole, StreamTimes};
 use crate::listing::{Copies, Listing};
 use crate::request::Request;
 use crate::take_name::TakeName;
+
+/// A stream may be this much older than its first live take, and have left nothing before that.
+const STARTING_MS: u64 = 5000;
 
 /// How a visit stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +76,8 @@ pub struct Visit {
     pub maker: Option<u64>,
     call_made_s: u64,
     is_imported: bool,
-    is_spooled: bool,
+    /// When each part of it that a spool has began. One that has a take's number has nothing before that take.
+    spooled_ms: Vec<u64>,
     has_camera: bool,
 }
 
@@ -152,7 +156,7 @@ pub fn expect_spooled(visits: &mut [Visit], SpooledInput { began_ms, term_ms }: 
         near.contains(began_ms) && term_ms.contains(&visit.began_ms())
     };
     let is_own = |it: &&mut Visit| if is_listed { it.has(take) } else { may_join(it) };
-    visits.iter_mut().filter(is_own).for_each(Visit::expect_spool);
+    visits.iter_mut().filter(is_own).for_each(|it| it.spooled_ms.push(*began_ms));
 }
 
 /// How much of these stretches repeats an earlier one.
@@ -179,7 +183,7 @@ impl Visit {
             is_imported: first.import_into(&listing.cluster).is_some(),
             maker: tag.maker(),
             call_made_s: tag.call_made_s,
-            is_spooled: false,
+            spooled_ms: Vec::new(),
             has_camera: false,
         }
     }
@@ -238,9 +242,13 @@ impl Visit {
         self.has_camera = true;
     }
 
-    /// Takes in that an ingest's spool has a part of it.
+    /// Takes in that an ingest's spool has a part of it, which may be any.
     pub fn expect_spool(&mut self) {
-        self.is_spooled = true;
+        self.spooled_ms.push(0);
+    }
+
+    fn is_spooled(&self) -> bool {
+        !self.spooled_ms.is_empty()
     }
 
     /// How it stands, for one who waits as long for a silent camera as relays do.
@@ -250,14 +258,14 @@ impl Visit {
 
     /// How it stands, for one who gives up a camera that has been silent for `patience`.
     pub fn state_after(&self, patience: Duration) -> State {
-        let is_unfinished = self.is_spooled || self.is_broken_off();
+        let is_unfinished = self.is_spooled() || self.is_broken_off();
         let is_open =
             |Age { is_over, is_stuck, quiet, .. }| !is_over && !is_stuck && quiet < patience;
         if self.has_camera && is_unfinished {
             State::Growing("end the call first")
         } else if self.ages().any(is_open) {
             State::Growing("its camera is there, or has only just gone and may come back")
-        } else if self.is_spool_active() {
+        } else if self.is_spool_heard() {
             State::Growing("an ingest has more of it in its spool")
         } else if self.doubt.is_some() || self.ages().any(|it| it.is_stuck) {
             State::InDoubt
@@ -279,18 +287,42 @@ impl Visit {
             it.saved_times.as_ref().is_some_and(|it| it.is_continued(self.saved_times()))
         };
         unended.peek().is_some()
-            && (!unended.all(is_continued) || StreamTimes::have_hole(self.saved_times()))
+            && (!unended.all(is_continued) || !StreamTimes::holes(self.saved_times()).is_empty())
     }
 
     /// Whether a spool has more of it, and is not yet taken to be silent.
+    fn is_spool_heard(&self) -> bool {
+        self.is_spooled() && self.quiet() < Duration::from_millis(MAX_PAUSE_MS)
+    }
+
+    /// Whether such a spool is at work on a hole, as far as can be told.
     pub fn is_spool_active(&self) -> bool {
-        self.is_spooled && self.quiet() < Duration::from_millis(MAX_PAUSE_MS)
+        self.is_spool_heard() && self.has_spooled_hole()
     }
 
     /// Whether a spool has more of it than is on its way from a live camera.
-    fn awaits_spool(&self) -> bool {
-        let is_live = self.parts.last().is_some_and(|it| it.is_written);
-        self.is_spooled && (!is_live || StreamTimes::have_hole(self.saved_times()))
+    pub(crate) fn awaits_spool(&self) -> bool {
+        let Some(live) = self.parts.last().filter(|it| it.is_written) else {
+            return self.is_spooled();
+        };
+        let is_earlier =
+            |&ms: &u64| !self.has(TakeId(ms)) && ms.saturating_add(STARTING_MS) < live.name.take.0;
+        self.spooled_ms.iter().any(is_earlier) || self.has_spooled_hole()
+    }
+
+    fn has_spooled_hole(&self) -> bool {
+        StreamTimes::holes(self.saved_times()).iter().any(|it| self.may_fill(it))
+    }
+
+    /// Whether a spool may have the pictures of a hole.
+    fn may_fill(&self, hole: &Hole) -> bool {
+        self.spooled_ms.iter().any(|&ms| {
+            let Some(at) = self.parts.iter().position(|it| it.name.take == TakeId(ms)) else {
+                return true;
+            };
+            let is_past = self.parts[at].saved_times.as_ref().is_some_and(|it| it.follows(hole));
+            !is_past && self.parts[at..].iter().any(|it| it.stream == Some(hole.stream))
+        })
     }
 
     /// Whether every take is over, and nothing is about to add to it.

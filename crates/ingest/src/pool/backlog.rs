@@ -94,7 +94,7 @@ impl Backlogs {
     /// Offers a part of the oldest backlog to one peer after another, and then to this ingest if it `tries_own`.
     /// False if none has saved it, and a smaller part would fare no better.
     async fn lend_one(&self, lessons: &mut Lessons, tries_own: bool) -> bool {
-        let (mut too_large, mut is_set_aside) = (None, false);
+        let (mut too_large, mut has_failed) = (None, false);
         let peers = self.peers(lessons).into_iter().map(Some);
         for tiler in peers.chain(tries_own.then_some(None)) {
             let Some(loan) = self.log.lend_backlog(lessons.part_bytes) else { return true };
@@ -103,12 +103,12 @@ impl Backlogs {
             match self.lend_to(tiler.as_ref(), loan).await {
                 Ok(()) => return true,
                 Err(Some((Trouble::Spool, loan))) => too_large = Some(loan.bytes()),
-                // Where two agree, the fault is the stream's.
-                Err(Some((Trouble::Decoder, loan))) if is_set_aside => {
+                // Peers may share a fault, so only this ingest's own failure shows that it is the stream's.
+                Err(Some((Trouble::Decoder, loan))) if has_failed && tiler.is_none() => {
                     loan.set_aside();
                     return true;
                 }
-                Err(Some((Trouble::Decoder, _))) => is_set_aside = true,
+                Err(Some((Trouble::Decoder, _))) => has_failed = true,
                 Err(None) => {}
             }
             lessons.failed.extend(address);
@@ -136,7 +136,7 @@ impl Backlogs {
         loan: Loan,
     ) -> Result<(), Option<(Trouble, Arc<Loan>)>> {
         let call = &self.admission.key.call;
-        let purpose = Purpose::Backlog { call: call.clone() };
+        let purpose = Purpose::Backlog { call: call.clone(), is_own: tiler.is_none() };
         let link = link::open(&self.registry, tiler, call, purpose, loan).await;
         let mut link = link.map_err(|_| None)?;
         tokio::select! {

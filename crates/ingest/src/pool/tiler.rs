@@ -97,7 +97,7 @@ pub async fn serve(
             take_live(&registry, front, &share, &key, protocol, offer)
         }
         Purpose::Standby { key } => take_standby(&registry, front, &share, &key),
-        Purpose::Backlog { call } => take_backlog(&registry, call, share),
+        Purpose::Backlog { call, is_own } => take_backlog(&registry, call, share, is_own),
     };
     let answer: Answer = taken.as_ref().map(drop).map_err(Refusal::to_string);
     // Even if the front has gone, the share is ended as any other.
@@ -168,6 +168,7 @@ fn take_backlog(
     registry: &Arc<Registry>,
     call: CallName,
     share: Share,
+    is_own: bool,
 ) -> Result<(Borrower, Writer), Refusal> {
     if registry.is_draining() {
         return Err(Refusal::Draining);
@@ -186,7 +187,7 @@ fn take_backlog(
     };
     std::thread::Builder::new().name("backlog".into()).spawn(keep).map_err(|_| Refusal::Busy)?;
     tracing::info!(%call, "recording a backlog that another tiler has not saved");
-    Ok((Borrower::new(registry, call, watch, false), writer))
+    Ok((Borrower { is_own, ..Borrower::new(registry, call, watch, false) }, writer))
 }
 
 /// A share that this ingest has taken.
@@ -195,6 +196,8 @@ struct Borrower {
     call: CallName,
     watch: Arc<LogWatch>,
     is_live: bool,
+    /// Whether this ingest is its front too.
+    is_own: bool,
 }
 
 impl Borrower {
@@ -203,7 +206,7 @@ impl Borrower {
             Some(spool) => spool.borrow(watch),
             None => watch.into(),
         };
-        Self { registry: registry.clone(), call, watch, is_live }
+        Self { registry: registry.clone(), call, watch, is_live, is_own: false }
     }
 
     async fn run(
@@ -264,6 +267,9 @@ impl Borrower {
                 return words.shutdown().await;
             }
             if is_whole && word.closed.is_some() && is_last {
+                if is_in_spool && word.trouble == Some(Trouble::Decoder) && !self.is_own {
+                    self.give_back().await?;
+                }
                 return words.shutdown().await;
             }
             tokio::select! {
@@ -276,6 +282,12 @@ impl Borrower {
 
     fn spool(&self) -> Option<&Spool> {
         self.registry.config.saving.spool.as_ref()
+    }
+
+    /// Removes a backlog that this ingest cannot record. It would keep its recording from being whole.
+    async fn give_back(&self) -> io::Result<()> {
+        let (spool, watch) = (self.spool().cloned(), self.watch.clone());
+        tokio::task::spawn_blocking(move || spool.map_or(Ok(()), |it| it.give_back(&watch))).await?
     }
 
     /// Whether the spool has nothing left to save of a backlog.

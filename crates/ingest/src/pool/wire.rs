@@ -42,6 +42,8 @@ pub enum Purpose {
     /// Only to be recorded. Its camera was admitted, whatever has become of its key since.
     Backlog {
         call: CallName,
+        /// Whether the tiler is the front itself. No other keeps a backlog that it cannot record.
+        is_own: bool,
     },
 }
 

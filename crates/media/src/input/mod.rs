@@ -35,8 +35,8 @@ pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::{NewLog, Push};
 pub use self::push::Balance;
 pub use self::stream_log::{
-    Backlog, Claim, Loan, LogFolder, LogSetup, LogWatch, Opening, Receipt, Share, StreamLog,
-    Unconfirmed,
+    Backlog, Claim, Loan, LogFolder, LogMarker, LogSetup, LogWatch, Opening, Receipt, Share,
+    StreamLog, Unconfirmed,
 };
 pub use self::take::{Input, Sequel};
 pub use self::takes::InputTakes;

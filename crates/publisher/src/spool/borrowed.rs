@@ -10,6 +10,7 @@ use panorelay_media::LogWatch;
 use panorelay_proto::call::CallName;
 
 use super::folder::{Spool, is_of_share, list};
+use super::streams::{adopt, remove};
 
 impl Spool {
     /// Has a share count as its front's for as long as the result lives.
@@ -33,5 +34,17 @@ impl Spool {
     /// Whether this process has found that it cannot record a backlog.
     pub fn has_set_aside(&self, backlog: &LogWatch) -> bool {
         self.set_aside.lock().iter().any(|it| is_of_share(it, backlog))
+    }
+
+    /// Removes the log of such a backlog, since its front keeps that for another tiler.
+    pub fn give_back(&self, backlog: &LogWatch) -> io::Result<()> {
+        let folder = backlog.folder().filter(|it| self.set_aside.lock().contains(*it));
+        if let Some(folder) = folder
+            && let Some(_lock) = adopt(folder)?
+        {
+            remove(folder)?;
+            self.set_aside.lock().remove(folder);
+        }
+        Ok(())
     }
 }

@@ -1,13 +1,13 @@
 //! Where a spool is, and how large it may get.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{env, io};
 
-use panorelay_media::{Backlog, LogWatch};
+use panorelay_media::{Backlog, LogMarker, LogWatch};
 use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 
@@ -33,6 +33,8 @@ pub struct Spool {
     pub(super) cluster: Arc<Mutex<MetCluster>>,
     /// The shares whose fronts still hear of them.
     pub(super) borrowed: Arc<Mutex<Vec<Weak<LogWatch>>>>,
+    /// The logs that this process has begun.
+    pub(super) markers: Arc<Mutex<Vec<LogMarker>>>,
 }
 
 /// The cluster that this process's own takes have last met.
@@ -41,7 +43,7 @@ pub(super) struct MetCluster {
     /// Its random numbers.
     pub ids: Vec<u64>,
     /// The folder of each log that this process writes, and the numbers that it has been given.
-    pub logs: std::collections::BTreeMap<PathBuf, Vec<u64>>,
+    pub logs: BTreeMap<PathBuf, Vec<u64>>,
 }
 
 /// In a log's folder: the random numbers of its cluster, once a take has met that.
@@ -80,6 +82,7 @@ impl Spool {
             foreign: Arc::default(),
             cluster: Arc::default(),
             borrowed: Arc::default(),
+            markers: Arc::default(),
         })
     }
 
@@ -97,6 +100,7 @@ impl Spool {
             foreign: Arc::default(),
             cluster: Arc::default(),
             borrowed: Arc::default(),
+            markers: Arc::default(),
         }
     }
 
@@ -111,14 +115,19 @@ impl Spool {
         list(&self.folder).unwrap_or_default().into_iter().filter_map(name).collect()
     }
 
-    /// When each take and stream of a call that is still to be saved began, in milliseconds since 1970. It leaves
-    /// out those that [a front answers for](Self::borrow).
+    /// When each take and stream of a call that is still to be saved began, in milliseconds since 1970. A stream
+    /// that is recorded up to one of its takes begins with that. It leaves out those that
+    /// [a front answers for](Self::borrow).
     pub fn beginnings_ms(&self, call: &CallName) -> Vec<u64> {
+        // What a log no longer has is in a take's folder by then, so the logs are asked first.
+        let caught_up =
+            BTreeMap::from_iter(self.markers.lock().iter().filter_map(LogMarker::caught_up_take));
         let mut folders = list(&self.folder.join(call.as_str())).unwrap_or_default();
         folders.retain(|it| !self.foreign.lock().contains(it) && !Backlog::is_ruled_out(it));
         let shares = Vec::from_iter(self.borrowed.lock().iter().filter_map(Weak::upgrade));
         folders.retain(|it| !shares.iter().any(|share| is_of_share(it, share)));
-        folders.iter().filter_map(|it| take_number(it).or_else(|| stream_began_ms(it))).collect()
+        let take = |it: &PathBuf| take_number(it).or(caught_up.get(it).map(|take| take.0));
+        folders.iter().filter_map(|it| take(it).or_else(|| stream_began_ms(it))).collect()
     }
 
     /// The folders of a call's takes and streams that this process has found it cannot save.

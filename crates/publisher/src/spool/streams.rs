@@ -67,7 +67,10 @@ impl Spool {
         let path = self.folder().join(call.as_str()).join(name);
         let folder =
             NewLog { spool: self.clone(), path, destination, unchecked_key, lock: OnceLock::new() };
-        StreamLog::start(folder, setup)
+        let (log, mut markers) = (StreamLog::start(folder, setup)?, self.markers.lock());
+        markers.retain(|it| !it.is_gone());
+        markers.push(log.marker());
+        Ok(log)
     }
 }
 
@@ -251,7 +254,7 @@ fn encode_backlog(
 }
 
 /// Locks a log, unless another process has it, is still making it, or has removed it.
-fn adopt(folder: &Path) -> io::Result<Option<File>> {
+pub(super) fn adopt(folder: &Path) -> io::Result<Option<File>> {
     let path = folder.join(STREAM_STATE_FILE);
     let lock = match File::open(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -263,7 +266,7 @@ fn adopt(folder: &Path) -> io::Result<Option<File>> {
     }
 }
 
-fn remove(folder: &Path) -> io::Result<()> {
+pub(super) fn remove(folder: &Path) -> io::Result<()> {
     // Half a log could be taken for one with a backlog.
     fs::remove_file(folder.join(STREAM_STATE_FILE))?;
     fs::remove_dir_all(folder)?;

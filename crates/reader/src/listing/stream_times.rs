@@ -11,10 +11,18 @@ use panorelay_proto::recording::{Manifest, StreamId};
 /// Times that are further apart than this are of different connections.
 const LONGEST_CONNECTION_S: f64 = 1e6;
 
+/// Pictures that a stream lacks between two that are saved. Its camera may never have sent them.
+pub struct Hole {
+    pub stream: StreamId,
+    end_s: f64,
+}
+
 /// The times that one take has saved.
 #[derive(Clone, Debug, PartialEq)]
 pub struct StreamTimes {
     stream: StreamId,
+    /// The time of its first frame, saved or not.
+    start_s: f64,
     /// In order. There is at least one.
     runs_s: Vec<Range<f64>>,
     /// A smaller gap than this has no picture.
@@ -32,6 +40,7 @@ impl StreamTimes {
             |it: Range<_>| take.stream_time_s(it.start)..take.stream_time_s(it.end - 1) + frame_s;
         Some(Self {
             stream,
+            start_s: take.stream_time_s(0),
             runs_s: take.saved.runs().map(times_s).collect(),
             slack_s: 0.75 * frame_s,
             is_ended_by_camera: take.is_ended_by_camera(),
@@ -45,23 +54,30 @@ impl StreamTimes {
         runs_s.any(|it| it.start < end_s + self.slack_s && end_s + self.slack_s < it.end)
     }
 
-    /// Whether a stream lacks pictures between those that these takes have.
-    pub fn have_hole<'a>(takes: impl Iterator<Item = &'a Self>) -> bool {
+    /// Whether a hole in its stream ends before it begins.
+    pub fn follows(&self, hole: &Hole) -> bool {
+        hole.stream == self.stream && hole.end_s < self.start_s + self.slack_s
+    }
+
+    /// Where streams lack pictures between those that these takes have.
+    pub fn holes<'a>(takes: impl Iterator<Item = &'a Self>) -> Vec<Hole> {
         let mut runs =
             Vec::from_iter(takes.flat_map(|it| it.runs_s.iter().map(move |run| (it, run))));
         runs.sort_by(|a, b| a.0.stream.cmp(&b.0.stream).then(a.1.start.total_cmp(&b.1.start)));
-        runs.chunk_by(|a, b| a.0.stream == b.0.stream).any(|of_stream| {
+        let mut holes = Vec::new();
+        for of_stream in runs.chunk_by(|a, b| a.0.stream == b.0.stream) {
             let mut last = of_stream[0];
-            of_stream.iter().any(|&(take, run_s)| {
+            for &(take, run_s) in of_stream {
                 let gap_s = run_s.start - last.1.end;
                 let is_hole = match gap_s > LONGEST_CONNECTION_S {
                     true => !last.0.is_ended_by_camera,
                     false => gap_s > take.slack_s.max(last.0.slack_s),
                 };
+                holes.extend(is_hole.then_some(Hole { stream: take.stream, end_s: run_s.start }));
                 last = if run_s.end > last.1.end { (take, run_s) } else { last };
-                is_hole
-            })
-        })
+            }
+        }
+        holes
     }
 }
 
@@ -86,10 +102,13 @@ pub fn ranks_in_order(takes: &[Manifest]) -> Vec<Option<u64>> {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_catalog::Terms;
+    use panorelay_proto::recording::VisitTag;
     use panorelay_proto::take::Take;
     use panorelay_proto::unit::TakeId;
 
     use super::*;
+    use crate::{Listing, expect_spooled};
 
     /// An ended take of ten frames a second.
     fn take(number: u64, stream: u8, times_s: Range<u64>) -> Manifest {
@@ -106,7 +125,40 @@ mod tests {
     }
 
     fn have_hole(takes: &[Manifest]) -> bool {
-        StreamTimes::have_hole(Vec::from_iter(takes.iter().filter_map(StreamTimes::of)).iter())
+        let takes = Vec::from_iter(takes.iter().filter_map(StreamTimes::of));
+        !StreamTimes::holes(takes.iter()).is_empty()
+    }
+
+    /// Whether a visit whose last take is live waits for a spool that has input from this date.
+    fn awaits(takes: &[Manifest], spooled_ms: u64) -> bool {
+        let mut listing = Listing::default();
+        for take in takes {
+            let is_live = Some(take) == takes.last();
+            let take = Manifest {
+                ended: take.ended.filter(|_| !is_live),
+                rank: Some(take.take.id.0),
+                visit: Some(VisitTag { id: 1, ..VisitTag::default() }),
+                ..take.clone()
+            };
+            listing.merge(&take).has_camera = is_live;
+        }
+        let mut visits = listing.visits(0, &|_| Terms::default());
+        expect_spooled(&mut visits, &Terms::default().spooled_at(spooled_ms));
+        visits[0].awaits_spool()
+    }
+
+    #[test]
+    fn a_live_recording_waits_only_for_holes_that_a_spool_may_fill() {
+        let takes = [take(10_000, 0, 0..1), take(12_000, 0, 2..3)];
+        assert_eq!([9000, 10_000, 12_000].map(|it| awaits(&takes, it)), [true, true, false]);
+        let takes = [&takes[..], &[take(14_000, 1, 0..1)]].concat();
+        assert_eq!([10_000, 14_000].map(|it| awaits(&takes, it)), [true, false]);
+    }
+
+    #[test]
+    fn a_live_recording_waits_for_a_spool_that_has_its_start() {
+        let takes = [take(13_000, 0, 12..13)];
+        assert_eq!([1000, 12_500, 13_000].map(|it| awaits(&takes, it)), [true, false, false]);
     }
 
     #[test]

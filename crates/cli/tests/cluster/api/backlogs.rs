@@ -177,6 +177,47 @@ fn a_lost_tilers_backlog_is_recorded_while_its_camera_is_silent() {
 }
 
 #[test]
+fn a_live_call_is_whole_and_exported_although_its_camera_left_a_gap_at_a_change_of_tiler() {
+    let service = Service::new();
+    let [front, mut first, second] = service.pool_with([0, 8, 2], 600);
+    let (clip, url) = (numbered(900, false), front.url("rtmp", &service.recorded_key("site")));
+    let mut camera = sending(&url, &part(&clip, 0..30).concat());
+    counts(&first, "saved", 20);
+    first.process.signal(Signal::TERM);
+    assert!(first.process.succeeds());
+    film(&mut camera, &clip, 50..70);
+    let mut pictures = 70..;
+    eventually("it is whole", || {
+        let picture = pictures.next().unwrap();
+        film(&mut camera, &clip, picture..picture + 1);
+        let recording = service.ask(0, "GET recordings", NONE)["recordings"][0].clone();
+        second.status()["calls"]["site"]["saved"].as_u64() > Some(10) && recording["whole"] == true
+    });
+    let movie = service.etcd.folder.path().join("live.mp4").display().to_string();
+    let export = format!("recording export site -o {movie}");
+    assert!(service.start(&export, &service.token).succeeds());
+    assert!(camera.is_running());
+}
+
+#[test]
+fn a_backlog_passes_tilers_that_cannot_start_a_decoder_and_they_keep_none_of_it() {
+    let service = Service::new();
+    let programs = super::tilers::linked_programs(&service);
+    let ([front, stranded, _well], _silent) = pool_with_a_stranded_tiler(&service, [""; 3]);
+    let _broken = ["broken0", "broken1"]
+        .map(|name| service.ingest_on(programs.to_str().unwrap(), name, "--cores 4"));
+    eventually("it knows its peers", || front.status()["peers_free_cores"] == 18.0);
+    std::fs::remove_dir_all(programs).unwrap();
+    let mut camera =
+        sending(&front.url("rtmp", &service.recorded_key("site")), &numbered(40, false));
+    drop(camera.0.stdin.take());
+    counts(&stranded, "frames", 40);
+    drop(stranded);
+    await_saving(&service, &["front", "broken0", "broken1"]);
+    has_numbered(&service, 40);
+}
+
+#[test]
 fn a_recording_is_neither_whole_nor_exported_while_a_front_has_its_middle() {
     let mut service = Service::new();
     // Only the front has room for a backlog, and it waits at a gate.

@@ -25,9 +25,8 @@ fn a_camera_stays_connected_when_its_tilers_decoder_dies() {
     has_numbered(&service, 150);
 }
 
-#[test]
-fn a_tiler_that_cannot_start_a_decoder_is_passed_over() {
-    let service = Service::new();
+/// A folder with links to ffmpeg's programs, which can be taken away from an ingest that has started.
+pub fn linked_programs(service: &Service) -> std::path::PathBuf {
     let programs = service.etcd.folder.path().join("programs");
     std::fs::create_dir(&programs).unwrap();
     for name in ["ffmpeg", "ffprobe"] {
@@ -35,6 +34,13 @@ fn a_tiler_that_cannot_start_a_decoder_is_passed_over() {
         let program = paths.iter().map(|it| it.join(name)).find(|it| it.exists()).unwrap();
         std::os::unix::fs::symlink(program, programs.join(name)).unwrap();
     }
+    programs
+}
+
+#[test]
+fn a_tiler_that_cannot_start_a_decoder_is_passed_over() {
+    let service = Service::new();
+    let programs = linked_programs(&service);
     let broken = service.ingest_on(programs.to_str().unwrap(), "broken", "--cores 8");
     let [front, _well] = [("front", "--cores 0"), ("well", "--cores 2")]
         .map(|(name, cores)| service.ingest_with(name, cores));

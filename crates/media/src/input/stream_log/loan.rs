@@ -162,7 +162,7 @@ impl Loan {
         self.log.0.lock().state.keep_loan(self.reader);
     }
 
-    /// Leaves the share for good to tilers that cannot record it, and that keep it in their spools and name it.
+    /// Leaves the share for good to a tiler in this process that cannot record it, and keeps it in its spool.
     pub fn set_aside(&self) {
         self.log.0.change(|inner| inner.state.settle(self.share.pictures_s.clone()));
     }

@@ -280,6 +280,29 @@ impl StreamLog {
     pub fn watch(&self) -> LogWatch {
         LogWatch(self.0.clone())
     }
+
+    /// What tells how far it is recorded, without keeping any of it in memory.
+    pub fn marker(&self) -> LogMarker {
+        LogMarker(Arc::downgrade(&self.0))
+    }
+}
+
+/// Tells how far a log is recorded, while this process has it.
+#[derive(Debug)]
+pub struct LogMarker(Weak<Shared>);
+
+impl LogMarker {
+    /// Whether this process has let go of the log.
+    pub fn is_gone(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+
+    /// The log's folder, and the newest take before which that has nothing left to record.
+    pub fn caught_up_take(&self) -> Option<(PathBuf, TakeId)> {
+        let log = self.0.upgrade()?;
+        let take = log.lock().state.caught_up_take()?;
+        Some((log.folder.clone()?, take))
+    }
 }
 
 impl Drop for StreamLog {

@@ -37,7 +37,7 @@ pub use self::claim::{Claim, Unconfirmed};
 pub use self::cursor::{Cursor, Tap};
 pub use self::files::LogSetup;
 pub use self::loan::Loan;
-pub use self::log::{LogWatch, StreamLog};
+pub use self::log::{LogMarker, LogWatch, StreamLog};
 pub use self::opening::Opening;
 pub use self::share::{Receipt, Share};
 pub use self::writer::LogFolder;

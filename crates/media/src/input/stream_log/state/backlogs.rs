@@ -94,7 +94,23 @@ impl State {
         self.unlent().into_iter().find(|it| self.has_content(it))
     }
 
-    /// The times that are none of those, in order.
+    /// The newest take that has kept a frame, and before which this log has nothing left to record.
+    pub fn caught_up_take(&self) -> Option<TakeId> {
+        // Sound without pictures is recorded on its own only outside the live share.
+        let live = self.lent.live.and_then(|it| self.lent.loans.get(&it));
+        let earlier_s = f64::MIN..live.map_or(f64::MAX, |it| it.pictures_s.start);
+        let is_owed = |gap: &Gap| {
+            self.segments.has_picture(&times_of(&gap.pictures_s))
+                || self.has_content(&gap.within(earlier_s.clone()))
+        };
+        let owed = self.coverage.gaps().into_iter().find(is_owed);
+        let owed_s = owed.map_or(f64::MAX, |it| it.pictures_s.start);
+        let stretches = self.coverage.stretches.values();
+        let earlier = stretches.filter(|it| it.kept_s > it.from_s && it.from_s < owed_s);
+        earlier.max_by(|a, b| a.from_s.total_cmp(&b.from_s)).map(|it| it.take.id)
+    }
+
+    /// The times that are neither covered, lent nor reserved, in order.
     fn unlent(&self) -> Vec<Gap> {
         let lent = self.lent.loans.values().map(|it| it.pictures_s.clone());
         let reserved = self.lent.live_from_s.or((!self.has_ended).then(|| self.newest_s()));
