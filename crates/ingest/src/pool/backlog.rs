@@ -100,11 +100,12 @@ impl Backlogs {
             let Some(loan) = self.log.lend_backlog(lessons.part_bytes) else { return true };
             let address = tiler.as_ref().map(|it| it.address);
             lessons.failed.retain(|&it| Some(it) != address);
-            match self.lend_to(tiler.as_ref(), loan).await {
+            // Peers may share a fault, and this ingest's may pass. Only both show that the fault is the stream's.
+            let is_last_try = has_failed && tiler.is_none();
+            match self.lend_to(tiler.as_ref(), loan, is_last_try).await {
                 Ok(()) => return true,
                 Err(Some((Trouble::Spool, loan))) => too_large = Some(loan.bytes()),
-                // Peers may share a fault, so only this ingest's own failure shows that it is the stream's.
-                Err(Some((Trouble::Decoder, loan))) if has_failed && tiler.is_none() => {
+                Err(Some((Trouble::Decoder, loan))) if is_last_try => {
                     loan.set_aside();
                     return true;
                 }
@@ -134,9 +135,10 @@ impl Backlogs {
         &self,
         tiler: Option<&Peer>,
         loan: Loan,
+        is_last_try: bool,
     ) -> Result<(), Option<(Trouble, Arc<Loan>)>> {
         let call = &self.admission.key.call;
-        let purpose = Purpose::Backlog { call: call.clone(), is_own: tiler.is_none() };
+        let purpose = Purpose::Backlog { call: call.clone(), is_last_try };
         let link = link::open(&self.registry, tiler, call, purpose, loan).await;
         let mut link = link.map_err(|_| None)?;
         tokio::select! {

@@ -97,7 +97,7 @@ pub async fn serve(
             take_live(&registry, front, &share, &key, protocol, offer)
         }
         Purpose::Standby { key } => take_standby(&registry, front, &share, &key),
-        Purpose::Backlog { call, is_own } => take_backlog(&registry, call, share, is_own),
+        Purpose::Backlog { call, is_last_try } => take_backlog(&registry, call, share, is_last_try),
     };
     let answer: Answer = taken.as_ref().map(drop).map_err(Refusal::to_string);
     // Even if the front has gone, the share is ended as any other.
@@ -168,7 +168,7 @@ fn take_backlog(
     registry: &Arc<Registry>,
     call: CallName,
     share: Share,
-    is_own: bool,
+    is_last_try: bool,
 ) -> Result<(Borrower, Writer), Refusal> {
     if registry.is_draining() {
         return Err(Refusal::Draining);
@@ -187,7 +187,7 @@ fn take_backlog(
     };
     std::thread::Builder::new().name("backlog".into()).spawn(keep).map_err(|_| Refusal::Busy)?;
     tracing::info!(%call, "recording a backlog that another tiler has not saved");
-    Ok((Borrower { is_own, ..Borrower::new(registry, call, watch, false) }, writer))
+    Ok((Borrower { is_last_try, ..Borrower::new(registry, call, watch, false) }, writer))
 }
 
 /// A share that this ingest has taken.
@@ -196,8 +196,8 @@ struct Borrower {
     call: CallName,
     watch: Arc<LogWatch>,
     is_live: bool,
-    /// Whether this ingest is its front too.
-    is_own: bool,
+    /// Whether it is a backlog that stays in the spool if it cannot be recorded.
+    is_last_try: bool,
 }
 
 impl Borrower {
@@ -206,7 +206,7 @@ impl Borrower {
             Some(spool) => spool.borrow(watch),
             None => watch.into(),
         };
-        Self { registry: registry.clone(), call, watch, is_live, is_own: false }
+        Self { registry: registry.clone(), call, watch, is_live, is_last_try: false }
     }
 
     async fn run(
@@ -267,7 +267,7 @@ impl Borrower {
                 return words.shutdown().await;
             }
             if is_whole && word.closed.is_some() && is_last {
-                if is_in_spool && word.trouble == Some(Trouble::Decoder) && !self.is_own {
+                if is_in_spool && word.trouble == Some(Trouble::Decoder) && !self.is_last_try {
                     self.give_back().await?;
                 }
                 return words.shutdown().await;

@@ -42,8 +42,8 @@ pub enum Purpose {
     /// Only to be recorded. Its camera was admitted, whatever has become of its key since.
     Backlog {
         call: CallName,
-        /// Whether the tiler is the front itself. No other keeps a backlog that it cannot record.
-        is_own: bool,
+        /// Whether the tiler is to keep it even if it cannot record it. Otherwise its front tries again.
+        is_last_try: bool,
     },
 }
 

@@ -179,12 +179,13 @@ fn a_lost_tilers_backlog_is_recorded_while_its_camera_is_silent() {
 #[test]
 fn a_live_call_is_whole_and_exported_although_its_camera_left_a_gap_at_a_change_of_tiler() {
     let service = Service::new();
-    let [front, mut first, second] = service.pool_with([0, 8, 2], 600);
+    let [front, first, second] = service.pool_with([0, 8, 2], 600);
     let (clip, url) = (numbered(900, false), front.url("rtmp", &service.recorded_key("site")));
     let mut camera = sending(&url, &part(&clip, 0..30).concat());
     counts(&first, "saved", 20);
-    first.process.signal(Signal::TERM);
-    assert!(first.process.succeeds());
+    drop(first);
+    // What came before the gap is then too old to go live, so the next tiler begins after it.
+    std::thread::sleep(Duration::from_secs(6));
     film(&mut camera, &clip, 50..70);
     let mut pictures = 70..;
     eventually("it is whole", || {
