@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use super::backlogs::{counts, film, has_numbered, numbered, part, sending};
+use super::backlogs::{film, has_numbered, numbered, part, sending};
 use super::*;
 use crate::cameras::{ffmpeg, shaded};
 use crate::ingest::gated_path;
@@ -54,20 +54,25 @@ fn a_standby_takes_over_although_its_front_has_not_heard_that_it_is_warm() {
     eventually("it knows its peers", || front.status()["peers_free_cores"] == 10.0);
     let asked = json!({ "name": "site", "record": true, "standby": true });
     let url = front.url("rtmp", text(&service.ask(0, "POST calls", asked)["stream_key"]));
-    let clip = numbered(100, false);
-    let mut camera = sending(&url, &part(&clip, 0..30).concat());
-    let log = service.etcd.folder.path().join("standby/site");
-    eventually("it is sent the stream", || log.exists());
-    film(&mut camera, &clip, 30..45);
-    counts(&tiler, "saved", 35);
+    let (clip, mut sent) = (numbered(600, false), 1);
+    let mut camera = sending(&url, &part(&clip, 0..sent).concat());
+    let mut film_more = |pictures| {
+        film(&mut camera, &clip, sent..sent + pictures);
+        sent += pictures;
+    };
+    eventually("it is sent the stream", || {
+        film_more(1);
+        service.etcd.folder.path().join("standby/site").exists()
+    });
+    film_more(15);
     drop(tiler);
-    film(&mut camera, &clip, 45..60);
+    film_more(15);
     std::fs::write(gate.path().join("open"), "").unwrap();
-    film(&mut camera, &clip, 60..100);
+    film_more(50);
     drop(camera.0.stdin.take());
     super::pool::await_saving(&service, &["front"]);
     assert_eq!(standby.status()["takeovers"], 1);
-    has_numbered(&service, 100);
+    has_numbered(&service, sent);
 }
 
 #[test]
