@@ -72,7 +72,9 @@ pub struct Notebook {
     pub takes: BTreeMap<TakeId, Pinnable>,
     /// Those deleted ones.
     pub deleted_takes: BTreeSet<TakeId>,
-    /// The versions on those that are yet to be erased.
+    /// When takes were deleted whose cameras have saved later frames under the same number.
+    renewed_ms: BTreeMap<TakeId, u64>,
+    /// The versions on deleted takes that are yet to be erased.
     pub unerased: BTreeSet<TakeName>,
     /// The versions that a later one has replaced, and that are yet to be erased.
     pub replaced: Vec<(NoteId, Key)>,
@@ -116,6 +118,7 @@ impl Notebook {
             .extend(call.takes.iter().map(|(key, it)| (key.clone(), Stage::of(&it.manifest))));
         let numbers = call.takes.keys().map(|key| key.take);
         book.deleted_takes = numbers.filter(|it| !book.takes.contains_key(it)).collect();
+        call.takes.values().for_each(|it| book.note_renewal(&it.manifest));
         book.add(notebook.takes.values().map(|it| &it.manifest));
         book
     }
@@ -147,11 +150,31 @@ impl Notebook {
         all.filter(|&&it| it >= number).eq([&number])
     }
 
+    /// Notes a take of the call, if it has been deleted and a renewal has its number.
+    fn note_renewal(&mut self, old: &Manifest) {
+        let Some(Pinnable { manifest: kept, .. }) = self.takes.get(&old.take.id) else { return };
+        if let Some(deleted_ms) = old.deleted_ms.filter(|_| old.renewals < kept.renewals) {
+            // A deletion that is widened later is dated again, and no note on the renewal is older than its frames.
+            let skipped_ms = f64::from(kept.first_own_frame()) * 1000.0 / kept.take.fps;
+            let first_ms =
+                kept.began_ms.map_or(u64::MAX, |it| it.saturating_add(skipped_ms as u64));
+            let at_ms = self.renewed_ms.entry(old.take.id).or_default();
+            *at_ms = deleted_ms.min(first_ms).max(*at_ms);
+        }
+    }
+
+    /// Whether a version was pinned to a take that has been deleted.
+    fn is_on_deleted_take(&self, version: &Manifest) -> bool {
+        let dates = version.heard_ms.zip(self.renewed_ms.get(&version.take.id));
+        self.deleted_takes.contains(&version.take.id)
+            || dates.is_some_and(|(saved_ms, &deleted_ms)| saved_ms <= deleted_ms)
+    }
+
     fn add<'a>(&mut self, manifests: impl Iterator<Item = &'a Manifest>) {
         let mut by_note = BTreeMap::<NoteId, Vec<(Version, &Manifest)>>::new();
         for manifest in manifests {
             let take = manifest.take.id;
-            if !manifest.deleted && self.deleted_takes.contains(&take) {
+            if !manifest.deleted && self.is_on_deleted_take(manifest) {
                 self.unerased.insert(TakeName::of(&manifest.key()));
             }
             let (Some(id), Some(number)) = (manifest.stream, manifest.stream_ms) else { continue };
@@ -173,9 +196,8 @@ impl Notebook {
             self.writes_ms.extend(writes.filter_map(|it| it.last().map(date)));
             self.numbers.insert(id, versions.iter().map(|it| it.0.number).collect());
             // A deletion covers a change that was saved at the same time, whose take may not be a tombstone yet.
-            let is_deleted = versions.iter().any(|(version, manifest)| {
-                manifest.extent == Some(Extent::Visit)
-                    || self.deleted_takes.contains(&version.key.take)
+            let is_deleted = versions.iter().any(|(_, manifest)| {
+                manifest.extent == Some(Extent::Visit) || self.is_on_deleted_take(manifest)
             });
             match versions
                 .iter()

@@ -34,7 +34,7 @@ pub fn read(
             Finding::Listed(listing) => {
                 doubt = read::hidden_takes(&listing);
                 is_damaged = listing.damaged.iter().any(|it| takes.contains(&it.take));
-                let standing = Notebook::of(&listing, &Listing::default()).notes.into_values();
+                let standing = Notebook::of(&listing, &reading.listing).notes.into_values();
                 wanted.extend(standing.map(|it| it.key).filter(|it| takes.contains(&it.take)));
             }
             Finding::Take(manifest) => records = vec![Record::Manifest(Box::new(manifest))],

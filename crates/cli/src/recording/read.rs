@@ -20,6 +20,8 @@ pub struct Reading {
     pub accounts: Vec<Account>,
     /// Why this may not be all that was saved. Empty if it is.
     pub gaps: Vec<String>,
+    /// The listing that they were read by.
+    pub listing: Listing,
 }
 
 impl Reading {
@@ -54,7 +56,8 @@ pub fn read(
     task: Task,
     mut keep: impl FnMut(Record) -> anyhow::Result<()>,
 ) -> anyhow::Result<Reading> {
-    let mut reading = Reading { accounts: Vec::new(), gaps: Vec::new() };
+    let mut reading =
+        Reading { accounts: Vec::new(), gaps: Vec::new(), listing: Listing::default() };
     let progress = progress_bar()?;
     // Programs tell a file's takes apart by their numbers, so a second camera's must be asked for.
     let (mut numbers, mut is_left_out) = (BTreeSet::new(), false);
@@ -81,6 +84,7 @@ pub fn read(
                 if task != Task::Verify {
                     reading.gaps.extend(unsaved_middle(target, &listing));
                 }
+                reading.listing = listing;
             }
             Finding::Take(manifest) => keep(Record::Manifest(Box::new(manifest)))?,
             Finding::Frame { frame, .. } => {

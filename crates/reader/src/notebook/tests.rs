@@ -73,6 +73,23 @@ fn a_note_is_gone_as_soon_as_its_take_is() {
 }
 
 #[test]
+fn a_take_that_is_renewed_after_its_deletion_has_only_the_notes_that_were_saved_since() {
+    let take = Manifest::new("hall".parse().unwrap(), note_take(TakeId(5)));
+    let saved_at = |name, at_ms| Manifest { heard_ms: Some(at_ms), ..version(name, 1, 3) };
+    let (old, new) = (saved_at("old", 1000), saved_at("new", 9000));
+    // The renewal's date, and the deletion's, which may have been repeated.
+    for (began_ms, deleted_ms) in [(None, 2000), (Some(4000), 2000), (Some(4000), 20_000)] {
+        let manifest = Manifest { renewals: 1, began_ms, ..take.clone() };
+        let takes = [(TakeId(5), Pinnable { recording: 6, rank: 5, manifest })].into();
+        let mut book = Notebook { takes, ..Notebook::default() };
+        book.note_renewal(&Manifest { deleted_ms: Some(deleted_ms), ..take.clone() });
+        book.add([&old, &new].into_iter());
+        assert_eq!(Vec::from_iter(book.notes.into_keys()), [NoteId::new(b"new")]);
+        assert_eq!(book.unerased, [TakeName::of(&old.key())].into());
+    }
+}
+
+#[test]
 fn a_write_is_dated_no_later_than_relays_have_heard_of_it() {
     let mut book = Notebook::default();
     book.add([Manifest { heard_ms: Some(2), ..version("on a take that is ahead", 1, 3) }].iter());
