@@ -229,6 +229,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 
 - [Events with a far catalog](a-far-catalog.md)
 - [A seat has one admission](a-seat-has-one-admission.md)
+- [Checks of the first fixes after 0.5](checks-after-0.5.md)
 - [Deletions are decided in the catalog](deletions-are-decided-in-the-catalog.md)
 - [What frames wait for, and what a disk remembers](limits-of-housekeeping-and-memory.md)
 - [Links that listings make](links-that-listings-make.md)

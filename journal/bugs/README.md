@@ -775,6 +775,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Requests for seats went round between the homes for ever](requests-went-round-between-the-homes.md): edge-1, edge-2
 - [A sleep erased a spooled visit](a-sleep-erased-a-spooled-visit.md): erase-1, erase-4
 - [Deleted pictures returned after a pause](deleted-pictures-returned-after-a-pause.md): erase-2
+- [A deleted recording's notes returned](a-deleted-recordings-notes-returned.md): erase-3
 - [Deleting a call erased what had arrived](deleting-a-call-erased-what-had-arrived.md): feed-1
 - [A stream went on across an end](a-stream-went-on-across-an-end.md): feed-2, feed-14
 - [A tiler's drain cut off a silent camera](a-tilers-drain-cut-off-a-silent-camera.md): feed-3
@@ -841,6 +842,9 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Each stall of etcd leaked a connection](each-stall-of-etcd-leaked-a-connection.md): site-11
 - [WHIP lost a stream that ended while its first packets waited](whip-lost-a-very-short-stream.md): spools-1
 - [WHIP never began a stream whose parameter sets came apart](whip-never-began-with-separate-parameter-sets.md): spools-2
+- [A camera's own gap stopped every export of a live call](a-cameras-own-gap-stopped-exports.md): spools-3
+- [`whole` was said while a front had a live call's start](whole-was-said-while-a-front-had-the-start.md): spools-5
+- [Tilers without a decoder swallowed a backlog](tilers-without-a-decoder-swallowed-a-backlog.md): spools-6
 - [A deletion erased a running recording](a-deletion-erased-a-running-recording.md): takes-1, takes-3, takes-8
 - [Deleting one recording stopped the saving of every call](one-deletion-stopped-all-saving.md): takes-4
 - [One damaged disk ended the confirmation of a running take](one-damaged-disk-ended-confirmation.md): takes-5
@@ -849,4 +853,5 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [WHIP lost its first group of pictures to a late packet](whip-lost-its-first-pictures.md): whip-6
 - [A refused offer showed an address in memory](a-refused-offer-showed-an-address.md): whip-9
 - [A deletion erased what was filmed later](a-deletion-erased-what-was-filmed-later.md)
+- [A standby was dismissed before its front had heard that it was warm](a-standby-was-dismissed-before-it-was-heard.md)
 - [An exiting ingest left its spool's entry in the catalog](an-exiting-ingest-left-its-spools-entry.md)
