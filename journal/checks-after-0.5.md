@@ -32,6 +32,13 @@ Two tests of clocks had been changed to fit the new rule, and so hid one. Commit
 
 An independent reading of every test that had changed by 4b686939 called two eased, both about a slow clock. One has its slow relay again, and the other passes by the lead that was put back.
 It called five slightly eased. Those of WHIP and of the recorder's visits were made strict again. The recorder's test of deleting a running take, and two of the catalog, now wait for the camera or writer to go, as the new rule demands.
+A second independent reading, of the final tests, found these still less strict than in 0.5:
+
+- `every_ticket_that_it_gives_a_viewer_is_good_at_another_relay` waits 2 s between joins. A slow relay's tickets now seem past their date, so their bearer is admitted anew, and not in quick succession.
+- The test of a cut-off slow relay's newcomer now expects a refusal. The successor that keeps the old outcome has "had heard no other" in its name, and cuts nothing off.
+- The recorder's `reading.rs` no longer deletes under a connected camera, and the catalog's `saving.rs` not just after a commit. The recorder's `visits.rs` deletes by a raw message, and not through the reader.
+- The stream log's model tiler hangs up at any hole, and nothing asserts that a hole had a cause. The browsers' `pool.ts` no longer checks a drain.
+
 Many of the new tests were never run without their fixes, since a build took up to nine minutes. Their bugs' scripts were, with few exceptions: that of leads-1 did not fail on a322ce73 in three runs.
 
 ## Tests that failed on busy cores

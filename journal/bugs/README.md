@@ -855,3 +855,48 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A deletion erased what was filmed later](a-deletion-erased-what-was-filmed-later.md)
 - [A standby was dismissed before its front had heard that it was warm](a-standby-was-dismissed-before-it-was-heard.md)
 - [An exiting ingest left its spool's entry in the catalog](an-exiting-ingest-left-its-spools-entry.md)
+- [Exported MP4s fill the relays' disks, and saving stops for up to a day](mp4s-stop-all-saving.md): bills-3 (open)
+- [`recording.finished` does not come](no-finished-event-while-the-archive-is-down.md): bills-4 (open)
+- [A call is billed a tenth of its time](a-slow-camera-is-not-billed.md): bills-6 (open)
+- [A recorded visit says `record` false](a-recorded-visit-is-called-unrecorded.md): bills-7 (open)
+- [A lock makes no `participants.refused`](a-lock-tells-no-refusal.md): bills-8 (open)
+- [A visit's page blames a viewer's link for the camera's stalls](a-cameras-stall-is-blamed-on-viewers.md): bills-9 (open)
+- [New calls have no visits and no list of their own events](new-calls-have-no-pages-while-the-archive-is-down.md): bills-10 (open)
+- [A visit's page blames 50 single links for a freeze of everyone](a-crowds-freeze-is-blamed-on-single-links.md): bills-11 (open)
+- [A visit has no page](a-long-visit-loses-its-page.md): bills-12 (open)
+- [Tiles exceed a budget by up to a half](tiles-exceed-a-small-budget.md): doors-10 (open)
+- [One named token holds any number of replays and of waiting connections](named-token-holds-any-number-of-sessions.md): doors-12 (open)
+- [The room's lists and messages come on top of a budget](the-room-is-not-counted-in-a-budget.md): doors-14 (open)
+- [A call is full for half a minute after its viewers have left](viewers-who-leave-after-a-failover-keep-their-places.md): edge-3 (open)
+- [Viewers freeze for up to 2.2 s, in every valid run on many machines](viewers-freeze-when-a-zone-fails-under-admitted-load.md): edge-4 (open)
+- [Calls are narrowed although other tilers are idle](a-tilers-death-narrows-calls-beside-idle-tilers.md): feed-13 (open)
+- [A recording does not end for six minutes, and is not `whole` for sixteen](a-vanished-cameras-recording-does-not-end.md): leads-2 (open)
+- [A guide's lock lapses, and strangers get in](a-jump-of-the-clocks-unlocks-a-call.md): leads-7 (open)
+- [`GET /messages` lacks a confirmed message, and succeeds](a-split-hides-a-confirmed-message.md): leads-8 (open)
+- [A crash loses what ffmpeg still holds: a few pictures, or a whole fragment of MP4](a-crash-loses-a-fragment-of-a-pipe.md): leads-9 (open)
+- [`publish` reports lost pictures and exits with 1, although the recording has them all](fields-count-as-lost-pictures.md): leads-11 (open)
+- [Messages are kept for two minutes, where ten are promised, and the list does not say so](messages-are-kept-for-two-minutes.md): notes-6 (open)
+- [Every reader of a call's notes and recordings gets 503 for half a minute](reading-notes-shuts-readers-out.md): notes-8 (open)
+- [The player and the report never get a call's notes](archived-notes-cannot-be-listed.md): notes-10 (open)
+- [An import stops for good at a take that has a gap](an-import-stops-at-a-gap.md): ops-14 (open)
+- [Each tab of one viewer has the whole budget](each-tab-has-the-whole-budget.md): record-5 (open)
+- [The camera's connection is blamed for a missing standby](a-missing-standby-is-blamed-on-the-camera.md): record-6 (open)
+- [A finished recording can never be read from the archive alone](a-retried-note-is-never-ended.md): record-8 (open)
+- [`note.deleted` never comes](a-lost-catalog-loses-note-deleted.md): record-9 (open)
+- [A keyframe is larger than its level of H.264 allows, which a hardware decoder may refuse](keyframes-exceed-their-level.md): review-1 (open)
+- [Macroblocks have more bits than H.264 allows](macroblocks-exceed-3200-bits.md): review-2 (open)
+- [The critical alert `ViewersRefused` fires on an idle cluster](a-calls-own-limit-fires-the-cluster-is-full.md): site-4 (open)
+- [The player is sent uncompressed, 500 kB at every visit](the-player-is-sent-uncompressed-every-time.md): site-8 (open)
+- [Ingests reach no relay, call themselves ready, and flood their logs](an-ingest-with-the-guides-ca-floods-its-log.md): site-9 (open)
+- [An MP4 has the camera's width, and does not say which stretches were tiled narrower](an-mp4-hides-that-it-was-narrowed.md): site-10 (open)
+- [Frames that two disks hold are never confirmed, so a replay lacks them, and `publish` blames the catalog](frames-of-a-zones-outage-are-never-confirmed.md): takes-2 (open)
+- [A recording of over about 4,200 takes cannot be played, and nothing says why](a-recording-of-many-takes-cannot-be-played.md): takes-6 (open)
+- [Expiry and deletion take hours, since each take lists the whole call](expiry-lists-the-whole-call-for-each-take.md): takes-7 (open)
+- [ffmpeg 8.0 cannot connect by WHIP, and the call's `problem` names no cause](ffmpeg-8-0-cannot-connect-by-whip.md): whip-2 (open)
+- [Two *Go live* pages take the call from each other for ever](far-pages-take-the-call-from-each-other.md): whip-3 (open)
+- [A sender without media stays for 30 s, and not 12](a-sender-without-media-stays-for-30-s.md): whip-5 (open)
+- [An export names a jump of the camera's clock by minutes, where there was none](a-short-cut-is-named-as-a-jump-of-minutes.md): whip-7 (open)
+- [*Go live* shifts colours](go-live-shifts-colours.md): whip-8 (open)
+- [A 2:1 picture is refused for its proportions](a-crop-at-the-left-is-ignored.md): whip-10 (open)
+- [A viewer of the camera's own stream has only the base until the next keyframe](a-dialog-leaves-only-the-base.md): whip-11 (open)
+- [GStreamer cannot connect by WHIP, and the call's `problem` names no cause](an-rsa-certificate-cannot-connect-by-whip.md): whip-12 (open)
