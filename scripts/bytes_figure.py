@@ -119,7 +119,6 @@ def run(args: argparse.Namespace, build: list[Path], budget: float | None) -> li
     out = args.out / f"{'now' if program == args.program else 'before'}-{budget or 'unlimited'}"
     out.mkdir(parents=True, exist_ok=True)
     case = Case("hall", "swing", 16, 1.0, budget)
-    (out / f"{case.name()}.toml").write_text(case.text())
     options = argparse.Namespace(
         out=out, program=program, footage=footage, set=[], keep_histories=False
     )

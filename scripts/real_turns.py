@@ -7,21 +7,26 @@
 A clip that is missing under --footage is filmed and prepared, and its H.264 rivals are encoded.
 That takes half an hour of CPU for the 8K hall, and a few minutes for the others. After a change
 of the encoder, --prepare encodes the clips again and keeps their rivals.
-Each cell is the mean of the seeds, with the worst in brackets for the main figure.
+Each cell is the mean of the seeds, with the worst in brackets for the turns.
+
+In `storm` every seed has the same three storms. `random` draws five from the seed, and `dense` ten
+that follow one another without a rest. Those three rows count only the turns of storms.
 """
 
 import argparse
 import json
+import random
 import re
 import shlex
 import shutil
 import subprocess
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import fmean
-from typing import Any
+from typing import Any, NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
 Report = dict[str, Any]
@@ -35,13 +40,12 @@ FILMS = {
 HEADSET = 'traces = "heads/headset"'
 SNAP = 'model = "snap", every_s = 2.5, turn_deg = [70, 150], turn_ms = 240'
 SWING = "swing_s = [2, 5]"
-# The time, yaw and pitch of each storm.
-STORMS = [(15, 170, 0), (25, -20, 30), (35, 90, -10)]
 HEADING = [
     "Clip",
     "Scenario",
     "Decoders",
     "In time, %",
+    "p99, ms",
     "At 0 dB, %",
     "PSNR, dB",
     "5th percentile",
@@ -54,6 +58,31 @@ HEADING = [
 ]
 
 
+class Storm(NamedTuple):
+    """When all heads turn, where to, and how long they stay."""
+
+    at_s: float
+    yaw_deg: float
+    pitch_deg: float
+    hold_s: float = 3
+
+
+def fixed_storms(_seed: int) -> list[Storm]:
+    return [Storm(15, 170, 0), Storm(25, -20, 30), Storm(35, 90, -10)]
+
+
+def drawn_storms(count: int, every_s: float, hold_s: float) -> Callable[[int], list[Storm]]:
+    """Storms toward any yaw, each moved by up to a second so that it meets chains of any age."""
+
+    def draw(seed: int) -> list[Storm]:
+        uniform = random.Random(seed).uniform
+        slack_s = min(1, every_s - hold_s)
+        times = [11 + nth * every_s + uniform(0, slack_s) for nth in range(count)]
+        return [Storm(at_s, uniform(-180, 180), uniform(-30, 30), hold_s) for at_s in times]
+
+    return draw
+
+
 @dataclass(frozen=True)
 class Viewers:
     """The heads and links of one scenario. Rates are those for 8K."""
@@ -61,14 +90,16 @@ class Viewers:
     head: str
     mbps: tuple[float, float]
     link: str
-    has_storms: bool = False
+    storms: Callable[[int], list[Storm]] | None = None
 
 
 SCENARIOS = {
     "swing": Viewers(HEADSET, (3, 25), f"{SWING}, rtt_ms = [20, 60]"),
     "mobile": Viewers(HEADSET, (3, 25), 'traces = "links/lte", rtt_ms = [20, 60]'),
     "snap": Viewers(SNAP, (19, 25), f"{SWING}, rtt_ms = [15, 40]"),
-    "storm": Viewers(HEADSET, (3, 25), f"{SWING}, rtt_ms = [20, 60]", has_storms=True),
+    "storm": Viewers(HEADSET, (3, 25), f"{SWING}, rtt_ms = [20, 60]", fixed_storms),
+    "random": Viewers(HEADSET, (3, 25), f"{SWING}, rtt_ms = [20, 60]", drawn_storms(5, 7, 3)),
+    "dense": Viewers(HEADSET, (3, 25), f"{SWING}, rtt_ms = [20, 60]", drawn_storms(10, 2.6, 2)),
 }
 
 
@@ -85,10 +116,11 @@ class Case:
     def name(self) -> str:
         return f"{self.clip}-{self.scenario}-{self.decoders}"
 
-    def text(self) -> str:
+    def text(self, seed: int) -> str:
         viewers = SCENARIOS[self.scenario]
         low, high = (round(mbps * self.scale, 3) for mbps in viewers.mbps)
         text = f"""name = "{self.name()}"
+seed = {seed}
 duration_s = 45
 warmup_s = 6
 cluster = {{ relays = 3, threads = 1, egress_mbps = 6000 }}
@@ -103,9 +135,10 @@ link = {{ mbps = [{low}, {high}], {viewers.link}, jitter_ms = 3, loss = 0.002 }}
 """
         if self.max_mbps:
             text += f"max_mbps = {self.max_mbps * self.scale}\n"
-        for at_s, yaw, pitch in STORMS if viewers.has_storms else []:
-            storm = f"call = 0, yaw_deg = {yaw}, pitch_deg = {pitch}, within_ms = 200, hold_s = 3"
-            text += f"[[events]]\nat_s = {at_s}\nstorm = {{ share = 1.0, {storm} }}\n"
+        for at_s, yaw, pitch, hold_s in viewers.storms(seed) if viewers.storms else []:
+            storm = f"yaw_deg = {yaw:.1f}, pitch_deg = {pitch:.1f}, hold_s = {hold_s}"
+            text += f"[[events]]\nat_s = {at_s:.3f}\n"
+            text += f"storm = {{ call = 0, share = 1.0, within_ms = 200, {storm} }}\n"
         return text
 
 
@@ -157,10 +190,16 @@ def scaled_traces(args: argparse.Namespace, scale: float) -> Path:
     return folder
 
 
+def write_scenario(folder: Path, case: Case, seed: int) -> Path:
+    path = folder / f"{case.name()}-{seed}.toml"
+    path.write_text(case.text(seed))
+    return path
+
+
 def simulate(args: argparse.Namespace, case: Case, traces: Path | None, seed: int) -> Report:
     out = args.out / f"{case.name()}-{seed}"
     (out / "report.json").unlink(missing_ok=True)
-    command = [args.program, "sim", args.out / f"{case.name()}.toml", "--seed", str(seed)]
+    command = [args.program, "sim", write_scenario(args.out, case, seed)]
     command += ["--footage", args.footage, "--out", out, *(f"--set={it}" for it in args.set)]
     command += ["--traces", traces] if traces else []
     ran = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -179,8 +218,8 @@ def row(case: Case, reports: list[Report]) -> list[str]:
             found = [it[key] for it in found]
         return found
 
-    turns = "storm" if SCENARIOS[case.scenario].has_storms else "all"
-    in_time = values("turns", turns, "within_150ms")
+    turns = "storm" if SCENARIOS[case.scenario].storms else "all"
+    in_time, p99_ms = (values("turns", turns, key) for key in ("within_150ms", "p99_ms"))
     fails = {name for it in reports for name, guard in it["guards"].items() if not guard["ok"]}
     fails |= {name.upper() for it in reports for name, count in it["violations"].items() if count}
     return [
@@ -188,6 +227,7 @@ def row(case: Case, reports: list[Report]) -> list[str]:
         case.scenario,
         str(case.decoders),
         f"{100 * fmean(in_time):.1f} ({100 * min(in_time):.1f})",
+        f"{fmean(p99_ms):.0f} ({max(p99_ms)})",
         f"{100 * fmean(values('turns', 'matching_rival', turns, 'within_150ms')):.1f}",
         f"{fmean(values('picture', 'viewport_psnr_db')):.2f}",
         f"{fmean(values('picture', 'p5_db')):.2f}",
@@ -225,13 +265,11 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def cases_of(args: argparse.Namespace, clip: str, scale: float) -> list[Case]:
-    """Writes the scenarios of one clip, and encodes the rivals that they lack."""
+    """The rows of one clip. It encodes the rivals that they lack."""
     kinds = [(name, count) for count in args.decoders for name in SCENARIOS]
     cases = [Case(clip, name, count, scale, args.max_mbps) for name, count in kinds]
     # `swing` has the widest range of rates, so its rivals serve the others.
-    widest = args.out / f"{cases[0].name()}.toml"
-    for case in cases:
-        (args.out / f"{case.name()}.toml").write_text(case.text())
+    widest = write_scenario(args.out, cases[0], args.seeds[0])
     footage_command(args, "rivals", widest, "--only", "h264")
     # The model of LTE has the rates for 8K, and only recorded traces can be scaled.
     has_links = [it for it in cases if it.scenario != "mobile" or args.traces or scale == 1]
