@@ -76,8 +76,9 @@ for suite in "${in_turn[@]}"; do
 done
 finish_beside
 
-# The suites print thousands of lines, so the end names what failed.
+# The suites print thousands of lines, so the end names what failed, and why.
 for suite in "${failed[@]}"; do
+  grep -aE -A2 'panicked at' "target/$suite.out" | cut -c1-300 | tail -n 12 >&2
   grep -aE 'FAIL|TIMEOUT|SIG[A-Z]+ |Unhandled|originated in' "target/$suite.out" | cut -c1-200 | uniq | tail -n 8 >&2
 done
 [ ${#failed[@]} -eq 0 ] || echo "FAILED: ${failed[*]}" >&2

@@ -69,6 +69,12 @@ async function heardHz(page: Page): Promise<number> {
     return voices.connect(new AnalyserNode(voices.context, { fftSize: 4096 })) as AnalyserNode;
   });
   const peak = await page.waitForFunction((meter) => {
+    // A sound that fills only the end of the meter's window has no clear frequency yet.
+    const samples = new Float32Array(meter.fftSize);
+    meter.getFloatTimeDomainData(samples);
+    const eighth = (i: number) => samples.subarray(i * 512, (i + 1) * 512);
+    const peaks = Array.from({ length: 8 }, (_, i) => Math.max(...eighth(i)));
+    if (Math.min(...peaks) <= Math.max(...peaks) / 4) return false;
     const levels = new Float32Array(meter.frequencyBinCount);
     meter.getFloatFrequencyData(levels);
     const loudest = Math.max(...levels);

@@ -162,8 +162,24 @@ impl Args {
         stream: StreamId,
         on_erasure: impl Fn(StreamId, Erasure) + Send + 'static,
     ) -> anyhow::Result<Publisher> {
-        let (stop, ends) = (Stop::listen()?, self.duration_s.map(|length| clock::now() + length));
-        let should_stop = move || stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends);
+        self.start_until(self.end_after(clock::now()), take, stream, on_erasure)
+    }
+
+    /// When to stop publishing that began at `start`.
+    pub(super) fn end_after(&self, start: Time) -> Time {
+        self.duration_s.map_or(Time::NEVER, |length| start + length)
+    }
+
+    /// Like [`Self::start`], with a publisher that stops by itself at `ends`.
+    pub(super) fn start_until(
+        &self,
+        ends: Time,
+        take: Take,
+        stream: StreamId,
+        on_erasure: impl Fn(StreamId, Erasure) + Send + 'static,
+    ) -> anyhow::Result<Publisher> {
+        let stop = Stop::listen()?;
+        let should_stop = move || stop.is_asked() || clock::now() >= ends;
         let mut config = self.config(Box::new(should_stop))?;
         config.saving.spool.take_if(|_| self.record.is_none());
         let print = config.report;

@@ -3,7 +3,7 @@
 use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
 use panorelay_node::clock;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_publisher::{new_stream_id, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
@@ -17,8 +17,11 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
     let new_source =
         |id: TakeId| Source::new(id, footage, Structure::default(), Payload::Random, id.0);
     let mut source = new_source(id);
-    let mut publisher = args.start(source.take().clone(), new_stream_id(), |_, _| ())?;
+    let mut publisher =
+        args.start_until(Time::NEVER, source.take().clone(), new_stream_id(), |_, _| ())?;
     let mut started = clock::now();
+    // The end goes by the frames' times, so a busy machine sends as many as an idle one.
+    let ends = args.end_after(started);
     loop {
         if let Some(id) = publisher.take_due_number() {
             source = new_source(id);
@@ -30,7 +33,7 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
             started = clock::now();
         }
         let captured = started + TimeDelta::secs(f64::from(source.next_frame()) / fps);
-        if !publisher.wait_until(captured)? {
+        if !publisher.wait_until(captured.min(ends))? || captured >= ends {
             return publisher.finish();
         }
         publisher.push(source.capture(captured))?;

@@ -199,9 +199,9 @@ fn an_orderly_stop_leaves_every_saved_frame_in_the_archive_and_no_other_archive_
     let server = Server::start(folder.path(), "-k", "--address 127.0.0.1");
     let _camera = server.push(&server.make_call()["stream_key"]);
     let (data, mut saved) = (folder.path().join("data"), 0);
-    eventually("a relay has dropped frames", || {
+    eventually("both relays have dropped frames", || {
         saved = server.saves_more();
-        (0..2).any(|relay| data.join(format!("recordings-{relay}/archive-identity")).exists())
+        (0..2).all(|relay| data.join(format!("recordings-{relay}/archive-identity")).exists())
     });
     server.stop();
     let said = verify_archive(&data.join("archive"), "site");

@@ -169,11 +169,14 @@ fn an_end_and_a_reopening_each_begin_a_recording_whoever_orders_them() {
 fn a_new_call_is_not_named_as_a_recording_that_only_the_archive_has() {
     let archive = tempfile::TempDir::new().unwrap();
     let service = Service::with(&format!(" --archive {}", archive.path().display()));
-    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/stored/caaae12/archive/.");
+    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/stored/caaae12/archive");
     service.record(&["yard"]);
-    assert!(
-        Command::new("cp").args(["-r", stored]).arg(archive.path()).status().unwrap().success()
-    );
+    for kind in ["frames", "manifests"] {
+        // The relays are making these folders too, and `cp` fails if one appears while it works.
+        let (from, to) = (format!("{stored}/{kind}/hall"), archive.path().join(kind));
+        std::fs::create_dir_all(&to).unwrap();
+        assert!(Command::new("cp").args(["-r", &from]).arg(to).status().unwrap().success());
+    }
     eventually("it is listed", || service.recorded_calls("call=hall") == ["hall"]);
     assert_eq!(service.ask(0, "POST calls", json!({ "title": "Hall" }))["name"], "hall2");
 }
