@@ -1,6 +1,6 @@
 # Usage is dropped if relays restart between two losses of the catalog
 
-**Found by.** an independent test of the changes to events (ledger-3). It is open.
+**Found by.** an independent test of the changes to events (ledger-3).
 
 **Usage is lost, with `may_be_short`. Several faults. No regression.** docs/guide/events.md: after a loss "calls that are under way are billed in full", and "a relay that is stopped in order loses nothing". No disk was lost.
 
@@ -12,4 +12,9 @@ It repeated 2 times of 2, and once of one on a322ce73. Without the restarts the 
 
 `record/run 9138` seems to have met it: calls that were live throughout have no bill for 170 s. Two calls that began just before the last loss were billed 4.3 and 6.6 s of 13 with no `may_be_short` on their `call.ended`, since `Ledger::note_loss` marks only runs that are open already. That I did not repeat on new2.
 
-**Test.** `known_issue_a_second_loss_drops_usage`, which is expected to fail.
+**Fix.** The holders of the ledger's copies say which reports their disks have. A relay keeps each report until two of them do. It writes it to its own disk if that takes over 10 s, or if it is stopped first.
+A repeat also names the process that came before it. The ledger forgets the oldest processes first, so it knows that it has had nothing of one that follows a known one, and bills it. Before, it dropped the repeats of every process that it had not heard of.
+
+For the short bills that did not say so, a run that begins within 7.5 s after lost reports now has `may_be_short`, since its start may have been among them.
+
+**Test.** `no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog` and `a_bill_is_whole_or_says_that_it_may_be_short_if_its_call_began_just_before_a_loss`, with 40 seeds each.

@@ -13,7 +13,7 @@ use super::event::Event;
 use super::format::{Format, Source};
 use super::hearing::Hearing;
 use super::news::News;
-use super::reports::{GRACE_MS, Loss, Marks, Report, Row};
+use super::reports::{GRACE_MS, LIVE_EVERY_S, Loss, Marks, Report, Row};
 use super::timeline::{Step, Timeline};
 
 /// More events than a keeper makes between two looks of a relay at the last id.
@@ -36,6 +36,9 @@ pub struct Ledger {
     last_id: u64,
     /// An id that no event has. Some events or usage from before it are lost.
     pub lost_id: Option<u64>,
+    /// A run that begins by this time may have begun in reports that are lost.
+    #[serde(default)]
+    short_until_ms: u64,
     /// Whether a relay's disk has vouched for it, and nobody has seen an event that it has not made. It then
     /// knows all that was told, and can simply go on after a loss of the catalog.
     #[serde(default)]
@@ -210,7 +213,11 @@ impl Ledger {
                 report.loss = before.filter(|id| !marks.has(*id)).map(|_| Loss::Reports);
             }
         }
-        let is_surely_new = self.is_copied && report.id.is_some_and(|it| marks.knows(it.process));
+        // The oldest processes are forgotten first, so it has had nothing of one that follows a known one.
+        let has_forgotten_none = marks.processes() < MAX_MARKS && self.lost_id.is_none();
+        let is_surely_new = self.is_copied
+            && (report.id.is_some_and(|it| marks.knows(it.process))
+                || report.follows.is_some_and(|it| marks.knows(it) || has_forgotten_none));
         if report.is_repeat && !is_surely_new {
             if report.calls.is_empty() {
                 return;
@@ -243,7 +250,10 @@ impl Ledger {
         let (date_ms, is_late) = (report.time_ms, at_ms + GRACE_MS < self.now_ms);
         let relay = report.relay.unwrap_or(Source::KEEPER);
         let source = Source { relay, at_ms, date_ms, is_late, format };
-        report.loss.inspect(|loss| self.note_loss(loss, date_ms));
+        if let Some(loss) = &report.loss {
+            self.note_loss(loss, date_ms);
+            self.short_until_ms = self.short_until_ms.max(at_ms + 1000 * LIVE_EVERY_S + GRACE_MS);
+        }
         // Its time may have been told already, and only its bytes are surely new.
         let is_too_old = at_ms + MEMORY_MS < self.now_ms;
         if is_too_old && !report.calls.is_empty() {
@@ -265,6 +275,9 @@ impl Ledger {
                     }
                     row => account.on_row(row, source, &mut news),
                 }
+            }
+            if let Some(run) = &mut account.run {
+                run.may_be_short |= run.began_ms <= self.short_until_ms;
             }
             self.publish(&name, news, date_ms);
         }

@@ -51,6 +51,9 @@ pub struct Report {
     /// Whether a catalog that was lost may have had it, and billed it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repeat: bool,
+    /// In a repeat, the process that made its relay's report before it, or 0 if there was none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<u64>,
     /// Whether it is the first of its process, so that no more will come of the one before.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_first: bool,
@@ -189,6 +192,11 @@ impl Marks {
     /// Whether it has this report, or a later one of its process.
     pub fn has(&self, id: ReportId) -> bool {
         self.0.iter().any(|it| it.process == id.process && it.number >= id.number)
+    }
+
+    /// For how many processes it has a report.
+    pub fn processes(&self) -> usize {
+        self.0.len()
     }
 
     /// Notes a report, and keeps so many processes at most.

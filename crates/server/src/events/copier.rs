@@ -32,6 +32,8 @@ use crate::stored;
 const REST: Duration = Duration::from_secs(10);
 /// A step copies so many pages of events, of about a megabyte each, before it says how far it is.
 const PAGES_A_STEP: usize = 4;
+/// Without new events, a holder says only this often which reports it has, since each word is a write.
+const TELL_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Copier {
     store: StoreClient,
@@ -46,6 +48,8 @@ pub struct Copier {
     lease: Lease,
     /// The revision of the snapshot in its folder, and the key of the last report there.
     copied: Option<(Revision, String)>,
+    /// When it last said which reports those are.
+    told_at: Instant,
     /// The holders that lack events, as they have been since some time.
     lagging: BTreeMap<u32, (Holder, Instant)>,
     /// The last event that was published, and since when a later one has waited.
@@ -74,6 +78,7 @@ impl Copier {
             failed_at,
             lease,
             copied,
+            told_at: Instant::now(),
             lagging,
             waiting,
             refill: Refill::default(),
@@ -222,7 +227,11 @@ impl Copier {
             self.supply_snapshot().await?;
         }
         self.copy_ledger(snapshot, stored::revision(entries[1].as_ref()), lease).await?;
-        Ok(Some(Holder { through: span.last, ..own.clone() }))
+        let mut sealed = own.sealed;
+        if span.last != own.through || self.told_at.elapsed() >= TELL_EVERY {
+            (sealed, self.told_at) = (lease, Instant::now());
+        }
+        Ok(Some(Holder { through: span.last, sealed, ..own.clone() }))
     }
 
     /// Gives the folder of events its lasting name, now that no disk has brought one.

@@ -29,6 +29,9 @@ pub struct Copies {
     /// The id of the last event that back ends may see.
     pub published: String,
     pub holders: BTreeMap<u32, Holder>,
+    /// Enough disks have the reports that this revision of the keeper's lease has sealed.
+    #[serde(default)]
+    pub sealed: Revision,
 }
 
 /// A relay that keeps a copy.
@@ -39,6 +42,9 @@ pub struct Holder {
     pub through: String,
     /// It grows while the relay copies a backlog.
     pub steps: u64,
+    /// Its disk has the reports that this revision of the keeper's lease has sealed.
+    #[serde(default)]
+    pub sealed: Revision,
 }
 
 impl Copies {
@@ -94,11 +100,16 @@ impl Copies {
         self.holders.retain(|&relay, _| !liveness.gone.contains(&RelayId(relay)));
         let mut throughs = Vec::from_iter(self.holders.values().map(|it| it.through.as_str()));
         throughs.sort_unstable_by(|one, other| other.cmp(one));
-        let copied = match NEEDED.min(liveness.disks.max(throughs.len())) {
-            0 => last,
-            needed => throughs.get(needed - 1).copied().unwrap_or_default().min(last),
+        let mut sealed = Vec::from_iter(self.holders.values().map(|it| it.sealed));
+        sealed.sort_unstable_by(|one, other| other.cmp(one));
+        let (copied, sealed) = match NEEDED.min(liveness.disks.max(throughs.len())) {
+            0 => (last, Revision(u64::MAX)),
+            needed => (
+                throughs.get(needed - 1).copied().unwrap_or_default().min(last),
+                sealed.get(needed - 1).copied().unwrap_or_default(),
+            ),
         };
-        self.published = copied.max(&self.published).into();
+        (self.published, self.sealed) = (copied.max(&self.published).into(), sealed);
     }
 
     /// Whether the holders have all that any other relay's copy could have.

@@ -1,14 +1,15 @@
-//! Keeps a relay's reports until the catalog has them, and sends the last ones again if the catalog then loses them.
+//! Keeps a relay's reports until the ledger's copies have them, and sends them again if the catalog is lost first.
 //!
-//! Its folder has a file for each report that had to wait, and `seen.json` for what the catalog was last seen to have.
+//! Its folder has a file for each report that had to wait for either, and `seen.json` for what the catalog was last seen to have.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use panorelay_node::store::StoreClient;
+use panorelay_store::Revision;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -17,18 +18,37 @@ use super::reports::{self, MAX_BATCH, Seen};
 use crate::data;
 use panorelay_control::events::reports::{Loss, Report, ReportId};
 
-/// How many rows wait while the catalog is down: over an hour's of a full relay.
+/// How many rows wait for the catalog, and how many for the copies: over an hour's of a full relay.
 const MAX_WAITING_ROWS: usize = 500_000;
 /// How often a relay that has nothing else to report tells its date.
 const DATE_EVERY: Duration = Duration::from_secs(3600);
-/// How many reports are kept after they were sent. The ledger's copies have them within a few seconds.
+/// How many reports are kept although the copies have them, since those can be lost too.
 const MAX_SENT: usize = 64;
+/// The copies usually have a report well within this time, and the disk is then spared it.
+const COPY_TIME: Duration = Duration::from_secs(10);
 const SEEN: &str = "seen.json";
 
 #[derive(Serialize, Deserialize)]
 struct Waiting {
     id: ReportId,
+    /// The report before it, or the default if there was none. Release 0.5 did not say.
+    #[serde(default)]
+    previous: Option<ReportId>,
     report: Report,
+}
+
+impl Waiting {
+    fn previous(&self) -> Option<ReportId> {
+        self.previous.filter(|it| *it != ReportId::default())
+    }
+}
+
+/// A report that the catalog has, and the copies may lack.
+struct Sent {
+    waiting: Arc<Waiting>,
+    /// See [`Seen::lease`].
+    lease: Revision,
+    at: tokio::time::Instant,
 }
 
 #[derive(Default)]
@@ -37,10 +57,13 @@ struct Queue {
     rows: usize,
     last: ReportId,
     seen: Seen,
-    /// The last that were sent, each with the one before it.
-    sent: VecDeque<(Option<ReportId>, Arc<Waiting>)>,
-    /// The report before those that wait. It is never one that tells of a loss, which the ledger may not have had.
-    previous: Option<ReportId>,
+    sent: VecDeque<Sent>,
+    sent_rows: usize,
+    /// The last of those before them.
+    copied: VecDeque<Arc<Waiting>>,
+    /// The latest report, of this process or an earlier one. It is none that tells of a loss, which the ledger
+    /// may not have had.
+    latest: Option<ReportId>,
     /// The report that tells of a loss of the catalog. It goes before all others.
     loss: Option<Arc<Waiting>>,
     /// Whether rows have been dropped since the last report.
@@ -51,7 +74,8 @@ struct Queue {
 /// What the folder has.
 struct Folder {
     path: PathBuf,
-    numbers: BTreeSet<u64>,
+    /// The number of each report, and whether it is a repeat.
+    numbers: BTreeMap<u64, bool>,
     seen: Seen,
 }
 
@@ -64,15 +88,18 @@ pub struct Outbox {
 impl Outbox {
     /// Takes up what an earlier process has left in the folder.
     pub fn open(relay: u32, path: Option<PathBuf>) -> Self {
-        let (mut queue, mut numbers) = (Queue::default(), BTreeSet::new());
+        let (mut queue, mut numbers) = (Queue::default(), BTreeMap::new());
         if let Some(path) = &path {
             let files = fs::read_dir(path).into_iter().flatten().flatten();
-            numbers.extend(files.filter_map(|it| it.file_name().to_str()?.parse::<u64>().ok()));
+            let found = files.filter_map(|it| it.file_name().to_str()?.parse::<u64>().ok());
             queue.seen = read(&path.join(SEEN)).unwrap_or_default();
-            queue.previous = queue.seen.report;
-            for file in numbers.iter().map(|number| path.join(number.to_string())) {
-                match read::<Waiting>(&file) {
-                    Ok(waiting) => queue.push(waiting),
+            queue.latest = queue.seen.report;
+            for number in BTreeSet::from_iter(found) {
+                let file = path.join(number.to_string());
+                let waiting = read::<Waiting>(&file);
+                numbers.insert(number, waiting.as_ref().is_ok_and(|it| it.report.is_repeat));
+                match waiting {
+                    Ok(waiting) => queue.inherit(waiting),
                     Err(error) => {
                         tracing::error!(%error, file = %file.display(), "usage is lost");
                         queue.has_dropped = true;
@@ -80,7 +107,9 @@ impl Outbox {
                 }
             }
         }
-        let number = numbers.last().copied().unwrap_or_default();
+        // Numbers go on from one process to the next, so that they show which files have been sent.
+        let last_sent = queue.seen.report.map(|it| it.number);
+        let number = numbers.keys().next_back().copied().max(last_sent).unwrap_or_default();
         queue.last = ReportId { process: fastrand::u64(..), number };
         let folder = path.map(|path| Mutex::new(Folder { path, numbers, seen: queue.seen }));
         Self { relay, queue: Mutex::new(queue), folder }
@@ -88,6 +117,11 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.queue.lock().reports.is_empty()
+    }
+
+    /// Whether a look at the catalog may soon spare the disk a report.
+    pub fn awaits_copies(&self) -> bool {
+        self.queue.lock().sent.back().is_some_and(|it| it.at.elapsed() < COPY_TIME)
     }
 
     pub fn push(&self, mut report: Report) {
@@ -102,7 +136,7 @@ impl Outbox {
         queue.pushed_at = Some(Instant::now());
         queue.last.number += 1;
         let id = queue.last;
-        queue.push(Waiting { id, report });
+        queue.push(Waiting { id, previous: None, report });
     }
 
     /// Adds an empty report if there has long been none. Events expire only by the dates that relays report.
@@ -120,7 +154,7 @@ impl Outbox {
             match reports::look(store, self.relay, seen).await? {
                 None => self.queue.lock().rewind(self.relay),
                 Some(_) if has_dropped => self.push(Report::of(self.relay, host::date_ms(), [])),
-                Some(seen) => self.queue.lock().seen = seen,
+                Some(seen) => self.queue.lock().on_sent(0, seen),
             }
         }
         loop {
@@ -137,23 +171,35 @@ impl Outbox {
 
     /// Brings the folder up to date. It blocks, and holds up no sending.
     pub fn keep(&self) -> io::Result<()> {
+        self.keep_after(COPY_TIME)
+    }
+
+    /// The same for a process that is about to end, and so will not see the copies get its reports.
+    pub fn keep_all(&self) -> io::Result<()> {
+        self.keep_after(Duration::ZERO)
+    }
+
+    fn keep_after(&self, patience: Duration) -> io::Result<()> {
         let Some(folder) = &self.folder else {
             let has_none = || io::Error::other("set STATE_DIRECTORY or --recordings");
             return self.is_empty().then_some(()).ok_or_else(has_none);
         };
         let Folder { path, numbers, seen: kept } = &mut *folder.lock();
-        let (reports, seen) = {
-            let queue = self.queue.lock();
-            (queue.reports.clone(), queue.seen)
+        let (reports, first, seen) = {
+            let Queue { sent, reports, seen, .. } = &*self.queue.lock();
+            let first = sent.front().map(|it| &it.waiting).or(reports.front());
+            let overdue = sent.iter().filter(|it| it.at.elapsed() >= patience);
+            let due = overdue.map(|it| &it.waiting).chain(reports).cloned();
+            (Vec::from_iter(due), first.map_or(u64::MAX, |it| it.id.number), *seen)
         };
         for waiting in &reports {
-            if !numbers.contains(&waiting.id.number) {
-                write(path, &waiting.id.number.to_string(), &**waiting)?;
-                numbers.insert(waiting.id.number);
+            let (number, is_repeat) = (waiting.id.number, waiting.report.is_repeat);
+            if numbers.get(&number) != Some(&is_repeat) {
+                write(path, &number.to_string(), &**waiting)?;
+                numbers.insert(number, is_repeat);
             }
         }
-        let first = reports.front().map_or(u64::MAX, |it| it.id.number);
-        while let Some(&number) = numbers.first().filter(|it| **it < first) {
+        while let Some(&number) = numbers.keys().next().filter(|it| **it < first) {
             numbers.remove(&number);
             fs::remove_file(path.join(number.to_string()))?;
         }
@@ -166,9 +212,26 @@ impl Outbox {
 }
 
 impl Queue {
-    fn push(&mut self, waiting: Waiting) {
+    fn push(&mut self, mut waiting: Waiting) {
+        waiting.previous.get_or_insert(self.latest.unwrap_or_default());
+        self.latest = Some(waiting.id);
         self.rows += waiting.report.rows();
         self.reports.push_back(Arc::new(waiting));
+    }
+
+    /// Takes the next of the files that an earlier process has left.
+    fn inherit(&mut self, waiting: Waiting) {
+        // Each process of release 0.5 could number its reports anew.
+        let is_sent = waiting.previous.is_some()
+            && self.reports.is_empty()
+            && self.seen.report.is_some_and(|last| waiting.id.number <= last.number);
+        if is_sent { self.add_sent(Arc::new(waiting)) } else { self.push(waiting) }
+    }
+
+    fn add_sent(&mut self, waiting: Arc<Waiting>) {
+        self.sent_rows += waiting.report.rows();
+        let at = tokio::time::Instant::now();
+        self.sent.push_back(Sent { waiting, lease: self.seen.lease, at });
     }
 
     /// The reports to send, and what the catalog must have for that.
@@ -187,34 +250,46 @@ impl Queue {
         if self.loss.take().is_some() {
             return;
         }
-        for sent in self.reports.drain(..count) {
+        for sent in Vec::from_iter(self.reports.drain(..count)) {
             self.rows -= sent.report.rows();
-            self.sent.push_back((self.previous.replace(sent.id), sent));
+            self.add_sent(sent);
         }
-        self.sent.drain(..self.sent.len().saturating_sub(MAX_SENT));
+        while self.sent.front().is_some_and(|it| it.lease < seen.copied)
+            || self.sent_rows > MAX_WAITING_ROWS
+        {
+            let Sent { waiting, .. } = self.sent.pop_front().expect("it has one");
+            self.sent_rows -= waiting.report.rows();
+            self.copied.push_back(waiting);
+        }
+        self.copied.drain(..self.copied.len().saturating_sub(MAX_SENT));
     }
 
     /// Goes back to the reports that a catalog may have lost. Those of an earlier process count as repeats
     /// too, since the folder may be a backup.
     fn rewind(&mut self, relay: u32) {
-        self.previous = self.sent.front().map_or(self.previous, |it| it.0);
-        let repeat = |it: &Waiting| Waiting {
-            id: it.id,
-            report: Report { is_repeat: true, ..it.report.clone() },
-        };
-        for inherited in self.reports.iter_mut().filter(|it| it.id.process != self.last.process) {
-            *inherited = Arc::new(repeat(inherited));
-        }
-        while let Some((_, sent)) = self.sent.pop_back() {
-            self.rows += sent.report.rows();
-            self.reports.push_front(Arc::new(repeat(&sent)));
+        let sent = self.copied.drain(..).chain(self.sent.drain(..).map(|it| it.waiting));
+        let waiting = self.reports.drain(..).map(|it| (it.id.process != self.last.process, it));
+        let all = Vec::from_iter(sent.map(|it| (true, it)).chain(waiting));
+        let before = all.first().map_or(self.latest, |it| it.1.previous());
+        (self.rows, self.sent_rows) = (0, 0);
+        let mut last = before;
+        for (is_repeat, waiting) in all {
+            let (mut report, previous) = (waiting.report.clone(), waiting.previous());
+            report.is_repeat |= is_repeat;
+            report.follows = report.is_repeat.then(|| previous.unwrap_or_default().process);
+            // A process that was killed has taken some with it.
+            if last.replace(waiting.id) != previous {
+                report.loss = Some(Loss::Reports);
+            }
+            self.push(Waiting { report, ..*waiting });
         }
         // The ledger takes a relay's reports to be in the order of their times.
         let first = self.reports.front().map(|it| (it.report.time_ms, it.report.setting));
         let (time_ms, setting) = first.unwrap_or((host::date_ms(), Some(reports::clock_setting())));
-        let loss = Some(Loss::Catalog { last_id: self.seen.last_id, report: self.previous });
+        let loss = Some(Loss::Catalog { last_id: self.seen.last_id, report: before });
         self.loss = Some(Arc::new(Waiting {
             id: ReportId { process: fastrand::u64(..), number: 0 },
+            previous: None,
             report: Report { loss, setting, ..Report::of(relay, time_ms, []) },
         }));
     }

@@ -71,7 +71,8 @@ impl Reporter {
         let sending = async {
             let mut pace = Pace::new(&self.store, duty.clone());
             loop {
-                let is_due = pace.is_due() || !self.outbox.is_empty();
+                let is_due =
+                    pace.is_due() || !self.outbox.is_empty() || self.outbox.awaits_copies();
                 // The store's client logs its outages.
                 if is_due && self.outbox.send(&self.store).await.is_err() {
                     pace.hurry();
@@ -83,7 +84,7 @@ impl Reporter {
             let mut was_kept = true;
             loop {
                 has_read.notified().await;
-                let kept = self.keep().await;
+                let kept = self.keep(Outbox::keep).await;
                 if let (true, Err(error)) = (std::mem::replace(&mut was_kept, kept.is_ok()), kept) {
                     tracing::error!(%error, "cannot keep usage on this disk");
                 }
@@ -140,12 +141,12 @@ impl Reporter {
             }
         };
         timeout(wait, sent).await.ok();
-        matches!(timeout(2 * PERIOD, self.keep()).await, Ok(Ok(())))
+        matches!(timeout(2 * PERIOD, self.keep(Outbox::keep_all)).await, Ok(Ok(())))
     }
 
-    async fn keep(&self) -> std::io::Result<()> {
+    async fn keep(&self, keep: fn(&Outbox) -> std::io::Result<()>) -> std::io::Result<()> {
         let outbox = self.outbox.clone();
-        blocking(move || outbox.keep()).await
+        blocking(move || keep(&outbox)).await
     }
 
     async fn read(&self, is_last: bool) {

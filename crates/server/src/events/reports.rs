@@ -72,12 +72,19 @@ pub struct Seen {
     /// Whose report that was. The folder may since have been given to another relay.
     relay: Option<u32>,
     pub last_id: u64,
+    /// The revision of the keeper's lease when the catalog had that report. Any later one seals it.
+    #[serde(default)]
+    pub lease: Revision,
+    /// See [`Copies::sealed`].
+    #[serde(skip)]
+    pub copied: Revision,
 }
 
 /// What the catalog has now of one relay's reports, and the last event that it has published.
 struct Held {
     marks: Marks,
     last_id: u64,
+    copied: Revision,
     /// The key of those marks and that of the keeper's lease, with their revisions.
     unchanged: [(String, Revision); 2],
     /// While earlier releases can read the span, its revision and the write after which they cannot.
@@ -89,7 +96,8 @@ impl Held {
         let keys = [format!("report-marks/{relay}"), KEEPER.into(), COPIES.into(), SPAN.into()];
         let entries = stored::get_all(store, keys.to_vec()).await?;
         // Before the log had copies, all of it was published.
-        let published = intact::<Copies>(&entries[2]).map(|it| it.published);
+        let (published, copied) =
+            intact::<Copies>(&entries[2]).map(|it| (it.published, it.sealed)).unzip();
         let span = if entries[3].is_some() { intact(&entries[3]) } else { Some(Span::default()) };
         let shut_out = span.as_ref().and_then(Span::shut_out);
         let last = published.or(span.map(|it| it.last));
@@ -97,6 +105,7 @@ impl Held {
         Ok(Self {
             marks: intact(&entries[0]).unwrap_or_default(),
             last_id: last.and_then(|it| it.parse().ok()).unwrap_or(0),
+            copied: copied.unwrap_or_default(),
             unchanged: [0, 1].map(unchanged),
             shut_out: shut_out.map(|put| (unchanged(3).1, put)),
         })
@@ -115,7 +124,7 @@ fn intact<T: serde::de::DeserializeOwned>(entry: &Option<Entry>) -> Option<T> {
 /// What a relay sees the catalog to have, or None if that is less than it has `seen`.
 pub async fn look(store: &StoreClient, relay: u32, seen: Seen) -> io::Result<Option<Seen>> {
     let held = Held::read(store, seen.relay.unwrap_or(relay)).await?;
-    Ok(held.covers(seen).then_some(Seen { last_id: held.last_id, ..seen }))
+    Ok(held.covers(seen).then_some(Seen { last_id: held.last_id, copied: held.copied, ..seen }))
 }
 
 /// Appends the first few of a relay's reports, which have ids, in one write. After an error, call it again with the
@@ -135,16 +144,18 @@ pub async fn append(
         if !is_former_whole && !held.covers(seen) {
             return Ok(None);
         }
-        let Held { mut marks, last_id, unchanged, shut_out } = held;
+        let Held { mut marks, last_id, copied, unchanged, shut_out } = held;
+        let lease = unchanged[1].1;
         let through = |count: usize| {
-            Some((count, Seen { report: reports[count - 1].id, relay: Some(relay), last_id }))
+            let report = reports[count - 1].id;
+            Some((count, Seen { report, relay: Some(relay), last_id, lease, copied }))
         };
         let known = reports.iter().take_while(|it| it.id.is_some_and(|id| marks.has(id))).count();
         if known > 0 {
             return Ok(through(known));
         }
         // The revision of its marks keeps a relay's reports in order.
-        let key = format!("{}{:020}-{relay}", part(unchanged[1].1), unchanged[0].1.0);
+        let key = format!("{}{:020}-{relay}", part(lease), unchanged[0].1.0);
         let (mut then, mut bytes) = (Vec::new(), 0);
         for report in reports.iter().take(MAX_BATCH) {
             let id = report.id.expect("a relay's report has an id");

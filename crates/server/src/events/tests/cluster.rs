@@ -100,6 +100,8 @@ struct Catalog {
     liveness: Liveness,
     is_down: bool,
     is_flaky: bool,
+    /// Whether a rebuild waits for a relay that does not run.
+    is_held_up: bool,
     partitioned: Option<usize>,
     /// The least and the greatest round trip from a relay.
     round_trip_ms: (u64, u64),
@@ -295,6 +297,16 @@ impl Cluster {
         self.relays[relay] = None;
     }
 
+    /// Stops a relay in order, and starts it again.
+    pub fn restart(&mut self, relay: usize) {
+        self.relays[relay].take().unwrap().outbox.keep_all().unwrap();
+        self.start_all();
+    }
+
+    pub fn hold_up_rebuilds(&mut self, is_held_up: bool) {
+        self.catalog.lock().is_held_up = is_held_up;
+    }
+
     pub fn give_up(&mut self, relay: usize) {
         let liveness = &mut self.catalog.lock().liveness;
         liveness.gone.insert(RelayId(relay as u32));
@@ -337,12 +349,13 @@ impl Cluster {
                 *heard_s = self.now_s;
             }
         }
-        let liveness = &mut catalog.liveness;
+        let Catalog { liveness, is_held_up, .. } = &mut *catalog;
+        let is_held_up = *is_held_up;
         let all =
             (0..self.relays.len() as u32).map(RelayId).filter(|it| !liveness.gone.contains(it));
         let is_down = |it: &RelayId| self.heard_s[it.0 as usize] + DOWN_AFTER_S <= self.now_s;
         let (down, running): (BTreeSet<_>, _) = all.partition(is_down);
-        liveness.is_ready |= down.is_empty() && !is_silent;
+        liveness.is_ready |= down.is_empty() && !is_silent && !is_held_up;
         (liveness.down, liveness.running) = (down, running);
     }
 

@@ -150,6 +150,55 @@ async fn each_fact_is_told_once_though_the_catalog_is_lost_again_while_it_is_ref
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog() {
+    for seed in 0..40 {
+        let (mut cluster, mut rng) =
+            (filming(seed, 1 + seed as usize % 3), fastrand::Rng::with_seed(seed));
+        // More are sent during the rebuild than a relay keeps of those that the copies have.
+        cluster.other_reports = 5 * (seed as usize % 2);
+        cluster.run(rng.u64(4..15)).await;
+        cluster.hold_up_rebuilds(true);
+        cluster.suffer(Fault::Lose(None), 3).await;
+        for _ in 0..rng.u8(1..6) {
+            cluster.run(rng.u64(1..12)).await;
+            cluster.restart(rng.usize(..cluster.size()));
+        }
+        cluster.run(rng.u64(..5)).await;
+        cluster.suffer(Fault::Lose(None), 3).await;
+        cluster.hold_up_rebuilds(false);
+        cluster.run(200).await;
+        let (events, may_be_short) = cluster.read_all().await.unwrap();
+        let (bill, owed) = (bill(&events), cluster.owed());
+        assert!(bill[2] == owed[2] && !may_be_short, "seed {seed}: {bill:?} {owed:?}");
+        assert!((bill[0] - owed[0]).abs() < 0.1, "seed {seed}: {bill:?} {owed:?}");
+        let files = |relay| fs::read_dir(cluster.folder(relay)).unwrap().count();
+        assert!(seed % 2 == 1 || (0..cluster.size()).all(|it| files(it) <= 2), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bill_is_whole_or_says_that_it_may_be_short_if_its_call_began_just_before_a_loss() {
+    let mut short = 0;
+    for seed in 0..40 {
+        let mut cluster = filming(seed, 1 + seed as usize % 3);
+        cluster.run(6 + seed % 8).await;
+        for relay in 0..cluster.size() {
+            cluster.kill(relay);
+            fs::remove_dir_all(cluster.folder(relay).join("events")).ok();
+        }
+        cluster.suffer(Fault::Lose(None), 1).await;
+        cluster.run(200).await;
+        let (events, _) = cluster.read_all().await.unwrap();
+        if bill(&events)[0] < cluster.owed()[0] - 0.1 {
+            short += 1;
+            let ends = of_kind(&events, "call.ended");
+            assert!(ends.iter().all(|it| it["usage"]["may_be_short"] == true), "seed {seed}");
+        }
+    }
+    assert!(short > 20, "bills were seldom short");
+}
+
 /// A cluster in which one call has been billed.
 async fn billed(relays: usize) -> Cluster {
     let mut cluster = filming(0, relays);
