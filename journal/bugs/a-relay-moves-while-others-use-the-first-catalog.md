@@ -1,6 +1,6 @@
 # A relay moves while others use the first catalog
 
-**Found by.** an independent test of the operator's tools (admin-3). It is open.
+**Found by.** an independent test of the operator's tools (admin-3).
 
 **Wrong answer. One slip, which the guide says is refused. P441 and P18.**
 
@@ -11,6 +11,7 @@ The move repeated in 3 runs of 3, and the short read in the two that waited for 
 
 **Cause.** The former etcd is dialled with the new one's certificates (`cli/src/catalog/location.rs:105`), and any error counts as "the same store" or "not in use" (`cli/src/catalog/admission.rs:139`). By the code, an etcd that is slow or firewalled passes too.
 
-**An untried fix.** Ask the last known members which catalog they use, or refuse while the former etcd accepts connections and cannot be read. Marking the former catalog, as for ops-6, cannot work here.
+**Fix.** A relay that moves asks the members that it last knew how their catalogs stand, and refuses if one answers from another. That needs no access to the former etcd.
+Relays that cannot read their own catalog do not count, so a lost etcd can still be replaced by restarting relays in turn. If it then returns, those that are left on it [give it up](../one-catalog-in-force.md).
 
-**Test.** `known_issue_a_relay_moves_while_others_use_the_first_catalog`, which is expected to fail.
+**Test.** `a_relay_is_refused_a_move_while_others_use_a_catalog_that_it_cannot_read` and `relays_move_in_turn_while_the_former_catalog_is_down_and_give_it_up_when_it_returns`.

@@ -3,6 +3,7 @@
 //! Run [`Overview::ops`], give the result to [`Overview::read`], and run the operations that a method
 //! returns. If they have not [taken effect](took_effect), something changed in between: begin again.
 
+mod choosing;
 mod founding;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,8 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::{Applied, List, Op, Revision};
 
 pub use self::founding::{Claim, Occupied, Unfit, list_heartbeats, memory_for_another_relay};
+pub use crate::choice::Standing;
+use crate::choice::{self, Choice};
 use crate::doubt;
 pub use crate::doubt::Loss;
 use crate::encoding::encode;
@@ -35,6 +38,8 @@ pub struct Overview {
     ids: BTreeSet<u64>,
     ids_revision: Revision,
     has_fences: bool,
+    choice: Choice,
+    choice_revision: Revision,
     epoch: Option<Epoch>,
     epoch_revision: Revision,
     roster: Roster,
@@ -46,8 +51,8 @@ pub struct Overview {
 impl Overview {
     /// The transaction that reads one.
     pub fn ops() -> Vec<Op> {
-        let values =
-            [cluster_id::KEY, keys::EPOCH, keys::AUDIT, keys::TALLY].map(|key| Op::Get(key.into()));
+        let values = [cluster_id::KEY, keys::EPOCH, keys::AUDIT, keys::TALLY, choice::KEY]
+            .map(|key| Op::Get(key.into()));
         let fences = Op::List(List::under(cluster_id::FENCES, 1));
         values.into_iter().chain([fences, Roster::default().refresh()]).collect()
     }
@@ -61,6 +66,8 @@ impl Overview {
             ids: results.value(cluster_id::KEY)?.unwrap_or_default(),
             ids_revision: results.revision_of(cluster_id::KEY),
             has_fences: results.under(cluster_id::FENCES).next().is_some(),
+            choice: results.value(choice::KEY)?.unwrap_or_default(),
+            choice_revision: results.revision_of(choice::KEY),
             epoch: results.value(keys::EPOCH)?,
             epoch_revision: results.revision_of(keys::EPOCH),
             roster,

@@ -12,6 +12,7 @@ mod adoption;
 mod ages;
 mod audit;
 mod catalog;
+mod choice;
 pub mod cluster_id;
 mod deletion;
 mod doubt;

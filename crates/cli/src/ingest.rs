@@ -157,7 +157,7 @@ impl Args {
         let file = saving.spool.as_ref().map(|it| it.folder().join(format!("calls-{tag}.jsonl")));
         let stamp = file.as_ref().map(|it| it.with_file_name(format!("cluster-{tag}.json")));
         let store = self.store.open(false)?;
-        let (store, _) = catalog::admit(&Folder::State(stamp), &self.store, store, stop)?;
+        let (store, _) = catalog::admit(&Folder::State(stamp), &self.store, store, None, stop)?;
         Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?.in_cluster(None))))
     }
 
@@ -194,6 +194,8 @@ impl Args {
                 listed.relays()
             });
         vital::task("camera reports", reports);
+        let duty = panorelay_server::Duty::always();
+        vital::task("other catalogs", directory.clone().watch_rivals(trust.clone(), duty));
         vital::task("peers' calls", directory.clone().follow_relays(trust));
         vital::task("calls", directory.follow());
         let (link, (stop, stopped)) =

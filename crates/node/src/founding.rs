@@ -113,6 +113,11 @@ pub fn change<E: From<io::Error>>(
     Err(io::Error::other("the catalog keeps changing: try again").into())
 }
 
+/// Makes a store its cluster's catalog, in place of any other that nodes may still use.
+pub fn choose(store: &StoreClient) -> io::Result<()> {
+    change(store, |overview| Ok(overview.choose(wall_time().ms())))
+}
+
 /// Numbers for a new cluster's id and a new epoch.
 pub fn random() -> io::Result<[u64; 2]> {
     Ok([identity::random()?, identity::random()?].map(u64::from_be_bytes))

@@ -83,7 +83,8 @@ impl Plan {
         }
     }
 
-    fn members_file(&self, relay: usize) -> PathBuf {
+    /// Where a relay has its member list.
+    pub fn members_file(&self, relay: usize) -> PathBuf {
         match self.etcd {
             Some(_) => self.folder.join(format!("members-{relay}.jsonl")),
             None => self.folder.join("members.jsonl"),
@@ -241,6 +242,11 @@ impl LocalCluster {
     /// What it was started with.
     pub fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    /// Gives the relays that start from now on another etcd, and other arguments.
+    pub fn use_etcd(&mut self, url: String, arguments: Vec<OsString>) {
+        (self.plan.etcd, self.plan.arguments) = (Some(url), arguments);
     }
 
     /// The relays, dead or alive.

@@ -20,7 +20,7 @@ impl Duty {
         Self(Arc::new(|| true))
     }
 
-    pub fn is_steward(&self) -> bool {
+    pub(crate) fn is_steward(&self) -> bool {
         (self.0)()
     }
 }

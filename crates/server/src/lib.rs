@@ -43,6 +43,8 @@ pub use self::cameras::{IngestAddress, IngestLink, StatusAddress};
 pub use self::cluster::Cluster;
 pub use self::config::Config;
 pub use self::directory::Directory;
+pub use self::directory::rivals::rivals;
+pub use self::duty::Duty;
 pub use self::events::params::POLICY as EVENTS_POLICY;
 pub use self::events::reporter::Reporter;
 pub use self::events::webhook::Webhook;

@@ -62,6 +62,12 @@ pub enum Unfit {
          earlier release, run `panorelay catalog restore RELAY...` with the numbers of all such relays"
     )]
     Unstamped(RelayId),
+    /// Relays of the cluster use another store, which was chosen later.
+    #[error(
+        "the cluster has moved to another catalog. Give this node the --etcd, --cluster or --catalog \
+         of the others. To move back, stop them all and run `panorelay catalog restore` on this one"
+    )]
+    Abandoned,
 }
 
 /// A command would fill a store that is another cluster's, or that is filled already.
@@ -145,6 +151,9 @@ impl Overview {
         }
         if !claim.ids.is_empty() && claim.ids.is_disjoint(&ids) {
             return Err(Unfit::Foreign { folder: claim.ids.clone(), catalog: ids });
+        }
+        if self.choice.is_abandoned() {
+            return Err(Unfit::Abandoned);
         }
         if let Some(relay) = claim.veteran.filter(|_| claim.ids.is_empty()) {
             // A disk's id is as good as a stamp, since only this cluster's relays register theirs here.

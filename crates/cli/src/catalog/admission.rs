@@ -14,7 +14,7 @@ use panorelay_node::store::{Gate, StoreClient};
 use panorelay_node::vital;
 use panorelay_proto::member::RelayId;
 
-use super::former;
+use super::former::{self, Peers};
 use super::location::Location;
 use crate::failure::bad_input;
 use crate::signals::Stop;
@@ -43,6 +43,7 @@ pub fn admit(
     folder: &Folder,
     location: &Location,
     store: StoreClient,
+    peers: Option<Peers>,
     stop: &Stop,
 ) -> anyhow::Result<(StoreClient, BTreeSet<u64>)> {
     let stamp_file = match folder {
@@ -72,7 +73,8 @@ pub fn admit(
         }
     };
     if let Some(stamp) = &moved_from {
-        ensure_unused(stamp, location, &store)?;
+        ensure_unused(stamp, location, &store, peers)?;
+        founding::choose(&store).context("cannot write to the catalog")?;
     }
     let gate = Gate::new(Err("it has yet to answer".into()));
     let mut keeper = Keeper {
@@ -134,10 +136,22 @@ fn await_verdict(
 }
 
 /// A cluster with two catalogs would confirm frames in one that reads of the other leave out.
-fn ensure_unused(left: &Stamp, location: &Location, store: &StoreClient) -> anyhow::Result<()> {
-    let Some(former) = location.open_other(&left.catalog) else { return Ok(()) };
-    let is_alias = former::is_alias(store, &former).unwrap_or(true);
-    if !is_alias && former::is_in_use(&former, &left.ids).unwrap_or(false) {
+///
+/// The former catalog cannot be read if it has another authority, and relays can be asked only if they have keys.
+fn ensure_unused(
+    left: &Stamp,
+    location: &Location,
+    store: &StoreClient,
+    peers: Option<Peers>,
+) -> anyhow::Result<()> {
+    let has_heartbeats = |former: StoreClient| {
+        !former::is_alias(store, &former).unwrap_or(true)
+            && former::is_in_use(&former, &left.ids).unwrap_or(false)
+    };
+    let has_rival = |peers: Peers| peers.has_rival(store).context("cannot read the catalog");
+    if location.open_other(&left.catalog).is_some_and(has_heartbeats)
+        || peers.map_or(Ok(false), has_rival)?
+    {
         return Err(bad_input(format!(
             "this cluster's relays still use the catalog in {}. Give all nodes the same catalog, \
              and stop them all to move it",

@@ -20,6 +20,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 
 pub use self::admission::{Folder, admit};
+pub use self::former::Peers;
 pub use self::location::Location;
 use crate::failure::{Outcome, bad_input};
 use crate::output::answer;
@@ -82,6 +83,7 @@ pub fn run(args: Args) -> Outcome {
             founding::change(&store, |overview| {
                 overview.restore(&ids, &relays, founding::random()?).map_err(bad_input)
             })?;
+            founding::choose(&store)?;
             answer!(
                 "Restoring cluster {}. `panorelay status` names the relays that have yet to report.",
                 id_of(&store)?

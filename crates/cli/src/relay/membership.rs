@@ -36,6 +36,15 @@ impl Args {
         Ok(members.into_iter().find(|member| member.id == relay))
     }
 
+    /// The relays that it knew of when it last ran.
+    pub fn last_known(&self, recordings: Option<&Path>) -> Vec<Member> {
+        self.file(recordings).and_then(|path| read_members(&path).ok()).unwrap_or_default()
+    }
+
+    fn file(&self, recordings: Option<&Path>) -> Option<PathBuf> {
+        self.members.clone().or(recordings.map(|it| it.join(MEMBERS)))
+    }
+
     /// Starts following the member list. Returns what to call when the relay leaves for good.
     pub fn join<'a>(
         &self,
@@ -46,7 +55,7 @@ impl Args {
         let (leave, leaving) = oneshot::channel::<()>();
         let mut in_etcd = None;
         if self.store.is_etcd() {
-            let last_known = self.members.clone().or(recordings.map(|it| it.join(MEMBERS)));
+            let last_known = self.file(recordings);
             let membership = Membership::new(self.store.etcd_config(last_known), control);
             in_etcd = Some(vital::task("members", membership.map_err(bad_input)?.run(leaving)));
         } else if let Some(path) = self.members.clone() {

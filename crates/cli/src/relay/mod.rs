@@ -18,6 +18,7 @@ use std::{env, io, thread};
 use anyhow::{bail, ensure};
 use panorelay_media::test_clip;
 use panorelay_node::http::Page;
+use panorelay_node::keys::Keys;
 use panorelay_node::recording::{Archive, ArchiveError, ArchiveUser, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::store::StoreClient;
@@ -216,7 +217,7 @@ impl Args {
         }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
         let identity = self.secrets.identity(self.certificate_file().as_deref())?;
-        let (catalog, ids) = self.catalog(stop)?;
+        let (catalog, ids) = self.catalog(keys.clone(), stop)?;
         let store = store.map(|store| store.in_cluster(ids.iter().copied().collect()));
         Ok(Settings {
             member: Member {
@@ -248,13 +249,20 @@ impl Args {
     }
 
     /// The catalog, once it is safe to start on what the relay has kept, and the ids of its cluster.
-    fn catalog(&self, stop: &Stop) -> anyhow::Result<(StoreClient, BTreeSet<u64>)> {
+    fn catalog(
+        &self,
+        keys: Option<Arc<Keys>>,
+        stop: &Stop,
+    ) -> anyhow::Result<(StoreClient, BTreeSet<u64>)> {
         let folder = match &self.recordings {
             Some(path) => Folder::Recordings(path, RelayId(self.id)),
             None => Folder::State(self.lasting_path("cluster", ".json")?),
         };
         let location = &self.membership.store;
-        catalog::admit(&folder, location, location.open(self.supervised)?, stop)
+        let (relays, trust) =
+            (self.membership.last_known(self.recordings.as_deref()), self.secrets.roots.trust()?);
+        let peers = keys.map(|keys| catalog::Peers { relays, keys, trust });
+        catalog::admit(&folder, location, location.open(self.supervised)?, peers, stop)
     }
 
     /// Where a self-signed certificate is kept. On loopback it is needed only beside recordings,

@@ -7,6 +7,7 @@ mod events;
 mod exports;
 mod history;
 mod imports;
+mod moves;
 mod notes;
 mod participants;
 mod pool;

@@ -23,6 +23,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{any, get, post};
 use axum::{Json, Router, middleware};
+use panorelay_catalog::admin::Standing;
 use panorelay_node::http::{OPEN_METRICS, bearer};
 use panorelay_node::vital;
 use panorelay_proto::access::Right;
@@ -37,6 +38,7 @@ use self::document::Document;
 use crate::camera_reports::{CAMERA_REPORTS_PATH, CameraReport};
 use crate::directory::handshakes::HANDSHAKES_PATH;
 use crate::directory::peers::{CHANGES_PATH, ChangePage, Cursor};
+use crate::directory::rivals::{STANDING_PATH, standing};
 use crate::events::EventLog;
 use crate::events::archivist::Archivist;
 use crate::events::objects::OBJECTS_PATH;
@@ -58,6 +60,8 @@ pub fn routes(site: Arc<Site>) -> Router {
             "peers' calls",
             site.directory.clone().follow_relays(site.cluster.trust.clone()),
         );
+        let (trust, duty) = (site.cluster.trust.clone(), site.duty.clone());
+        vital::task("other catalogs", site.directory.clone().watch_rivals(trust, duty));
     }
     start_events(&site);
     vital::task("retention", retention::run(site.clone()));
@@ -86,6 +90,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/api/{*unknown}", any(async || not_found("the API has no such path")))
         .route(CHANGES_PATH, get(changes))
         .route(&format!("{HANDSHAKES_PATH}/{{call}}/{{digest}}"), post(handshake))
+        .route(STANDING_PATH, get(catalog_standing))
         .route(REPORTS_PATH, get(reports))
         .route(CAMERA_REPORTS_PATH, post(camera_report))
         .route(&format!("{OBJECTS_PATH}/{{verb}}/{{*path}}"), get(event_object))
@@ -148,6 +153,11 @@ async fn changes(
 ) -> Answer<Json<ChangePage>> {
     site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
     Ok(Json(site.directory.changes_after(cursor)))
+}
+
+async fn catalog_standing(site: Shared, headers: HeaderMap) -> Answer<Json<Standing>> {
+    site.keys.verify(bearer(&headers), None, Right::Monitor).map_err(unauthorized)?;
+    Ok(Json(standing(&site.directory.store).await?))
 }
 
 async fn handshake(

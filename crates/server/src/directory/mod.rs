@@ -22,6 +22,7 @@ mod log;
 mod lost_rooms;
 pub(crate) mod peers;
 mod rebuild;
+pub(crate) mod rivals;
 mod seen_rooms;
 #[cfg(test)]
 mod tests;

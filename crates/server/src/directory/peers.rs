@@ -132,6 +132,7 @@ impl Directory {
     /// Follows the relays for ever, whenever it is behind the catalog.
     pub async fn follow_relays(self: Arc<Self>, trust: Trust) -> Infallible {
         let mut cursors = BTreeMap::<RelayId, Cursor>::new();
+        let mut was_shut_out = false;
         loop {
             sleep(READ_EVERY).await;
             self.changes.lock().relays.iter().for_each(|it| trust.learn_of(it.id, it.web.as_ref()));
@@ -142,8 +143,16 @@ impl Directory {
                 .watched_at
                 .is_some_and(|at| at.elapsed() < READ_EVERY + READ_EVERY / 2);
             if is_watching || behind.is_some_and(|it| it < STALE_AFTER) {
+                was_shut_out = false;
                 continue;
             }
+            // A catalog that turns out not to be the cluster's never had the latest changes.
+            let is_shut_out = self.store.is_shut_out();
+            if is_shut_out && !was_shut_out {
+                cursors.clear();
+            }
+            was_shut_out = is_shut_out;
+            let behind = behind.filter(|_| !is_shut_out);
             let mut relays = self.changes.lock().relays.clone();
             fastrand::shuffle(&mut relays);
             relays.truncate(ASKED_AT_ONCE);

@@ -151,6 +151,11 @@ impl StoreClient {
         }
     }
 
+    /// Whether the store has been found not to be the cluster's, or has yet to be checked.
+    pub fn is_shut_out(&self) -> bool {
+        self.gate.as_ref().is_some_and(|gate| gate.borrow().is_err())
+    }
+
     /// Why the latest transaction got no answer, if it got none.
     pub fn trouble(&self) -> Option<String> {
         let shut = || self.gate.as_ref()?.borrow().clone().err();

@@ -6,7 +6,7 @@ use super::*;
 
 impl Service {
     /// Waits until so many relays have this text in their files of calls.
-    fn wait_for_disks(&self, text: &str, relays: usize) {
+    pub(super) fn wait_for_disks(&self, text: &str, relays: usize) {
         eventually("the relays have it on disk", || {
             let mut grep = Command::new("grep");
             grep.args(["-rl", "--include=calls.jsonl", text]).arg(&self.cluster.plan().folder);

@@ -1,0 +1,79 @@
+//! The catalog moves to an etcd with an authority of its own, so that no node can read both.
+
+use std::fs;
+
+use super::*;
+
+/// A cluster in which every relay knows the others, and a second etcd that has been restored for it.
+fn about_to_move() -> (Service, Etcd) {
+    let (service, mut new) = (Service::new(), Etcd::empty());
+    for relay in 0..3 {
+        let file = service.cluster.plan().members_file(relay);
+        let known = || panorelay_node::relay::read_members(&file).map_or(0, |it| it.len());
+        eventually("it remembers the members", || known() == 3);
+        service.ask(relay, "GET calls", NONE);
+    }
+    new.id.clone_from(&service.etcd.id);
+    new.restore(3);
+    (service, new)
+}
+
+fn restart_on(cluster: &mut LocalCluster, relay: usize, etcd: &Etcd) -> std::io::Result<()> {
+    cluster.use_etcd(etcd.url(), etcd.arguments().split(' ').map(Into::into).collect());
+    cluster.restart(relay)
+}
+
+#[test]
+fn a_relay_is_refused_a_move_while_others_use_a_catalog_that_it_cannot_read() {
+    let (mut service, new) = about_to_move();
+    service.cluster.kill(2).unwrap();
+    let refusal = restart_on(&mut service.cluster, 2, &new).unwrap_err().to_string();
+    assert!(refusal.contains("still use the catalog"), "{refusal}");
+
+    (0..2).for_each(|relay| service.cluster.kill(relay).unwrap());
+    (0..3).for_each(|relay| restart_on(&mut service.cluster, relay, &new).unwrap());
+    service.ask(2, "POST calls", json!({ "name": "site" }));
+}
+
+#[test]
+fn relays_move_in_turn_while_the_former_catalog_is_down_and_give_it_up_when_it_returns() {
+    let (mut service, new) = about_to_move();
+    service.etcd.process = None;
+    for relay in 0..2 {
+        service.cluster.kill(relay).unwrap();
+        restart_on(&mut service.cluster, relay, &new).unwrap();
+    }
+    service.etcd.start("data");
+    eventually("the last relay refuses to answer", || {
+        let (status, answer) = service.request(2, "GET calls", &NONE);
+        status == 503 && text(&answer["error"]).contains("has moved to another catalog")
+    });
+    service.cluster.kill(2).unwrap();
+    restart_on(&mut service.cluster, 2, &new).unwrap();
+    service.ask(2, "POST calls", json!({ "name": "site" }));
+
+    // A move back gives the first catalog all that has happened since.
+    service.wait_for_disks("site", 3);
+    (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
+    service.etcd.restore(3);
+    (0..3).for_each(|relay| restart_on(&mut service.cluster, relay, &service.etcd).unwrap());
+    service.ask(0, "GET calls/site", NONE);
+}
+
+#[test]
+fn an_ingest_that_is_left_on_the_former_catalog_obeys_a_key_that_is_replaced_in_the_new() {
+    let (mut service, new) = about_to_move();
+    let call = service.ask(0, "POST calls", json!({ "name": "site" }));
+    let (_ingest, url) = service.ingest("spool");
+    service.wait_for_disks("site", 3);
+    (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
+    (0..3).for_each(|relay| restart_on(&mut service.cluster, relay, &new).unwrap());
+    service.ask(0, "POST calls/site/replace-key", NONE);
+    service.ask(0, "PATCH calls/site", json!({ "title": "Replaced" }));
+    eventually("the ingest has the change", || {
+        let files = fs::read_dir(service.etcd.folder.path().join("spool")).unwrap().flatten();
+        files.filter_map(|it| fs::read_to_string(it.path()).ok()).any(|it| it.contains("Replaced"))
+    });
+    let pushing = camera(PATTERN, &format!("{url}/{}", text(&call["stream_key"])));
+    assert!(complaint(pushing).contains("the stream key is wrong"));
+}
