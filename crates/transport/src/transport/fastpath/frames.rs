@@ -52,7 +52,7 @@ impl<'a> Frames<'a> {
         let rest = &mut self.rest;
         match rest.integer()? {
             0x00 => {
-                rest.bytes(rest.0.iter().take_while(|&&byte| byte == 0).count() as u64)?;
+                rest.bytes(leading_zeros(rest.0) as u64)?;
                 Some(Frame::Padding)
             }
             kind @ (0x02 | 0x03) => Ack::read(rest, kind == 0x03).map(Frame::Ack),
@@ -89,6 +89,13 @@ impl<'a> Iterator for Frames<'a> {
             }
         })
     }
+}
+
+/// How many zeros `bytes` begin with. A probe for the MTU has thousands, so they are compared by the block.
+fn leading_zeros(bytes: &[u8]) -> usize {
+    const BLOCK: [u8; 32] = [0; 32];
+    let skipped = bytes.as_chunks().0.iter().take_while(|&it| *it == BLOCK).count() * BLOCK.len();
+    skipped + bytes[skipped..].iter().take_while(|&&byte| byte == 0).count()
 }
 
 /// Steps over a frame that is quinn's business.
@@ -242,6 +249,15 @@ mod tests {
         use Frame::{Datagram, Other, Padding, Stream};
         let stream = Stream(StreamFrame { id: 4, offset: 9, data: 6..8 });
         assert_eq!(frames, [Padding, stream, Datagram(10..11), Other, Datagram(13..15)]);
+    }
+
+    #[test]
+    fn padding_of_any_length_is_one_frame() {
+        for len in 1..200 {
+            let payload = [&vec![0; len][..], &[PING], &[0; 70]].concat();
+            let ends = Frames::new(&payload).map(|frame| frame.unwrap().1.end);
+            assert_eq!(Vec::from_iter(ends), [len, len + 1, len + 71]);
+        }
     }
 
     #[test]

@@ -163,17 +163,21 @@ impl FastPath {
     }
 
     /// What quinn should see of an opened packet. With `anyway`, there is a packet even if the fast path
-    /// has dealt with every frame, and it is as large as the real one.
+    /// has dealt with every frame, and it is as large as the real one, since quinn sends a new address only three
+    /// times what has come from there. Others have no padding, which quinn would read as one frame for each byte.
     pub fn inner_packet(&mut self, real: &[u8], opened: &Opened, anyway: bool) -> Option<BytesMut> {
         if opened.inner.is_empty() && !anyway {
             return None;
         }
 
-        let mut packet = BytesMut::with_capacity(real.len() + INNER_TRAILER.len());
-        self.write_inner_header(&mut packet);
         let frames = if opened.inner.is_empty() { &[frames::PING][..] } else { &opened.inner };
+        let frames_at =
+            if anyway { real.len().saturating_sub(frames.len() + TAG_BYTES) } else { 0 };
+        let most = frames_at.max(MAX_HEADER_BYTES) + frames.len() + INNER_TRAILER.len();
+        let mut packet = BytesMut::with_capacity(most);
+        self.write_inner_header(&mut packet);
         // Padding goes first, because the last frame may run to the end of the packet.
-        packet.resize(real.len().saturating_sub(frames.len() + TAG_BYTES).max(packet.len()), 0);
+        packet.resize(frames_at.max(packet.len()), 0);
         packet.extend_from_slice(frames);
         packet.extend_from_slice(&INNER_TRAILER);
         Some(packet)

@@ -144,3 +144,12 @@ fn only_a_datagrams_acknowledgement_waits_out_a_gap_between_bursts() {
     });
     assert!(due[0] > gap && due[1] == TimeDelta::ZERO, "{due:?}");
 }
+
+#[test]
+fn quinn_is_shown_the_padding_only_of_a_packet_from_a_new_address() {
+    let probe = packet(SHORT_HEADER, 0, 0, &[&[PING][..], &[0; 8000]].concat());
+    let (mut fast, mut opened) = (fast(), Opened::default());
+    fast.open(Time(0), &probe, true, TimeDelta::ZERO, &mut opened).unwrap();
+    let [settled, moved] = [false, true].map(|it| fast.inner_packet(&probe, &opened, it).unwrap());
+    assert!(settled.len() < 40 && moved.len() >= probe.len(), "{} bytes", settled.len());
+}
