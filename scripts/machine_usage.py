@@ -1,6 +1,7 @@
 """What a Linux machine and its processes have used so far. All figures but memory are totals."""
 
 import contextlib
+import json
 import os
 import re
 import socket
@@ -14,6 +15,7 @@ Totals = dict[str, float]
 
 CPU_KINDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 SECTOR_BYTES = 512
+WAITS_MS = [0, 5, 10, 20, 30, 50, 100, 200]
 
 
 def rows(path: str) -> list[list[str]]:
@@ -70,11 +72,28 @@ def round_trip_ms(address: tuple[str, int]) -> float:
     return round((time.monotonic() - began) * 1000, 2)
 
 
-def relay_metrics(url: str, token: str, trust: ssl.SSLContext) -> Totals:
-    """A relay's metrics under short names, without histograms and zeros."""
+def ask(url: str, token: str, trust: ssl.SSLContext) -> str:
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
     direct = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust)
-    text = urllib.request.build_opener(*direct).open(request, timeout=0.5).read().decode()
+    return str(urllib.request.build_opener(*direct).open(request, timeout=0.5).read().decode())
+
+
+def relay_waits(url: str, token: str, trust: ssl.SSLContext) -> Totals:
+    """How many packets have waited for over so many milliseconds, at each shard of a relay."""
+    shards = json.loads(ask(f"{url}/status/relay", token, trust))["shards"]
+    totals = {
+        f"shard {index} over {ms} ms": sum(
+            count for us, count in shard["waits_us"].items() if int(us) > ms * 1000
+        )
+        for index, shard in enumerate(shards)
+        for ms in WAITS_MS
+    }
+    return {name: total for name, total in totals.items() if total}
+
+
+def relay_metrics(url: str, token: str, trust: ssl.SSLContext) -> Totals:
+    """A relay's metrics under short names, without histograms and zeros."""
+    text = ask(f"{url}/metrics", token, trust)
     series = re.findall(r"(?m)^panorelay_(?!turn_to_sharp|build)(\S+) ([0-9.]+)$", text)
     named = {re.sub(r'_total|"|\w+=', "", name): round(float(it), 3) for name, it in series}
     return {name: value for name, value in named.items() if value}

@@ -43,7 +43,10 @@ UDP_PORT, HTTP_PORT, LEAD_PORT, ETCD_PORT, ETCD_PEER_PORT = 4433, 8080, 7000, 23
 WITNESS_PORT = 4533
 SERVER_NAME = "relay.test"
 STATUS_INTERVAL_S = 2
-DRIVER_LOG = "panorelay=info,panorelay_lab::bench=debug,panorelay_lab::judge=trace"
+DRIVER_LOG = (
+    "panorelay=info,panorelay_lab::bench=debug,panorelay_lab::judge=trace,"
+    "panorelay_lab::actor::camera=debug"
+)
 
 
 def make_secrets(folder: Path, program: str) -> None:
@@ -191,6 +194,7 @@ def run_driver(run: Run, index: int) -> int:
     command += ["--relay", ",".join(addresses(args.relays, UDP_PORT))]
     command += ["--threads", args.driver_threads, *(f"--set={it}" for it in args.set)]
     command += ["--traces", args.traces] if args.traces else []
+    command += ["--footage", args.footage] if args.footage else []
     leader = addresses(args.drivers[:1], LEAD_PORT)[0]
     if index > 0:
         command += ["--follow", leader]
@@ -255,8 +259,9 @@ def log_usage(run: Run) -> None:
                     line[name] = usage.process_totals(pids[0])
             for index in (n for n in range(len(hosts)) if f"relay{n}" in line):
                 with contextlib.suppress(OSError):
-                    url = f"https://{hosts[index]}:{HTTP_PORT}/metrics"
+                    url = f"https://{hosts[index]}:{HTTP_PORT}"
                     line[f"relay{index}"] |= usage.relay_metrics(url, run.token, trust)
+                    line[f"relay{index}"] |= usage.relay_waits(url, run.token, trust)
             line["round_trip_ms"] = usage.round_trip_ms((random.choice(hosts), HTTP_PORT))
             print(json.dumps(line, separators=(",", ":")), file=log)
 
@@ -301,6 +306,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--out", required=True, type=Path, help="a folder for logs and results")
     add("--data", required=True, type=Path, help="a new folder for disks and the history")
     add("--traces", help="as for `panorelay bench`")
+    add("--footage", help="likewise")
     add("--set", action="append", default=[], help="as for `panorelay`")
     add("--watch", action="append", default=[], help="log this program's use too, such as a tunnel")
     add("--driver-threads", type=int, default=2)

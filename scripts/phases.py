@@ -9,6 +9,7 @@ A machine has finished a phase when the last of its viewers has. A relay's are t
 
 import argparse
 import gzip
+import itertools
 import json
 import math
 import re
@@ -18,10 +19,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from machine_usage import WAITS_MS
+
 Json = dict[str, Any]
 
 NEVER_MS = 9999
 IN_TIME_MS = 150
+FREEZE_MS = 500
 # A few turns never become sharp, so machines are also timed by this share of their viewers.
 NEARLY_ALL = 0.95
 ROLES = ["relay", "driver", "etcd"]
@@ -106,10 +110,14 @@ class Logs:
         texts = {it.name.split(".")[0]: lines(it) for it in folder.glob("*/driver*.log*")}
         self.late_ms: dict[str, float] = {}
         self.viewers: list[Json] = []
+        # When a camera changed its homes, and to which.
+        self.homes: list[tuple[int, list[int]]] = []
         by_slice = {}
         for name, line in ((name, it) for name, text in texts.items() for it in text):
             if played := re.search(r"played slice=(\d+) late_p99_ms=(\S+)", line):
                 by_slice[int(played[1])], self.late_ms[name] = name, float(played[2])
+            elif homes := re.search(r"homes at (\d+) ms: (\[.*\])", line):
+                self.homes.append((int(homes[1]), json.loads(homes[2])))
             elif " TRACE {" in line:
                 self.viewers.append(json.loads(line[line.index("{") :]))
         for viewer in self.viewers:
@@ -187,6 +195,43 @@ def print_requests(logs: Logs) -> None:
     )
 
 
+def print_faults(logs: Logs) -> None:
+    faults = defaultdict(list)
+    for fault in (it for viewer in logs.viewers for it in viewer["recoveries"]):
+        faults[fault["at"]].append(fault)
+    table(
+        ["Fault at, ms", "Viewers", "Who froze", "Longest gap, ms", "Last standby, ms"],
+        (
+            [
+                at,
+                len(all_),
+                sum(it["gap"] > FREEZE_MS for it in all_),
+                max(it["gap"] for it in all_),
+                max(it["standby"] or 0 for it in all_),
+            ]
+            for at, all_ in sorted(faults.items())
+        ),
+    )
+
+
+def print_homes(logs: Logs) -> None:
+    """The camera's homes, and how long packets waited for their shards until the next change."""
+    end_s = max(round(log[-1]["second"]) for log in logs.usage.values())
+    rows = []
+    for (at, homes), (until, _) in itertools.pairwise([*logs.homes, (end_s * 1000, [])]):
+        for rank, home in zip(["First", "Second"], homes, strict=False):
+            name = f"relay{home}"
+            log = [it for it in logs.usage[name] if "shard 0 over 0 ms" in it[name]]
+            first = [it[name] for it in log if it["second"] <= at / 1000][-1:] or [{}]
+            last = [it[name] for it in log if it["second"] <= until / 1000 + 1][-1:] or first
+            waits = [
+                sum(n - first[0].get(key, 0) for key, n in last[0].items() if f"over {ms} " in key)
+                for ms in WAITS_MS
+            ]
+            rows.append([at, rank, home, *waits])
+    table(["From, ms", "Home", "Relay", "Packets", *(f"Over {it} ms" for it in WAITS_MS[1:])], rows)
+
+
 def print_uses(rows: dict[str, dict[str, float]], head: str) -> None:
     if rows:
         table([head, *next(iter(rows.values()))], ([it, *rows[it].values()] for it in rows))
@@ -251,6 +296,6 @@ if __name__ == "__main__":
     if arguments.late_ms:
         prompt = {name for name, ms in run.late_ms.items() if ms <= arguments.late_ms}
         run.viewers = [it for it in run.viewers if it["driver"] in prompt]
-    summary = [print_tails, print_requests, print_shares]
+    summary = [print_tails, print_requests, print_faults, print_homes, print_shares]
     for part in [print_seconds] if arguments.seconds else summary:
         part(run)
