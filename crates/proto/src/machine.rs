@@ -135,6 +135,15 @@ pub trait Machine {
     fn is_full(&self, _now: Time) -> bool {
         false
     }
+    /// Whether so many relays link with it that their handshakes should wait, in a driver that is short of time,
+    /// until the media is done.
+    fn is_crowded(&self) -> bool {
+        false
+    }
+    /// Whether a connection's messages should wait likewise.
+    fn can_wait(&self, _conn: ConnId) -> bool {
+        false
+    }
     /// About how many more newcomers its thread has the CPU to serve.
     fn spare_seats(&self) -> usize {
         usize::MAX

@@ -621,6 +621,15 @@ impl Machine for Shard {
         self.state.is_full(now)
     }
 
+    fn is_crowded(&self) -> bool {
+        self.calls.routers.values().any(|router| router.is_crowded())
+    }
+
+    fn can_wait(&self, conn: ConnId) -> bool {
+        let router = self.calls.calls.get(&conn).and_then(|call| self.calls.routers.get(call));
+        router.is_some_and(|router| router.can_wait(conn))
+    }
+
     fn spare_seats(&self) -> usize {
         let each = cpu::viewer_cost(Rate::ZERO) * self.state.config.member.ports.len() as f64;
         self.state.summary.cpu.map_or(usize::MAX, |cpu| (cpu.room.spare / each) as usize)

@@ -33,6 +33,11 @@ const READ_BUDGET: TimeDelta = TimeDelta::ms(6);
 /// In one tick commands are run for at most this long, or for as long as reading took, so that a
 /// flood of them cannot keep the thread from its socket and its timers.
 const COMMAND_BUDGET: TimeDelta = TimeDelta::ms(20);
+/// Once a tick has read for this long, what other relays ask is deferred until the media is done.
+const DEFER_AFTER: TimeDelta = TimeDelta::ms(2);
+/// What was deferred then gets as long again, or this share of the time that the rest of the tick took. So it delays
+/// media by little, and still goes on when media fills the core.
+const DEFERRED_SHARE: f64 = 0.5;
 /// In one tick new clients are accepted for at most this long, after all else. Ticks grow longer as
 /// the core fills, so handshakes get the time that media leaves, however many ask.
 const ACCEPT_BUDGET: TimeDelta = TimeDelta::ms(1);
@@ -235,12 +240,14 @@ impl<M: Machine + Send + 'static> Runner<M> {
         let (mut inbox, mut meter) = (RecvBuffer::default(), LoadMeter::of_this_thread());
         while !self.handle.waker.stop.load(Ordering::SeqCst) {
             let started = clock::now();
-            let flooded = (0..MAX_BATCHES).all(|batch| self.receive(&mut inbox, batch));
+            let flooded = (0..MAX_BATCHES).all(|batch| self.receive(&mut inbox, started, batch));
             self.now = clock::now();
             self.websockets.receive(self.now, &mut self.host, &mut |it| self.socket.send(it));
             self.now = clock::now();
             self.obey(COMMAND_BUDGET.max(self.now - started));
             self.wake(TIMER_BUDGET.max(self.now - started - READ_BUDGET));
+            let has_caught_up =
+                self.catch_up(DEFER_AFTER.max((self.now - started) * DEFERRED_SHARE));
             let has_accepted_all = self.accept();
             self.handle.stats.sent(self.socket.sent_bytes() + self.websockets.sent_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
@@ -248,7 +255,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             self.websockets.send(now, self.host.tunnels());
             self.handle.stats.worked(started, clock::now());
             meter.measure(self.now, &self.handle.stats);
-            if !flooded && has_accepted_all {
+            if !flooded && has_caught_up && has_accepted_all {
                 let is_loaded = self.handle.stats.load().busy > LOADED_SHARE;
                 self.sleep(
                     started + if is_loaded { (self.tick * 2.0).min(MAX_TICK) } else { self.tick },
@@ -259,7 +266,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
         self.websockets.send(clock::now(), self.host.tunnels());
     }
 
-    fn receive(&mut self, inbox: &mut RecvBuffer, batches_read: usize) -> bool {
+    fn receive(&mut self, inbox: &mut RecvBuffer, started: Time, batches_read: usize) -> bool {
         let read = clock::now();
         self.socket.receive(inbox, |batch| {
             self.host.prefetch_for(batch.iter().map(|(packet, _)| packet.bytes));
@@ -273,6 +280,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
                 let packets = joined.iter().map(|&(packet, _)| packet).filter(is_own);
                 let are_stale = batches_read >= STALE_AFTER.0 && waited >= STALE_AFTER.1;
                 let sink = &mut |burst: Burst<'_>| self.socket.send(burst);
+                self.host.set_deferring(clock::now() - started >= DEFER_AFTER);
                 self.host.receive_urgent(self.now, packets, are_stale, sink);
             }
         })
@@ -298,6 +306,17 @@ impl<M: Machine + Send + 'static> Runner<M> {
             self.unsent.flush(&self.socket);
             self.websockets.send(self.now, self.host.tunnels());
         }
+    }
+
+    /// Does what was deferred, or as much of it as fits `budget`. Returns whether that was all.
+    fn catch_up(&mut self, budget: TimeDelta) -> bool {
+        let (started, sink) = (clock::now(), &mut |burst: Burst<'_>| self.socket.send(burst));
+        self.now = started;
+        self.host.set_deferring(false);
+        while self.now - started < budget && self.host.catch_up(self.now, sink) {
+            self.now = clock::now();
+        }
+        self.now - started < budget
     }
 
     /// Accepts the clients that wait, or as many as fit the budget. A full machine then gets as long

@@ -10,9 +10,10 @@ use panorelay_proto::backlog::Backlog;
 use panorelay_proto::machine::Machine;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::CpuLoad;
+use rustc_hash::FxHashSet;
 
 use super::options::STEP;
-use super::packet::{Body, NEWCOMER, Packet, Segment};
+use super::packet::{ACCEPTED, Body, NEWCOMER, Packet, Segment};
 
 /// Nanoseconds for a report or a message that comes in, for a burst that goes out, and for each byte.
 const REPORT_NS: f64 = 5000.0;
@@ -32,6 +33,10 @@ const WAKEUP_NS: f64 = 100_000.0;
 const ACCEPT_BUDGET: TimeDelta = TimeDelta::ms(1);
 const ACCEPT_WAIT: TimeDelta = TimeDelta::ms(500);
 const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
+/// As in a real shard: the time that each turn has for the work that other relays ask and that can wait. It is a
+/// first part, and a second that grows to this share of the turn's other work.
+const DEFER_AFTER: TimeDelta = TimeDelta::ms(2);
+const DEFERRED_SHARE: f64 = 0.5;
 /// The time constant of [`Core::demand`].
 const DEMAND_MEMORY: TimeDelta = TimeDelta::ms(1000);
 
@@ -51,6 +56,10 @@ pub(super) struct Core {
     /// The first packets of new clients, oldest first. Those of newcomers wait behind all others.
     unaccepted: VecDeque<Packet>,
     newcomers: VecDeque<Packet>,
+    /// Other relays' handshakes and messages for which there has been no time, oldest first.
+    deferred: Vec<Packet>,
+    /// How long the last turn's sending took.
+    sending: TimeDelta,
     /// When no newcomer was last waiting.
     emptied_at: Time,
     window: Window,
@@ -69,7 +78,7 @@ struct Window {
 
 impl Core {
     pub fn new(speed: f64, threads: usize) -> Self {
-        let (used, unaccepted, newcomers, window) = Default::default();
+        let (used, unaccepted, newcomers, deferred, sending, window) = Default::default();
         Self {
             speed,
             share: 1.0,
@@ -80,6 +89,8 @@ impl Core {
             free_at: Time(0),
             unaccepted,
             newcomers,
+            deferred,
+            sending,
             emptied_at: Time(0),
             window,
         }
@@ -109,7 +120,14 @@ impl Core {
 
     /// Begins a turn, and pays for reading its `packets`. Those that begin a client's connection are
     /// held back, and the newest of them are added as far as there is time.
-    pub fn read(&mut self, now: Time, packets: &mut Vec<Packet>, is_relay: impl Fn(u32) -> bool) {
+    /// If the `machine` is crowded, some of other relays' are deferred too.
+    pub fn read(
+        &mut self,
+        now: Time,
+        packets: &mut Vec<Packet>,
+        machine: &impl Machine,
+        is_relay: impl Fn(u32) -> bool,
+    ) {
         let is_woken = self.free_at < now && !packets.is_empty();
         self.free_at = self.free_at.max(now);
         self.window.waited += TimeDelta(packets.iter().map(|it| (now - it.at).0.max(0)).sum());
@@ -123,6 +141,10 @@ impl Core {
                 0 => self.unaccepted.push_back(first),
                 _ => self.newcomers.push_back(first),
             }
+        }
+        packets.splice(..0, self.deferred.drain(..));
+        if machine.is_crowded() {
+            self.defer(packets, machine);
         }
         // A core that has other work has not gone to sleep, so waking does not grow with that work.
         let waking_ns = if is_woken { WAKEUP_NS * self.share } else { 0.0 };
@@ -144,6 +166,28 @@ impl Core {
         }
     }
 
+    /// Of the `packets` that can wait, leaves those to a later turn for which this one has no time.
+    /// Dials and messages take turns in a real shard, so neither waits behind the other here.
+    fn defer(&mut self, packets: &mut Vec<Packet>, machine: &impl Machine) {
+        let is_dial = |it: &Packet| is_first_flight(it) && it.conn.0 & ACCEPTED != 0;
+        let can_wait = |it: &Packet| {
+            is_dial(it) || (matches!(it.body, Body::Segment(_)) && machine.can_wait(it.conn))
+        };
+        let urgent = self.time_for(packets.iter().filter(|it| !can_wait(it)).map(reading_ns).sum());
+        let allowance = DEFER_AFTER + DEFER_AFTER.max((urgent + self.sending) * DEFERRED_SHARE);
+        let mut spent = [TimeDelta::ZERO; 2];
+        let must_wait = |packet: &mut Packet| {
+            let spent = &mut spent[usize::from(is_dial(packet))];
+            can_wait(packet)
+                && std::mem::replace(spent, *spent + self.time_for(reading_ns(packet))) >= allowance
+        };
+        let mut deferred = Vec::from_iter(packets.extract_if(.., must_wait));
+        // A dial that is repeated meanwhile takes no second handshake.
+        let mut dials = FxHashSet::default();
+        deferred.retain(|it| !is_dial(it) || dials.insert(it.conn));
+        self.deferred = deferred;
+    }
+
     /// Takes the first packets of the newcomers that `machine` should refuse and has time to, and pays for that.
     pub fn take_excess(&mut self, now: Time, machine: &impl Machine) -> Vec<Packet> {
         let backlog = Backlog { packets: self.newcomers.len(), since: self.emptied_at };
@@ -162,7 +206,9 @@ impl Core {
     pub fn send(&mut self, packets: &[Packet]) {
         let bursts = packets.chunk_by(|a, b| a.conn == b.conn).count();
         let bytes: f64 = packets.iter().map(|it| f64::from(it.bytes)).sum();
-        self.work(BURST_NS * bursts as f64 + SENT_BYTE_NS * bytes);
+        let ns = BURST_NS * bursts as f64 + SENT_BYTE_NS * bytes;
+        self.sending = self.time_for(ns);
+        self.work(ns);
     }
 
     /// The thread's load, whenever a window has ended.
@@ -198,5 +244,50 @@ fn reading_ns(packet: &Packet) -> f64 {
         Body::Media(_) => RECEIVED_BYTE_NS * f64::from(packet.bytes),
         _ if is_first_flight(packet) => HANDSHAKE_NS,
         _ => REPORT_NS,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::machine::{ConnId, Event, Net};
+    use panorelay_proto::wire::Media;
+
+    use super::super::packet::Address;
+    use super::*;
+
+    struct Crowded;
+
+    impl Machine for Crowded {
+        fn handle(&mut self, _: Time, _: ConnId, _: Event<'_>, _: &mut dyn Net) {}
+
+        fn wake(&mut self, _: Time, _: &mut dyn Net) {}
+
+        fn deadline(&self) -> Time {
+            Time::NEVER
+        }
+
+        fn is_crowded(&self) -> bool {
+            true
+        }
+    }
+
+    fn packet(host: u32, body: Body) -> Packet {
+        let (from, conn) = (Address { host, port: 0 }, ConnId(u64::from(host) << 1 | ACCEPTED));
+        Packet { at: Time(0), from, to: from, conn, bytes: 1000, body, estimate: None }
+    }
+
+    #[test]
+    fn media_is_read_in_the_first_of_the_many_turns_that_a_crowd_of_relays_dials_take() {
+        let dial =
+            |host| packet(host, Body::Segment(Segment { number: 0, bytes: 1, message: None }));
+        let mut packets = Vec::from_iter((1..=120).map(dial));
+        packets.push(packet(0, Body::Media(Media::empty(0))));
+        let (mut core, mut turns) = (Core::new(1.0, 1), Vec::new());
+        for _ in 0..10 {
+            core.read(core.free_at, &mut packets, &Crowded, |_| true);
+            turns.push(Vec::from_iter(packets.drain(..).map(|it| it.from.host)));
+        }
+        assert_eq!(turns[0], Vec::from_iter((1..=12).chain([0])));
+        assert_eq!(turns[1..].concat(), Vec::from_iter(13..=120));
     }
 }

@@ -197,6 +197,14 @@ impl Machine for Program {
         matches!(&self.role, Role::Shard(shard) if shard.is_full(self.clock.local(now)))
     }
 
+    fn is_crowded(&self) -> bool {
+        matches!(&self.role, Role::Shard(shard) if shard.is_crowded())
+    }
+
+    fn can_wait(&self, conn: ConnId) -> bool {
+        matches!(&self.role, Role::Shard(shard) if shard.can_wait(conn))
+    }
+
     fn spare_seats(&self) -> usize {
         if let Role::Shard(shard) = &self.role { shard.spare_seats() } else { usize::MAX }
     }

@@ -75,7 +75,9 @@ impl Thread {
                 }
                 self.unread.extend(arrivals);
                 if let Some(core) = &mut self.core {
-                    core.read(now, &mut self.unread, |host| post.is_relay(host));
+                    core.read(now, &mut self.unread, &self.host.machine, |host| {
+                        post.is_relay(host)
+                    });
                     for first in core.take_excess(now, &self.host.machine) {
                         self.host.endpoint.refuse(first);
                     }

@@ -1,8 +1,8 @@
 //! How the relays of a large call keep from swamping its homes.
 //!
-//! One thread of a home reads all that they send, in one queue with the camera's media. If that queue
-//! grows, the camera takes the home for dead, and its successor has all the same work and more. So each
-//! relay keeps to its share of what a home can do. See `journal/an-event-of-100000.md`.
+//! One thread of a home handles all that they ask, in the time that its media leaves. If that queue grows, they
+//! ask again or take the home for dead, which adds to its work. So each relay keeps to its share of what a home can
+//! do. See `journal/an-event-of-100000.md`.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -46,10 +46,14 @@ impl Manners {
         TimeDelta::ms(1 + self.large.map_or(0, |_| links / LINKS_PER_MS) as i64)
     }
 
-    /// How long the relay that has drawn this `lot` among so many `relays` waits before it dials a new home.
-    pub fn wait_to_dial(&self, lot: u64, relays: usize) -> TimeDelta {
-        let place = if self.large.is_some() { lot % relays.max(1) as u64 } else { 0 };
-        params().dial_interval * place.saturating_sub(params().first_dials.into()) as f64
+    /// How long the relay that has drawn this `lot` among so many `relays` waits before it dials a new ingest, and a new
+    /// second home. The two are dialled in opposite orders, so that if both are new all have one in half the time.
+    pub fn waits_to_dial(&self, lot: u64, relays: usize) -> [TimeDelta; 2] {
+        let last = if self.large.is_some() { relays.saturating_sub(1) as u64 } else { 0 };
+        let place = lot % (last + 1);
+        [last - place, place].map(|place| {
+            params().dial_interval * place.saturating_sub(params().first_dials.into()) as f64
+        })
     }
 }
 
@@ -60,7 +64,7 @@ mod tests {
     #[test]
     fn a_call_stays_large_while_its_media_are_missing_and_no_longer() {
         let mut manners = Manners::default();
-        let is_large = |it: &Manners| it.wait_to_dial(99, 100) > TimeDelta::ZERO;
+        let is_large = |it: &Manners| it.waits_to_dial(99, 100)[1] > TimeDelta::ZERO;
         assert!(!is_large(&manners));
         manners.on_partners(Time(0));
         let later = Time(0) + params().memory * 3.0;

@@ -67,7 +67,7 @@ panorelay_proto::params! {
         /// How many relays of such a call dial a new home at once.
         first_dials: u32 = 32,
         /// The mean interval between the dials of the others. Each takes the home 1 to 2 ms.
-        dial_interval: TimeDelta = TimeDelta::ms(8),
+        dial_interval: TimeDelta = TimeDelta::ms(4),
         /// The most edges that a call uses in a region unless they are crowded, and the most relays there
         /// whose loads a home keeps track of.
         max_edges: usize = 200,

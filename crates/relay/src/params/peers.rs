@@ -8,6 +8,9 @@ panorelay_proto::params! {
         /// The most relays of its own region that one relay feeds with a call. Each takes about 1.3% of
         /// a core at 8K, and each further level of the tree a few milliseconds.
         children: usize = 8,
+        /// At a relay that has more links than this for one call, other relays' handshakes and requests wait for the
+        /// media. With fewer, most new links are branches of a tree, and viewers wait for them.
+        crowded_links: usize = 24,
         /// With no feedback on any trunk for this long, a relay pings its peers. One that has had the base
         /// from only one parent for this long takes its tiles from that one too.
         ping_after: TimeDelta = TimeDelta::ms(80),

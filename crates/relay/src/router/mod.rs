@@ -45,7 +45,9 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Datagram, Message, Refusal, Signal, TransportFeedback, misbehaved};
+use panorelay_proto::wire::{
+    Datagram, Message, Refusal, Signal, TransportFeedback, Want, misbehaved,
+};
 
 use self::admission_queue::AdmissionQueue;
 use self::call::Call;
@@ -242,6 +244,17 @@ impl CallRouter {
             .min(self.call.links.deadline())
             .min(self.reach.partition.deadline());
         sources.chain(self.forwarder.flush_at).chain(self.seats.step_at).fold(soonest, Time::min)
+    }
+
+    /// Whether most of its links are only for seats and requests, as those of a large call's home are.
+    pub fn is_crowded(&self) -> bool {
+        self.call.links.open.len() > peer_params().crowded_links
+    }
+
+    /// Whether a connection is one of those, and neither a camera's nor a branch of the trees.
+    pub fn can_wait(&self, conn: ConnId) -> bool {
+        let link = self.call.links.open.get(&conn).filter(|_| self.is_crowded());
+        link.is_some_and(|link| link.pull.want == Want::Nothing)
     }
 
     pub fn drain(&mut self, cx: &mut Context<'_>) {

@@ -64,8 +64,8 @@ impl CallRouter {
         let asks_far = self.asks_other_regions(cx);
         let witnesses = self.keeper.whom_to_ask(&self.call, cx);
         let lot = placement::lot(&self.call.name, cx.shard.id());
-        let wait = self.admissions.manners.wait_to_dial(lot, cx.shard.members.len());
-        let search = Search { asks_far, witnesses, homes: (self.call.homes.as_deref(), wait) };
+        let waits = self.admissions.manners.waits_to_dial(lot, cx.shard.members.len());
+        let search = Search { asks_far, witnesses, homes: (self.call.homes.as_deref(), waits) };
         self.call.links.seek(&self.call.name, &wanted, search, cx);
         self.tend_briefings(cx);
         self.send_loads(cx);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_proto::machine::Net;
+use panorelay_proto::machine::{Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Presence;
 use panorelay_proto::wire::{Constraints, Message};
@@ -11,7 +11,7 @@ use crate::calls::ingest;
 use crate::room::watched;
 use crate::tickets::{LINK, Puppet};
 use crate::trees::Tour;
-use crate::world::SHARDS;
+use crate::world::{Node, SHARDS};
 
 const RELAYS: u32 = 30;
 
@@ -156,6 +156,47 @@ fn the_relays_of_a_large_call_dial_a_new_home_one_after_another() {
     }
     assert!(steepest < 120, "{steepest} in 100 ms");
     assert!(crowd.tour.paths().values().all(|paths| paths.len() == 2));
+}
+
+#[test]
+fn when_both_homes_of_a_large_call_die_every_relay_soon_has_a_path_from_a_new_one() {
+    let mut crowd = Crowd::on(150, 3);
+    let paths = crowd.tour.paths();
+    let dead = Vec::from_iter(paths.values().next().unwrap().iter().map(|path| path[0]));
+    dead.iter().for_each(|&home| crowd.tour.kill(home));
+    crowd.viewers.retain(|(edge, _)| !dead.contains(edge));
+    let is_fed = |paths: &Vec<Vec<RelayId>>| paths.iter().any(|path| !dead.contains(&path[0]));
+    // The camera takes 300 ms to find them.
+    crowd.run(800);
+    assert!(crowd.tour.paths().values().all(is_fed));
+}
+
+#[test]
+fn a_home_lets_the_messages_of_all_relays_wait_but_for_its_children() {
+    let crowd = Crowd::new(3);
+    let (home, paths) = (ingest(&crowd.tour.world), crowd.tour.paths());
+    let children = paths.values().filter(|paths| paths.contains(&vec![home])).count();
+    let (mut patient, mut urgent) = (0, 0);
+    for node in (0..SHARDS).map(|shard| home.0 as usize * SHARDS + shard) {
+        let Node::Shard(_, shard) = &crowd.tour.world.nodes[node] else { unreachable!() };
+        for conn in crowd.tour.world.wires.conns_of(node) {
+            *if shard.can_wait(conn) { &mut patient } else { &mut urgent } += 1;
+        }
+    }
+    let viewers = 1 + crowd.viewers.iter().filter(|(edge, _)| *edge == home).count();
+    // The others are the camera, and a link each way with the second home.
+    assert_eq!(urgent, viewers + children + 3);
+    assert!(patient >= paths.len() - children && patient > 15, "{patient}");
+}
+
+#[test]
+fn no_relay_of_a_small_call_lets_anything_wait() {
+    let Tour { world, .. } = Tour::new(9, 1, 3);
+    for (node, shard) in world.nodes.iter().enumerate().take(9 * SHARDS) {
+        let Node::Shard(_, shard) = shard else { unreachable!() };
+        assert!(!shard.is_crowded());
+        assert!(!world.wires.conns_of(node).into_iter().any(|conn| shard.can_wait(conn)));
+    }
 }
 
 #[test]

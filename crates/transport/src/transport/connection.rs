@@ -51,6 +51,8 @@ pub(super) struct Connection {
     pub phase: Phase,
     /// Whether quinn has been called in this tick, and so may have events or packets.
     pub needs_poll: bool,
+    /// Whether its messages wait for its [turn](super::deferral).
+    pub is_deferred: bool,
     /// Whether QUIC's handshake is over.
     pub established: bool,
     /// Whether it counts as an unfinished handshake.
@@ -92,6 +94,7 @@ impl Connection {
             id,
             phase: Phase::Opening,
             needs_poll: true,
+            is_deferred: false,
             established: false,
             unfinished: quic.side().is_server(),
             source: None,
@@ -328,6 +331,13 @@ impl Connection {
 
     pub fn pause_reading(&mut self, now: Time, is_paused: bool) {
         (self.stream.is_paused, self.stream.resumes) = (is_paused, (!is_paused).then_some(now));
+    }
+
+    /// Has its messages wait, and says whether they did already. While some are unread no more are taken from QUIC,
+    /// whose window then holds the peer back.
+    pub fn defer(&mut self) -> bool {
+        self.stream.is_held |= self.readable;
+        std::mem::replace(&mut self.is_deferred, true)
     }
 
     /// What precedes each datagram.

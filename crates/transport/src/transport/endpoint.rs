@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::config::{Config, PacketPath};
 use super::connection::{Connection, Phase};
+use super::deferral::Deferral;
 use super::handshake_limiter::{Decision, HandshakeLimiter, Load};
 use super::ids::{self, Greeting, ID_BYTES, Ids};
 use super::pace::Budgets;
@@ -36,6 +37,7 @@ pub(super) struct Endpoint {
     pub tunnels: Tunnels,
     /// Connections that ended in the middle of a call from the machine, which hears after it.
     pub failed: Vec<ConnId>,
+    pub deferral: Deferral,
     client: ClientConfig,
     pub learning: Option<Box<Trust>>,
     /// Where a client first dials, if it was told.
@@ -78,6 +80,7 @@ impl Endpoint {
             quic,
             tunnels: Tunnels::default(),
             failed: Vec::new(),
+            deferral: Deferral::default(),
             client: config.client.clone(),
             learning: config.learning.clone().map(Box::new),
             entries: None,
@@ -153,15 +156,15 @@ impl Endpoint {
         Some(slot)
     }
 
-    /// Whether a packet would begin a client's connection. It needs no keys.
-    pub fn is_from_new_client(&mut self, now: Time, packet: Packet<'_>) -> bool {
+    /// Whether a packet would begin a connection. It needs no keys.
+    pub fn begins_connection(&mut self, now: Time, packet: Packet<'_>) -> bool {
         let Some(id) = ids::initial_id(packet.bytes) else { return false };
         let is_under_way = <&[u8; ID_BYTES]>::try_from(id)
             .is_ok_and(|id| self.is_id_of(now, ids::slot_in(id), id));
-        self.limiter.is_some() && !is_under_way && !self.is_relay(packet.from)
+        self.limiter.is_some() && !is_under_way
     }
 
-    fn is_relay(&self, address: SocketAddr) -> bool {
+    pub fn is_relay(&self, address: SocketAddr) -> bool {
         self.relays.contains(&SocketAddr::new(address.ip().to_canonical(), address.port()))
     }
 
@@ -285,6 +288,15 @@ impl Endpoint {
             limiter.acquaintances.add(connection.path.peer.ip());
         }
         Some((connection.id, connection.poll(now, &mut self.budgets)?))
+    }
+
+    /// Leaves the messages of the connection in a slot for its next turn.
+    pub fn defer(&mut self, slot: usize) {
+        if let Some(connection) = self.slots[slot].as_deref_mut()
+            && !connection.defer()
+        {
+            self.deferral.turns.push_back(connection.id);
+        }
     }
 
     pub fn unsent_bytes(&self, conn: ConnId) -> usize {

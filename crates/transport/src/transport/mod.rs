@@ -11,6 +11,7 @@ mod accept_queue;
 mod acquaintances;
 mod config;
 mod connection;
+mod deferral;
 mod endpoint;
 mod fastpath;
 mod handshake_limiter;
@@ -121,7 +122,7 @@ impl<M: Machine> Host<M> {
 
     /// As [`Self::receive_all`], for a thread that may be short of time. Packets that would begin a
     /// client's connection wait for [`Self::accept`]. If the packets `are_stale`, viewers' reports
-    /// among them are dropped.
+    /// among them are dropped. See also [`Self::set_deferring`].
     pub fn receive_urgent<'a>(
         &mut self,
         now: Time,
@@ -132,8 +133,13 @@ impl<M: Machine> Host<M> {
         let mut net = Tick::new(&mut self.endpoint, now, sink);
         net.drops_reports = are_stale;
         for packet in packets {
-            if !net.endpoint.is_from_new_client(now, packet) {
+            if !net.endpoint.begins_connection(now, packet) {
                 net.receive(packet, &mut self.machine);
+            } else if net.endpoint.is_relay(packet.from) {
+                match net.endpoint.deferral.is_on && self.machine.is_crowded() {
+                    true => net.endpoint.deferral.dials.push(now, packet),
+                    false => net.receive(packet, &mut self.machine),
+                }
             } else if !ids::is_from_newcomer(packet.bytes) {
                 self.unaccepted.push(now, packet);
             } else if let Some(bytes) =
@@ -148,7 +154,27 @@ impl<M: Machine> Host<M> {
         net.finish(&mut self.machine);
     }
 
-    /// Takes in the newest packet that waits to begin a connection. Returns whether there was one.
+    /// While it `is_deferring`, the messages that [can wait](Machine::can_wait), and other relays' handshakes with a
+    /// [crowded](Machine::is_crowded) machine, are left for [`Self::catch_up`].
+    pub fn set_deferring(&mut self, is_deferring: bool) {
+        self.endpoint.deferral.is_on = is_deferring;
+    }
+
+    /// Does a little of what has been deferred: one relay's first packet, and one connection's next messages.
+    /// Returns whether there was any.
+    pub fn catch_up(&mut self, now: Time, sink: Sink<'_>) -> bool {
+        let deferral = &mut self.endpoint.deferral;
+        let (dial, turn) = (deferral.dials.pop(now), deferral.turns.pop_front());
+        if let Some((origin, bytes)) = &dial {
+            self.receive(now, Packet { bytes, ..*origin }, sink);
+        }
+        if let Some(conn) = turn {
+            self.tick(now, sink, |machine, net| net.give_turn(conn, machine));
+        }
+        dial.is_some() || turn.is_some()
+    }
+
+    /// Takes in the newest packet that waits to begin a client's connection. Returns whether there was one.
     pub fn accept(&mut self, now: Time, sink: Sink<'_>) -> bool {
         let next = self.unaccepted.pop(now).or_else(|| self.newcomers.pop(now));
         let Some((origin, bytes)) = next else { return false };

@@ -10,7 +10,8 @@ use panorelay_proto::wire::{Datagram, Malformed, Media, Message};
 use quinn_proto::{DatagramEvent, Transmit};
 
 use super::config::PacketPath;
-use super::connection::Phase;
+use super::connection::{Connection, Phase};
+use super::deferral::MESSAGES_A_TURN;
 use super::endpoint::Endpoint;
 use super::fastpath::{Opened, StreamRun, short_packet_start};
 use super::ids::{self, Greeting};
@@ -257,9 +258,31 @@ impl<'a> Tick<'a> {
         }
     }
 
-    /// Tells the machine all that quinn has for it on a connection.
+    /// Tells the machine all that quinn has for it on a connection, but for what is deferred.
     fn deliver(&mut self, slot: usize, machine: &mut impl Machine) {
-        while let Some((conn, event)) = self.endpoint.poll(self.now, slot) {
+        let is_deferred = self.endpoint.peek(slot).is_some_and(|it| it.is_deferred);
+        let most = if is_deferred || self.endpoint.deferral.is_on { 0 } else { MESSAGES_A_TURN };
+        self.deliver_up_to(most, slot, machine);
+    }
+
+    /// Tells the machine the next messages of a connection that was deferred.
+    pub fn give_turn(&mut self, conn: ConnId, machine: &mut impl Machine) {
+        if let Some((slot, connection)) = self.endpoint.find(conn) {
+            (connection.is_deferred, connection.needs_poll) = (false, true);
+            self.deliver_up_to(MESSAGES_A_TURN, slot, machine);
+        }
+    }
+
+    /// Tells the machine what quinn has for it on a connection. If that can wait, it is no more than `most` events.
+    fn deliver_up_to(&mut self, most: usize, slot: usize, machine: &mut impl Machine) {
+        let has_news = |it: &&Connection| it.needs_poll && it.phase == Phase::Open;
+        for count in 0.. {
+            let connection = self.endpoint.peek(slot).filter(has_news);
+            if count >= most && connection.is_some_and(|it| machine.can_wait(it.id)) {
+                self.endpoint.defer(slot);
+                break;
+            }
+            let Some((conn, event)) = self.endpoint.poll(self.now, slot) else { break };
             if let (Event::Message(message), Some(trust)) = (&event, &self.endpoint.learning) {
                 trust.learn(message);
             }

@@ -4,8 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use panorelay_transport::tls::Trust;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::units::TimeDelta;
-use panorelay_proto::wire::{Datagram, Message, Refusal, Report, Start};
+use panorelay_proto::wire::{Datagram, Hello, Message, Refusal, Report, Start};
 
 use super::PATH;
 use crate::world::{CLIENT, ONE_WAY, SECOND, SERVER, World, message_of};
@@ -26,6 +29,91 @@ fn with_no_time_for_new_clients_a_host_still_serves_its_connections_and_other_re
     world.accepts = 1;
     world.run(SECOND);
     assert!(crowd.iter().all(|&client| world.probe(client).opened.len() == 1));
+}
+
+/// A server that has no time for what can wait, with a client's end of each of so many such connections.
+fn pressed(count: usize) -> (World, ConnId, Vec<(usize, ConnId)>) {
+    let (mut world, urgent, _) = World::connected(PATH);
+    let links = Vec::from_iter((0..count).map(|_| world.dial(Trust::loopback())));
+    for &(peer, conn) in links.iter().chain([&(CLIENT, urgent)]) {
+        world.act(peer, |net| net.send(conn, Message::link(Hello::new(&call(), ""), RelayId(1))));
+    }
+    world.run(SECOND);
+    world.turns = 0;
+    let host = &mut world.peers[SERVER].host;
+    host.set_deferring(true);
+    let probe = host.machine_mut();
+    (probe.patient, probe.messages) = (probe.opened[1..].to_vec(), Vec::new());
+    (world, urgent, links)
+}
+
+fn call() -> CallName {
+    "hall".parse().unwrap()
+}
+
+#[test]
+fn media_and_the_cameras_messages_pass_the_dials_and_messages_of_relays_that_came_before() {
+    let (mut world, camera, links) = pressed(1);
+    let (relay, (peer, link)) = (world.add_relay(true), links[0]);
+    world.act(peer, |net| (0..20).for_each(|it| net.send(link, message_of(it))));
+    world.burst(peer, link, 3);
+    world.act(CLIENT, |net| net.send(camera, Message::Ping));
+    world.burst(CLIENT, camera, 10);
+    world.run(ONE_WAY * 4.0);
+    let server = world.probe(SERVER);
+    assert_eq!((server.datagrams, &server.messages[..]), (13, &[Message::Ping][..]));
+    assert_eq!(world.probe(relay).opened, []);
+    world.turns = 1;
+    world.run(ONE_WAY * 2.0);
+    assert_eq!(world.probe(SERVER).messages[1..], Vec::from_iter((0..20).map(message_of)));
+    assert_eq!(world.probe(relay).opened.len(), 1);
+}
+
+#[test]
+fn deferred_connections_take_turns() {
+    let (mut world, _, links) = pressed(2);
+    for ((peer, link), count) in links.into_iter().zip([100, 1]) {
+        world.act(peer, |net| (0..count).for_each(|_| net.send(link, message_of(count))));
+    }
+    world.run(SECOND);
+    world.turns = 1;
+    world.run(TimeDelta::ms(2));
+    assert_eq!(world.probe(SERVER).messages, [100, 100, 100, 100, 1].map(message_of));
+}
+
+#[test]
+fn a_peer_that_sends_faster_than_its_turns_come_is_held_back_and_loses_nothing() {
+    let (mut world, _, links) = pressed(1);
+    let ((peer, link), sent) = (links[0], Vec::from_iter((1000..2500).map(message_of)));
+    world.act(peer, |net| sent.iter().for_each(|it| net.send(link, it.clone())));
+    for _ in 0..30 {
+        world.turns = 1;
+        world.run(TimeDelta::ms(1));
+        world.turns = 0;
+        world.run(ONE_WAY * 5.0);
+    }
+    assert!(world.act(peer, |net| net.unsent_bytes(link)) > 1 << 20);
+    world.turns = 1;
+    world.run(SECOND * 3.0);
+    assert!(world.probe(SERVER).messages == sent);
+}
+
+#[test]
+fn the_deferred_messages_of_a_peer_that_has_hung_up_come_before_its_end() {
+    for wait in [ONE_WAY * 4.0, SECOND * 5.0] {
+        let (mut world, _, links) = pressed(1);
+        let ((peer, link), sent) = (links[0], Vec::from_iter((0..20).map(message_of)));
+        world.act(peer, |net| {
+            sent.iter().for_each(|it| net.send(link, it.clone()));
+            net.close(link);
+        });
+        world.run(wait);
+        assert_eq!(world.probe(SERVER).closed, []);
+        world.turns = 1;
+        world.run(SECOND * 2.0);
+        assert_eq!((&world.probe(SERVER).messages, world.probe(SERVER).closed.len()), (&sent, 1));
+        assert_eq!(world.peers[SERVER].host.connections(), 1);
+    }
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub struct Probe {
     pub messages: Vec<Message>,
     pub datagrams: usize,
     pub is_full: bool,
+    /// The connections whose messages can wait.
+    pub patient: Vec<ConnId>,
 }
 
 impl Machine for Probe {
@@ -44,6 +46,14 @@ impl Machine for Probe {
 
     fn is_full(&self, _: Time) -> bool {
         self.is_full
+    }
+
+    fn is_crowded(&self) -> bool {
+        !self.patient.is_empty()
+    }
+
+    fn can_wait(&self, conn: ConnId) -> bool {
+        self.patient.contains(&conn)
     }
 }
 
@@ -68,6 +78,8 @@ pub struct World {
     pub largest_join: usize,
     /// How many first packets of clients the server has time for in each millisecond.
     pub accepts: usize,
+    /// How many turns it gives to what it has deferred, likewise.
+    pub turns: usize,
     /// Whether packets have waited long in the kernel.
     pub is_behind: bool,
     /// The packet path of the hosts that are added from now on.
@@ -93,6 +105,7 @@ impl World {
             joins_packets: false,
             largest_join: 0,
             accepts: usize::MAX,
+            turns: usize::MAX,
             is_behind: false,
             path,
             bytes_to: BTreeMap::new(),
@@ -228,6 +241,7 @@ impl World {
                 (0..self.accepts)
                     .all(|_| self.with(shard, |now, host, sink| host.accept(now, sink)));
             }
+            (0..self.turns).all(|_| self.with(SERVER, |now, host, sink| host.catch_up(now, sink)));
             while self.with(SERVER, |now, host, sink| host.refuse_newcomer(now, sink)) {}
             for peer in 0..self.peers.len() {
                 if self.peers[peer].host.deadline() <= self.now {

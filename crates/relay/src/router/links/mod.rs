@@ -78,8 +78,8 @@ pub(crate) struct Search<'a> {
     pub asks_far: bool,
     /// Those whose word an order or a new take needs.
     pub witnesses: Vec<RelayId>,
-    /// The homes, and how long a new one is left to other relays first.
-    pub homes: (Option<&'a Homes>, TimeDelta),
+    /// The homes, and how long a new ingest and a new second home are left to other relays first.
+    pub homes: (Option<&'a Homes>, [TimeDelta; 2]),
 }
 
 impl Links {
@@ -312,7 +312,7 @@ impl Links {
         &mut self,
         call: &CallName,
         wanted: &[RelayId],
-        Search { asks_far, witnesses, homes: (homes, wait) }: Search<'_>,
+        Search { asks_far, witnesses, homes: (homes, waits) }: Search<'_>,
         cx: &mut Context<'_>,
     ) {
         let Ranking { members, far, .. } = &mut self.ranking;
@@ -339,8 +339,9 @@ impl Links {
         for &relay in wanted.iter().filter(|&&relay| relay != me) {
             let linked = self.to(relay).is_some();
             let patience = cx.shard.peers.patience(cx.now, relay);
-            let is_crowded = homes.is_some_and(|it| it.include(relay) && !it.include(me));
-            let turn = if is_crowded { cx.now + wait } else { cx.now };
+            let others = homes.filter(|it| !it.include(me));
+            let rank = others.and_then(|it| it.relays().position(|home| home == relay));
+            let turn = rank.map_or(cx.now, |rank| cx.now + waits[rank]);
             let new = Sought { since: cx.now, turn, dialled: None, patience };
             let sought = self.sought.entry(relay).or_insert(new);
             sought.patience = patience;
