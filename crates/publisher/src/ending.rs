@@ -37,8 +37,10 @@ pub enum Unfinished {
     /// Frames wait in these folders of the spool, which are meant for another cluster or cannot be read.
     #[error("frames that are not saved yet were left alone in {}", listed(.0))]
     LeftAlone(Vec<PathBuf>),
-    /// Two relays hold every frame, but the catalog was out of reach.
-    #[error("{0} frames are on two relays' disks, but the catalog has yet to confirm them")]
+    /// Two relays hold every frame, but the catalog or a second zone was out of reach.
+    #[error(
+        "{0} frames are on two relays' disks, but the catalog has yet to confirm them: it or a second zone is out of reach"
+    )]
     Unconfirmed(usize),
 }
 

@@ -11,7 +11,7 @@ use crate::catalog_link::CatalogLink;
 use crate::disk::DiskRequest;
 use crate::peers::Peers;
 use crate::replication::Zones;
-use crate::takes::{Session, TakeState, Takes};
+use crate::takes::{Postponed, Session, TakeState, Takes};
 
 /// A camera that has no news renews its take's `heard_ms` this often.
 const HEARD_EVERY_MS: u64 = 1000;
@@ -37,6 +37,7 @@ impl Camera<'_> {
         let Some(session) = take.attach_camera(now, conn, from) else { return };
         session.confirmation.awaits_end = said.is_closed();
         session.confirmation.began = age_ms.map(|age_ms| now - TimeDelta::ms(age_ms as i64));
+        session.confirmation.end = said.unconfirmed_end;
         session.claimed = said.saved.clone();
         if said.is_closed() {
             self.commit();
@@ -82,7 +83,11 @@ impl Camera<'_> {
             end == said.saved.end() && known.is_some_and(|it| it.saved.covers(&said.saved))
         };
         manifest.ended = manifest.ended.or(said.unconfirmed_end.filter(is_proven));
+        // An upload ends where its source broke off.
+        manifest.presumed_end =
+            manifest.ended.filter(|&it| said.is_upload && said.presumed_end == Some(it));
         manifest.is_end_confirmed = manifest.ended.is_some()
+            && manifest.presumed_end.is_none()
             && (said.is_end_confirmed || known.is_some_and(Manifest::is_end_presumed));
         if known.is_none_or(|known| known.began_ms.is_none()) {
             // An upload states its date, since it was not made when it is sent.
@@ -121,6 +126,7 @@ impl Camera<'_> {
         let take = &self.takes.all[&self.key];
         let zones = Zones { peers: self.peers, catalog: self.catalog.get() };
         let withheld = zones.withheld(&held, take, self.takes.me);
+        let postponed = (!withheld.is_empty()).then(|| held.clone());
         let mut proven = FrameSet::default();
         held.retain_mut(|part| {
             part.frames = part.frames.without(&withheld);
@@ -130,6 +136,10 @@ impl Camera<'_> {
         let Some(session) = self.session() else { return };
         let holders = Vec::from_iter(held.iter().flat_map(|it| &it.receipts).map(|it| it.relay));
         session.confirmation.held = held;
+        let (began, end) = (session.confirmation.began, session.confirmation.end);
+        if let Some(take) = self.takes.all.get_mut(&self.key) {
+            take.postponed = postponed.map(|held| Box::new(Postponed { held, began, end }));
+        }
         self.takes.edit(self.now, &self.key, |manifest| {
             manifest.add_all_saved(&proven);
             holders.into_iter().for_each(|relay| manifest.add_holder(relay));

@@ -246,6 +246,8 @@ impl Recorder {
         replication::revisit_changed_peers(&mut self.takes, &mut self.peers);
         let mut queue = ReplicationQueue::default();
         for key in self.takes.begin_tick(now) {
+            let parts = (&mut self.takes, &self.peers);
+            replication::confirm_postponed(now, &key, parts, &mut self.catalog);
             self.takes.write_manifest(now, &key);
             let parts = (&mut self.takes, &mut self.peers);
             replication::replicate(now, (&key, self.policy), parts, &mut queue, net);

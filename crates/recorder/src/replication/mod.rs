@@ -7,6 +7,7 @@
 mod claim;
 mod compare;
 mod handover;
+mod postponed;
 mod queue;
 mod repair;
 mod replicas;
@@ -15,6 +16,7 @@ mod zones;
 pub(crate) use self::claim::Claim;
 pub use self::claim::Need;
 pub(crate) use self::compare::{on_peer_event, replicate, revisit_changed_peers};
+pub(crate) use self::postponed::confirm_postponed;
 pub(crate) use self::queue::ReplicationQueue;
 pub(crate) use self::repair::Policy;
 pub(crate) use self::zones::Zones;

@@ -12,12 +12,25 @@ pub(crate) struct Confirmation {
     pub held: Vec<HeldTwice>,
     /// Whether the camera waits for the take's end to be entered.
     pub awaits_end: bool,
+    /// The end that the camera will give the take once its frames are confirmed.
+    pub end: Option<Frame>,
     /// When the take began, by the camera's word of its age.
     pub began: Option<Time>,
     /// Whether the catalog has answered, so that the manifest has all that earlier homes saved.
     pub has_record: bool,
     /// The oldest frame that the camera waits for, and since when it has been.
     oldest: Option<(Frame, Time)>,
+}
+
+/// What a camera has last asked for, if some of that lacked a second zone.
+#[derive(Debug)]
+pub(crate) struct Postponed {
+    /// The frames, as far as their receipts prove them.
+    pub held: Vec<HeldTwice>,
+    /// See [`Confirmation::began`].
+    pub began: Option<Time>,
+    /// See [`Confirmation::end`].
+    pub end: Option<Frame>,
 }
 
 impl Confirmation {

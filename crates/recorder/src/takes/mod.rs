@@ -20,6 +20,7 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 pub(crate) use self::comparison::{Comparison, HandoverStage, Question, Shortfall};
+pub(crate) use self::confirmation::Postponed;
 use self::group_commit::GroupCommit;
 use self::probe::{Probe, Reading};
 use self::rereads::Rereads;

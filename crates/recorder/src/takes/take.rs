@@ -64,6 +64,7 @@ pub(crate) struct TakeState {
     /// Whether this relay has yet to take the deletion to its archive, which may not be the others'.
     pub owes_tombstone: bool,
     pub session: Option<Box<Session>>,
+    pub postponed: Option<Box<super::Postponed>>,
     pub comparison: Option<Box<Comparison>>,
     pub followers: BTreeMap<ConnId, Follower>,
 }
@@ -84,6 +85,7 @@ impl TakeState {
             unreadable: FrameSet::default(),
             erased: false,
             session: None,
+            postponed: None,
             comparison: None,
             followers: BTreeMap::new(),
         }

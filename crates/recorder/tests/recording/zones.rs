@@ -183,6 +183,34 @@ fn a_take_that_ends_beside_a_full_zone_is_confirmed_only_once_that_has_room() {
 }
 
 #[test]
+fn frames_of_a_zones_outage_are_confirmed_when_it_returns_though_the_camera_has_gone() {
+    // The take may have been sealed meanwhile, and may have no confirmed frame at all.
+    for (before_s, away_s) in [(3.0, 5.0), (3.0, 200.0), (0.0, 5.0), (0.0, 200.0)] {
+        let mut site =
+            placed(4, Redundancy::Three, |member| member.zone = (member.id.0 / 2).to_string());
+        site.run(before_s);
+        (2..4).for_each(|relay| site.kill(relay));
+        site.run(5.0);
+        site.end_take();
+        site.run(6.0);
+        assert!(site.saved().len() < site.frames as usize);
+        site.kill_camera();
+        site.run(away_s);
+        let confirmed = |site: &mut Site| {
+            let key = site.key.clone();
+            site.listing().takes.remove(&key).map(|it| it.manifest)
+        };
+        assert!(confirmed(&mut site).is_none_or(|it| it.saved.len() < site.frames as usize));
+        (2..4).for_each(|relay| site.start(relay));
+        site.run(40.0);
+        let manifest = confirmed(&mut site).unwrap();
+        assert_eq!(manifest.saved, (0..site.frames).into(), "{before_s} {away_s}");
+        assert!(manifest.is_ended_by_camera() && site.verify().is_whole(), "{before_s} {away_s}");
+        assert!(site.on_disk(2).union(&site.on_disk(3)).covers(&manifest.saved));
+    }
+}
+
+#[test]
 fn a_zone_that_has_room_again_is_needed_again() {
     let mut site = with_a_full_zone();
     site.relays[2].disk.full = false;
