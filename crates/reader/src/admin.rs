@@ -22,6 +22,9 @@ const CAMERA_PATIENCE: TimeDelta = TimeDelta::secs(6.0);
 /// How often it looks again meanwhile.
 const RETRY_INTERVAL: TimeDelta = TimeDelta::ms(500);
 
+/// When only one frame is wanted of each take, as of notes, so many takes are asked for theirs beforehand.
+const READ_AHEAD: usize = 24;
+
 enum Stage {
     /// Looking up a page, and whether for the second time.
     Listing(Box<Lookup>, bool),
@@ -43,8 +46,10 @@ pub struct AdminClient {
     /// The present page, and those of its takes that have not been begun.
     listing: Listing,
     queue: VecDeque<Key>,
+    /// The readings of the first of those.
+    ahead: VecDeque<Reading>,
     /// The frame that each connection is in the middle of.
-    arrivals: BTreeMap<ConnId, Arrival>,
+    arrivals: BTreeMap<ConnId, (Key, Arrival)>,
     findings: VecDeque<Result<Finding, AdminError>>,
     /// An error that need not stop the deletion of other takes, and so comes last.
     last_word: Option<AdminError>,
@@ -66,6 +71,7 @@ impl AdminClient {
             stage,
             listing,
             queue,
+            ahead: VecDeque::new(),
             arrivals,
             findings,
             last_word,
@@ -195,9 +201,23 @@ impl AdminClient {
             Stage::Deleting(Box::new(Deletion::new(now, what, &self.listing, &mut self.links)))
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
-            let gateways = self.listing.gateways.clone();
-            Stage::Reading(Box::new(Reading::new(copies.clone(), &self.request, gateways)))
+            Stage::Reading(Box::new(
+                self.ahead.pop_front().unwrap_or_else(|| self.reading_of(&key)),
+            ))
         };
+        while self.request.task.reads()
+            && self.request.frames.len() == 1
+            && self.ahead.len() < READ_AHEAD
+            && let Some(next) = self.queue.get(self.ahead.len())
+        {
+            let mut reading = self.reading_of(next);
+            reading.ask(&self.links, net);
+            self.ahead.push_back(reading);
+        }
+    }
+
+    fn reading_of(&self, key: &Key) -> Reading {
+        Reading::new(self.listing.takes[key].clone(), &self.request, self.listing.gateways.clone())
     }
 
     fn seek(&mut self, now: Time) {
@@ -242,44 +262,54 @@ impl AdminClient {
         self.findings.extend(error.map(Err));
     }
 
-    /// Takes in what a relay says of a frame. Returns whether that has ended an answer.
+    /// Takes in what a relay says of a frame. Returns None unless that has ended an answer.
     fn on_read(
         &mut self,
         (relay, conn): (RelayId, ConnId),
         message: Message,
         net: &mut dyn Net,
-    ) -> bool {
-        let Stage::Reading(reading) = &mut self.stage else { return false };
+    ) -> Option<()> {
+        let present = if let Stage::Reading(it) = &mut self.stage { Some(&mut **it) } else { None };
+        let mut readings = present.into_iter().chain(&mut self.ahead);
+        let mut reading_of = |key: &Key| readings.find(|it| it.key == *key);
         match message {
-            Message::Piece(piece) => match self.arrivals.get_mut(&conn).map(|it| it.add(&piece)) {
-                Some(Ok(Some(whole))) => reading.on_answer(relay, whole.frame, Some(whole)),
-                Some(Err(_)) => self.links.give_up(conn, net),
-                Some(Ok(None)) | None => return false,
-            },
-            Message::Recording(note) => match *note {
-                RecorderMessage::Frame { key, units } if key == reading.key => {
-                    self.arrivals.insert(conn, Arrival::new(&reading.copies.manifest.take, units));
-                    return false;
+            Message::Piece(piece) => {
+                let (key, arrival) = self.arrivals.get_mut(&conn)?;
+                let reading = reading_of(key)?;
+                match arrival.add(&piece).transpose()? {
+                    Ok(whole) => reading.on_answer(relay, whole.frame, Some(whole)),
+                    Err(_) => self.links.give_up(conn, net),
                 }
-                RecorderMessage::Missing { key, frame, has_more } if key == reading.key => {
+            }
+            Message::Recording(note) => match *note {
+                RecorderMessage::Frame { key, units } => {
+                    self.arrivals.remove(&conn);
+                    let arrival = Arrival::new(&reading_of(&key)?.copies.manifest.take, units);
+                    self.arrivals.insert(conn, (key, arrival));
+                    return None;
+                }
+                RecorderMessage::Missing { key, frame, has_more } => {
+                    let reading = reading_of(&key)?;
                     reading.copies.has_more.extend(has_more.then_some(relay));
                     reading.on_answer(relay, frame, None);
                 }
-                RecorderMessage::Digest { key, frame, digest } if key == reading.key => {
-                    reading.on_digest(relay, frame, digest)
+                RecorderMessage::Digest { key, frame, digest } => {
+                    reading_of(&key)?.on_digest(relay, frame, digest)
                 }
-                _ => return false,
+                _ => return None,
             },
-            _ => return false,
+            _ => return None,
         }
-        true
+        Some(())
     }
 }
 
 impl Machine for AdminClient {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         let other = self.links.handle(now, conn, event, net);
-        if other.is_none_or(|(relay, message)| self.on_read((relay, conn), message, net)) {
+        self.ahead.iter_mut().for_each(|it| it.forget_lost_requests(&self.links));
+        if other.is_none_or(|(relay, message)| self.on_read((relay, conn), message, net).is_some())
+        {
             self.advance(now, net);
         }
     }
@@ -291,6 +321,7 @@ impl Machine for AdminClient {
         self.next_tick = now + TICK;
         let owes_frame = |relay| matches!(&self.stage, Stage::Reading(it) if it.awaits(relay));
         self.links.tick(now, owes_frame, net);
+        self.ahead.iter_mut().for_each(|it| it.forget_lost_requests(&self.links));
         self.advance(now, net);
     }
 

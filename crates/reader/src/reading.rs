@@ -135,8 +135,7 @@ impl Reading {
 
     /// Asks for more frames, and hands on the oldest if the caller `has_room`. None if it has to wait.
     pub fn poll(&mut self, links: &Links, has_room: bool, net: &mut dyn Net) -> Option<Progress> {
-        self.fill_window();
-        self.send_requests(links, net);
+        self.ask(links, net);
         let first = self.window.first_key_value();
         if !has_room || first.is_some_and(|(_, wanted)| !wanted.asked.is_empty()) {
             return None;
@@ -161,6 +160,19 @@ impl Reading {
         })
     }
 
+    /// Asks for as many frames as its window has room for.
+    pub fn ask(&mut self, links: &Links, net: &mut dyn Net) {
+        self.fill_window();
+        self.send_requests(links, net);
+    }
+
+    /// Waits no longer for the relays that have no connection. A new one would not bring their answers.
+    pub fn forget_lost_requests(&mut self, links: &Links) {
+        for wanted in self.window.values_mut() {
+            wanted.asked.retain(|source| links.conn_of(source.relay).is_some());
+        }
+    }
+
     fn fill_window(&mut self) {
         let fit = READ_WINDOW_BYTES / self.copies.manifest.frame_bytes().max(1);
         while self.window.len() < fit.clamp(2, READ_WINDOW) {
@@ -173,8 +185,8 @@ impl Reading {
 
     /// Sends the reads that are due, to the relays that still have a connection.
     fn send_requests(&mut self, links: &Links, net: &mut dyn Net) {
+        self.forget_lost_requests(links);
         for (&frame, wanted) in &mut self.window {
-            wanted.asked.retain(|source| links.conn_of(source.relay).is_some());
             loop {
                 let is_lacking = wanted.asked.is_empty() && wanted.found.is_none();
                 let awaits_archive = wanted.asked.iter().any(|source| source.archived);

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use axum::body::Bytes;
+use futures_util::future::OptionFuture;
 use panorelay_control::events::noted::{ListedNote, NamedNote, NoteState};
 use panorelay_control::note_rights::LiveCall;
 use panorelay_node::store::StoreClient;
@@ -33,7 +34,9 @@ pub struct Notes {
     complete: Arc<Mutex<Complete>>,
     /// What viewers' rights are judged by.
     pub live_calls: SharedReads<LiveCall>,
-    cache: Mutex<Cache>,
+    cache: Arc<Mutex<Cache>>,
+    /// Whoever reads several of a call's notes holds its lock, so that others find them in the cache.
+    readers: Mutex<BTreeMap<CallName, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 /// The calls of which this process has seen the catalog have all that the archive has. That stays so within an epoch.
@@ -79,8 +82,8 @@ impl Cache {
 
 impl Default for Notes {
     fn default() -> Self {
-        let (listings, complete, live_calls, cache) = Default::default();
-        Self { turns: Semaphore::new(AT_ONCE), listings, complete, live_calls, cache }
+        let (listings, complete, live_calls, cache, readers) = Default::default();
+        Self { turns: Semaphore::new(AT_ONCE), listings, complete, live_calls, cache, readers }
     }
 }
 
@@ -148,16 +151,29 @@ impl Notes {
         if found.len() == keys.len() {
             return Ok(found);
         }
+        let lock = (keys.len() > 1).then(|| self.lock_of(&keys[0].call));
+        let locked = OptionFuture::from(lock.map(tokio::sync::Mutex::lock_owned)).await;
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
         // Another request may have read them meanwhile.
         found.extend(self.cached(&keys, part));
         let lacking = Vec::from_iter(keys.into_iter().filter(|it| !found.contains_key(it)));
-        let read = spawn_blocking(move || recordings.read_notes(&lacking, part)).await??;
-        for (key, payload) in read {
-            self.cache.lock().add((key.clone(), part), &payload);
-            found.insert(key, payload);
-        }
+        // This goes on if the client gives up, so that its next request finds the notes.
+        let cache = self.cache.clone();
+        let read = move || {
+            let (_locked, read) = (locked, recordings.read_notes(&lacking, part)?);
+            read.iter().for_each(|(key, payload)| cache.lock().add((key.clone(), part), payload));
+            io::Result::Ok(read)
+        };
+        found.extend(spawn_blocking(read).await??);
         Ok(found)
+    }
+
+    fn lock_of(&self, call: &CallName) -> Arc<tokio::sync::Mutex<()>> {
+        let mut readers = self.readers.lock();
+        readers.retain(|_, it| it.strong_count() > 0);
+        let lock = readers.get(call).and_then(Weak::upgrade).unwrap_or_default();
+        readers.insert(call.clone(), Arc::downgrade(&lock));
+        lock
     }
 
     fn cached(&self, keys: &[Key], part: NotePart) -> BTreeMap<Key, Bytes> {

@@ -12,7 +12,7 @@ use panorelay_proto::recording::{
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wall_clock::WallTime;
 use panorelay_proto::wire::Reason;
-use panorelay_reader::{AdminError, Finding, Task};
+use panorelay_reader::{AdminError, Finding, Request, Task};
 use panorelay_recorder::{DiskRequest, params};
 
 use crate::checks::{assert_missed_aloud, honest_read};
@@ -302,4 +302,41 @@ fn listings_share_a_bounded_part_of_each_tick_and_one_call_costs_only_its_own_ta
     assert!((most / 2..=most).contains(&site.found_by_operator), "{}", site.found_by_operator);
     site.run(10.0);
     assert!(site.found_by_operator >= 20 * TAKES);
+}
+
+/// Reads one frame of each of 100 takes, over a round trip of 60 ms. Returns how many it got, and how long that took.
+fn read_one_frame_of_each_take(fault: impl Fn(&mut Site, usize)) -> (usize, TimeDelta) {
+    let mut site = Site::new(3);
+    for take in 10..110 {
+        site.end_take();
+        site.run(1.0);
+        site.begin_take(panorelay_proto::unit::TakeId(take), &[0, 1]);
+        site.run(0.2);
+    }
+    site.finish();
+    site.run(5.0);
+    site.relays.iter_mut().for_each(|it| it.operator_delay = TimeDelta::ms(60));
+    let request = Request { frames: 0..1, ..site.request_through(2, Task::Fetch) };
+    let (began, mut steps) = (site.now, 0);
+    site.start_request(request);
+    let mut findings = Vec::new();
+    while let Some(found) = site.poll_request() {
+        findings.extend(found);
+        assert!(steps < 10_000, "the read hangs");
+        site.run(0.01);
+        steps += 1;
+        fault(&mut site, steps);
+    }
+    let has_frame = |it: &Finding| matches!(it, Finding::Read(it) if it.present.contains(0));
+    (findings.into_iter().map(Result::unwrap).filter(has_frame).count(), site.now - began)
+}
+
+#[test]
+fn one_frame_of_many_takes_is_read_in_a_few_round_trips_also_if_a_holder_dies() {
+    let (count, took) = read_one_frame_of_each_take(|_, _| {});
+    assert!(count == 100 && took < TimeDelta::ms(1500), "{count} in {took:?}");
+    for (relay, at) in [(0, 20), (1, 25), (0, 30), (1, 35), (0, 40)] {
+        let fault = |site: &mut Site, step| (step == at).then(|| site.kill(relay)).unwrap_or(());
+        assert_eq!(read_one_frame_of_each_take(fault).0, 100, "relay {relay} at {at}");
+    }
 }

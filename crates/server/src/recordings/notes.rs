@@ -45,6 +45,7 @@ impl Recordings {
         let request = Request {
             take: Some(first.take).filter(|&take| keys.iter().all(|it| it.take == take)),
             camera: first.camera.filter(|_| keys.len() == 1),
+            named: keys.iter().map(TakeName::of).collect(),
             frames: part as Frame..part as Frame + 1,
             ..self.request(Some(&first.call), Task::Fetch)
         };

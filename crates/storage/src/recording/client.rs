@@ -2,8 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::{Archived, Key, ListRequest, ListSource, Manifest};
@@ -22,6 +24,25 @@ use panorelay_transport::transport::{Config, Host};
 /// Findings that wait for the caller. Beyond them the operator stops asking for frames.
 const MAX_WAITING: usize = 32;
 
+/// A finished operator runs on for this long. Its goodbyes can wait for the congestion window, as behind a large probe of
+/// the MTU, and a recorder that gets none keeps the connection for half a minute.
+const GOODBYE_TIME: Duration = Duration::from_millis(250);
+/// So many do at most.
+const MAX_LEAVING: usize = 256;
+
+/// Takes those operators, each with the time at which it is stopped.
+static LEAVING: LazyLock<Sender<(Instant, Running<AdminClient>)>> = LazyLock::new(|| {
+    let (sender, leaving) = crossbeam_channel::bounded::<(Instant, _)>(MAX_LEAVING);
+    let stop_each = move || {
+        for (at, _operator) in leaving {
+            std::thread::sleep(at.saturating_duration_since(Instant::now()));
+        }
+    };
+    // Without this thread, each is stopped at once.
+    std::thread::Builder::new().name("goodbyes".into()).spawn(stop_each).ok();
+    sender
+});
+
 /// The findings of one request. Dropping it abandons the request.
 pub struct Findings(Box<dyn Iterator<Item = io::Result<Finding>> + Send>);
 
@@ -36,7 +57,8 @@ impl Iterator for Findings {
 /// What an [`AdminClient`] finds, on its own thread.
 struct ClusterFindings {
     findings: Receiver<Result<Finding, AdminError>>,
-    operator: Running<AdminClient>,
+    /// None only while this is dropped.
+    operator: Option<Running<AdminClient>>,
     ended: bool,
 }
 
@@ -59,7 +81,7 @@ pub fn operate(mut request: Request, trust: Trust) -> io::Result<Findings> {
         }
         sender.take_if(|_| operator.is_done());
     })?;
-    Ok(Findings(Box::new(ClusterFindings { findings, operator, ended: false })))
+    Ok(Findings(Box::new(ClusterFindings { findings, operator: Some(operator), ended: false })))
 }
 
 /// The members that the first of these relays to answer names, to a reader of any call. `trust` learns their certificates.
@@ -127,18 +149,27 @@ fn work_on_archive(
     if is_restorable { Err(io::Error::other(Archived::RESTORABLE)) } else { Ok(()) }
 }
 
+impl Drop for ClusterFindings {
+    fn drop(&mut self) {
+        let Some(operator) = self.operator.take() else { return };
+        if operator.ask(|_, operator, _| operator.is_done()).is_ok_and(|it| it) {
+            LEAVING.try_send((Instant::now() + GOODBYE_TIME, operator)).ok();
+        }
+    }
+}
+
 impl Iterator for ClusterFindings {
     type Item = io::Result<Finding>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let finding = self.findings.recv().ok();
+        let (finding, operator) = (self.findings.recv().ok(), self.operator.as_ref()?);
         match finding {
             // There is room again, which the operator learns at its next turn.
-            Some(_) => drop(self.operator.act(|_, _, _| ())),
+            Some(_) => drop(operator.act(|_, _, _| ())),
             // A thread that has died must not pass for one that has finished.
             None if !self.ended => {
                 self.ended = true;
-                return self.operator.ask(|_, _, _| ()).err().map(|e| Err(io::Error::other(e)));
+                return operator.ask(|_, _, _| ()).err().map(|e| Err(io::Error::other(e)));
             }
             None => {}
         }
