@@ -1,6 +1,6 @@
 # A cut-off take is imported as whole
 
-**Found by.** an independent test of the operator's tools (admin-1). It is open.
+**Found by.** an independent test of the operator's tools (admin-1).
 
 **Wrong answer. One ordinary fault. P468, P102 and P454.**
 
@@ -11,6 +11,6 @@ It repeated in 3 runs of 3. The control passed.
 
 **Cause.** `begin` (`publisher/src/import.rs:112`) carries over neither a presumed or missing end nor `is_end_confirmed`, and the importer then ends the take as its camera.
 
-**An untried fix.** Carry over how the source ended.
+**Fix.** An upload states that its end is a presumed one if its source was not ended by its camera, and the homes believe that of uploads. Such an end does not count as the camera's return, however often the import is run.
 
-**Test.** `known_issue_a_cut_off_take_is_imported_as_whole`, which is expected to fail.
+**Test.** `a_take_that_broke_off_is_not_whole_once_it_is_imported`.

@@ -15,7 +15,7 @@ use crate::spool::{CallSpool, Destination};
 pub struct SpooledTake {
     /// The camera as which it will be saved; none if it has no frames.
     pub camera: Option<CameraId>,
-    /// The frames that its manifest calls saved, and that the file lacks.
+    /// The frames that its manifest calls saved, and that the file lacks or cannot decode.
     pub lacking: FrameSet,
 }
 
@@ -36,12 +36,14 @@ fn is_same_recording(one: &Manifest, other: &Manifest) -> bool {
 
 /// Puts one fetched take into the spool of a call. `before` is as for [`date_fetched`].
 ///
+/// Each frame comes with whether it can be decoded. One that cannot is saved only if the chains of others need it.
+///
 /// The take's new name follows from what it holds, so that a second import finishes the first and adds nothing.
 pub fn spool_fetched(
     config: &Config,
     source: &Manifest,
     before: Option<&(Manifest, u64)>,
-    frames: impl Iterator<Item = anyhow::Result<RecordedFrame>>,
+    frames: impl Iterator<Item = anyhow::Result<(RecordedFrame, bool)>>,
 ) -> anyhow::Result<SpooledTake> {
     spool(config, source, |first| begin(config, source, before, first), frames)
 }
@@ -51,16 +53,17 @@ pub(crate) fn spool(
     config: &Config,
     source: &Manifest,
     begin: impl Fn(&RecordedFrame) -> Box<TakeState>,
-    frames: impl Iterator<Item = anyhow::Result<RecordedFrame>>,
+    frames: impl Iterator<Item = anyhow::Result<(RecordedFrame, bool)>>,
 ) -> anyhow::Result<SpooledTake> {
     let folder = config.saving.spool.clone().context("an import needs a spool")?;
     let destination = Destination::new(&config.entries, &config.token);
     let mut spool = CallSpool::new(folder, &config.call, destination).for_backlog(Vec::new());
     let mut state: Option<Box<TakeState>> = None;
     let (mut roots, mut present) = (Roots::default(), FrameSet::default());
+    let mut decodable = FrameSet::default();
     let mut run: Option<LevelRun> = None;
     for whole in frames {
-        let whole = whole?;
+        let (whole, is_decodable) = whole?;
         let frame = whole.frame;
         ensure!(
             frame >= present.end() && whole.is_whole(&source.take),
@@ -72,22 +75,32 @@ pub(crate) fn spool(
         if is_first {
             checkpoint(&mut spool, state, &present);
         }
-        let next = LevelRun { start: frame, level: whole.level() };
+        // After a gap the run may have begun in that. Recorders would wait in vain for chains from before its start.
+        let carried_end = whole.split().0.iter().map(|it| it.header.frame + 1).max();
+        let start = present.end().max(carried_end.unwrap_or(0));
+        let next = LevelRun { start, level: whole.level() };
         let run = run.insert(run.filter(|it| it.level == next.level).unwrap_or(next));
         let info = FrameInfo::of(&whole, *run, roots.add(&whole, *run));
         spool.serve(&state.manifest.key(), SpoolRequest::Write(info, whole));
         ensure!(spool.problems.is_empty(), spool.problems.join("; "));
         present.insert(frame);
+        if is_decodable {
+            decodable.insert(frame);
+        }
+    }
+    if let Some(state) = state.take_if(|_| decodable.is_empty()) {
+        spool.serve(&state.manifest.key(), SpoolRequest::Remove);
     }
     if let Some(state) = &mut state {
-        state.end = present.end();
-        // Earlier frames had been deleted, and are there only for the chains of later ones.
-        state.unsaved = present.since(source.first_own_frame());
+        (state.end, state.unsaved) = (present.end(), decodable.clone());
+        if state.manifest.is_upload && !source.is_ended_by_camera() {
+            state.manifest.presumed_end = Some(state.end);
+        }
         checkpoint(&mut spool, state, &present);
         ensure!(spool.problems.is_empty(), spool.problems.join("; "));
     }
     let camera = state.and_then(|state| state.manifest.camera);
-    Ok(SpooledTake { camera, lacking: source.saved.without(&present) })
+    Ok(SpooledTake { camera, lacking: source.saved.without(&decodable) })
 }
 
 fn checkpoint(spool: &mut CallSpool, state: &TakeState, needed: &FrameSet) {
@@ -111,6 +124,7 @@ fn begin(
     let name_of = |what: String| StreamId::new(format!("import of {what}").as_bytes());
     let manifest = Manifest {
         is_upload: true,
+        is_end_confirmed: source.is_end_confirmed && source.is_closed(),
         // The source's stream may have been deleted in this very cluster.
         stream: Some(name_of(format!("{stream}{}", visit.as_deref().unwrap_or_default()))),
         source_visit: visit.map(name_of),

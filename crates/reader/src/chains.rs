@@ -9,7 +9,7 @@ use crate::request::Finding;
 
 /// Follows the chains of one take's frames, which it is given in order.
 #[derive(Debug, Default)]
-pub(crate) struct Chains {
+pub struct Chains {
     /// For recent frames, which units have their whole chain.
     decodable: BTreeMap<Frame, Tracks>,
     /// The frames of which every unit has.
@@ -18,7 +18,12 @@ pub(crate) struct Chains {
 
 impl Chains {
     /// The finding for the next frame of this take.
-    pub fn follow(&mut self, whole: RecordedFrame, manifest: &Manifest) -> Finding {
+    pub(crate) fn follow(&mut self, whole: RecordedFrame, manifest: &Manifest) -> Finding {
+        Finding::Frame { decodable: self.add(&whole, manifest), frame: whole }
+    }
+
+    /// Takes in the next frame of this take, and says whether it can be decoded.
+    pub fn add(&mut self, whole: &RecordedFrame, manifest: &Manifest) -> bool {
         let mut decodable = whole.frame >= manifest.first_own_frame();
         for Header { track, frame, parent, .. } in whole.units.iter().map(|unit| unit.header) {
             let has = |parent| self.decodable.get(&parent).is_some_and(|it| it.contains(track));
@@ -32,6 +37,6 @@ impl Chains {
             self.present.insert(whole.frame);
         }
         self.decodable = self.decodable.split_off(&whole.frame.saturating_sub(MAX_CHAIN_FRAMES));
-        Finding::Frame { frame: whole, decodable }
+        decodable
     }
 }

@@ -26,6 +26,7 @@ pub use account::{Account, Claimant};
 pub use admin::AdminClient;
 pub use age::Age;
 pub use archive_alone::read_archive_alone;
+pub use chains::Chains;
 pub use listing::{ArchiveAnswer, Copies, Listing};
 pub use members::MemberQuery;
 pub use notebook::{Arrival, Notebook, Pinnable, Version};

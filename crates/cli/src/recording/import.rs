@@ -1,12 +1,10 @@
 //! `panorelay recording import`: uploads a fetched recording, as a camera would.
 
-use std::fs::File;
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail};
-use panorelay_node::recording::{Record, operate, read_fetched};
+use panorelay_node::recording::{Record, operate};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{CameraId, Manifest, RecordMode};
 use panorelay_proto::unit::TakeId;
@@ -15,8 +13,9 @@ use panorelay_publisher::{
     Config, Publisher, Report, Saving, Spool, SpooledTake, Unfinished, date_fetched, new_stream_id,
     spool_fetched,
 };
-use panorelay_reader::{Finding, Request, Task};
+use panorelay_reader::{Chains, Finding, Request, Task};
 
+use super::import_order::records_by_rank;
 use super::note_import::NoteImport;
 use super::read::hidden_takes;
 use crate::failure::{Outcome, bad_input};
@@ -47,8 +46,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let blame = |error| bad_input(format!("{}: {error}", args.file.display()));
-    let file = File::open(&args.file).map_err(blame)?;
-    let mut records = read_fetched(BufReader::new(file)).map(|it| it.map_err(blame)).peekable();
+    let records = records_by_rank(&args.file).map_err(blame)?;
+    let mut records = records.map(|it| it.map_err(blame)).peekable();
     let scratch = tempfile::Builder::new().prefix("panorelay-import-").tempdir()?;
     let folder = scratch.path().to_owned();
     Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
@@ -72,12 +71,21 @@ pub fn run(args: Args) -> Outcome {
             continue;
         }
         notes.forget_listings();
+        let mut chains = Chains::default();
+        let frames = frames.map(|frame| {
+            frame.map(|frame| {
+                let is_decodable = chains.add(&frame, &source);
+                (frame, is_decodable)
+            })
+        });
         let SpooledTake { camera, lacking } =
             spool_fetched(&config, &source, before.as_ref(), frames)?;
-        if !lacking.is_empty() && !args.partial {
-            return Err(bad_input(format!(
-                "the file lacks saved frames {lacking} of take {take} (--partial imports the rest)"
-            )));
+        if !lacking.is_empty() {
+            let gap = format!("the file lacks saved frames {lacking} of take {take}");
+            if !args.partial {
+                return Err(bad_input(format!("{gap} (--partial imports the rest)")));
+            }
+            complain!("WARNING: {gap}");
         }
         let Some(camera) = camera else { continue };
         // The catalog refuses the take too, but only once frames have been sent.

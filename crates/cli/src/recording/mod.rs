@@ -5,6 +5,7 @@ mod expire;
 mod export;
 mod fetch;
 mod import;
+mod import_order;
 mod list;
 mod note_import;
 mod notes;

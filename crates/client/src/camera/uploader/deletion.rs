@@ -18,6 +18,8 @@ impl Uploader {
     /// Takes in its take's tombstone. A deletion covers the unsaved frames from before it, and an expiry none.
     pub(super) fn on_deleted(&mut self, relay: RelayId, tombstone: &Manifest, net: &mut dyn Net) {
         match tombstone.extent {
+            // The rest of a file would pass for a whole recording, and the file still has it all.
+            Some(Extent::Known { .. }) if self.manifest.is_upload => self.erase(None, None),
             Some(Extent::Known { frames }) => self.on_expired(relay, tombstone, frames, net),
             extent => {
                 let stream = self.stream().filter(|_| extent == Some(Extent::Visit));
