@@ -17,6 +17,7 @@ use tokio::task::AbortHandle;
 use utoipa::ToSchema;
 
 use crate::cluster::Cluster;
+use crate::export_room::{self, Gauge, Room};
 use crate::export_watch::{Activity, LOOK_EVERY, await_hang};
 use crate::recordings::Recording;
 use crate::relays;
@@ -87,6 +88,7 @@ pub struct Exports {
     /// A recording that has grown may have several.
     jobs: Mutex<Vec<((CallName, u64), Job)>>,
     turn: Arc<tokio::sync::Mutex<()>>,
+    gauge: Gauge,
 }
 
 /// Removes the folders that are named as jobs' are. All else may be somebody's own.
@@ -103,7 +105,8 @@ impl Exports {
     /// Removes the exports that an earlier run has left in `folder`.
     pub fn new(program: PathBuf, folder: Option<PathBuf>, cluster: Cluster) -> Self {
         folder.iter().for_each(|folder| remove_leftovers(folder));
-        Self { program, folder, cluster, jobs: Mutex::default(), turn: Arc::default() }
+        let (jobs, turn, gauge) = (Mutex::default(), Arc::default(), export_room::free_bytes);
+        Self { program, folder, cluster, jobs, turn, gauge }
     }
 
     /// What `/download/` serves.
@@ -137,12 +140,16 @@ impl Exports {
         let (file, state) = (folder.join(name), Arc::new(Mutex::new(Export::Working)));
         let (mut command, turn, outcome) =
             (self.command(recording, &file), self.turn.clone(), state.clone());
-        let cluster = self.cluster.clone();
+        let (cluster, room, own) =
+            (self.cluster.clone(), (exports.to_owned(), self.gauge), folder.clone());
         let task = tokio::spawn(async move {
             let turn = turn.lock().await;
             command.env("PANORELAY_TOKEN", cluster.recordings().token);
-            let made =
-                run(command, &file, turn).await.and_then(|notes| Ok((fs::metadata(file)?, notes)));
+            let made = run(command, &file, (&room.0, room.1), turn).await;
+            let made = made.and_then(|notes| Ok((fs::metadata(file)?, notes)));
+            if made.is_err() {
+                fs::remove_dir_all(own).ok();
+            }
             *outcome.lock() = match made {
                 Ok((file, notes)) => Export::Ready { url, bytes: file.len(), notes },
                 Err(error) => Export::Failed { error: error.to_string() },
@@ -188,6 +195,25 @@ impl Exports {
         self.jobs.lock().retain(|(_, job)| job.began.elapsed() < KEEP);
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.jobs.lock().is_empty()
+    }
+
+    /// Removes the oldest MP4s while recordings need their room. One that is being made fails first.
+    pub fn give_way(&self) {
+        let Some(folder) = self.folder() else { return };
+        let is_ready = |job: &Job| matches!(*job.state.lock(), Export::Ready { .. });
+        let is_working = |job: &Job| *job.state.lock() == Export::Working;
+        let mut jobs = self.jobs.lock();
+        while !jobs.iter().any(|it| is_working(&it.1))
+            && let Some(oldest) = jobs.iter().position(|it| is_ready(&it.1))
+            && Room::in_folder(folder, self.gauge) == Room::Short
+        {
+            let ((call, id), _) = jobs.remove(oldest);
+            tracing::warn!(%call, id, "an MP4 is removed early, since recordings need its room");
+        }
+    }
+
     fn command(&self, recording: &Recording, file: &Path) -> tokio::process::Command {
         let mut command = relays::command(&self.program);
         command.args(["recording", "export", recording.call.as_str(), "--out"]).arg(file);
@@ -205,6 +231,7 @@ fn key(recording: &Recording) -> (CallName, u64) {
 async fn run(
     mut command: tokio::process::Command,
     file: &Path,
+    (exports, gauge): (&Path, Gauge),
     turn: impl Sized,
 ) -> io::Result<Vec<String>> {
     command.kill_on_drop(true).stdin(Stdio::piped());
@@ -218,12 +245,12 @@ async fn run(
         Activity::read(pid, file.parent()?)
     };
     let output = tokio::select! {
-        output = child.wait_with_output() => output?,
-        error = await_hang(turn, next_look) => {
-            let _ = kill_process_group(pid, Signal::KILL);
-            return Err(error);
-        }
+        output = child.wait_with_output() => Ok(output?),
+        error = await_hang(turn, next_look) => Err(error),
+        error = export_room::await_shortage(exports, gauge) => Err(error),
     };
+    let output = output.inspect_err(|_| _ = kill_process_group(pid, Signal::KILL))?;
+    export_room::ensure_enough(exports, gauge)?;
     let said = String::from_utf8_lossy(&output.stderr);
     if output.status.success() {
         let notes = said
@@ -238,6 +265,57 @@ async fn run(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A disk with room for 5,000 bytes of recordings or MP4s. A file `recordings` among those stands for the former.
+    fn small_disk(folder: &Path) -> io::Result<u64> {
+        let files = fs::read_dir(folder)?.flatten().flat_map(|it| fs::read_dir(it.path()));
+        let mp4s: u64 =
+            files.flatten().flatten().flat_map(|it| it.metadata()).map(|it| it.len()).sum();
+        let recorded = fs::metadata(folder.join("recordings")).map_or(0, |it| it.len());
+        Ok(panorelay_node::recording::RESERVE_BYTES + 5000u64.saturating_sub(mp4s + recorded))
+    }
+
+    /// Makes an export of so many bytes, whose process then goes on for so many seconds.
+    async fn export(exports: &Exports, id: u64, bytes: u64, seconds: u64) -> io::Result<()> {
+        let all = exports.folder().unwrap();
+        let folder = all.join(id.to_string());
+        fs::create_dir(&folder)?;
+        let mut command = tokio::process::Command::new("sh");
+        command.current_dir(&folder).process_group(0);
+        command.args(["-c", &format!("head -c {bytes} /dev/zero > mp4; sleep {seconds}")]);
+        let made = run(command, &folder.join("mp4"), (all, exports.gauge), ()).await;
+        let state =
+            Arc::new(Mutex::new(Export::Ready { url: String::new(), bytes, notes: vec![] }));
+        let (task, began) = (tokio::spawn(async {}).abort_handle(), Instant::now());
+        let job = Job { takes: Vec::new(), settled: 0, state, folder, task, began };
+        made.map(|_| exports.jobs.lock().push((("hall".parse().unwrap(), id), job)))
+    }
+
+    #[tokio::test]
+    async fn mp4s_leave_room_for_recordings_and_give_way_to_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = Cluster {
+            members: Arc::new(Vec::new),
+            knows_members: Arc::new(|| true),
+            trust: panorelay_node::tls::Trust::loopback(),
+            trust_flags: Vec::new(),
+            keys: Keys::parse(&Keys::generate()).unwrap().into(),
+        };
+        let exports = Exports::new(PathBuf::new(), Some(folder.path().into()), cluster);
+        let exports = Exports { gauge: small_disk, ..exports };
+        for id in [1, 2] {
+            export(&exports, id, 1000, 0).await.unwrap();
+        }
+        for seconds in [0, 100_000] {
+            let error = export(&exports, 3, 1000, seconds).await.unwrap_err();
+            assert!(error.to_string().contains("no room"), "{error}");
+        }
+        for (recorded, kept) in [(1900, &[1, 2][..]), (2100, &[2]), (3900, &[])] {
+            fs::write(folder.path().join("recordings"), vec![0; recorded]).unwrap();
+            exports.give_way();
+            assert_eq!(Vec::from_iter(exports.reports().iter().map(|it| it.key.1)), kept);
+        }
+    }
 
     #[test]
     fn a_start_removes_only_the_servers_own_exports() {

@@ -65,6 +65,7 @@ pub fn routes(site: Arc<Site>) -> Router {
     }
     start_events(&site);
     vital::task("retention", retention::run(site.clone()));
+    vital::task("room for recordings", give_way(site.clone()));
     let (notes, notes_document) = notes::routes().split_for_parts();
     let (mut router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(calls::routes())
@@ -98,6 +99,15 @@ pub fn routes(site: Arc<Site>) -> Router {
         .layer(middleware::map_response(answer::finish))
         .merge(notes.layer(middleware::map_response(answer::finish)).layer(notes::any_origin()))
         .with_state(site)
+}
+
+async fn give_way(site: Arc<Site>) -> std::convert::Infallible {
+    loop {
+        tokio::time::sleep(crate::export_room::LOOK_EVERY).await;
+        if site.exports.has_any() {
+            tokio::task::block_in_place(|| site.exports.give_way());
+        }
+    }
 }
 
 fn start_events(site: &Arc<Site>) {

@@ -27,7 +27,7 @@ pub use record::Record;
 pub use replay::Grouping;
 pub use replay::{ClusterAccess, ReplayService};
 pub use service::{RecorderThreads, Tap, start};
-pub use store::{Store, StoreConfig};
+pub use store::{RESERVE_BYTES, Store, StoreConfig};
 pub use sync_log::{SyncLogReply, Synced, read_sync_log};
 pub use workers::bind;
 pub use workers::thread_count;

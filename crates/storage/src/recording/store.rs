@@ -31,7 +31,7 @@ const DEFERRED_PER_SYNC: usize = 16;
 /// The file that is about to replace a take's log.
 const NEW_MANIFEST: &str = "manifest.new";
 /// Frames are refused when less than this is free, so that manifests and tombstones still fit.
-const RESERVE_BYTES: u64 = 64 << 20;
+pub const RESERVE_BYTES: u64 = 64 << 20;
 
 /// Where and how a relay keeps recordings.
 #[derive(Clone, Debug)]
