@@ -188,6 +188,15 @@ pub enum OwnerAnswer {
     Posts(Vec<Post>),
 }
 
+/// The messages that one relay has of a call.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptMessages {
+    /// It knows any from before this time on the call's clock to be of an earlier run.
+    pub since_ms: u64,
+    /// In the order in which it has learned of them.
+    pub messages: Vec<Post>,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -68,6 +68,9 @@ pub(crate) struct Board {
     posts: VecDeque<(u64, Arc<Encoded>)>,
     end: u64,
     bytes: usize,
+    /// The messages that have had to make room. Readers are not sent them, since they would hold up the latest.
+    earlier: VecDeque<Arc<Encoded>>,
+    earlier_bytes: usize,
     /// The number and the date of the last post of each sender's page. It outlasts the post.
     last: BTreeMap<(ParticipantId, u32), (u32, u64)>,
 }
@@ -109,6 +112,15 @@ impl Board {
             && let Some((_, oldest)) = self.posts.pop_front()
         {
             self.bytes -= oldest.bytes();
+            if oldest.note_id().is_none() {
+                self.earlier_bytes += oldest.bytes();
+                self.earlier.push_back(oldest);
+            }
+        }
+        while self.earlier_bytes > params().earlier_bytes
+            && let Some(oldest) = self.earlier.pop_front()
+        {
+            self.earlier_bytes -= oldest.bytes();
         }
         true
     }
@@ -124,6 +136,8 @@ impl Board {
     /// Drops the posts from before a time on the call's clock, and forgets senders who have been silent for much longer.
     pub fn forget_before(&mut self, since_ms: u64) {
         self.keep_only(|it| it.post.at_ms >= since_ms);
+        self.earlier.retain(|it| it.post.at_ms >= since_ms);
+        self.earlier_bytes = self.earlier.iter().map(|it| it.bytes()).sum();
         let long_ago_ms = since_ms.saturating_sub(params().memory.as_ms() as u64);
         self.last.retain(|_, (_, at_ms)| *at_ms >= long_ago_ms);
     }
@@ -131,6 +145,15 @@ impl Board {
     fn keep_only(&mut self, is_kept: impl Fn(&Encoded) -> bool) {
         self.posts.retain(|(_, it)| is_kept(it));
         self.bytes = self.posts().map(|it| it.bytes()).sum();
+    }
+
+    /// All messages that it keeps, the earlier ones included.
+    pub fn messages(&self) -> impl Iterator<Item = &Post> {
+        self.earlier
+            .iter()
+            .chain(self.posts())
+            .filter(|it| it.note_id().is_none())
+            .map(|it| &it.post)
     }
 
     pub fn posts(&self) -> impl Iterator<Item = &Arc<Encoded>> {
@@ -220,6 +243,28 @@ pub(crate) fn kept_since_ms(now_ms: u64, run: Run) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ten_minutes_of_messages_are_kept_at_the_full_rates_of_viewers_and_guides() {
+        use panorelay_proto::post::{Draft, Readers};
+
+        let (mut board, mut count, mut bytes) = (Board::default(), 0, 0);
+        let span_s = (params().memory + params().call_burst).as_ms() / 1000.0;
+        while (bytes as f64) < 2.0 * params().call_rate.as_mbps() * 125_000.0 * span_s {
+            count += 1;
+            let draft = Draft { text: "x".repeat(480), to: Readers::Guide, asker: None };
+            let content = Content::Message { name: String::new(), leads: false, draft };
+            let post =
+                Post { from: ParticipantId(1), turn: Turn(1, count), at_ms: count.into(), content };
+            let new = Encoded::new(post, RunMark::default());
+            bytes += new.bytes();
+            board.add(new);
+        }
+        assert!(board.messages().map(|it| it.turn.1).eq(1..=count));
+        assert!(board.posts().map(|it| it.bytes()).sum::<usize>() <= params().board_bytes);
+        board.forget_before(100);
+        assert!(board.messages().map(|it| it.turn.1).eq(100..=count));
+    }
 
     #[test]
     fn earlier_news_of_a_note_that_comes_late_does_not_replace_its_deletion() {

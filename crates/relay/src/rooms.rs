@@ -8,7 +8,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::post::{Content, OwnerAnswer};
+use panorelay_proto::post::{Content, KeptMessages, OwnerAnswer};
 use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Seat, SeatState, Turn};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wall_clock::WallTime;
@@ -95,6 +95,11 @@ impl Shard {
         let answer = self.calls.with(now, call, |router| router.post_for_owner(written, cx));
         self.settle(now, net);
         answer
+    }
+
+    /// The messages that a call's router on this shard has. It does not look for the call.
+    pub fn kept_messages(&self, call: &CallName) -> KeptMessages {
+        self.calls.routers.get(call).map(|router| router.kept_messages()).unwrap_or_default()
     }
 
     /// Whether a call's router on this shard has heard of a camera. It looks for one after an [order](Self::order).

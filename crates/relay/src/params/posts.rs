@@ -7,8 +7,10 @@ panorelay_proto::params! {
     "posts" {
         /// How long a post is kept, for those who come later or change relay.
         memory: TimeDelta = TimeDelta::ms(600_000),
-        /// The most that is kept of one call's posts. That is two minutes at the rates below.
+        /// The most of one call's posts that a newcomer or a new link is sent. That is two minutes at the rates below.
         board_bytes: usize = 320_000,
+        /// The most that is kept of its earlier messages for the API. That is the rest of ten minutes, with room to spare.
+        earlier_bytes: usize = 1_600_000,
         /// The least mean interval between one seat's messages.
         seat_interval: TimeDelta = TimeDelta::ms(2000),
         /// How long that saves up, which allows five messages at once.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::RunMark;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::post::{Content, MAX_POST_BYTES, OwnerAnswer, Post, PostRefusal};
+use panorelay_proto::post::{
+    Content, KeptMessages, MAX_POST_BYTES, OwnerAnswer, Post, PostRefusal,
+};
 use panorelay_proto::room::{ParticipantId, Turn};
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Message;
@@ -78,6 +80,12 @@ impl CallRouter {
                 OwnerAnswer::Posts(vec![first.unwrap_or(post)])
             }
         }
+    }
+
+    /// The messages that this relay has, whatever its part in the call.
+    pub(crate) fn kept_messages(&self) -> KeptMessages {
+        let since_ms = self.keeper.decisions.run().since_ms();
+        KeptMessages { since_ms, messages: self.posts.board.messages().cloned().collect() }
     }
 
     /// What has become of a post that enters here, once that is known.

@@ -219,11 +219,18 @@ fn known_issue_a_viewer_reads_the_owners_earlier_messages_after_a_partition() {
 }
 
 #[test]
-#[should_panic(expected = "the listing is short")]
-fn known_issue_a_new_first_home_lists_only_the_messages_that_it_has() {
-    let (mut world, home, _) = write_across_a_partition();
-    let answer = ask_as_owner(&mut world, home, None);
-    assert!(!matches!(answer, OwnerAnswer::Posts(it) if it.len() < 4), "the listing is short");
+fn all_relays_but_any_one_have_every_message_although_a_new_first_home_lacks_some() {
+    let (mut world, ..) = write_across_a_partition();
+    for silent in 0..4 {
+        let mut pages = std::collections::BTreeSet::new();
+        for relay in (0..4).filter(|&it| it != silent) {
+            world.each_shard(RelayId(relay), |_, shard, _| {
+                let kept = shard.kept_messages(&"hall".parse().unwrap());
+                pages.extend(kept.messages.iter().map(|it| it.turn.0));
+            });
+        }
+        assert_eq!(Vec::from_iter(pages), [1, 2, 3, 4], "without relay {silent}");
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure, conflict, invalid};
 use super::owner::{IdempotencyKey, Named, Target};
+use crate::messages::{Gathered, gather};
 use crate::site::Site;
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
@@ -81,6 +82,9 @@ impl Message {
 struct MessageQuery {
     /// Only those whose `at_ms` is this or later. One may come up to a few seconds after its date.
     from_ms: Option<u64>,
+    /// Whether to list what is within reach, although silent relays may have more.
+    #[serde(default)]
+    partial: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -122,9 +126,18 @@ async fn send_message(
     responses((status = OK, body = MessageList), Failure))]
 async fn list_messages(
     Target { site, name, .. }: Target,
-    Query(MessageQuery { from_ms }): Query<MessageQuery>,
+    Query(MessageQuery { from_ms, partial }): Query<MessageQuery>,
 ) -> Answer<Json<MessageList>> {
-    let posts = site.cluster.post(&name, None).await??;
-    let recent = posts.into_iter().filter(|it| Some(it.at_ms) >= from_ms);
+    let Gathered { messages, may_be_short } = gather(&site.cluster, &name).await;
+    if may_be_short && !partial {
+        let why = "two or more relays do not answer, and may have messages that no other has \
+                   (`?partial=true` lists the rest)";
+        return Err(std::io::Error::other(why).into());
+    }
+    if messages.is_empty() {
+        // That fails if the call is not live.
+        site.cluster.post(&name, None).await??;
+    }
+    let recent = messages.into_iter().filter(|it| Some(it.at_ms) >= from_ms);
     Ok(Json(MessageList { messages: recent.filter_map(Message::of).collect() }))
 }

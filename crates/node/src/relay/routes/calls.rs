@@ -51,7 +51,7 @@ pub(super) fn routes() -> Router<Arc<Control>> {
 }
 
 /// The answer to anyone but the call's owner.
-fn refusal(relay: &Control, call: &CallName, headers: &HeaderMap) -> Option<Response> {
+pub(super) fn refusal(relay: &Control, call: &CallName, headers: &HeaderMap) -> Option<Response> {
     let why = relay.keys()?.verify(bearer(headers), Some(call), Right::Administer).err()?;
     Some((StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Bearer")], why + "\n").into_response())
 }

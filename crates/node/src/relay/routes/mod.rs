@@ -1,6 +1,7 @@
 //! A relay's HTTP server: health, status, the viewer's page, and the opening of WebSockets.
 
 mod calls;
+mod messages;
 mod operator;
 mod websocket;
 
@@ -50,7 +51,7 @@ pub(super) fn spawn(
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
         .merge(operator::routes(&control, sync_log))
-        .merge(calls::routes().route_layer(dated.clone()))
+        .merge(calls::routes().merge(messages::routes()).route_layer(dated.clone()))
         .fallback(files_of(page))
         .layer(middleware::map_response(add_headers))
         .with_state(control)
