@@ -1,13 +1,13 @@
 # A lock makes no `participants.refused`
 
-**Found by.** an independent test of what a back end relies on (bills-8). It is open.
+**Found by.** an independent test of what a back end relies on (bills-8).
 
 **How it showed.** A lock makes no `participants.refused`.
 
 **What it takes.** A newcomer knocks and gives up.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/relay/src/newcomers.rs:230`.
+**Cause.** Only clients that cannot knock were counted.
 
-**Fix.** None has been tried.
+**Fix.** The first knock of a connection counts as a refusal with the reason `locked`, whether or not the guide then lets it in. As for other refusals, `count` is of attempts: a page that waits dials anew every few seconds.
 
-**Test.** `known_issue_a_lock_tells_no_refusal`, which is expected to fail.
+**Test.** `a_knock_counts_as_a_refusal_once_for_each_connection`.

@@ -1,13 +1,13 @@
 # A visit has no page
 
-**Found by.** an independent test of what a back end relies on (bills-12). It is open.
+**Found by.** an independent test of what a back end relies on (bills-12).
 
 **How it showed.** A visit has no page.
 
 **What it takes.** It has gone on for over 30 days.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/control/src/visit/mod.rs:43`.
+**Cause.** A visit was known only by a `call.started` or a `call.ended`, and the former had expired.
 
-**Fix.** None has been tried.
+**Fix.** If events have expired and a call has no start or end left, its oldest minute or stay begins a visit that goes on. That visit's `began_ms` is therefore later than the truth, and the list says `may_be_short`.
 
-**Test.** `known_issue_a_long_visit_loses_its_page`, which is expected to fail.
+**Test.** `a_visit_whose_start_has_expired_is_known_by_its_minutes`.

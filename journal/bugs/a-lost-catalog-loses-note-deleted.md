@@ -1,13 +1,13 @@
 # `note.deleted` never comes
 
-**Found by.** an independent test of a whole cluster's record (record-9). It is open.
+**Found by.** an independent test of a whole cluster's record (record-9).
 
 **How it showed.** `note.deleted` never comes.
 
 **What it takes.** The catalog is lost within seconds of the deletion.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/catalog/src/ended.rs:53`, `update.rs:118`.
+**Cause.** The mark that calls for the event was only in the catalog, and a rebuild entered no tombstone that the archive already had.
 
-**Fix.** None has been tried.
+**Fix.** A rebuild enters the tombstones of notes from the last seven days even if the archive has them, which marks them. The keeper tells those that have had no event.
 
-**Test.** `known_issue_a_lost_catalog_loses_note_deleted`, which is expected to fail.
+**Test.** `a_notes_deletion_is_marked_again_though_the_archive_has_its_tombstone`.

@@ -1,13 +1,13 @@
 # A recorded visit says `record` false
 
-**Found by.** an independent test of what a back end relies on (bills-7). It is open.
+**Found by.** an independent test of what a back end relies on (bills-7).
 
 **How it showed.** A recorded visit says `record` false.
 
 **What it takes.** Its first camera did not record.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/control/src/visit/mod.rs:47`.
+**Cause.** A visit went by `call.started` alone, and a second take within a run makes none.
 
-**Fix.** None has been tried.
+**Fix.** `call.ended` has `record` if any of the run's cameras recorded. While such a run goes on, its visit still says false.
 
-**Test.** `known_issue_a_recorded_visit_is_called_unrecorded`, which is expected to fail.
+**Test.** `a_visit_is_recorded_if_any_of_its_cameras_recorded`.

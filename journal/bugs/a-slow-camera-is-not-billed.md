@@ -1,13 +1,13 @@
 # A call is billed a tenth of its time
 
-**Found by.** an independent test of what a back end relies on (bills-6). It is open.
+**Found by.** an independent test of what a back end relies on (bills-6).
 
 **How it showed.** A call is billed a tenth of its time.
 
 **What it takes.** Its camera sends under one picture a second.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/server/src/events/reporter.rs:218`, `crates/control/src/events/account.rs:123`.
+**Cause.** A home said that its camera was silent after any second without a new picture.
 
-**Fix.** None has been tried.
+**Fix.** A home that hears its camera calls it silent only after one and a half of its frame times.
 
-**Test.** `known_issue_a_slow_camera_is_not_billed`, which is expected to fail.
+**Test.** `a_slow_camera_is_silent_only_once_a_picture_is_overdue`.

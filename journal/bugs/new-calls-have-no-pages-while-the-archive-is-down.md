@@ -1,13 +1,13 @@
 # New calls have no visits and no list of their own events
 
-**Found by.** an independent test of what a back end relies on (bills-10). It is open.
+**Found by.** an independent test of what a back end relies on (bills-10).
 
 **How it showed.** New calls have no visits and no list of their own events.
 
 **What it takes.** The archive is down.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/server/src/events/reader.rs:223`.
+**Cause.** A reader of one call always listed that call's objects in the archive.
 
-**Fix.** None has been tried.
+**Fix.** If the archive fails, the reader goes on without it when the catalog knows each call's latest object and names none that the reader needs. It still asks the archive first, so a bucket that hangs delays the page.
 
-**Test.** `known_issue_new_calls_have_no_pages_while_the_archive_is_down`, which is expected to fail.
+**Test.** `a_call_of_which_the_archive_has_nothing_is_read_while_that_is_down`.

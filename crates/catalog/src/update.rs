@@ -58,6 +58,9 @@ pub struct Update<'a> {
     pub inspection: Option<&'a Inspection>,
 }
 
+/// For so long a deletion may have had no event. If it has had one, that is still kept, and so is not repeated.
+const UNTOLD_MS: u64 = 7 * 86_400_000;
+
 /// The commit would make the record too large.
 pub struct TooLarge;
 
@@ -124,9 +127,19 @@ impl Update<'_> {
     /// An empty record, if the take needs one. A manifest that outlives its frames needs one only in a
     /// rebuild, so that a read fails if the archive no longer has them.
     fn new_record(&self) -> Option<Record> {
+        // A note's deletion has an event, whose mark may have been lost along with the catalog.
+        let may_be_untold = |it: &Manifest| {
+            let since_ms = self.wall_clock_ms.saturating_sub(UNTOLD_MS);
+            it.call.is_notebook() && it.deleted_ms >= Some(since_ms)
+        };
         let needs_record = |Stored { manifest, frames, .. }: &&Stored| {
             !frames.is_empty()
-                || if manifest.deleted { !manifest.archived.erased } else { self.is_recovery }
+                || match manifest.deleted {
+                    true => {
+                        !manifest.archived.erased || self.is_recovery && may_be_untold(manifest)
+                    }
+                    false => self.is_recovery,
+                }
         };
         let tombstone = self.deletes.map(|_| Manifest::tombstone(self.key.clone()));
         let manifest = (self.commit.map(|commit| &commit.manifest))

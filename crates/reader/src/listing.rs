@@ -183,6 +183,13 @@ impl Listing {
         }
     }
 
+    /// Whether the catalog vouches for its part, and the archive has not answered.
+    pub fn lacks_only_archive(&self) -> bool {
+        self.archive == ArchiveAnswer::Silent
+            && self.catalog_error.is_none()
+            && self.catalog_doubt.is_none()
+    }
+
     /// Whether a stream lacks pictures between those of the kept takes that `counts`.
     pub fn has_hole(&self, counts: impl Fn(TakeId) -> bool) -> bool {
         let takes = self.kept().map(|it| &it.manifest).filter(|it| counts(it.take.id));

@@ -227,6 +227,10 @@ impl ViewerSession {
             }
             _ if cx.shard.is_draining() => cx.net.send(conn, Message::Leave),
             AssignOutcome::Barred(_) => {
+                if !std::mem::replace(&mut self.access.has_knocked, true) {
+                    let detail = "the call is locked, so the newcomer has had to knock";
+                    cx.shard.refusals.add(&self.call, Refused::Viewer, "locked", detail);
+                }
                 self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
                 cx.net.send(conn, Message::Knocking);
                 self.access.knock_at = Some(cx.now + room_params().refresh_interval);

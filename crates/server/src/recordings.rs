@@ -153,7 +153,7 @@ impl Recordings {
         }))
     }
 
-    fn listing_of(&self, call: &CallName) -> io::Result<Listing> {
+    pub(crate) fn listing_of(&self, call: &CallName) -> io::Result<Listing> {
         self.first_page(self.request(Some(call), Task::List))
     }
 
@@ -163,7 +163,7 @@ impl Recordings {
             .ok_or(io::Error::other("the relays listed nothing"))?
     }
 
-    fn visits(&self, listing: &Listing) -> Vec<Visit> {
+    pub(crate) fn visits(&self, listing: &Listing) -> Vec<Visit> {
         let mut visits = visits_in(listing, self.directory.as_deref());
         for of_call in visits.chunk_by_mut(|one, other| one.call == other.call) {
             self.spooled.mark(&terms_of(&of_call[0].call, self.directory.as_deref()), of_call);

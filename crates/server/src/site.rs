@@ -23,12 +23,12 @@ use crate::cameras::{self, IngestAddress};
 use crate::cluster::Cluster;
 use crate::directory::Directory;
 use crate::duty::Duty;
-use crate::events::keeper::{Calls, Keeper};
+use crate::events::keeper::{CallListing, Calls, Keeper};
 use crate::events::liveness::{self, AskLiveness};
 use crate::events::objects::NodeObjects;
 use crate::events::reporter::Reporter;
 use crate::events::webhook::Webhook;
-use crate::events::{EventArchive, EventLog, Listed};
+use crate::events::{EventArchive, EventLog};
 use crate::exports::Exports;
 use crate::notes::Notes;
 use crate::origin::{host, origin};
@@ -174,16 +174,20 @@ impl Site {
 }
 
 impl Calls for Site {
-    fn list(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<Vec<Listed>>> {
+    fn list(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<CallListing>> {
         let find = async move {
             let spooled = self.spooled(Some(&name)).await.ok()?;
             let recordings = self.recordings_with(spooled.clone());
-            let (mut visits, doubt) = block_in_place(|| recordings.visits_of(&name)).ok()?;
+            let listing = block_in_place(|| recordings.listing_of(&name)).ok()?;
+            let lacks_archive = listing.lacks_only_archive();
+            if listing.doubt(Some(&name)).is_some() && !lacks_archive {
+                return None;
+            }
+            let mut visits = recordings.visits(&listing);
             self.note_camera(&mut visits).await.ok()?;
             let is_spooled = spooled.has_any(&name);
-            doubt
-                .is_none()
-                .then(|| visits.into_iter().filter_map(|it| listed(it, is_spooled)).collect())
+            let recordings = visits.into_iter().filter_map(|it| listed(it, is_spooled)).collect();
+            Some(CallListing { recordings, lacks_archive })
         };
         find.boxed()
     }

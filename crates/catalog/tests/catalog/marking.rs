@@ -57,6 +57,23 @@ fn a_deletion_whose_mark_is_lost_with_the_store_is_marked_again() {
 }
 
 #[test]
+fn a_notes_deletion_is_marked_again_though_the_archive_has_its_tombstone() {
+    let mut cluster = Cluster::unstarted("aaa", true);
+    cluster.run(1.0);
+    let mut take = cluster.record("hall@notes", [0, 1]);
+    cluster.end(&mut take, 1);
+    marks_after(&mut cluster, 10.0);
+    cluster.relays[2].catalog.delete(cluster.now, take.key(), Extent::Visit, None);
+    cluster.run(2.0);
+    for stored in cluster.relays.iter_mut().flat_map(|it| it.disk.takes.values_mut()) {
+        stored.manifest.archived.erased = true;
+    }
+    cluster.lose_store();
+    let marked = marks_after(&mut cluster, 30.0).into_iter().map(|it| (it.call, it.take));
+    assert_eq!(Vec::from_iter(marked), [(take.call, take.take.id)]);
+}
+
+#[test]
 fn a_relay_that_fails_is_down_and_one_that_is_stopped_in_order_is_gone() {
     let (mut cluster, mut reader) = (Cluster::new("aaa"), LivenessReader::default());
     let mut read = |cluster: &mut Cluster| loop {

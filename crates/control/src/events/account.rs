@@ -410,6 +410,7 @@ impl Account {
             participants,
             participant_seconds: watched_ms as f64 / 1e3,
             traffic: counts.into(),
+            record: run.record,
             may_be_short: run.may_be_short,
             unheard: run.is_lost && run.is_unheard && run.finished_ms.is_none(),
         };

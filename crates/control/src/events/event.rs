@@ -222,6 +222,9 @@ pub struct CallUsage {
     /// What all of them were sent.
     #[serde(flatten)]
     pub traffic: Traffic,
+    /// Present, and true, if any of its cameras recorded.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub record: bool,
     /// Present, and true, if reports or events were lost while the call was under way.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_short: bool,

@@ -64,6 +64,7 @@ impl Visits {
                 }
                 let visit = self.0.last_mut().expect("one is open");
                 (visit.end_ms, visit.ids.1) = (Some(event.time_ms), Some(event.id.clone()));
+                visit.record |= usage.record;
                 visit.participants += usage.participants;
                 visit.live_seconds += usage.live_seconds;
             }
@@ -79,6 +80,18 @@ impl Visits {
                 visit.live_seconds += live_seconds;
             }
             _ => {}
+        }
+    }
+
+    /// Takes any other event of a call that has had none of those. A run has its minutes and its viewers before its end,
+    /// so one of which any is left goes on, and its start has expired.
+    pub fn add_if_none(&mut self, event: &Event) {
+        let is_of_run = matches!(
+            event.kind,
+            EventKind::Minute(_) | EventKind::Joined { .. } | EventKind::Left { .. }
+        );
+        if is_of_run && self.0.is_empty() {
+            self.reopen(event.time_ms, "");
         }
     }
 

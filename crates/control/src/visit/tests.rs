@@ -111,6 +111,20 @@ impl Film {
 }
 
 #[test]
+fn a_visit_whose_start_has_expired_is_known_by_its_minutes() {
+    let mut film = Film::default();
+    film.run(300, (2, 5), |_| Faults { camera: None, lossy: None });
+    let minutes = Vec::from_iter(film.events.iter().filter(|it| it.is_minute()).skip(2).cloned());
+    let mut visits = Visits::default();
+    minutes.iter().for_each(|it| visits.add_if_none(it));
+    let visit = visits.at(START_MS + 299_000).unwrap().clone();
+    assert_eq!((visit.began_ms, visit.end_ms), (minutes[0].time_ms, None));
+    let mut page = PageBuilder::new(visit, Selection { limit: 50, ..Selection::default() });
+    minutes.iter().cloned().for_each(|it| page.add(it));
+    assert_eq!(page.finish(true).minutes.len(), minutes.len());
+}
+
+#[test]
 fn a_thin_uplink_a_short_tiler_and_one_bad_link_are_told_apart() {
     for seed in 0..100 {
         let mut rng = fastrand::Rng::with_seed(seed);

@@ -17,6 +17,8 @@ pub(crate) struct Access {
     pub newcomer: Option<Box<Presence>>,
     /// When to ask again whether a viewer that knocks is let in.
     pub knock_at: Option<Time>,
+    /// Whether it has ever had to knock.
+    pub has_knocked: bool,
     /// Whether a viewer that came without a ticket has been sent its assignment.
     pub is_assigned: bool,
 }
@@ -29,6 +31,7 @@ impl Access {
             deferred: Vec::new(),
             newcomer: None,
             knock_at: None,
+            has_knocked: false,
             is_assigned: false,
         }
     }

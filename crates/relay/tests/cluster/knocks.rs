@@ -146,6 +146,25 @@ fn those_who_knock_take_no_room_hear_nothing_and_are_not_named_by_the_next_lock(
 }
 
 #[test]
+fn a_knock_counts_as_a_refusal_once_for_each_connection() {
+    let mut world = running(2, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    world.run(1500);
+    lock(&mut world, guide);
+    (0..3).for_each(|_| _ = open_page(&mut world, "", None));
+    world.run(20_000);
+    let mut count = 0;
+    for relay in [0, 1].map(panorelay_proto::member::RelayId) {
+        world.each_shard(relay, |_, shard, _| {
+            let refusals = shard.take_refusals().into_iter().filter(|it| it.1.reason == "locked");
+            count += refusals.map(|it| it.1.count).sum::<u64>();
+        });
+    }
+    // Each has been asked about 40 times, and has dialled anew every few seconds.
+    assert!((3..30).contains(&count), "{count}");
+}
+
+#[test]
 fn a_lock_before_the_camera_starts_is_seen_by_everyone_and_holds_when_it_does() {
     for (relays, dead) in [(1, None), (6, None), (4, Some(0)), (2, Some(1))] {
         let mut world = World::new(relays, 1000.0);

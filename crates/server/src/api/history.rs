@@ -128,5 +128,15 @@ async fn read_visits(site: &Site, name: &CallName) -> io::Result<(Visits, bool)>
     while let Some(events) = reader.next().await? {
         events.iter().for_each(|event| visits.add(event));
     }
+    if visits.0.is_empty() && reader.may_be_short() {
+        let classes = &[Class::Other, Class::Minute];
+        let query = events::Query { classes, ..events::Query::events(Some(name.clone())) };
+        let mut others = site.events().read(query, "").await?;
+        while visits.0.is_empty()
+            && let Some(events) = others.next().await?
+        {
+            events.iter().for_each(|event| visits.add_if_none(event));
+        }
+    }
     Ok((visits, reader.may_be_short()))
 }

@@ -40,10 +40,18 @@ const COPY_WAIT: Duration = Duration::from_secs(120);
 /// A ledger that stands still is logged this often.
 const STANDSTILL: Duration = Duration::from_secs(30);
 
+/// A call's recordings.
+#[derive(Clone)]
+pub struct CallListing {
+    pub recordings: Vec<Listed>,
+    /// Whether the archive could not be listed. It may have more of them, or more of each.
+    pub lacks_archive: bool,
+}
+
 /// What the keeper asks about calls, since no relay reports it.
 pub trait Calls: Send + Sync {
-    /// A call's recordings, unless it may have more than can be listed now.
-    fn list(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<Vec<Listed>>>;
+    /// A call's recordings, unless the catalog cannot vouch for them now.
+    fn list(self: Arc<Self>, name: CallName) -> BoxFuture<'static, Option<CallListing>>;
 
     /// A call's notes, deleted ones included, unless they cannot be listed now.
     fn list_notes(self: Arc<Self>, _name: CallName) -> BoxFuture<'static, Option<Vec<ListedNote>>> {
@@ -253,12 +261,12 @@ async fn look(
     call: CallName,
     mut marks: Vec<Marked>,
 ) -> Option<Finding> {
-    let (mut listed, mut notes) = (Vec::new(), Vec::new());
+    let (mut listed, mut notes, mut lacks_archive) = (Vec::new(), Vec::new(), false);
     if call.is_notebook() {
         notes = calls.list_notes(call.without_notebook()).await?;
         notes.retain(|note| marks.iter().any(|mark| mark.is_of_note(note)));
     } else {
-        listed = calls.list(call.clone()).await?;
+        CallListing { recordings: listed, lacks_archive } = calls.list(call.clone()).await?;
         keep_marked(&mut listed, &mut marks);
     }
     // An event that says what is listed now has come after the recording's end, or the note's last change.
@@ -284,6 +292,11 @@ async fn look(
                 notes.retain(|it| it.state != state);
             }
         }
+    }
+    if lacks_archive {
+        // What is known is told of a new recording, and all are looked at again once the archive is back.
+        listed.retain(|it| !told.contains_key(&it.recording.id));
+        marks.clear();
     }
     let notes = notes.into_iter().map(|it| it.state).collect();
     Some(Finding { call, marks, listed, told, notes })

@@ -59,6 +59,7 @@ impl EventLog {
                 if reader.query.call.is_some() && reader.through < reader.span.moved {
                     let archived = Archived::read(&self.store).await?;
                     reader.has_met_gap = archived.may_lack_latest(liveness.epoch, &reader.through);
+                    reader.knows_latest = !reader.has_met_gap;
                 }
                 return Ok(reader.up_to(copies.published));
             }
@@ -89,6 +90,8 @@ pub struct Reader {
     days: VecDeque<String>,
     listed_for: String,
     has_met_gap: bool,
+    /// Whether the catalog names the latest object of each call that has any.
+    knows_latest: bool,
 }
 
 impl Reader {
@@ -117,6 +120,7 @@ impl Reader {
             days,
             listed_for,
             has_met_gap,
+            knows_latest: false,
         }
     }
 
@@ -220,7 +224,11 @@ impl Reader {
     async fn pieces_of_call(&mut self, call: CallName) -> io::Result<Vec<Piece>> {
         // An object is written before the catalog names it.
         let latest = latest::read(&self.store, vec![call.clone()]).await?;
-        let pieces = self.archive.pieces_of_call(&call).await?;
+        let has_none = self.knows_latest && latest.values().all(|it| it.last <= self.through);
+        let pieces = match self.archive.pieces_of_call(&call).await {
+            Err(_) if has_none => Vec::new(),
+            pieces => pieces?,
+        };
         let present = BTreeSet::from_iter(pieces.iter().map(|it| &it.last));
         let mut named =
             latest.values().map(|it| &it.last).chain(pieces.iter().map(|it| &it.previous));

@@ -186,6 +186,8 @@ struct Camera {
     newest: Option<(TakeId, Option<Time>)>,
     /// For how long frames have been coming.
     live_s: u64,
+    /// For how long none has.
+    still_s: u64,
     has_ended: bool,
     /// Its first home.
     ingest: Option<RelayId>,
@@ -203,7 +205,13 @@ impl Cameras {
             // A new home gets a take's last frames however old they are, from a cache or from a camera
             // that has stopped filming.
             let may_be_old = is_new_take && f64::from(frame) > 2.0 * homes.take.fps || !is_heard;
-            let has_advanced = (!may_be_old || ended) && before.newest != Some((take, captured));
+            let has_frame = (!may_be_old || ended) && before.newest != Some((take, captured));
+            let still_s = if has_frame { 0 } else { before.still_s + 1 };
+            // A slow camera is live between its pictures, which may come a little late.
+            let is_between_frames = before.live_s > 0
+                && !(may_be_old || ended)
+                && (still_s as f64) < 1.5 / homes.take.fps;
+            let has_advanced = has_frame || is_between_frames;
             let is_due = has_advanced && (before.live_s % LIVE_EVERY_S == 0 || is_new_take);
             if is_due {
                 rows.push((name.clone(), Row::Live { take, record }));
@@ -224,6 +232,7 @@ impl Cameras {
                 Camera {
                     newest: Some((take, captured)),
                     live_s,
+                    still_s,
                     has_ended: ended,
                     ingest: Some(homes.ingest),
                 },
@@ -271,6 +280,20 @@ mod tests {
         [900, 930, 930].into_iter().for_each(|frame| drop(cameras.review(reading(frame))));
         let stills = CameraReading { frame: Some(932), ended: true, ..reading(930).remove(0) };
         assert!(matches!(cameras.review(vec![stills])[..], [(_, Row::Ended(_))]));
+    }
+
+    #[test]
+    fn a_slow_camera_is_silent_only_once_a_picture_is_overdue() {
+        let mut cameras = Cameras::default();
+        let mut is_silent = |frame| {
+            let mut slow = reading(frame);
+            let mut homes = Homes::clone(&slow[0].homes);
+            homes.take.fps = 0.25;
+            slow[0].homes = homes.into();
+            cameras.review(slow).iter().any(|it| matches!(it.1, Row::Silent))
+        };
+        assert!((0..=40).all(|second| !is_silent(second / 4)));
+        assert_eq!((1..20).find(|_| is_silent(10)), Some(6));
     }
 
     #[test]

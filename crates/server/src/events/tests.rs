@@ -22,7 +22,7 @@ use panorelay_store::{MemoryStore, Revision};
 use serde_json::{Value, json};
 
 use super::copier::Copier;
-use super::keeper::{Calls, Keeper};
+use super::keeper::{CallListing, Calls, Keeper};
 use super::liveness::AskLiveness;
 use super::reports::{self, KEEPER, Seen};
 use super::{Event, EventArchive, Listed, log};
@@ -47,7 +47,7 @@ fn report(relay: u32, time_ms: u64, rows: &[Row]) -> Report {
 struct Closed(bool);
 
 impl Calls for Closed {
-    fn list(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<Vec<Listed>>> {
+    fn list(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<CallListing>> {
         Box::pin(async { None })
     }
 

@@ -263,6 +263,7 @@ impl Call {
         let run = self.run.take_if(|_| is_over)?;
         let (participants, watched_ms, counts) = std::mem::take(&mut self.totals);
         let usage = CallUsage {
+            record: false,
             started_ms: run.started_ms,
             live_seconds: run.heard_ms.saturating_sub(run.started_ms + run.lost_ms) as f64 / 1e3,
             participants,

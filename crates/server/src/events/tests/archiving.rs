@@ -244,6 +244,22 @@ async fn thirty_days_are_read_by_call_and_by_time_while_the_catalog_stays_small(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_of_which_the_archive_has_nothing_is_read_while_that_is_down() {
+    let mut shelf = Shelf::new().await;
+    for day in 100..103 {
+        shelf.add_day(day).await;
+    }
+    let (id, kind) = (Event::id_of(103 * DAY_MS * 1000), EventKind::CameraLost);
+    let new = vec![Event { id, time_ms: 103 * DAY_MS, call: "new".parse().unwrap(), kind }];
+    *shelf.bucket.is_down.lock() = true;
+    shelf.span.append(&shelf.log.store, &shelf.lease, &new).await.unwrap();
+    publish(&shelf.log.store).await;
+    assert_eq!(shelf.read(Query::events("new".parse().ok()), 10).await, (new, false));
+    let mut old = shelf.log.read(Query::events("site0".parse().ok()), "").await.unwrap();
+    assert!(old.page(10, || false).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_archive_keeps_what_the_webhook_lacks_and_a_lost_object_is_noticed() {
     let mut shelf = Shelf::new().await;
     stored::write(&shelf.log.store, stored::put(DELIVERED, &"")).await.unwrap();

@@ -495,3 +495,15 @@ fn any_cuts_from_the_catalog_give_the_same_totals() {
         assert!(cluster.ledger.is_idle(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_visit_is_recorded_if_any_of_its_cameras_recorded() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1, 2], (1, 20), false);
+    cluster.plan.push((21, 1, Row::Live { take: TakeId(2), record: true }));
+    cluster.plan.push((25, 1, Row::Ended(TakeId(2))));
+    let mut visits = Visits::default();
+    cluster.run_to(60).events.iter().for_each(|event| visits.add(event));
+    assert_eq!(cluster.told("call.started").len(), 1);
+    assert_eq!(Vec::from_iter(visits.0.iter().map(|it| it.record)), [true]);
+}

@@ -14,11 +14,12 @@ use panorelay_control::events::noted::{ListedNote, NamedNote, NoteState};
 
 /// What a listing of any call gives.
 #[derive(Default)]
-struct Listing(Mutex<Option<Vec<Listed>>>, Mutex<Vec<ListedNote>>);
+struct Listing(Mutex<Option<Vec<Listed>>>, Mutex<Vec<ListedNote>>, Mutex<bool>);
 
 impl Calls for Listing {
-    fn list(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<Vec<Listed>>> {
-        Box::pin(async move { self.0.lock().clone() })
+    fn list(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<CallListing>> {
+        let (recordings, lacks_archive) = (self.0.lock().clone(), *self.2.lock());
+        Box::pin(async move { Some(CallListing { recordings: recordings?, lacks_archive }) })
     }
 
     fn list_notes(self: Arc<Self>, _: CallName) -> BoxFuture<'static, Option<Vec<ListedNote>>> {
@@ -167,4 +168,27 @@ async fn recordings_that_an_earlier_release_awaited_are_told() {
         site.reports(&[]).await;
         assert_eq!(site.start().told().await, [(take, 9.0)]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_recording_is_told_while_the_archive_is_down_and_again_when_that_is_back() {
+    let site = Site::new().await.start();
+    site.lists(&[listed(1, 9.0)]);
+    site.marks(1).await;
+    assert_eq!(site.told().await, [(1, 9.0)]);
+
+    // Only the archive has a part of the first, and all of the third.
+    *site.listing.2.lock() = true;
+    site.lists(&[listed(1, 5.0), listed(2, 4.0)]);
+    for take in 1..=3 {
+        site.marks(take).await;
+    }
+    assert_eq!(site.told().await, [(1, 9.0), (2, 4.0)]);
+
+    *site.listing.2.lock() = false;
+    site.lists(&[listed(1, 9.0), listed(2, 6.0), listed(3, 1.0)]);
+    let mut told = site.told().await;
+    told[2..].sort_by_key(|it| it.0);
+    assert_eq!(told, [(1, 9.0), (2, 4.0), (2, 6.0), (3, 1.0)]);
+    assert!(!site.has_marks().await);
 }

@@ -251,6 +251,7 @@ async fn takes_that_the_first_format_billed_as_one_call_are_not_billed_again() {
     let take = |take| [live(take), vec![], vec![], vec![Row::Ended(TakeId(take))]];
     let seconds = [take(1), take(2), take(3), Default::default()].concat();
     let usage = CallUsage {
+        record: false,
         started_ms,
         live_seconds: 9.0,
         participants: 0,
