@@ -336,7 +336,7 @@ fn one_frame_of_many_takes_is_read_in_a_few_round_trips_also_if_a_holder_dies() 
     let (count, took) = read_one_frame_of_each_take(|_, _| {});
     assert!(count == 100 && took < TimeDelta::ms(1500), "{count} in {took:?}");
     for (relay, at) in [(0, 20), (1, 25), (0, 30), (1, 35), (0, 40)] {
-        let fault = |site: &mut Site, step| (step == at).then(|| site.kill(relay)).unwrap_or(());
+        let fault = |site: &mut Site, step| _ = (step == at).then(|| site.kill(relay));
         assert_eq!(read_one_frame_of_each_take(fault).0, 100, "relay {relay} at {at}");
     }
 }
