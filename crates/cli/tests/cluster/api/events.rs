@@ -166,9 +166,13 @@ fn a_drain_waits_for_a_catalog_that_is_slow_to_take_its_last_usage() {
     eventually("it waits", || service.cluster.log(edge).contains("to take the last usage"));
     service.etcd.signal(Signal::CONT);
     eventually("it exits", || !service.cluster.is_running(edge));
-    let files = fs::read_dir(service.cluster.plan().recordings(edge).join("usage.d")).unwrap();
-    let is_report = |name: std::ffi::OsString| name.to_str().unwrap().parse::<u64>().is_ok();
-    assert!(!files.map(|it| it.unwrap().file_name()).any(is_report), "usage stayed on its disk");
+    // Reports that the catalog has may stay too, for want of the ledger's copies.
+    let folder = service.cluster.plan().recordings(edge).join("usage.d");
+    let seen: Value = serde_json::from_slice(&fs::read(folder.join("seen.json")).unwrap()).unwrap();
+    let names = fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name());
+    let last = names.filter_map(|name| name.to_str().unwrap().parse::<u64>().ok()).max();
+    assert!(last <= seen["report"]["number"].as_u64(), "usage stayed on its disk alone");
+    assert!(!service.cluster.log(edge).contains("billed only once this relay starts again"));
 }
 
 #[test]
