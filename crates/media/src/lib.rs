@@ -39,7 +39,7 @@ pub use format::Format;
 pub use input::{
     Account, Backlog, Balance, Claim, Container, Fisheye, Input, InputTakes, Loan, LogFolder,
     LogMarker, LogSetup, LogWatch, NewLog, Opening, Optics, Original, Probe, Push, Receipt, Sequel,
-    Share, StreamLog, Unconfirmed, mpegts_loss_mark,
+    Share, StreamLog, Unconfirmed, UnsavedVoice, mpegts_loss_mark,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::{Lineage, Provenance};

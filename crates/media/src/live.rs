@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
 
+use panorelay_proto::room::Voice;
 use panorelay_proto::unit::{Header, TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -84,6 +85,8 @@ pub struct Ingredients {
     pub claim: Option<Claim>,
     /// How many packets it carries of the voices in the inbox.
     pub voices: usize,
+    /// How much later than their arrival its take puts voices, since its frames are late.
+    pub voice_lag: TimeDelta,
     /// Its [time in its stream](Source::stream_time_s), if it has one of its own.
     pub stream_time_s: Option<f64>,
     /// Its unit of the camera's own stream, which viewers may take in place of tiles.
@@ -231,6 +234,18 @@ impl LiveEncoder {
         self.voices = Some(VoiceQueue::new(inbox, self.pace.interval));
     }
 
+    /// To be asked before each step, if it records voices: those that earlier tilers of its stream have heard and
+    /// not saved, each after when that was. They belong in its inbox.
+    pub fn inherit_voices(&mut self) -> Vec<(Time, Voice)> {
+        let inbox = self.voices.as_ref().and_then(VoiceQueue::inbox);
+        let (Some(inbox), Some(log)) = (inbox, self.source.log()) else { return Vec::new() };
+        let (now, talk) = ((self.pace.clock)(), log.take_inheritance());
+        if let Some((present_s, first)) = talk.present_s.zip(self.source.origin()) {
+            inbox.take_over(now - TimeDelta::secs(present_s - first.time_s));
+        }
+        talk.voices.into_iter().map(|(age, voice)| (now - age, voice)).collect()
+    }
+
     /// Those of the frame that the last step has given.
     pub fn take_ingredients(&mut self) -> Ingredients {
         std::mem::take(&mut self.ingredients)
@@ -273,7 +288,11 @@ impl LiveEncoder {
                 let (ingredients, picture) = self.pending.pop_front().unwrap_or_default();
                 let Header { take, frame, captured, .. } = units[0].header;
                 let original = self.originals.next(picture, take, frame, captured);
-                self.ingredients = Ingredients { voices, original, ..ingredients };
+                let voice_lag = self.voices.as_ref().map_or(TimeDelta::ZERO, VoiceQueue::lag);
+                if let Some(claim) = ingredients.claim.as_ref().filter(|_| !self.is_overtaken) {
+                    claim.note_present((self.pace.clock)() - captured + voice_lag);
+                }
+                self.ingredients = Ingredients { voices, voice_lag, original, ..ingredients };
                 return Ok(Step::Frame(units));
             }
             match &mut self.ending {

@@ -26,6 +26,9 @@ pub(crate) enum Note {
     Recovered,
     /// This frame's picture was taken so many seconds after the frame's own time. Kind 9.
     PictureLater(f64),
+    /// This frame's take puts voices where the stream's last tiler would have, so an export need not guess how
+    /// late it has begun. Kind 12.
+    VoicesGoOn,
 }
 
 impl Note {
@@ -42,6 +45,7 @@ impl Note {
             Self::VoicesLater(seconds) => (5, seconds),
             Self::Recovered => (8, 0.0),
             Self::PictureLater(seconds) => (9, seconds),
+            Self::VoicesGoOn => (12, 0.0),
         };
         unit.put_u16(VOICE_FLAG | (1 + TIME_BYTES) as u16);
         unit.put_u8(kind);
@@ -62,6 +66,7 @@ impl Note {
             8 => Some(Self::Recovered),
             9 => Some(Self::PictureLater(size_s)),
             11 => Some(Self::Jump(Jump::damage((size_s * 1e3).round() as u32))),
+            12 => Some(Self::VoicesGoOn),
             _ => None,
         }
     }

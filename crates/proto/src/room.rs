@@ -269,9 +269,10 @@ pub struct RoomState {
 }
 
 impl RoomState {
-    /// Whether anybody uses the room. One that is unused causes no traffic.
+    /// Whether anybody uses the room. One that is unused causes no traffic. A tour's never rests again, although
+    /// it may list nobody, since each relay would then take it for a small call.
     pub fn is_in_use(&self) -> bool {
-        !self.participants.is_empty()
+        self.is_large() || !self.participants.is_empty()
     }
 
     /// Whether the call is too large to list everyone.

@@ -10,6 +10,7 @@ use panorelay_client::camera::{Camera, Output, SpoolRequest, Unsaved};
 use panorelay_media::{Ingredients, VoiceInbox};
 use panorelay_node::runner::{Handle, Runner, Running, Stopped};
 use panorelay_proto::recording::StreamId;
+use panorelay_proto::room::Voice;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 use parking_lot::Mutex;
@@ -45,7 +46,6 @@ impl Outlets {
                     self.claims.lock().add_voice(at, &voice);
                     self.voices.push(at, voice);
                 }
-                Output::TookOver(at) => self.voices.take_over(at),
                 output => _ = self.news.send(News::Camera(output)),
             }
         }
@@ -128,6 +128,18 @@ impl Link {
         self.outlets.voices.clone()
     }
 
+    /// Adds to those the ones that it has not heard of some others, each after the time of its arrival.
+    pub fn hear(&self, voices: Vec<(Time, Voice)>) -> Result<(), Stopped> {
+        if voices.is_empty() {
+            return Ok(());
+        }
+        let outlets = self.outlets.clone();
+        self.camera.ask(move |now, camera, _| {
+            voices.into_iter().for_each(|(at, voice)| camera.hear(at, voice));
+            outlets.drain(now, camera);
+        })
+    }
+
     /// Drops the voices that no frame carries yet, since the recording that they were said in is deleted.
     pub fn erase_voices(&self) -> Result<(), Stopped> {
         let Outlets { voices, claims, .. } = self.outlets.clone();
@@ -163,7 +175,7 @@ impl Link {
             camera.unsaved()
         })?;
         self.await_spool(Job::Close);
-        *self.outlets.claims.lock() = Claims::default();
+        self.outlets.claims.lock().close();
         Ok(unsaved)
     }
 

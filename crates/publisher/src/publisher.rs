@@ -132,6 +132,7 @@ impl Publisher {
                 live.stop();
             }
             is_cut = is_cut || self.due_number.is_some() && live.cut();
+            self.link.hear(live.inherit_voices())?;
             match live.step()? {
                 Step::Frame(units) => {
                     self.describe(live.encoder().catalog().clone())?;

@@ -166,7 +166,7 @@ impl Tally {
                 self.reports.push(Report::TooLate(stream));
                 self.notice("Nothing is recorded, since the call had been ended before");
             }
-            Output::Voice(..) | Output::TookOver(_) => {}
+            Output::Voice(..) => {}
         }
     }
 

@@ -457,7 +457,7 @@ impl Room {
 
     /// Tells each viewer what has changed. In a large call that must be seldom, so most see less.
     fn publish(&mut self, attendance: impl Fn(ConnId) -> Option<Attendance>, cx: &mut Context<'_>) {
-        if self.known.participants.is_empty() {
+        if !self.known.is_in_use() {
             return;
         }
         let mut public = RoomState { heat: Vec::new(), ..self.known.clone() };

@@ -90,8 +90,6 @@ pub enum Output {
     },
     /// A participant's voice has arrived at this time, to be recorded.
     Voice(Time, Voice),
-    /// Its take goes on from another publisher's, which broke off at this time. The voices since then follow.
-    TookOver(Time),
     /// Relays turn its take away for now, as when they are full or its token is revoked in mid-call. It
     /// keeps the frames, and goes on dialling.
     Denied(Refusal),

@@ -41,10 +41,11 @@ use panorelay_proto::catalog::{Budget, Catalog};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{RecordMode, StreamId};
+use panorelay_proto::room::Voice;
 use panorelay_proto::unit::{Header, TakeId, Track, Tracks, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{
-    Datagram, DuplicateFilter, Message, MissedVoice, Reason, Refusal, SwitchCause,
+    Datagram, Message, MissedVoice, Reason, Refusal, SwitchCause, VoiceFilter,
 };
 
 pub use self::acceptance::Acceptance;
@@ -117,9 +118,7 @@ pub struct Camera {
     /// The tracks that any viewer is being sent.
     watched: Tracks,
     /// Each packet of voice comes from both homes, which send seconds of them again after an outage.
-    voices: DuplicateFilter<4096>,
-    /// When the take of another publisher broke off, which this one goes on from.
-    took_over_at: Option<Time>,
+    voices: VoiceFilter,
     review_at: Time,
     /// When it was last given a frame.
     pushed_at: Time,
@@ -158,8 +157,7 @@ impl Camera {
             epoch: 0,
             audience: Audience::default(),
             watched: Tracks::default(),
-            voices: DuplicateFilter::default(),
-            took_over_at: None,
+            voices: VoiceFilter::default(),
             review_at: now,
             pushed_at: Time::NEVER,
             burst: Burst::default(),
@@ -199,16 +197,18 @@ impl Camera {
 
     /// Passes on a voice from before this take, with the time at which it was said.
     fn on_missed_voice(&mut self, now: Time, missed: MissedVoice) {
-        let broke_off_at = now - TimeDelta::ms(missed.gap_ms.into());
+        let age = TimeDelta::ms(missed.gap_ms.saturating_sub(missed.after_ms).into());
         // After a take of its own, its frames are as timely as they were, and few voices have been missed.
-        if self.began.is_some() && self.took_over_at.is_none() {
-            self.took_over_at = Some(broke_off_at);
-            self.outputs.push(Output::TookOver(broke_off_at));
-        }
-        let said_at =
-            self.took_over_at.map_or(now, |at| at + TimeDelta::ms(missed.after_ms.into()));
+        let said_at = if self.began.is_some() { now - age } else { now };
         let voices = self.voices.new_voices(missed.signal);
-        self.outputs.extend(voices.map(|voice| Output::Voice(said_at.min(now), voice)));
+        self.outputs.extend(voices.map(|voice| Output::Voice(said_at, voice)));
+    }
+
+    /// Passes on a voice that another publisher of its stream had heard at that time, unless it has heard it too.
+    pub fn hear(&mut self, at: Time, voice: Voice) {
+        if self.voices.admit(voice.from, voice.index) {
+            self.outputs.push(Output::Voice(at, voice));
+        }
     }
 
     /// Takes all the units of one frame. They leave at the next wake. A tile track that has no unit

@@ -13,7 +13,7 @@ use panorelay_proto::room::{
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{
-    Datagram, DuplicateFilter, Message, SeatPage, SeatQuery, Signal, SignalBody,
+    Datagram, Message, SeatPage, SeatQuery, Signal, SignalBody, VoiceFilter,
 };
 use smallvec::SmallVec;
 
@@ -105,8 +105,8 @@ pub(super) struct Room {
     /// The latest that was sent about each subject, until it is safe.
     sent: Vec<Sent>,
     updated_at: Time,
-    voices: DuplicateFilter,
-    requests: DuplicateFilter,
+    voices: VoiceFilter,
+    requests: VoiceFilter,
 }
 
 impl Room {

@@ -203,7 +203,6 @@ impl CameraActor {
                 | Output::Deleted { .. }
                 | Output::NotSaving { .. }
                 | Output::Voice(..)
-                | Output::TookOver(_)
                 | Output::TooLate(_)
                 | Output::Refused(_) => {}
             }

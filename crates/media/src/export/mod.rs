@@ -45,7 +45,7 @@ const MAX_STILL_S: f64 = 3600.0;
 /// A gap that does not fit into that is cut to this.
 const CUT_GAP_S: f64 = 10.0;
 /// A take's voices go on beside the next take's pictures if they outlast its own by no more than this, and the
-/// stream has no gap there.
+/// stream has no gap there. They always do if its tilers have [said so](Note::VoicesGoOn), or the takes overlap.
 const MAX_CARRIED_VOICES_S: f64 = 2.5;
 /// Opus delays sound, so a take's outlasts its pictures by this. The next take's begins as much later.
 const DELAY_S: f64 = sound::DELAY_SAMPLES as f64 / sound::SAMPLE_RATE as f64;
@@ -57,8 +57,8 @@ struct Part {
     sound: SoundDecoder,
     /// The last frame shown, and what its place was counted from.
     shown: Option<(Frame, Anchor)>,
-    /// Whether another take goes on from that frame's run without a gap.
-    is_followed: bool,
+    /// The share of that frame's run.
+    share: Share,
 }
 
 /// A frame of a take that starts exactly with a frame of the file. Counting from one keeps a take
@@ -188,7 +188,9 @@ impl Export {
         let overlaps = self.overlaps.has_yielded();
         let shown_s = self.written.frames as f64 / self.written.fps;
         let goes_on = self.part.as_ref().is_some_and(|it| {
-            it.is_followed && it.sound.voices_reach_s() < shown_s + MAX_CARRIED_VOICES_S
+            let is_short = it.sound.voices_reach_s() < shown_s + MAX_CARRIED_VOICES_S;
+            let has_room = is_short || overlaps || it.share.voices_go_on;
+            it.share.is_followed && has_room && self.overlaps.goes_on_in(take.id)
         });
         if !goes_on {
             let end_s = self.finish_sound()?;
@@ -199,6 +201,7 @@ impl Export {
         let start_s = self.written.frames as f64 / fps;
         if !overlaps && !goes_on {
             self.sound.set_len(bytes.min(sound::raw_offset(start_s + DELAY_S)))?;
+            self.part.iter_mut().for_each(|it| it.sound.forget_end());
         }
         self.remarks.is_new_take = true;
         self.remarks.is_broken_off = false;
@@ -206,7 +209,8 @@ impl Export {
         let (last, sound) = self.part.take().map(|it| (it.stitcher, it.sound)).unzip();
         self.interrupted.extend(self.interrupting.take().zip(last));
         let sound = sound.map_or_else(|| SoundDecoder::new(start_s), |it| it.next(start_s));
-        self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None, is_followed: false });
+        let share = Share::default();
+        self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None, share });
         Ok(())
     }
 
@@ -282,7 +286,7 @@ impl Export {
         let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
         let (mark, share) =
             (unit.and_then(|it| self.places.follow(it)), self.overlaps.share(header));
-        part.is_followed = share.is_followed;
+        part.share = share.clone();
         let own_s = anchor.place as f64 / file_fps + since / fps;
         let yielded = mark.filter(|it| it.picture_s >= share.shown_until_s);
         // What was said while a picture was shown again goes with the copy that the file has.
@@ -333,11 +337,11 @@ impl Export {
         unit: &[u8],
         frame: Frame,
         at_s: f64,
-        Share { shown_until_s, heard_s, is_overlapped, .. }: Share,
+        Share { shown_until_s, heard_s, is_overlapped, voices_go_on, .. }: Share,
     ) -> Result<bool, Error> {
         let stream_origin_s = at_s + DELAY_S - Mark::of(unit).map_or(0.0, |it| it.time_s);
         sound.keep(stream_origin_s + heard_s.start..stream_origin_s + heard_s.end, is_overlapped);
-        sound.voice_delay_s = self.overlaps.voice_delay_s;
+        sound.voice_delay_s = if voices_go_on { 0.0 } else { self.overlaps.voice_delay_s };
         let (into_take_s, is_foreign) = (f64::from(frame) / *fps, |it| self.places.is_foreign(it));
         let is_whole =
             sound.write(unit, at_s - into_take_s, into_take_s, &self.sound, &is_foreign)?;

@@ -66,6 +66,8 @@ pub struct Share {
     pub is_followed: bool,
     /// The frames after this one would only hold that run up.
     pub last_frame: Frame,
+    /// Whether the tilers of its stream have told each other where voices belong.
+    pub voices_go_on: bool,
 }
 
 impl Default for Share {
@@ -77,6 +79,7 @@ impl Default for Share {
             cut_at_s: None,
             is_followed: false,
             last_frame: Frame::MAX,
+            voices_go_on: false,
         }
     }
 }
@@ -102,7 +105,7 @@ pub struct Overlaps {
     is_settled: bool,
     last: Option<Placed>,
     /// How much later than its frames the present run's voices belong. It has begun in its stream's past,
-    /// and may not have caught up yet.
+    /// and may not have caught up yet. That is only for streams whose voices do not [go on](Share::voices_go_on).
     pub voice_delay_s: f64,
 }
 
@@ -144,6 +147,7 @@ impl Overlaps {
         run.head.extend(packets().take(END_PACKETS - run.head.len()));
         run.tail.extend(packets());
         run.tail.drain(..run.tail.len().saturating_sub(END_PACKETS));
+        run.share.voices_go_on |= Note::all(unit).any(|it| it == Note::VoicesGoOn);
         if time_s != run.last.1 {
             run.last_new = frame;
         }
@@ -177,6 +181,8 @@ impl Overlaps {
         }));
         runs.sort_by(|a, b| a.stream.cmp(&b.stream).then(a.times_s.end.total_cmp(&b.times_s.end)));
         for of_stream in runs.chunk_by_mut(|a, b| a.stream == b.stream) {
+            let voices_go_on = of_stream.iter().any(|it| it.share.voices_go_on);
+            of_stream.iter_mut().for_each(|it| it.share.voices_go_on = voices_go_on);
             let Some((mut longer, mut rest)) = of_stream.split_last_mut() else { continue };
             longer.put_own_last(rest);
             while let Some(run) = rest.split_off_last_mut() {
@@ -210,6 +216,11 @@ impl Overlaps {
             None => 0.0,
         };
         self.voice_delay_s = delay_s.max(0.0);
+    }
+
+    /// Whether a take has frames of the last frame's stream.
+    pub fn goes_on_in(&self, take: TakeId) -> bool {
+        self.last.as_ref().is_some_and(|it| self.proven.contains_key(&(take, it.mark.stream)))
     }
 
     /// Whether the last frame was left to another run.

@@ -36,7 +36,7 @@ pub use self::open::{NewLog, Push};
 pub use self::push::Balance;
 pub use self::stream_log::{
     Backlog, Claim, Loan, LogFolder, LogMarker, LogSetup, LogWatch, Opening, Receipt, Share,
-    StreamLog, Unconfirmed,
+    StreamLog, Unconfirmed, UnsavedVoice,
 };
 pub use self::take::{Input, Sequel};
 pub use self::takes::InputTakes;

@@ -13,6 +13,7 @@ use bytes::Buf;
 use opus_rs::OpusDecoder;
 use panorelay_proto::sound::VOICE_HEADER_BYTES;
 
+use super::order::{Order, Packet};
 use crate::Error;
 use crate::sound::{self, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE};
 
@@ -35,9 +36,12 @@ pub struct Output<'a> {
 
 /// Decodes the voices of one take, or of several that have no gap between them.
 pub struct Mixer {
-    speakers: BTreeMap<u32, Speaker>,
+    /// Each with its latest packets. It is none until the turn of the first has come.
+    speakers: BTreeMap<u32, (Order, Option<Speaker>)>,
     /// Where the take begins. Only a repeat's voices are earlier.
     start_s: f64,
+    /// Where the first of its takes begins. No place from there on is foreign.
+    since_s: f64,
     /// Of the speakers that are no longer in `speakers`: where they end, and where they may have been missed.
     end_s: f64,
     unheard_s: Vec<Range<f64>>,
@@ -45,7 +49,8 @@ pub struct Mixer {
 
 impl Mixer {
     pub fn new(start_s: f64) -> Self {
-        Self { speakers: BTreeMap::new(), start_s, end_s: 0.0, unheard_s: Vec::new() }
+        let (speakers, unheard_s) = Default::default();
+        Self { speakers, start_s, since_s: start_s, end_s: 0.0, unheard_s }
     }
 
     /// Adds one entry, whose frame is at `frame_s` in the file.
@@ -59,7 +64,8 @@ impl Mixer {
         let arrived_s = arrived_s.max(self.start_s.min(frame_s));
         self.retire(|it| (arrived_s - it.arrived_s).abs() > MEMORY_S, out)?;
         let packet = Packet { index, arrived_s, opus: entry.into() };
-        self.speakers.entry(id).or_insert_with(|| Speaker::new(&packet)).add(packet, out)
+        let (order, speaker) = self.speakers.entry(id).or_default();
+        Speaker::add_all(speaker, order.add(packet, self.since_s), self.since_s, out)
     }
 
     /// Writes all that waits. Returns, in order, where voices may have been missed in a take whose pictures end
@@ -78,13 +84,21 @@ impl Mixer {
 
     /// About where the voices so far end, with those that wait for a place.
     pub fn reach_s(&self) -> f64 {
-        self.speakers.values().map(|it| it.end_s.max(it.arrived_s)).fold(self.end_s, f64::max)
+        let written_s = self.speakers.values().filter_map(|(_, it)| Some(it.as_ref()?.end_s));
+        let waiting_s = self.speakers.values().map(|(order, _)| order.arrived_s);
+        written_s.chain(waiting_s).fold(self.end_s, f64::max)
     }
 
     /// Goes on with a take that begins at `start_s`. Each speaker keeps its clock and its decoder, unless the voices
     /// have been [finished](Self::finish).
     pub fn next(self, start_s: f64) -> Self {
-        Self { start_s, end_s: 0.0, ..self }
+        let since_s = if self.speakers.is_empty() { start_s } else { self.since_s };
+        Self { start_s, since_s, ..self }
+    }
+
+    /// Notes that the file has made room for the voices so far.
+    pub fn forget_end(&mut self) {
+        self.end_s = 0.0;
     }
 
     /// Where the voices end, once they are [finished](Self::finish).
@@ -92,8 +106,10 @@ impl Mixer {
         self.end_s
     }
 
-    fn retire(&mut self, is_done: impl Fn(&Speaker) -> bool, out: Output) -> Result<(), Error> {
-        for (_, mut speaker) in self.speakers.extract_if(.., |_, it| is_done(it)) {
+    fn retire(&mut self, is_done: impl Fn(&Order) -> bool, out: Output) -> Result<(), Error> {
+        for (_, (order, mut speaker)) in self.speakers.extract_if(.., |_, it| is_done(&it.0)) {
+            Speaker::add_all(&mut speaker, order.finish(), self.since_s, out)?;
+            let Some(mut speaker) = speaker else { continue };
             while !speaker.late.is_empty() {
                 speaker.place_late(out)?;
             }
@@ -105,29 +121,16 @@ impl Mixer {
     }
 }
 
-struct Packet {
-    index: u32,
-    /// The latest place in the file at which it can have been spoken.
-    arrived_s: f64,
-    opus: Vec<u8>,
-}
-
-impl Packet {
-    /// Where index 0 would be, if this packet was not delayed.
-    fn origin_s(&self) -> f64 {
-        self.arrived_s - f64::from(self.index) * PACKET_S
-    }
-}
-
 struct Speaker {
+    /// That of its mixer.
+    since_s: f64,
     opus: OpusDecoder,
     /// Where in the file index 0 would be.
     origin_s: f64,
     /// The index after the last that was written, and where that packet ends.
     next: u32,
     end_s: f64,
-    /// Where its latest packet arrived, and the latest that was written.
-    arrived_s: f64,
+    /// Where the latest packet that was written had arrived.
     written_arrived_s: f64,
     /// Packets that came late, and wait for a place.
     late: Vec<Packet>,
@@ -139,21 +142,31 @@ fn decoder() -> OpusDecoder {
 }
 
 impl Speaker {
-    fn new(first: &Packet) -> Self {
+    fn new(first: &Packet, since_s: f64) -> Self {
         Self {
+            since_s,
             opus: decoder(),
             origin_s: first.origin_s(),
             next: first.index,
             end_s: first.arrived_s,
-            arrived_s: first.arrived_s,
             written_arrived_s: first.arrived_s,
             late: Vec::new(),
             unheard_s: Vec::new(),
         }
     }
 
+    /// Adds packets to a speaker, which the first of them makes if there is none.
+    fn add_all(
+        speaker: &mut Option<Self>,
+        packets: impl IntoIterator<Item = Packet>,
+        since_s: f64,
+        out: Output,
+    ) -> Result<(), Error> {
+        let add = |it: Packet| speaker.get_or_insert_with(|| Self::new(&it, since_s)).add(it, out);
+        packets.into_iter().try_for_each(add)
+    }
+
     fn add(&mut self, packet: Packet, out: Output) -> Result<(), Error> {
-        self.arrived_s = packet.arrived_s;
         if self.late.first().is_some_and(|first| packet.arrived_s - first.arrived_s > WATCH_S) {
             self.place_late(out)?;
         }
@@ -186,10 +199,6 @@ impl Speaker {
     fn write(&mut self, packet: &Packet, out: Output) -> Result<(), Error> {
         let at_s = (self.origin_s + f64::from(packet.index) * PACKET_S).min(packet.arrived_s);
         let missing = i64::from(packet.index) - i64::from(self.next);
-        if missing < 0 && (packet.arrived_s - self.written_arrived_s).abs() < MAX_JITTER_S {
-            // It was overtaken, and has been concealed already.
-            return Ok(());
-        }
         if self.end_s - packet.arrived_s > MEMORY_S {
             // Whoever sends faster than time passes must not make the file ever longer.
             self.end_s = at_s;
@@ -216,7 +225,7 @@ impl Speaker {
         let mut samples = [0.0; PACKET_SAMPLES];
         let decode = || self.opus.decode(packet, PACKET_SAMPLES, &mut samples);
         if let Ok(Ok(_)) = catch_unwind(AssertUnwindSafe(decode))
-            && !(out.is_foreign)(self.end_s)
+            && (self.end_s >= self.since_s || !(out.is_foreign)(self.end_s))
         {
             let samples = samples.map(|it| [if it.is_finite() { it } else { 0.0 }; 2]);
             sound::mix_into(out.file, self.end_s, samples.as_flattened())?;

@@ -9,6 +9,7 @@
 //! [Another](panorelay_proto::sound::write_waited) tells relays when it was said.
 
 mod mixer;
+mod order;
 mod queue;
 mod repeats;
 #[cfg(test)]
@@ -73,6 +74,11 @@ impl SoundDecoder {
     pub fn next(self, start_s: f64) -> Self {
         let (repeats, voices) = (self.repeats.for_next_take(), self.voices.next(start_s));
         Self { repeats, voices, ..Self::new(start_s) }
+    }
+
+    /// Notes that the file has made room for its voices so far. Otherwise their [end](Self::end_s) is the next take's too.
+    pub fn forget_end(&mut self) {
+        self.voices.forget_end();
     }
 
     /// About where its voices end, before they are finished.

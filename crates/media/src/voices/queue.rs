@@ -26,12 +26,14 @@ const QUIET: TimeDelta = TimeDelta::ms(200);
 const MAX_AHEAD: TimeDelta = TimeDelta::ms(250);
 /// Frames that have not made up for a hiccup in this long never will.
 const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
+/// For how long a take says that it goes on from another tiler, since some of its frames may be lost.
+const NOTED_FOR: TimeDelta = TimeDelta::ms(2000);
 
 /// What an inbox holds.
 #[derive(Debug, Default)]
 struct Heard {
     packets: VecDeque<(Time, Voice)>,
-    /// When another publisher's take broke off, which the next frames go on from.
+    /// When the take's first frame would have been captured by the tiler that it goes on from.
     took_over_at: Option<Time>,
 }
 
@@ -64,8 +66,8 @@ impl VoiceInbox {
         }
     }
 
-    /// Notes that the take goes on from another publisher's, which broke off at that time. Its frames are then
-    /// late by the gap, so what was said in that belongs beside the first of them.
+    /// Notes that the take goes on from another tiler's, which would have captured its first frame at that time.
+    /// Its frames are late by as much, so what has been said since belongs beside the first of them.
     pub fn take_over(&self, at: Time) {
         self.heard().took_over_at = Some(at);
     }
@@ -97,6 +99,8 @@ pub struct VoiceQueue {
     closed_at: Option<Time>,
     /// The time in the last frame's header, which the stills that end a take repeat.
     last_stamp: Option<Time>,
+    /// The frames before this place say that it goes on from another tiler.
+    goes_on_until: TimeDelta,
 }
 
 impl VoiceQueue {
@@ -113,6 +117,7 @@ impl VoiceQueue {
             in_step_at: Time(0),
             closed_at: None,
             last_stamp: None,
+            goes_on_until: TimeDelta::ZERO,
         }
     }
 
@@ -124,6 +129,16 @@ impl VoiceQueue {
     /// Empties the inbox.
     fn take_heard(&self) -> Heard {
         std::mem::take(&mut *self.inbox.heard())
+    }
+
+    /// Its inbox, until it is closed.
+    pub(crate) fn inbox(&self) -> Option<&VoiceInbox> {
+        Some(&self.inbox).filter(|_| self.closed_at.is_none())
+    }
+
+    /// How much later than their arrival it puts voices at present.
+    pub(crate) fn lag(&self) -> TimeDelta {
+        self.lag
     }
 
     /// Whether any voice still needs a frame.
@@ -147,18 +162,30 @@ impl VoiceQueue {
             _ => header.captured,
         };
         let first_heard = heard.front().map(|&(at, _)| at).filter(|_| took_over_at.is_none());
+        let previous = self.last_frame.map(|(at, _)| at);
+        self.inbox.has_past |= took_over_at.is_some();
         let pause = self.note_frame(captured, &bytes, first_heard);
         if let Some(at) = took_over_at {
             self.lag = (captured - at - self.place).max(TimeDelta::ZERO);
             (self.in_step_at, self.last_heard) = (captured, captured);
+            self.goes_on_until = self.place + NOTED_FOR;
+        }
+        if self.place < self.goes_on_until {
+            Note::VoicesGoOn.write(&mut bytes);
         }
         if pause > TimeDelta::ZERO {
             Note::Pause(pause.as_secs()).write(&mut bytes);
         }
         self.place += self.interval + pause;
         for (at, voice) in heard.into_iter().take(MAX_PACKETS - self.placed.len()) {
-            self.placed.push_back((self.place + (at - captured) + self.lag, header.frame, voice));
-            self.last_heard = at;
+            // One that is handed on from an earlier take is only for those who were there when this one began.
+            let (at, heard_by) = match previous.filter(|&it| at < it) {
+                Some(_) if self.inbox.has_past => (at, 0),
+                Some(previous) => (previous, 0),
+                None => (at, header.frame),
+            };
+            self.placed.push_back((self.place + (at - captured) + self.lag, heard_by, voice));
+            self.last_heard = self.last_heard.max(at);
         }
         let is_still = self.last_stamp.replace(header.captured) == Some(header.captured);
         let count = self.write(header.frame, is_still, &mut bytes);

@@ -16,6 +16,7 @@ const INTERVAL: TimeDelta = TimeDelta::ms(40);
 /// Records 20 seconds at 25 frames/s. Returns the loudness of each 20 ms of the result, and the parts in
 /// which voices may have been lost.
 fn record(mut arrivals: Vec<(Time, Voice)>) -> (Vec<f32>, Vec<Range<f64>>) {
+    arrivals.sort_by_key(|it| it.0);
     let inbox = VoiceInbox::default();
     let (mut queue, mut decoder) =
         (VoiceQueue::new(inbox.clone(), INTERVAL), SoundDecoder::new(0.0));
@@ -83,6 +84,18 @@ fn an_export_tells_of_the_rest_of_a_pause_in_which_voices_stopped_coming() {
     assert_eq!(heard(50..350, through_a_pause), (vec![[50, 350]], vec![[7.0, 10.0]]));
     let runs = vec![[50, 350], [500, 800]];
     assert_eq!(heard((50..350).chain(500..800), through_a_pause), (runs, vec![[7.0, 10.0]]));
+}
+
+#[test]
+fn speech_that_the_present_has_overtaken_lies_where_it_was_spoken() {
+    // What is said from the 4th second until the 10th comes just after that, at once or bit by bit.
+    for (first, pace) in [(50, 0), (50, 4), (200, 0), (200, 4)] {
+        let is_held_up = |sent_ms| (4001..=10_000).contains(&sent_ms);
+        let arrival_ms = |sent_ms| {
+            if is_held_up(sent_ms) { 10_200 + (sent_ms - 4000) * pace / 20 } else { sent_ms }
+        };
+        assert_eq!(heard(first..800, arrival_ms), (vec![[first as usize, 800]], vec![]));
+    }
 }
 
 #[test]
@@ -226,6 +239,22 @@ fn a_relay_can_tell_what_was_said_before_a_frame_however_late_it_is_carried() {
         let units = units(40, &frames, &arrivals).into_iter().map(sent);
         let said_since = arrivals.iter().filter(|&&at| at > frames[30]).count();
         assert_eq!(units.map(|it| count_voices(&it)).sum::<usize>(), said_since);
+    }
+}
+
+#[test]
+fn talk_that_an_earlier_tiler_has_left_is_only_for_those_who_were_there_at_the_takes_start() {
+    let (inbox, time) = (VoiceInbox::default(), |ms| Time(0) + TimeDelta::ms(ms));
+    let mut queue = VoiceQueue::new(inbox.clone(), INTERVAL);
+    inbox.take_over(time(20_000));
+    for frame in 0..5 {
+        inbox
+            .push(time(10_000), Voice { from: ParticipantId(1), index: frame, packet: "a".into() });
+        let (id, captured) =
+            (UnitId { track: Track::BASE, frame }, time(20_000 + 40 * i64::from(frame)));
+        let mut units = vec![Unit::seal(TakeId(1), id, None, captured, "base".into())];
+        assert_eq!(queue.add_to(&mut units), 1);
+        assert_eq!(for_viewer(&units[1], |frame| frame > 0).map(|it| count_voices(&it)), Some(0));
     }
 }
 

@@ -23,7 +23,7 @@ use crate::endings::{encoder, recorded};
 use crate::late_sound::speech;
 use crate::moves::{Link, gaps, shares, tiled};
 
-const SETUP: LogSetup = LogSetup {
+pub const SETUP: LogSetup = LogSetup {
     stream: None,
     offset_s: 0.0,
     fisheye_fov_deg: None,
@@ -87,10 +87,10 @@ impl Read for Silence {
     }
 }
 
-struct Process {
+pub struct Process {
     folder: Folder,
     closed: Receiver<()>,
-    log: Arc<StreamLog>,
+    pub log: Arc<StreamLog>,
 }
 
 impl Process {
@@ -98,7 +98,7 @@ impl Process {
         Self::with(SETUP)
     }
 
-    fn with(setup: LogSetup) -> Self {
+    pub fn with(setup: LogSetup) -> Self {
         let ((sender, closed), (is_full, synced, is_spent)) = (mpsc::channel(), Default::default());
         let folder = Folder {
             folder: TempDir::new().unwrap().into(),
@@ -139,7 +139,7 @@ impl Process {
     }
 
     /// The takes that the next process makes.
-    fn crash(self) -> Recording {
+    pub fn crash(self) -> Recording {
         self.crash_and(|| ())
     }
 
@@ -194,7 +194,7 @@ fn now() -> Time {
     Time(START.elapsed().as_micros() as i64)
 }
 
-fn eventually(is_so: impl Fn() -> bool) {
+pub fn eventually(is_so: impl Fn() -> bool) {
     let began = Instant::now();
     while !is_so() {
         assert!(began.elapsed() < TIMEOUT);
@@ -367,7 +367,7 @@ fn voices_that_no_kept_frame_carried_are_recorded_in_their_place() {
     let process = Process::new();
     let (mut takes, claims) = first_take(process.receive(tags(30, "-an")), 150);
     for after_s in [0.0, 4.0] {
-        speech().for_each(|voice| claims[150].log_voice(TimeDelta::secs(after_s), &voice));
+        speech().for_each(|voice| _ = claims[150].log_voice(TimeDelta::secs(after_s), &voice));
     }
     speech().for_each(|_| process.log.release_voice());
     claims.into_iter().take(150).for_each(Claim::release);
@@ -396,7 +396,7 @@ fn an_export_that_ends_with_a_crash_names_the_talk_that_is_lost_after_it() {
 fn voices_that_waited_from_before_the_last_kept_frame_are_recorded_beside_earlier_pictures() {
     let process = Process::new();
     let (mut takes, claims) = first_take(process.receive(tags(30, "-an")), 150);
-    speech().for_each(|voice| claims[150].log_voice(TimeDelta::secs(-4.0), &voice));
+    speech().for_each(|voice| _ = claims[150].log_voice(TimeDelta::secs(-4.0), &voice));
     claims.into_iter().take(150).for_each(Claim::release);
     takes.extend(process.crash());
     let (played, _) = Played::exported(&takes, 30);
@@ -624,7 +624,7 @@ fn a_crash_brings_nothing_of_a_deleted_stream_back_and_keeps_what_came_after_it(
     camera.write_all(&flv(tags)).unwrap();
     eventually(|| process.log.received() >= 99);
     let (_, claims) = first_take(Sequel::of_loan(&loan), 20);
-    speech().for_each(|voice| claims[0].log_voice(TimeDelta::secs(7.0), &voice));
+    speech().for_each(|voice| _ = claims[0].log_voice(TimeDelta::secs(7.0), &voice));
     let (first, stream) = (process.log.received() as usize, StreamId::new(b"second"));
     process.log.begin_anew(stream, TakeId(50));
     claims.into_iter().for_each(Claim::release);

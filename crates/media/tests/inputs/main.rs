@@ -14,6 +14,7 @@ mod omissions;
 mod originals;
 mod pushed;
 mod slowing;
+mod talk;
 mod timing;
 mod units;
 mod ways;

@@ -53,10 +53,10 @@ pub fn shares(tags: &[Tag], pictures: &[Range<usize>]) -> Vec<Link> {
 }
 
 /// A camera that says when all that it has sent has been read, and then waits until it is told to go on.
-struct Pause(Sender<()>, Receiver<()>);
+pub struct Pause(Sender<()>, Receiver<()>);
 
 impl Pause {
-    fn new() -> ((Receiver<()>, Sender<()>), Self) {
+    pub fn new() -> ((Receiver<()>, Sender<()>), Self) {
         let ((is_read, reached), (open, is_open)) = (mpsc::channel(), mpsc::channel());
         ((reached, open), Self(is_read, is_open))
     }
@@ -170,7 +170,7 @@ fn what_was_said_before_and_after_a_move_is_heard_in_that_order() {
 }
 
 /// The packets of a steady tone, the first of which has this index.
-fn talk(indices: Range<u32>) -> impl Iterator<Item = Voice> {
+pub fn talk(indices: Range<u32>) -> impl Iterator<Item = Voice> {
     let mut opus = opus_rs::OpusEncoder::new(48_000, 1, opus_rs::Application::Voip).unwrap();
     let packets = (0..indices.end).map(move |index| {
         let sample = |at| 0.5 * (f64::from(index * 960 + at) * 0.03).sin() as f32;
@@ -182,7 +182,7 @@ fn talk(indices: Range<u32>) -> impl Iterator<Item = Voice> {
 }
 
 /// Gives a take's frames the voices that have arrived by then, and some that came while they were encoded. Its
-/// first frame is captured at `first_ms`. It hears of a take that broke off at `took_over_ms` from its third on.
+/// first frame is captured at `first_ms`. From its third on, it knows that this was due at `took_over_ms`.
 fn add_talk(
     frames: &mut [Vec<Unit>],
     first_ms: i64,
@@ -214,7 +214,8 @@ fn what_is_said_while_a_stream_moves_is_heard_in_its_place_and_unbroken() {
         let broke_off_ms = takes[0].1.len() as i64 * 100 / 3;
         add_talk(&mut takes[0].1, 0, None, said..250);
         let resent = said.max((broke_off_ms as u32 - 250) / 20)..250;
-        add_talk(&mut takes[1].1, broke_off_ms + 1500, Some(broke_off_ms), resent);
+        let first_ms = (180 - takes[1].1.len() as i64) * 100 / 3;
+        add_talk(&mut takes[1].1, broke_off_ms + 1500, Some(first_ms), resent);
         let (played, _) = Played::exported(&takes, 30);
         assert_eq!(played.pictures, Vec::from_iter(0..180));
         let loud = Vec::from_iter((0..180).filter(|&at| played.powers[at] > 0.02));

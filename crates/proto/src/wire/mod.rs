@@ -27,7 +27,7 @@ pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, V
 pub use seats::{
     Block, Census, Newcomer, Partner, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict,
 };
-pub use signal::{DuplicateFilter, MissedVoice, Signal, SignalBody};
+pub use signal::{DuplicateFilter, MissedVoice, Signal, SignalBody, VoiceFilter};
 pub use tree::{Pull, Route, Want};
 pub use whole::Piece;
 

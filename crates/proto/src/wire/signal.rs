@@ -1,7 +1,5 @@
 //! What one participant sends to all others in real time: voice, a pointer, or "look here".
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 
 use super::bytes::{Malformed, Reader, put, zigzag};
@@ -93,10 +91,10 @@ impl Signal {
 /// A voice that a home has kept since the last take of a stream broke off.
 #[derive(Clone, Debug, PartialEq)]
 pub struct MissedVoice {
-    /// How long ago that take broke off, in milliseconds.
-    pub gap_ms: u16,
-    /// How long after that the voice reached the home, in milliseconds.
-    pub after_ms: u16,
+    /// How long ago the first of those reached the home, in milliseconds.
+    pub gap_ms: u32,
+    /// How long after that this one did, in milliseconds.
+    pub after_ms: u32,
     /// The voice.
     pub signal: Signal,
 }
@@ -178,14 +176,22 @@ fn opus_of(len: usize, reader: &mut Reader<'_>) -> Result<Bytes, Malformed> {
 
 /// Drops duplicates of what participants have numbered, since each datagram arrives by two paths.
 ///
-/// It remembers `MEMORY` numbers. By default that is about a second of all that relays pass on in one call.
+/// It remembers `MEMORY` runs of up to `RUN` consecutive numbers. By default that is about a second of all that
+/// relays pass on in one call.
 #[derive(Debug, Default)]
-pub struct DuplicateFilter<const MEMORY: usize = 256>(VecDeque<(ParticipantId, u32)>);
+pub struct DuplicateFilter<const MEMORY: usize = 256, const RUN: u32 = 1>(
+    /// Each run's participant, its last number, and how many come before that. The newest is last.
+    Vec<(ParticipantId, u32, u32)>,
+);
 
-impl<const MEMORY: usize> DuplicateFilter<MEMORY> {
+/// One for the indexes of voices, of which it remembers over a minute. A relay that wakes from a pause passes on what its
+/// sockets have held. Indexes only ever rise, while the numbers of signals begin anywhere after a reload.
+pub type VoiceFilter = DuplicateFilter<256, 4096>;
+
+impl<const MEMORY: usize, const RUN: u32> DuplicateFilter<MEMORY, RUN> {
     /// Whether this number of this participant's has been admitted lately.
     pub fn contains(&self, from: ParticipantId, number: u32) -> bool {
-        self.0.contains(&(from, number))
+        self.0.iter().rev().any(|it| it.0 == from && it.1.wrapping_sub(number) <= it.2)
     }
 
     /// Records a participant's number, and returns whether it is the first copy.
@@ -193,8 +199,17 @@ impl<const MEMORY: usize> DuplicateFilter<MEMORY> {
         if self.contains(from, number) {
             return false;
         }
-        self.0.truncate(MEMORY - 1);
-        self.0.push_front((from, number));
+        // An old run is not added to, since it may soon be forgotten.
+        for run in self.0.iter_mut().rev().take(if RUN > 1 { MEMORY / 2 } else { 0 }) {
+            if (run.0, run.1.wrapping_add(1)) == (from, number) {
+                (run.1, run.2) = (number, (run.2 + 1).min(RUN - 1));
+                return true;
+            }
+        }
+        if self.0.len() == MEMORY {
+            self.0.remove(0);
+        }
+        self.0.push((from, number, 0));
         true
     }
 
@@ -223,6 +238,18 @@ mod tests {
         let sent = Datagram::Signal(Signal { from: ParticipantId(1 << 47), number: 7, body });
         sent.encode(&mut bytes);
         Datagram::decode(&bytes).is_ok_and(|received| received == sent)
+    }
+
+    #[test]
+    fn a_voice_filter_knows_a_copy_after_a_minute_of_four_voices_and_nothing_else() {
+        let (mut filter, speakers) = (VoiceFilter::default(), [1, 2, 3, 4].map(ParticipantId));
+        let is_said = |index: &u32| index % 500 < 400 && index % 333 != 7;
+        for index in (0..3000).filter(is_said) {
+            assert!(speakers.iter().all(|&from| filter.admit(from, index)));
+        }
+        for index in 0..3100 {
+            assert_eq!(filter.contains(speakers[0], index), index < 3000 && is_said(&index));
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use panorelay_client::camera::Output;
-use panorelay_media::{Backlog, Claim, Ingredients, StreamLog, Unconfirmed};
+use panorelay_media::{Backlog, Claim, Ingredients, StreamLog, Unconfirmed, UnsavedVoice};
 use panorelay_proto::room::Voice;
 use panorelay_proto::unit::{Frame, Header, TakeId, Unit};
 use panorelay_proto::units::Time;
@@ -15,18 +15,27 @@ struct Heard {
     voice: Voice,
     /// The log that has it, if any does.
     log: Option<Arc<StreamLog>>,
+    /// What has that log's lender keep it.
+    unsaved: Option<UnsavedVoice>,
 }
 
 impl Heard {
     /// Has it logged beside the frame that has this claim and capture time, and nowhere else.
     fn log_beside(&mut self, claim: &Claim, captured: Time) {
-        claim.log_voice(self.at - captured, &self.voice);
-        self.release();
-        self.log = Some(claim.log().clone());
+        let unsaved = claim.log_voice(self.at - captured, &self.voice);
+        self.forget();
+        (self.log, self.unsaved) = (Some(claim.log().clone()), Some(unsaved));
     }
 
-    fn release(&self) {
-        self.log.iter().for_each(|log| log.release_voice());
+    /// Takes it out of its log.
+    fn release(&mut self) -> Option<UnsavedVoice> {
+        self.log.take().inspect(|log| log.release_voice());
+        self.unsaved.take()
+    }
+
+    /// The same, and has no lender keep it either.
+    fn forget(&mut self) {
+        self.release().into_iter().for_each(UnsavedVoice::confirm);
     }
 }
 
@@ -37,11 +46,11 @@ struct Held {
     voices: Vec<Heard>,
 }
 
-/// A frame whose input a front may still be keeping.
+/// A frame whose input or voices a front may still be keeping.
 struct Unsaved {
     frame: Frame,
     /// None while it is only in memory.
-    kept: Option<Unconfirmed>,
+    kept: Option<(Option<Unconfirmed>, Vec<UnsavedVoice>)>,
     /// None while it is waiting.
     fate: Option<Fate>,
 }
@@ -65,7 +74,7 @@ pub(crate) struct Claims {
     unsaved: BTreeMap<TakeId, VecDeque<Unsaved>>,
     /// The voices that no frame carries yet, oldest first.
     voices: VecDeque<Heard>,
-    /// The newest take, and the capture time and claim of its last frame. New voices are logged beside that.
+    /// The newest take, and the claim of its last frame, after the arrival of a voice that belongs beside that.
     newest: Option<(TakeId, Time, Claim)>,
     /// Why a log has lacked some of its stream, since this was last taken.
     pub problem: Option<String>,
@@ -74,20 +83,29 @@ pub(crate) struct Claims {
 impl Claims {
     /// Those of the take that records a backlog of `log`.
     pub fn of_backlog(backlog: &Backlog, log: &Arc<StreamLog>, now: Time) -> Self {
-        let heard = |(after, voice)| Heard { at: now + after, voice, log: Some(log.clone()) };
+        let heard = |(after, voice)| Heard {
+            at: now + after,
+            voice,
+            log: Some(log.clone()),
+            unsaved: None,
+        };
         Self { voices: backlog.voices.iter().cloned().map(heard).collect(), ..Self::default() }
     }
 
     /// Notes a frame that the camera has been given.
-    pub fn add_frame(&mut self, units: &[Unit], Ingredients { claim, voices, .. }: Ingredients) {
+    pub fn add_frame(&mut self, units: &[Unit], ingredients: Ingredients) {
+        let Ingredients { claim, voices, voice_lag, .. } = ingredients;
         let Some(header) = units.first().map(|unit| unit.header) else { return };
-        if let Some(claim) = &claim {
+        if claim.is_some() || voices > 0 {
             let unsaved = Unsaved { frame: header.frame, kept: None, fate: None };
             self.unsaved.entry(header.take).or_default().push_back(unsaved);
+        }
+        if let Some(claim) = &claim {
             self.problem = claim.log().problem().or(self.problem.take());
             if self.newest.as_ref().is_none_or(|(take, ..)| *take <= header.take) {
-                self.newest = Some((header.take, header.captured, claim.clone()));
-                self.gather_voices(header, claim);
+                let captured = header.captured - voice_lag;
+                self.newest = Some((header.take, captured, claim.clone()));
+                self.gather_voices(Header { captured, ..header }, claim);
             }
         }
         let voices = self.voices.drain(..voices.min(self.voices.len())).collect();
@@ -112,7 +130,7 @@ impl Claims {
 
     /// Logs a voice that has arrived at that time, and waits for a frame.
     pub fn add_voice(&mut self, at: Time, voice: &Voice) {
-        let mut heard = Heard { at, voice: voice.clone(), log: None };
+        let mut heard = Heard { at, voice: voice.clone(), log: None, unsaved: None };
         if let Some((_, captured, claim)) = &self.newest {
             heard.log_beside(claim, *captured);
         }
@@ -121,7 +139,14 @@ impl Claims {
 
     /// Releases the voices that no frame carries yet, since their recording has been deleted.
     pub fn erase_voices(&mut self) {
-        self.voices.drain(..).for_each(|heard| heard.release());
+        self.voices.drain(..).for_each(|mut heard| heard.forget());
+    }
+
+    /// Lets go of everything, since its camera has stopped. Voices that came after its last take are not for a front
+    /// to record.
+    pub fn close(&mut self) {
+        let voices = std::mem::take(self).voices;
+        voices.into_iter().filter_map(|it| it.unsaved).for_each(UnsavedVoice::confirm);
     }
 
     /// Notes the frames that the camera says to be saved, deleted or lost.
@@ -153,8 +178,8 @@ impl Claims {
             let end = first_in_memory(take).unwrap_or(Frame::MAX);
             while let Some(Held { frame, claim, voices }) = frames.pop_front_if(|it| it.frame < end)
             {
-                voices.iter().for_each(Heard::release);
-                let kept = claim.map(Claim::release_unconfirmed);
+                let voices = voices.into_iter().filter_map(|mut it| it.release()).collect();
+                let kept = Some((claim.map(Claim::release_unconfirmed), voices));
                 if let Some(unsaved) = self.unsaved.get_mut(&take)
                     && let Ok(nth) = unsaved.binary_search_by_key(&frame, |it| it.frame)
                 {
@@ -165,8 +190,15 @@ impl Claims {
         });
         self.unsaved.retain(|&take, frames| {
             let is_done = |it: &mut Unsaved| it.fate.is_some() && it.kept.is_some();
-            while let Some(Unsaved { kept: Some(kept), fate, .. }) = frames.pop_front_if(is_done) {
-                if fate == Some(Fate::GivenUp) { kept.give_up() } else { kept.confirm() }
+            while let Some(Unsaved { kept: Some((input, voices)), fate, .. }) =
+                frames.pop_front_if(is_done)
+            {
+                if fate == Some(Fate::GivenUp) {
+                    input.into_iter().for_each(Unconfirmed::give_up);
+                } else {
+                    voices.into_iter().for_each(UnsavedVoice::confirm);
+                    input.into_iter().for_each(Unconfirmed::confirm);
+                }
             }
             !frames.is_empty() && first_in_memory(take).is_some()
         });

@@ -237,28 +237,20 @@ fn no_more_is_said_under_the_mark_after_a_camera_has_gone_than_the_export_names_
 
 #[test]
 fn what_is_said_between_two_takes_reaches_the_second_with_its_times() {
-    for silent_ms in [0, 700] {
+    for (silent_ms, unmarked_ms) in [(0, 0), (700, 0), (0, 9000)] {
         let (mut world, first, guide) = call_with_guide(RecordMode::Top);
-        let died_ms = world.now().0 / 1000;
         world.nodes[first] = Node::Dead;
         world.run(silent_ms);
         talk(&mut world, &[guide], 1500 - silent_ms);
+        world.run(unmarked_ms);
         let second = add_camera(&mut world, 2, RecordMode::Top, "first");
         world.run(400);
         let Node::Camera(.., outputs) = &world.nodes[second] else { panic!("not a camera") };
         assert!(recorded(&world, second).len() as i64 >= (1500 - silent_ms) / 20);
-        let mut took_over_ms = None;
         for output in outputs {
-            match output {
-                camera::Output::TookOver(at) => took_over_ms = Some(at.0 / 1000),
-                camera::Output::Voice(at, voice) => {
-                    // What the first take may have had already is put at the start of the second.
-                    let said_ms = (20 * i64::from(voice.index)).max(died_ms);
-                    let late_ms = at.0 / 1000 - said_ms;
-                    assert!(late_ms.abs() < 100, "the talk is late by {late_ms} ms");
-                    assert!(took_over_ms.is_some_and(|it| it.abs_diff(died_ms) < 100));
-                }
-                _ => {}
+            if let camera::Output::Voice(at, voice) = output {
+                let late_ms = at.0 / 1000 - 20 * i64::from(voice.index);
+                assert!(late_ms.abs() < 100, "the talk is late by {late_ms} ms");
             }
         }
     }

@@ -298,6 +298,27 @@ fn in_a_tour_the_guide_sees_hands_and_a_heat_map_and_nobody_sees_a_gaze() {
 }
 
 #[test]
+fn a_tour_stays_one_and_keeps_its_room_when_its_guide_has_left() {
+    // No relay has over 40 of them.
+    let mut world = running(3, 14.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    let crowd = Vec::from_iter((0..60).map(|n| join(&mut world, "listener", &n.to_string())));
+    world.run(6000);
+    let told = Vec::from_iter(crowd.iter().map(|&it| watched(&world, it).rooms.len() - 1));
+    world.nodes[guide] = Node::Dead;
+    world.run(15_000);
+    let newcomer = join(&mut world, "speaker", "ann");
+    world.run(2500);
+    assert_eq!(room(&world, newcomer).role, Role::Speaker);
+    for (node, told) in crowd.into_iter().zip(told) {
+        for view in &watched(&world, node).rooms[told..] {
+            assert!(view.audience > 40 && names(view).iter().all(|&it| it == "gus"), "{view:?}");
+        }
+        assert_eq!(names(room(&world, node)), [""; 0]);
+    }
+}
+
+#[test]
 fn a_guide_who_passes_through_a_relay_that_is_cut_off_loses_nobody_from_the_list() {
     for (others, cut, wait_ms) in (0..12).map(|it| (it % 3, it / 3 % 2, it as i64 / 6 * 300)) {
         let mut world = running(3, 1000.0, others);

@@ -1,6 +1,7 @@
 //! What a take tells the log of its input, frame by frame.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use panorelay_proto::room::Voice;
 use panorelay_proto::take::Take;
@@ -9,6 +10,7 @@ use panorelay_proto::units::TimeDelta;
 
 use super::files::{self, Stretch};
 use super::log::{Shared, StreamLog};
+use super::talk::{Inheritance, Name};
 use super::writer::Entry;
 use crate::Origin;
 
@@ -25,6 +27,11 @@ pub struct Claim {
 }
 
 impl StreamLog {
+    /// Takes the talk that earlier tilers of its stream have left.
+    pub(crate) fn take_inheritance(&self) -> Inheritance {
+        self.0.lock().state.talk.take_inheritance(Instant::now())
+    }
+
     /// Notes that a take has begun to encode the frame of this origin.
     pub(crate) fn claim(self: &Arc<Self>, take: &Take, origin: &Origin) -> Claim {
         let from_s = origin.earliest_s();
@@ -71,9 +78,17 @@ impl Claim {
 
     /// Logs a voice that has arrived so long `after` its frame's capture, until that is
     /// [released](StreamLog::release_voice).
-    pub fn log_voice(&self, after: TimeDelta, voice: &Voice) {
-        let record = files::encode_voice(self.from_s + after.as_secs(), voice);
-        self.log.0.lock().write(Entry::Voice(record));
+    pub fn log_voice(&self, after: TimeDelta, voice: &Voice) -> UnsavedVoice {
+        let (time_s, mut inner) = (self.from_s + after.as_secs(), self.log.0.lock());
+        inner.write(Entry::Voice(files::encode_voice(time_s, voice)));
+        inner.state.talk.note_heard(time_s, voice);
+        inner.unconfirmed += 1;
+        UnsavedVoice { log: self.log.0.clone(), name: (voice.from, voice.index) }
+    }
+
+    /// Notes that a voice which is heard now belongs so long `after` its frame.
+    pub(crate) fn note_present(&self, after: TimeDelta) {
+        self.log.0.lock().state.talk.note_present(Instant::now(), self.from_s + after.as_secs());
     }
 }
 
@@ -98,6 +113,25 @@ impl Unconfirmed {
 }
 
 impl Drop for Unconfirmed {
+    fn drop(&mut self) {
+        self.log.lock().unconfirmed -= 1;
+    }
+}
+
+/// A voice that a log's lender keeps, until it hears that a saved frame has it.
+pub struct UnsavedVoice {
+    log: Arc<Shared>,
+    name: Name,
+}
+
+impl UnsavedVoice {
+    /// Says that it is saved, deleted or in another log.
+    pub fn confirm(self) {
+        self.log.lock().state.talk.note_saved(self.name);
+    }
+}
+
+impl Drop for UnsavedVoice {
     fn drop(&mut self) {
         self.log.lock().unconfirmed -= 1;
     }

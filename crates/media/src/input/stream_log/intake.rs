@@ -186,6 +186,7 @@ impl Intake {
                     inner.state.note_promotion(picture_s);
                     inner.promotion = Some(note);
                 }),
+                Record::Talk(talk) => self.log.lock().state.talk.inherit(Instant::now(), talk),
                 Record::Whole => {
                     self.log.lock().state.note_whole();
                     return Some(());

@@ -126,16 +126,16 @@ impl Loan {
             let end_s = inner.state.loan_end_s(tap.reader).filter(|_| !has_told_end);
             let announces_sound = inner.state.announces_sound;
             let is_whole = inner.state.position(tap.reader).is_some() && inner.failure.is_none();
+            let talk = inner.state.bequeath(Instant::now(), tap.reader);
             drop(inner);
             has_told_end |= end_s.is_some();
             let record = match piece {
                 Some(timed) => Record::of_piece(&timed, announces_sound),
                 None => cursor.take().filter(|_| is_whole).map(|_| Record::of_whole())?,
             };
-            Some(match end_s {
-                Some(end_s) => [Record::of_end(end_s), record].concat(),
-                None => record,
-            })
+            let ahead =
+                [Record::of_talk(talk), end_s.map(Record::of_end).unwrap_or_default()].concat();
+            Some(if ahead.is_empty() { record } else { [ahead, record].concat() })
         })
     }
 
@@ -148,13 +148,20 @@ impl Loan {
     /// Makes a standby the live tiler. Returns the record that tells it so, with a short `note`, which may go
     /// between any two others. None if the stream needs no live tiler, or has been erased since it was lent.
     pub fn promote(&self, note: &[u8]) -> Option<Vec<u8>> {
-        let from_s = self.log.0.change(|inner| inner.state.promote(Instant::now(), self.reader))?;
-        Some(Record::of_promotion(from_s, note))
+        let now = Instant::now();
+        let (from_s, talk) = self.log.0.change(|inner| {
+            Some((inner.state.promote(now, self.reader)?, inner.state.bequeath(now, self.reader)))
+        })?;
+        Some([Record::of_talk(talk), Record::of_promotion(from_s, note)].concat())
     }
 
     /// Takes in what the tiler has made of the share.
-    pub fn note(&self, receipt: Receipt) {
-        self.log.0.change(|inner| inner.state.note_receipt(self.reader, receipt));
+    pub fn note(&self, mut receipt: Receipt) {
+        let talk = std::mem::take(&mut receipt.talk);
+        self.log.0.change(|inner| {
+            inner.state.note_talk(Instant::now(), self.reader, talk, receipt.is_saved);
+            inner.state.note_receipt(self.reader, receipt);
+        });
     }
 
     /// Leaves the share for good to a tiler in this process, whose takes the log hears of by itself.

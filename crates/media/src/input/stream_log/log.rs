@@ -12,7 +12,7 @@ use panorelay_proto::units::Rate;
 
 use super::backlog::Backlog;
 use super::bitrate::BitrateMeter;
-use super::files::LogSetup;
+use super::files::{self, LogSetup};
 use super::opening::Opening;
 use super::segments::Place;
 use super::share::Receipt;
@@ -46,7 +46,7 @@ pub(super) struct Inner {
     pub hole: Option<(String, f64)>,
     /// Whether the stream's reader has left it before its end.
     is_left: bool,
-    /// How many frames are kept, and may yet be said to be saved.
+    /// How many kept frames and logged voices may yet be said to be saved.
     pub unconfirmed: usize,
     /// What its lender has said when it promoted this standby.
     pub promotion: Option<Vec<u8>>,
@@ -308,6 +308,11 @@ impl LogMarker {
 impl Drop for StreamLog {
     fn drop(&mut self) {
         self.0.change(|inner| {
+            // No take will come for these, so they are recorded as after a crash.
+            for spoken in inner.state.talk.take_orphans() {
+                inner.write(Entry::Voice(files::encode_voice(spoken.time_s, &spoken.into_voice())));
+                inner.is_left = true;
+            }
             inner.is_dropped = true;
             inner.is_closed = inner.entries.is_none();
             *CLOSING.0.lock().expect("nothing panics with it") += usize::from(!inner.is_closed);
@@ -328,7 +333,7 @@ impl LogWatch {
     /// Whether this process makes no more frames of it, and will hear of no more that are saved.
     pub fn is_over(&self) -> bool {
         let inner = self.0.lock();
-        inner.is_closed && inner.unconfirmed == 0
+        inner.is_closed && inner.unconfirmed == 0 && !inner.state.talk.has_news()
     }
 
     /// Whether it is over, and has been left in its folder with all that it had received.
@@ -350,7 +355,8 @@ impl LogWatch {
     /// What its lender has yet to hear. A backlog that [is left](Self::is_left_whole) is recorded from the spool,
     /// which knows when it `is_backlog_saved`.
     pub fn receipt(&self, is_backlog_saved: bool) -> Receipt {
-        self.0.lock().state.receipt(is_backlog_saved)
+        let state = &mut self.0.lock().state;
+        Receipt { talk: state.talk.report(Instant::now()), ..state.receipt(is_backlog_saved) }
     }
 }
 

@@ -10,7 +10,7 @@
 //! stretch of the stream a take has, `settled.json` which times are none of this log's concern, and `voices` has
 //! those that no kept frame carries. The folder is removed once takes have kept the stream. A crash or a failure
 //! leaves a `backlog` wherever none has. Segments that fit neither the memory nor the folder go to `scratch` files.
-//! Until its first take, the log of a pipe has that pipe's `opening` too.
+//! Until its first take, the log of a pipe has that pipe's `opening` too. A lender also keeps its tilers' unsaved `talk`.
 
 mod backlog;
 mod bitrate;
@@ -28,12 +28,13 @@ mod segments;
 mod share;
 mod state;
 mod syncer;
+mod talk;
 #[cfg(test)]
 mod trials;
 mod writer;
 
 pub use self::backlog::Backlog;
-pub use self::claim::{Claim, Unconfirmed};
+pub use self::claim::{Claim, Unconfirmed, UnsavedVoice};
 pub use self::cursor::{Cursor, Tap};
 pub use self::files::LogSetup;
 pub use self::loan::Loan;

@@ -7,6 +7,7 @@ use panorelay_proto::recording::StreamId;
 use serde::{Deserialize, Serialize};
 
 use super::files::{self, Label, LogSetup, Stretch};
+use super::talk::{Bequest, Report};
 use crate::input::demux::Container;
 use crate::input::push::{MAX_BYTES, Timed};
 
@@ -50,6 +51,8 @@ pub struct Receipt {
     pub(super) stream: Option<StreamId>,
     /// The takes of which more has been saved since the last receipt, and new ones.
     pub(super) takes: Vec<Progress>,
+    #[serde(default)]
+    pub(super) talk: Report,
     /// The first picture that a standby has taken over.
     pub(super) took_over_s: Option<f64>,
     /// The pictures before this time have been given to an encoder.
@@ -73,6 +76,8 @@ pub(super) enum Record {
     EndsAt(f64),
     /// A standby is to take over at this picture or later. The bytes are its lender's note to it.
     Promotion(f64, Vec<u8>),
+    /// What earlier tilers have left of the talk.
+    Talk(Bequest),
     /// Nothing is missing, and nothing follows.
     Whole,
 }
@@ -83,6 +88,7 @@ const PIECE_OF_STREAM_WITH_SOUND: u8 = 1;
 const ENDS_AT: u8 = 2;
 const WHOLE: u8 = 3;
 const PROMOTION: u8 = 4;
+const TALK: u8 = 5;
 
 impl Record {
     pub fn of_piece(Timed { piece, fps, jump }: &Timed, announces_sound: bool) -> Vec<u8> {
@@ -98,6 +104,13 @@ impl Record {
     pub fn of_promotion(picture_s: f64, note: &[u8]) -> Vec<u8> {
         let len = u16::try_from(note.len()).expect("a note is short");
         [&[PROMOTION][..], &picture_s.to_be_bytes(), &len.to_be_bytes(), note].concat()
+    }
+
+    /// No bytes for none.
+    pub fn of_talk(talk: Option<Bequest>) -> Vec<u8> {
+        let Some(talk) = talk else { return Vec::new() };
+        let bytes = postcard::to_extend(&talk, Vec::new()).expect("a vector has room");
+        [&[TALK][..], &(bytes.len() as u32).to_be_bytes(), &[0; 4], &bytes].concat()
     }
 
     pub fn of_whole() -> Vec<u8> {
@@ -125,12 +138,17 @@ impl Record {
             return Ok(Self::Promotion(f64::from_be_bytes(head), note));
         }
         let len = (u64::from_be_bytes(head) >> 32) as usize;
-        if len > MAX_BYTES || kind > WHOLE {
+        if len > MAX_BYTES || kind > TALK {
             return Err(damaged());
         }
         let mut bytes = Vec::from(head);
         bytes.resize(head.len() + len, 0);
         link.read_exact(&mut bytes[head.len()..])?;
+        if kind == TALK {
+            return postcard::from_bytes(&bytes[head.len()..])
+                .map(Self::Talk)
+                .map_err(|_| damaged());
+        }
         let (_, timed) = files::decode_piece(&mut &bytes[..]).ok_or_else(damaged)?;
         Ok(Self::Piece(timed, kind == PIECE_OF_STREAM_WITH_SOUND))
     }

@@ -22,8 +22,6 @@ const GONE_AFTER: TimeDelta = TimeDelta::ms(2000);
 const LAPSE: TimeDelta = TimeDelta::ms(400);
 /// Whatever comes from a camera shows that it has the voices that were sent to it at least this long before.
 const ARRIVED_AFTER: TimeDelta = TimeDelta::ms(250);
-/// The next take's talk goes on at most this long after the last voice that was kept for it.
-const MAX_SILENCE: TimeDelta = TimeDelta::ms(500);
 
 /// The camera that voices were last sent to.
 #[derive(Clone, Copy)]
@@ -80,7 +78,7 @@ impl RecordedVoices {
             }
             _ => {}
         }
-        // A camera that waits for pictures keeps older voices itself.
+        // A camera that waits for pictures keeps older voices itself, and so does a tiler's front.
         let keep_since = new.last_frame_at.max(new.heard_at - GONE_AFTER) - ARRIVED_AFTER;
         while self.recent.pop_front_if(|(at, _)| *at < keep_since).is_some() {}
     }
@@ -92,12 +90,9 @@ impl RecordedVoices {
 
     /// Sends the next take of a stream what was said since the `old` one broke off, and when.
     fn hand_over(&self, old: Listener, conn: ConnId, cx: &mut Context<'_>) {
-        let Some(&(last_at, _)) = self.recent.back() else { return };
-        // A take that waited for pictures has the voices of that time beside its last one.
-        let had_stalled = old.heard_at - old.last_frame_at > GONE_AFTER;
-        let broke_off_at = if had_stalled { old.heard_at } else { old.last_frame_at };
-        let ms_until = |at: Time| (at - broke_off_at).as_ms() as u16;
-        let gap_ms = ms_until(cx.now.min(last_at + MAX_SILENCE));
+        let Some(&(first_at, _)) = self.since(old.last_frame_at).next() else { return };
+        let ms_until = |at: Time| (at - first_at).as_ms() as u32;
+        let gap_ms = ms_until(cx.now);
         for (at, signal) in self.since(old.last_frame_at) {
             let missed = MissedVoice { gap_ms, after_ms: ms_until(*at), signal: signal.clone() };
             cx.net.send_datagram(conn, Datagram::Missed(missed));

@@ -10,6 +10,7 @@ impl State {
     /// Begins a share, which is all that this log has to record.
     pub fn borrow(&mut self, share: &Share) {
         self.begin(share.container);
+        self.talk.borrow();
         if share.is_standby {
             self.stand_by();
         } else if share.pictures_s.start > f64::MIN {
@@ -106,6 +107,7 @@ impl State {
         Receipt {
             stream: self.setup.stream,
             takes,
+            talk: Default::default(),
             took_over_s,
             played_s: self.borrowed.played_s,
             is_saved: is_whole && (is_backlog_saved || self.is_saved()),

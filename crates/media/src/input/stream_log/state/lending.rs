@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use super::super::coverage::Gap;
 use super::super::files::{LogSetup, Stretch};
 use super::super::share::{Progress, Receipt, Share};
+use super::super::talk::{Bequest, Report, Standing};
 use super::shares::{Loan, REST_NUMBERS, ReaderId};
 use super::{State, times_of};
 use crate::input::demux::SECOND;
@@ -121,6 +122,26 @@ impl State {
         }
     }
 
+    /// Takes in what that tiler has heard and saved of the voices.
+    pub(in super::super) fn note_talk(
+        &mut self,
+        now: Instant,
+        reader: ReaderId,
+        report: Report,
+        is_saved: bool,
+    ) {
+        if self.lent.loans.contains_key(&reader) {
+            let is_live = self.lent.live == Some(reader);
+            self.talk.note_report(now, reader, report, Standing { is_live, is_saved });
+        }
+    }
+
+    /// What a loan's tiler has yet to be told of earlier tilers' talk. None unless its share is live and has no end.
+    pub(in super::super) fn bequeath(&mut self, now: Instant, reader: ReaderId) -> Option<Bequest> {
+        self.lent.live.filter(|&it| it == reader && self.lent.loans.contains_key(&it))?;
+        self.loan_end_s(reader).is_none().then(|| self.talk.bequeath(now, reader))?
+    }
+
     /// Takes all shares back.
     pub fn end_loans(&mut self) {
         Vec::from_iter(self.lent.loans.keys().chain(&self.lent.standbys).copied())
@@ -135,6 +156,7 @@ impl State {
         if is_standby || self.lent.loans.get(&reader).is_some_and(|it| !it.is_own) {
             self.remove_reader(reader);
             self.lent.loans.remove(&reader);
+            self.talk.end_loan(reader);
         }
     }
 }

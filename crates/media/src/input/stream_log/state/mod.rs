@@ -24,6 +24,7 @@ use super::coverage::{Coverage, Gap, least_sound_s};
 use super::files::{Label, LogSetup, MARGIN_S, Stretch};
 use super::position::{Next, OVERLAP, Position};
 use super::segments::{Place, SEGMENT_BYTES, Segment, Segments};
+use super::talk::Talk;
 use super::writer::Entry;
 use crate::input::demux::{Container, Kind};
 use crate::input::push::{MAX_BYTES, MAX_LAG, Timed, decoded_s, ticks, undecoded};
@@ -60,6 +61,7 @@ pub struct State {
     next_reader: u64,
     lent: Lent,
     borrowed: Borrowed,
+    pub(super) talk: Talk,
     /// When its first timed piece came, and that piece's time.
     began: Option<(Instant, i64)>,
     /// When its newest one came.
@@ -95,6 +97,7 @@ impl State {
             next_reader: 0,
             lent: Lent::default(),
             borrowed: Borrowed::default(),
+            talk: Talk::default(),
             began: None,
             arrived_at: None,
             announces_sound: false,
@@ -272,6 +275,7 @@ impl State {
         self.erased_s = from_s;
         self.readers.clear();
         self.lent.erase(from_s);
+        self.talk.erase();
         // Until its folder has no take, the old name keeps a crash from recording any of it.
         self.settle(f64::MIN..from_s);
         self.write(Entry::Erase);

@@ -88,6 +88,7 @@ impl Tiler {
                     self.log.state.note_whole();
                     self.log.state.has_ended = true;
                 }
+                Some(Record::Talk(_)) => unreachable!("nobody talks"),
                 None => self.log.state.has_ended |= self.loan.is_none(),
             }
         }
