@@ -1,17 +1,11 @@
-# A front's restart drops saved talk from the export
+# A front's restart dropped saved talk from the export
 
-**Found by.** an independent test of voices, tours and WebSockets (clients-11). It is open.
+**Found by.** An independent test of voices, tours and WebSockets (clients-11).
 
-**Severity:** medium to high. Talk that a running tiler took under the mark *Recording* is not in the MP4. The note says only that speech "that reached no publisher or ingest" is left out.
+**How it showed.** A front crashed and was started again while its camera was away for 8 s. The MP4 lacked 8.4 s of talk that the tiler had saved.
 
-**It takes:** one fault. A front crashes and is started again, as its unit does, and its camera is away for a while.
+**Cause.** The front recorded a backlog of five frames, which overlapped the end of the tiler's take. An export makes no still between takes that overlap. It then forgot where the first take's voices ended, and cut them off at the take after next.
 
-**Promises:** P28, P191, P46, P513.
+**Fix.** The end of the voices is kept from take to take until the file has made room for them.
 
-**What happened:** the camera was away for 8 s, the mark stood throughout, and 8.4 s of talk are missing. If the front stays down (`--stays-down`), the export has all of it beside a still. So the front's recovery is what removes it.
-
-**Repeated** in 4 of 4 runs.
-
-**Cause,** by reading: the restarted front records a backlog of five frames, which overlaps the end of the tiler's take. That take's stills, which carry the voices, yield to it. `begin` (`crates/media/src/export/mod.rs:195`) then makes no still for them, since the takes overlap, and the next take's `set_len` (`:201`) cuts their sound off.
-
-**Test.** `known_issue_a_fronts_restart_drops_talk_from_the_export`, which is expected to fail.
+**Test.** `talk_after_a_streams_last_picture_is_kept_although_another_take_has_that_picture_too`.

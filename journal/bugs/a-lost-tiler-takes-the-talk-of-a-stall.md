@@ -1,17 +1,13 @@
-# A lost tiler takes the talk of a camera's stall with it, unnamed
+# A lost tiler took the talk of a camera's stall with it
 
-**Found by.** an independent test of voices, tours and WebSockets (clients-4). It is open.
+**Found by.** An independent test of voices, tours and WebSockets (clients-4).
 
-**Severity:** medium to high. The recording is `whole`, and the export says that the next take "follows without a gap".
+**How it showed.** A tiler was lost with its spool 11 s into a stall. 8.6 s of talk under the mark *Recording* were missing, and the recording was `whole`.
 
-**It takes:** one fault, a tiler that is lost with its spool, while the camera's link stalls.
+**Cause.** Voices that waited for a frame were only in the tiler's own log. The homes keep 2.25 s.
 
-**Promises:** P191, P513 (the mark stays for at most 2.5 s of lost talk, and an export names it), P46. The advice of the known issues was "Run a pool".
+**Fix.** A tiler tells its front of each voice, and [the front keeps it](../talk-at-the-front.md) until it is saved. The next tiler is given the rest. If none follows, the front records it from its own spool. Talk after a camera's connection has closed is still only at the tiler, and the export names that as lost.
 
-**What happened:** 11 s into a stall the tiler was lost. 8.6 s of talk under the mark *Recording* are missing, which is all of the stall but its last 2 s. Every picture is there.
+**Cost.** About 150 kbit/s for each voice on the link from a tiler to its front, by calculation.
 
-**Repeated** in 4 of 4 runs. In one, 3 s into the stall, 0.6 s were lost.
-
-**Cause:** voices that wait for a frame are only in the tiler's own log (`crates/publisher/src/spool/claims.rs:104`). The front has none, and homes keep only 2.25 s (`crates/relay/src/router/room/recorded_voices.rs:84`). The export names lost speech only at a gap between pictures.
-
-**Test.** `known_issue_a_lost_tiler_takes_the_talk_of_a_stall`, which is expected to fail.
+**Test.** `the_next_tiler_records_in_its_place_the_talk_that_a_lost_one_had_not_saved`, `without_a_next_tiler_its_front_records_that_talk` and `a_deletion_takes_that_talk_too`.

@@ -1,17 +1,13 @@
-# A paused relay has listeners hear speech again
+# A paused relay had listeners hear speech again
 
-**Found by.** an independent test of voices, tours and WebSockets (clients-10). It is open.
+**Found by.** An independent test of voices, tours and WebSockets (clients-10).
 
-**Severity:** low.
+**How it showed.** A relay woke from a pause of 8 s, and a listener heard up to 1 s of talk from before that pause a second time.
 
-**It takes:** one fault. The relay of a speaker on a WebSocket is paused for 8 s. By reading, 1.3 s will do while four talk.
+**Cause.** The relay passed on what its sockets had held, and a viewer remembered only the last 256 packets of all speakers.
 
-**Promises:** P41, P191 (never on top of itself).
+**Fix.** Viewers and cameras remember 256 runs of consecutive indexes, each of up to 4,096 packets. That is over a minute of every speaker, in the same memory. The numbers of signals are not kept so, since they begin anywhere after a reload and could climb into an old run.
 
-**What happened:** when the relay woke, the listener's player played up to 1 s of talk from 8 s before again, in the middle of the present talk. Pauses of 2 s, and two runs by WebTransport, showed none.
+**Cost.** A client whose indexes begin anew under one name is not heard while it repeats those that are remembered. A recording already dropped them, and the protocol's page now says that indexes must rise.
 
-**Repeated** in 3 of 4 runs, so exit 0 is no proof.
-
-**Cause:** the relay reads what its socket has held, and passes it on. Relays and viewers remember only the last 256 packets of all speakers (`DuplicateFilter`, `crates/proto/src/wire/signal.rs:183`), and `web/src/room/voices.ts:37` plays any packet that is over a second old.
-
-**Test.** `known_issue_a_paused_relay_repeats_speech`, which is expected to fail.
+**Test.** `a_voice_filter_knows_a_copy_after_a_minute_of_four_voices_and_nothing_else`.

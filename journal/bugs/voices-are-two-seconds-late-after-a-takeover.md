@@ -1,17 +1,11 @@
-# After a takeover from a tiler that is cut off, voices are 2.1 s late
+# After a takeover from a tiler that was cut off, voices were 2.1 s late
 
-**Found by.** an independent test of voices, tours and WebSockets (clients-6). It is open.
+**Found by.** An independent test of voices, tours and WebSockets (clients-6).
 
-**Severity:** low to medium.
+**How it showed.** A hole of 2.2 s was put into the talk, and all that followed was 2.1 s after its pictures.
 
-**It takes:** one fault. The live tiler reaches no relay for 6 s, and its standby takes over.
+**Cause.** The standby took its frames to be late by the time since the homes had last had one. But the old tiler had spooled those, and the standby began at the camera's present.
 
-**Promises:** P513, P401, P46.
+**Fix.** The homes no longer say how late a take is. [The last tiler does](../talk-at-the-front.md), through its front. The same run now has every word within 0.1 s of its picture.
 
-**What happened:** a hole of 2.2 s is put into the talk, and all that follows is 2.1 s after its pictures, to the end 20 s later, also across pauses of 1 s. By reading it lasts 40 s, or until nobody speaks for 2.3 s. Nothing names it.
-
-**Repeated** in 3 of 3 runs.
-
-**Cause:** `queue.rs:151` takes the new take's frames to be late by the time since the homes last had a frame. This standby begins at the camera's present, since the old tiler has spooled those 2 s.
-
-**Test.** `known_issue_voices_are_two_seconds_late_after_a_takeover`, which is expected to fail.
+**Test.** `the_next_tiler_records_in_its_place_the_talk_that_a_lost_one_had_not_saved` has that word passed on. Only the script that found it has a tiler that is cut off.
