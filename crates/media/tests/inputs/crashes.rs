@@ -362,6 +362,49 @@ fn pictures_that_were_waiting_for_the_clock_follow_those_that_it_had_timed() {
     assert_eq!(Played::exported(&process.crash(), 30).0.pictures, Vec::from_iter(0..180));
 }
 
+/// The takes of a tiler that crashes after 15 frames, and whose spool has lacked room for these seconds of its share.
+fn crash_with_holes(mut link: Link, seconds: &[usize]) -> Recording {
+    // That record ends the share.
+    link.0.pop();
+    let (process, stream) = Process::of_tiler(link);
+    let (mut takes, claims) = first_take(stream, 15);
+    claims.into_iter().take(15).for_each(Claim::release);
+    let folder = process.folder.path().to_owned();
+    takes.extend(process.crash_and(|| {
+        let mut segments =
+            Vec::from_iter(std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+        segments.retain(|it| it.extension().is_some_and(|it| it == "pieces"));
+        segments
+            .sort_by_key(|it| it.file_stem().unwrap().to_str().unwrap().parse::<i64>().unwrap());
+        seconds.iter().for_each(|&nth| std::fs::remove_file(&segments[nth]).unwrap());
+    }));
+    takes
+}
+
+#[test]
+fn what_a_crashed_tilers_full_spool_lacks_is_named_and_displaces_no_other_tilers_pictures() {
+    let mut links = shares(&tags(30, "-an -bf 0"), &[0..180, 0..170]);
+    let others = tiled(links.split_off(1));
+    let mut takes = crash_with_holes(links.remove(0), &[2, 4]);
+    let (played, written) = Played::exported(&takes, 30);
+    assert_eq!(played.pictures, Vec::from_iter((0..60).chain(90..120).chain(150..180)));
+    assert_eq!(gaps(&written), [Some(0.0), Some(10.0), Some(10.0)]);
+    // A reader puts a stream's takes in the order of their starts.
+    takes.splice(1..1, others);
+    assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter(0..180));
+}
+
+#[test]
+fn holes_that_are_too_many_for_a_take_each_are_named_too() {
+    let link = shares(&tags(30, "-an -bf 0 -t 15"), std::slice::from_ref(&(0..450))).remove(0);
+    let takes = crash_with_holes(link, &[1, 3, 5, 7, 9, 11, 13]);
+    let written = Played::exported(&takes, 30).1;
+    let damaged = |event| if let Event::Jump(it) = event { it.damaged_pictures() } else { 0 };
+    let named: u32 = written.remarks.iter().map(|it| damaged(it.event)).sum();
+    assert_eq!((gaps(&written).iter().flatten().sum::<f64>(), named), (50.0, 60));
+    assert!(takes.len() <= 8);
+}
+
 #[test]
 fn voices_that_no_kept_frame_carried_are_recorded_in_their_place() {
     let process = Process::new();

@@ -12,8 +12,14 @@ use panorelay_proto::units::TimeDelta;
 
 use super::coverage::{Coverage, Gap, least_sound_s};
 use super::files::{self, Label, LogSetup, MARGIN_S, SEGMENT, Stretch};
+use super::holes::Holes;
+use crate::Jump;
 use crate::input::demux::{Container, Kind, Piece};
 use crate::input::push::{Continuation, Timed, decoded_s};
+
+/// A backlog is divided at so many of its holes at most, since its tiler has few numbers for takes. An export names
+/// any others.
+const MAX_DIVISIONS: usize = 5;
 
 /// A part of a logged stream that no take has kept.
 pub struct Backlog {
@@ -43,6 +49,9 @@ impl Backlog {
         let mut coverage = Coverage { stretches, settled: files::read_settled(folder)? };
         let deleted_s = deleted_s(folder, &setup, &coverage, &segments)?;
         deleted_s.iter().for_each(|it| _ = coverage.settle(it.clone()));
+        for hole_s in longest_holes_s(&segments, &coverage.gaps())? {
+            coverage.settle(hole_s);
+        }
         let mut used = Vec::from_iter(coverage.stretches.keys().copied());
         let (mut gaps, mut found) = (coverage.gaps().into_iter().peekable(), Vec::new());
         while let Some(Gap { pictures_s, after, resumes_s }) = gaps.next() {
@@ -184,10 +193,15 @@ impl Backlog {
         let paths = Vec::from_iter(needed.map(|(_, path)| path.clone()));
         let mut records = paths.into_iter().flat_map(|path| read_segment(&path));
         let (mut untimed, mut rest) = (BTreeMap::new(), Continuation::new(self.container));
+        let mut holes = Holes::default();
         std::iter::from_fn(move || {
             for record in &mut records {
                 match record {
-                    Ok((Label { number, is_timed: true }, timed)) => {
+                    Ok((label @ Label { number, is_timed: true }, mut timed)) => {
+                        let hole = holes.see(label, &timed);
+                        let hole = hole
+                            .filter(|it| from_s < it.pictures_s.start && it.pictures_s.end < end_s);
+                        timed.jump = hole.map(|it| Jump::damage(it.pictures)).or(timed.jump);
                         untimed = untimed.split_off(&(number + 1));
                         rest.follow(&timed);
                         return Some(Ok(timed));
@@ -200,6 +214,21 @@ impl Backlog {
             rest.pop().map(Ok)
         })
     }
+}
+
+/// The times of the longest holes that a log's segments have in some `gaps`.
+fn longest_holes_s(segments: &BTreeMap<i64, PathBuf>, gaps: &[Gap]) -> io::Result<Vec<Range<f64>>> {
+    let (mut holes, mut found) = (Holes::default(), Vec::new());
+    for record in segments.values().flat_map(|it| read_segment(it)) {
+        if let (label @ Label { is_timed: true, .. }, timed) = record? {
+            found.extend(holes.see(label, &timed));
+        }
+    }
+    found.retain(|hole| {
+        gaps.iter().any(|it| !it.within(hole.pictures_s.clone()).pictures_s.is_empty())
+    });
+    found.sort_by_key(|it| std::cmp::Reverse(it.pictures));
+    Ok(found.into_iter().take(MAX_DIVISIONS).map(|it| it.pictures_s).collect())
 }
 
 /// The first picture of a segment, if that is a keyframe.

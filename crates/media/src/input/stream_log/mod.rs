@@ -18,6 +18,7 @@ mod claim;
 mod coverage;
 mod cursor;
 mod files;
+mod holes;
 mod intake;
 mod loan;
 mod log;
