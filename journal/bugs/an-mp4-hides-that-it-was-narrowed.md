@@ -1,13 +1,13 @@
-# An MP4 has the camera's width, and does not say which stretches were tiled narrower
+# An MP4 did not say that it was narrowed
 
-**Found by.** an independent test of an integration by the guides (site-10). It is open.
+**Found by.** An independent test of a whole site (site-10).
 
-**How it showed.** An MP4 has the camera's width, and does not say which stretches were tiled narrower.
+**How it showed.** A 4K camera was tiled 576 wide for want of CPU. Its MP4 was 3840 wide, and had no note on that.
 
-**What it takes.** A tiler was short of CPU.
+**Cause.** A take declares its full width, and an export scales every tile to that. The size of a tile shows nothing, since plain ones are coded small anyway.
 
-**Cause.** It has not been placed in the code here.
+**Fix.** Each frame that is narrowed notes its width, and the export names each such stretch with its least width. The detail is still lost: a narrowed call is not moved to a tiler that has room, and its stream is not recorded again.
 
-**Fix.** None has been tried.
+**Cost.** Nine bytes in each narrowed frame.
 
-**Test.** `known_issue_an_mp4_hides_that_it_was_narrowed`, which is expected to fail.
+**Test.** `each_narrowed_stretch_is_named_with_its_least_width`.

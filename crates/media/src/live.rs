@@ -11,6 +11,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use crate::adapter::ResolutionAdapter;
 use crate::encode::Content;
 use crate::input::HURRY;
+use crate::note::Note;
 use crate::{
     Advance, Claim, Error, Fisheye, Format, Jump, JumpLog, Losses, Original, OriginalChain,
     Settings, Source, SphereEncoder, VoiceInbox, VoiceQueue,
@@ -174,8 +175,8 @@ pub struct LiveEncoder {
     fisheye: Option<Fisheye>,
     /// None unless voices are recorded.
     voices: Option<VoiceQueue>,
-    /// What has gone into each frame that is being encoded, oldest first.
-    pending: VecDeque<(Ingredients, Option<Original>)>,
+    /// What has gone into each frame that is being encoded, oldest first, and how far it is narrowed.
+    pending: VecDeque<(Ingredients, Option<Original>, Option<Note>)>,
     originals: OriginalChain,
     ingredients: Ingredients,
     /// How the source ended, once it has. The frames that are pending still go out.
@@ -284,8 +285,8 @@ impl LiveEncoder {
             let until_due = (self.next_due - (self.pace.clock)()).as_secs().max(0.0);
             let timeout = may_submit.then(|| Duration::from_secs_f64(until_due));
             if let Some(mut units) = self.encoder.finish(timeout)? {
-                let voices = self.voices.as_mut().map_or(0, |voices| voices.add_to(&mut units));
-                let (ingredients, picture) = self.pending.pop_front().unwrap_or_default();
+                let (ingredients, picture, note) = self.pending.pop_front().unwrap_or_default();
+                let voices = self.voices.as_mut().map_or(0, |it| it.add_with(note, &mut units));
                 let Header { take, frame, captured, .. } = units[0].header;
                 let original = self.originals.next(picture, take, frame, captured);
                 let voice_lag = self.voices.as_ref().map_or(TimeDelta::ZERO, VoiceQueue::lag);
@@ -352,7 +353,7 @@ impl LiveEncoder {
     }
 
     fn submit_still(&mut self, captured: Time) -> Result<(), Error> {
-        self.pending.push_back((Ingredients::default(), self.original()));
+        self.pending.push_back((Ingredients::default(), self.original(), self.narrowing()));
         self.captured = captured;
         self.encoder.submit(&*self.source, captured, Content::Still)
     }
@@ -385,7 +386,7 @@ impl LiveEncoder {
         self.captured = captured;
         let stream_time_s = self.source.stream_time_s();
         let ingredients = Ingredients { claim: self.claim(), stream_time_s, ..Default::default() };
-        self.pending.push_back((ingredients, self.original()));
+        self.pending.push_back((ingredients, self.original(), self.narrowing()));
         // A backlog keeps its size, however long it takes.
         if !self.is_overtaken {
             self.review(clock() - began);
@@ -397,6 +398,12 @@ impl LiveEncoder {
     fn original(&self) -> Option<Original> {
         let (format, _) = self.setup;
         self.source.original().filter(|it| it.suits(&format)).cloned()
+    }
+
+    /// What a recording says of the present frame, if that has less than the take's width.
+    fn narrowing(&self) -> Option<Note> {
+        let width = self.adapter.format().width;
+        (width < self.setup.0.width).then_some(Note::Narrowed(width))
     }
 
     /// The take's claim on the source's present frame, if that is logged.

@@ -29,6 +29,8 @@ pub(crate) enum Note {
     /// This frame's take puts voices where the stream's last tiler would have, so an export need not guess how
     /// late it has begun. Kind 12.
     VoicesGoOn,
+    /// This frame was tiled only so many pixels wide, for want of CPU. Kind 13, with those in place of milliseconds.
+    Narrowed(usize),
 }
 
 impl Note {
@@ -46,6 +48,7 @@ impl Note {
             Self::Recovered => (8, 0.0),
             Self::PictureLater(seconds) => (9, seconds),
             Self::VoicesGoOn => (12, 0.0),
+            Self::Narrowed(width) => (13, width as f64 / 1e3),
         };
         unit.put_u16(VOICE_FLAG | (1 + TIME_BYTES) as u16);
         unit.put_u8(kind);
@@ -67,6 +70,7 @@ impl Note {
             9 => Some(Self::PictureLater(size_s)),
             11 => Some(Self::Jump(Jump::damage((size_s * 1e3).round() as u32))),
             12 => Some(Self::VoicesGoOn),
+            13 => Some(Self::Narrowed((size_s * 1e3).round() as usize)),
             _ => None,
         }
     }

@@ -321,6 +321,7 @@ impl Export {
         } else {
             part.shown = Some((frame, anchor));
             self.remarks.see(at_s, header, mark, 1.0 / fps, pause_s);
+            self.remarks.see_width(at_s..at_s + 1.0 / fps, &notes);
         }
         self.remarks.add_notes(at_s, &notes, pause_s);
         self.part = Some(part);

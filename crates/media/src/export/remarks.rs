@@ -1,6 +1,8 @@
-//! What a file's pictures and sound do not show: where time is left out or added, and where timestamps jumped.
+//! What a file's pictures and sound do not show: where time is left out or added, where timestamps jumped, and where
+//! detail is lost.
 
 use std::fmt;
+use std::ops::Range;
 
 use panorelay_proto::unit::{Header, TakeId};
 
@@ -35,6 +37,8 @@ pub enum Event {
     BrokeOff,
     /// The camera's timestamps jumped.
     Jump(Jump),
+    /// For so many seconds the picture was recorded narrower than the file, down to so many pixels.
+    Narrowed(f64, usize),
 }
 
 impl fmt::Display for Remark {
@@ -74,6 +78,11 @@ impl fmt::Display for Remark {
                  that was said in the next 2.5 s, before the mark \"Recording\" fell, is lost",
             ),
             Event::Jump(jump) => jump.fmt(out),
+            Event::Narrowed(length_s, width) => write!(
+                out,
+                "the picture has less detail for {length_s:.1} s: its publisher or ingest was short of CPU, and \
+                 recorded as few as {width} pixels around"
+            ),
         }
     }
 }
@@ -107,6 +116,8 @@ pub struct Remarks {
     pub is_broken_off: bool,
     /// For how long that last frame has stood still.
     still_s: f64,
+    /// Which remark tells that it was narrowed, if it was.
+    narrowed: Option<usize>,
 }
 
 impl Remarks {
@@ -132,6 +143,22 @@ impl Remarks {
             if let Note::Jump(jump) = *note {
                 self.jumps.add(at_s, jump);
             }
+        }
+    }
+
+    /// Takes in whether the `notes` of a frame that is shown for `place_s` say that it was narrowed.
+    pub fn see_width(&mut self, place_s: Range<f64>, notes: &[Note]) {
+        let width =
+            notes.iter().find_map(|it| if let Note::Narrowed(it) = *it { Some(it) } else { None });
+        let Some(width) = width else { return self.narrowed = None };
+        if self.narrowed.is_none() {
+            self.narrowed = Some(self.remarks.len());
+            self.add(place_s.start, Event::Narrowed(0.0, width));
+        }
+        if let Some(Remark { at_s, event: Event::Narrowed(length_s, least) }) =
+            self.narrowed.map(|nth| &mut self.remarks[nth])
+        {
+            (*length_s, *least) = (place_s.end - *at_s, width.min(*least));
         }
     }
 
@@ -179,5 +206,23 @@ impl Remarks {
         self.remarks.extend(jumps.map(|&(at_s, jump)| Remark { at_s, event: Event::Jump(jump) }));
         self.remarks.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         self.remarks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_narrowed_stretch_is_named_with_its_least_width() {
+        let mut remarks = Remarks::default();
+        for (second, width) in (0..).zip([None, Some(768), Some(576), Some(768), None, Some(960)]) {
+            let mut unit = crate::sound::SILENT_UNIT.to_vec();
+            width.inspect(|&it| Note::Narrowed(it).write(&mut unit));
+            let at_s = f64::from(second);
+            remarks.see_width(at_s..at_s + 1.0, &Vec::from_iter(Note::all(&unit)));
+        }
+        let found = Vec::from_iter(remarks.finish(6.0).iter().map(|it| (it.at_s, it.event)));
+        assert_eq!(found, [(1.0, Event::Narrowed(3.0, 576)), (5.0, Event::Narrowed(1.0, 960))]);
     }
 }

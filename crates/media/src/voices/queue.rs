@@ -149,6 +149,11 @@ impl VoiceQueue {
     /// Moves voices into one frame's unit of sound. A frame without that unit is given one.
     /// Returns how many packets it has moved.
     pub fn add_to(&mut self, units: &mut Vec<Unit>) -> usize {
+        self.add_with(None, units)
+    }
+
+    /// The same, and gives that unit a `note` too.
+    pub(crate) fn add_with(&mut self, note: Option<Note>, units: &mut Vec<Unit>) -> usize {
         let find = |track| units.iter().position(|unit: &Unit| unit.header.track == track);
         let Some(base) = find(Track::BASE) else { return 0 };
         let (header, sound) = (units[base].header, find(Track::SOUND));
@@ -170,6 +175,7 @@ impl VoiceQueue {
             (self.in_step_at, self.last_heard) = (captured, captured);
             self.goes_on_until = self.place + NOTED_FOR;
         }
+        note.inspect(|it| it.write(&mut bytes));
         if self.place < self.goes_on_until {
             Note::VoicesGoOn.write(&mut bytes);
         }
