@@ -1,13 +1,11 @@
-# A 2:1 picture is refused for its proportions
+# A crop at the left was ignored, and a 2:1 picture was refused
 
-**Found by.** an independent test of WHIP (whip-10). It is open.
+**Found by.** An independent test of WHIP (whip-10).
 
-**How it showed.** A 2:1 picture is refused for its proportions.
+**How it showed.** A stream that was coded 800x384 and cropped by 32 at the left was refused for being 800x384.
 
-**What it takes.** Its H.264 is cropped at the left by no multiple of 64.
+**Cause.** By default ffmpeg rounds a crop at the left down, to keep its rows aligned in memory.
 
-**Cause.** It has not been placed in the code here.
+**Fix.** Decoders are given `-flags:v +unaligned`.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_a_crop_at_the_left_is_ignored`, which is expected to fail.
+**Test.** `a_crop_at_the_left_is_exact`.

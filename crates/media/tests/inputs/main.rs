@@ -87,6 +87,17 @@ fn colours_become_bt709_in_the_limited_range() {
 }
 
 #[test]
+fn a_crop_at_the_left_is_exact() {
+    let source = "color=white:s=384x192:d=1,pad=416:192:32:0:black";
+    let stream = ffmpeg(&format!(
+        "-f lavfi -i {source} -c:v libx264 -x264-params crop-rect=32,0,0,0 -f flv -"
+    ));
+    let mut input = Push::probe(Container::Flv, Cursor::new(stream)).unwrap().decode(25.0).unwrap();
+    assert_eq!(input.size(), SIZE);
+    assert!(next_picture(&mut input).unwrap().planes()[0].iter().all(|&it| it > 200));
+}
+
+#[test]
 fn a_live_picture_is_given_before_the_next_has_been_sent() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let name = format!("tcp://{}", listener.local_addr().unwrap());

@@ -23,6 +23,8 @@ const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
 /// Has a lost part of a picture taken from the picture before. By default ffmpeg guesses its motion, which takes
 /// longer than a picture lasts, so that a lossy stream falls ever further behind.
 const QUICK_CONCEALMENT: [&str; 2] = ["-ec:v", "favor_inter"];
+/// Without this, ffmpeg keeps up to 63 columns of what a stream crops at its left.
+const EXACT_CROP: [&str; 2] = ["-flags:v", "+unaligned"];
 /// A filter that makes packets of sound short, since a muxer holds its newest packet back.
 pub const SHORT_SOUND: &str = ",asetnsamples=256:pad=0";
 /// The largest picture of a pushed stream, which is a little over 8K.
@@ -71,7 +73,8 @@ pub fn opening(name: &str, options: &[String]) -> Command {
         command.args(["-f", "live_flv"]);
     }
     // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
-    command.args(hardware_options()).args(["-threads:a", "1"]).args(options).args(["-i", name]);
+    command.args(hardware_options()).args(EXACT_CROP).args(["-threads:a", "1"]);
+    command.args(options).args(["-i", name]);
     // Only at the higher level does it say that it has followed a change of PIDs.
     let follows_pids = options.iter().any(|it| it == FOLLOW_PIDS[0]);
     add_logging(&mut command, if follows_pids { "verbose" } else { "info" });
@@ -113,7 +116,7 @@ pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -
     command.args(stream.analysis_s.is_none().then_some("-nofind_stream_info"));
     // ffmpeg would search 2,500 packets of it for some compressed codec, and pass nothing on meanwhile.
     command.args(["-max_probe_packets", "1"].iter().filter(|_| stream.has_pcm));
-    command.args(hardware_options()).args(QUICK_CONCEALMENT);
+    command.args(hardware_options()).args(QUICK_CONCEALMENT).args(EXACT_CROP);
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
     add_logging(&mut command, "info");
     add_tracks(&mut command, Choice { ambisonic_order, ..Choice::default() }, "");
