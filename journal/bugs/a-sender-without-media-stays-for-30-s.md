@@ -1,13 +1,11 @@
-# A sender without media stays for 30 s, and not 12
+# A sender without media stayed for 30 s, and not 12
 
-**Found by.** an independent test of WHIP (whip-5). It is open.
+**Found by.** An independent test of WHIP (whip-5).
 
-**How it showed.** A sender without media stays for 30 s, and not 12.
+**How it showed.** A sender connected by WHIP and sent no media. Its call stayed `starting` for 30 s, with no `problem`.
 
-**What it takes.** Its capture hangs.
+**Cause.** Its checks of ICE counted as being heard.
 
-**Cause.** The test read the code of a322ce73, and points to `whip/session.rs:121`, `feed/stream.rs:75`.
+**Fix.** A session that has had neither a picture nor sound 12 s after it connected ends, and says why. A pause later on is still kept alive by those checks.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_a_sender_without_media_stays_for_30_s`, which is expected to fail.
+**Test.** `a_sender_that_connects_and_sends_no_media_is_given_up_after_twelve_seconds`.

@@ -14,6 +14,7 @@ mod sender;
 mod session;
 mod switchboard;
 mod tags;
+mod tail;
 #[cfg(test)]
 mod tests;
 
@@ -46,6 +47,8 @@ const MAX_ENDED: usize = 1024;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Why a session is closed that its sender has deleted.
 const GOODBYE: &str = "the camera has ended its stream";
+const LOST_AT_END: &str =
+    "the last pictures are missing, because part of the stream was lost on its way";
 
 /// All senders of one ingest.
 pub(crate) struct Whip {
@@ -98,7 +101,10 @@ impl Whip {
         let line = self.switchboard.connect(session.user_name(), self.socket.clone());
         let (registry, port) = (self.registry.clone(), self.port);
         tokio::spawn(async move {
-            let ending = receive(session, line, &writer).await;
+            let ending = receive(&mut session, line, &writer).await;
+            if let lost @ 1.. = session.lost_at_end() {
+                registry.note_dropped(&call, lost, LOST_AT_END);
+            }
             tell_of(ending, &registry, &call, &writer.closer, port);
         });
         Ok(name)
@@ -115,7 +121,7 @@ impl Whip {
 }
 
 /// Runs a session to its end.
-async fn receive(mut session: Session, mut line: Line, writer: &Writer) -> Ending {
+async fn receive(session: &mut Session, mut line: Line, writer: &Writer) -> Ending {
     loop {
         match session.poll(Instant::now()) {
             Output::Send(to, packet) => line.send(&packet, to),

@@ -20,6 +20,7 @@ use super::lip_sync::{LipSync, Stamp};
 use super::offer::{Agreement, BadOffer, agree};
 use super::opening::Opening;
 use super::tags;
+use super::tail::Tail;
 
 /// A sender that is not heard for this long has gone. While it is there, ICE has it ask every 5 s whether it may send.
 const SILENCE: Duration = Duration::from_secs(12);
@@ -32,6 +33,7 @@ const MAX_REORDERED: u32 = 10;
 /// str0m waits three round trips for a missing packet, which is never as long as this.
 const LONGEST_REPAIR: Duration = Duration::from_secs(10);
 const MAX_PREFACE_BYTES: usize = 1 << 16;
+const NO_MEDIA: &str = "the camera has connected, but has sent neither pictures nor sound";
 
 /// What a session needs done.
 pub enum Output {
@@ -64,6 +66,10 @@ pub struct Session {
     /// Where the sender was told to send.
     addresses: Vec<SocketAddr>,
     has_connected: bool,
+    /// When it had connected, until any picture or sound has come.
+    awaits_media: Option<Instant>,
+    /// What has come of pictures after the last whole one.
+    tail: Tail,
     /// When its last packet arrived, or the session began.
     heard: Instant,
     /// When the first keyframe arrived. The stream begins with that.
@@ -102,6 +108,8 @@ impl Session {
             rtc,
             addresses,
             has_connected: false,
+            awaits_media: None,
+            tail: Tail::default(),
             heard: now,
             began: None,
             lost_before: 0,
@@ -164,6 +172,11 @@ impl Session {
         }
     }
 
+    /// To be asked once it has ended: how many pictures were sent after the last whole one, and lack a packet.
+    pub fn lost_at_end(&self) -> u64 {
+        self.tail.lost()
+    }
+
     /// What is to be done next.
     pub fn poll(&mut self, now: Instant) -> Output {
         loop {
@@ -196,13 +209,13 @@ impl Session {
 
     fn wait(&mut self, now: Instant, until: Instant) -> Output {
         let is_gone = now >= self.heard + SILENCE || !self.rtc.is_alive();
+        let silent_at = self.awaits_media.unwrap_or(self.heard).min(self.heard) + SILENCE;
         match self.ending.clone() {
             Some(ending) => Output::End(ending),
             None if is_gone && self.has_connected => Output::End(Ending::BrokenOff),
             None if is_gone => Output::End(Ending::Unreached),
-            None => {
-                Output::Wait(until.min(self.opening.deadline().unwrap_or(self.heard + SILENCE)))
-            }
+            None if now >= silent_at => Output::End(Ending::Unusable(NO_MEDIA.into())),
+            None => Output::Wait(until.min(self.opening.deadline().unwrap_or(silent_at))),
         }
     }
 
@@ -213,8 +226,11 @@ impl Session {
     }
 
     fn see(&mut self, now: Instant, event: Event) {
+        self.awaits_media.take_if(|_| matches!(event, Event::MediaData(_)));
         match event {
-            Event::Connected => (self.has_connected, self.heard) = (true, now),
+            Event::Connected => {
+                (self.has_connected, self.heard, self.awaits_media) = (true, now, Some(now))
+            }
             Event::MediaData(data) if data.params.spec().codec == Codec::Opus => {
                 let time_ms = self.time_ms(&data, true);
                 self.flv.extend(time_ms.map(|time_ms| tags::opus(time_ms, &data.data)));
@@ -225,9 +241,9 @@ impl Session {
             }
             Event::MediaData(data) => self.see_picture(now, &data),
             Event::RawPacket(packet) => {
-                if let RawPacket::RtpRx(header, payload) = *packet
-                    && let Some(sent) = header.ext_vals.abs_send_time
-                {
+                let RawPacket::RtpRx(header, payload) = *packet else { return };
+                self.tail.see_packet(*header.ssrc, header.timestamp, header.marker);
+                if let Some(sent) = header.ext_vals.abs_send_time {
                     let sent_s =
                         (sent - self.epoch).as_secs_f64() - (self.epoch - sent).as_secs_f64();
                     let limit_bps = self.ceiling.see(self.heard, sent_s, payload.len());
@@ -247,6 +263,10 @@ impl Session {
         let joined = self
             .awaits_h264(data)
             .then(|| [&std::mem::take(&mut self.preface), &data.data[..]].concat());
+        let mut api = self.rtc.direct_api();
+        if let Some(stream) = api.stream_rx_by_mid(data.mid, None) {
+            self.tail.see_picture(*stream.ssrc(), data.time.numer() as u32);
+        }
         // A keyframe whose first packets are missing passes for whole if a slice begins in the next.
         let is_key = data.is_keyframe() && joined.as_deref().is_none_or(tags::has_configuration);
         if self.request.is_none() {

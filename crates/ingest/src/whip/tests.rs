@@ -199,7 +199,7 @@ fn end_after_losing(lost: &[u8], is_by_sender: bool) -> Vec<Option<u8>> {
         film(&mut pair, number..number + 1, |it| it == 0);
     }
     hang_up(&mut pair, is_by_sender);
-    pictures(&pair)
+    pictures(&pair).into_iter().chain((0..pair.session.lost_at_end()).map(|_| None)).collect()
 }
 
 #[test]
@@ -213,9 +213,29 @@ fn pictures_that_wait_behind_a_lost_packet_are_given_and_the_loss_is_marked_when
 }
 
 #[test]
-#[should_panic(expected = "the loss is not marked")]
-fn known_issue_a_last_picture_that_lacks_a_packet_is_not_counted() {
-    assert_eq!(end_after_losing(&[19], true).last(), Some(&None), "the loss is not marked");
+fn last_pictures_that_lack_a_packet_are_counted() {
+    for lost in [&[][..], &[19], &[18, 19], &[15, 19]] {
+        let expected = Vec::from_iter((0..20).map(|it| Some(it).filter(|it| !lost.contains(it))));
+        assert_eq!(end_after_losing(lost, true), expected);
+    }
+}
+
+#[test]
+fn a_picture_that_its_sender_hangs_up_in_is_no_loss() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    film(&mut pair, 0..10, |it| it == 0);
+    pair.send(false, 36_000, false, &[0x7c, 0x81, 0x88, 0x80]);
+    hang_up(&mut pair, true);
+    assert_eq!((pictures(&pair).len(), pair.session.lost_at_end()), (10, 0));
+}
+
+#[test]
+fn a_sender_that_connects_and_sends_no_media_is_given_up_after_twelve_seconds() {
+    let mut pair = Offered::new(Rtc::builder()).connect();
+    pair.wait(Duration::from_secs(11));
+    assert_eq!(pair.ending, None);
+    pair.wait(Duration::from_secs(1));
+    assert!(matches!(pair.ending, Some(Ending::Unusable(why)) if why.contains("neither pictures")));
 }
 
 #[test]
@@ -235,6 +255,7 @@ fn a_goodbye_is_told_from_a_silence_and_from_a_sender_that_never_came() {
     assert_eq!(leaving.ending, Some(Ending::Closed));
 
     let mut silent = Offered::new(Rtc::builder()).connect();
+    film(&mut silent, 0..5, |it| it == 0);
     silent.wait(Duration::from_secs(30));
     assert_eq!(silent.ending, None, "its checks keep it");
     silent.is_lost = Box::new(|_| true);
