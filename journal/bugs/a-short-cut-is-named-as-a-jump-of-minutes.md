@@ -1,13 +1,11 @@
-# An export names a jump of the camera's clock by minutes, where there was none
+# A cut of 3.4 s was named as a jump of the camera's clock by minutes
 
-**Found by.** an independent test of WHIP (whip-7). It is open.
+**Found by.** An independent test of WHIP (whip-7).
 
-**How it showed.** An export names a jump of the camera's clock by minutes, where there was none.
+**How it showed.** After a cut of 3.4 s, the export said that the pictures' timestamps jump back by 93 to 156 s.
 
-**What it takes.** A WHIP sender's link is cut for some seconds.
+**Cause.** Sound went on while pictures waited for their repairs. Frames then went back for each picture over much the same times, and the notes of those steps were added up.
 
-**Cause.** The test read the code of a322ce73, and points to `media/src/input/timeline.rs:215`, `media/src/jump.rs:101`.
+**Fix.** A step back is noted only for the times that no earlier one has covered.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_a_short_cut_is_named_as_a_jump_of_minutes`, which is expected to fail.
+**Test.** `pictures_that_come_one_by_one_after_their_sound_are_named_as_one_step_back`.

@@ -64,6 +64,8 @@ pub struct Timeline {
     /// When the next frame begins, and how many there have been at the present rate.
     next_s: Option<f64>,
     frames: u64,
+    /// The latest time from which frames have gone back.
+    redone_until_s: f64,
     /// Higher rates that are to come, each after the time of its first picture.
     rates: VecDeque<(f64, f64)>,
     pictures: VecDeque<(f64, Picture)>,
@@ -95,6 +97,7 @@ impl Timeline {
             has_sound: streams.has_sound,
             next_s: None,
             frames: 0,
+            redone_until_s: f64::MIN,
             rates: VecDeque::new(),
             pictures: VecDeque::new(),
             before: None,
@@ -211,11 +214,14 @@ impl Timeline {
         let late_s = self.pictures.front().map_or(0.0, |(at_s, _)| time_s - at_s);
         if late_s > reach_s + MAX_STEP_S.max(interval_s) {
             // Its sound has gone on beside a still. That cannot be undone, but the picture can be kept.
+            // Pictures that come one by one have frames go back over the same times again, which is no news.
+            let size_s = (time_s - late_s).max(self.redone_until_s) - time_s;
+            self.redone_until_s = self.redone_until_s.max(time_s);
             time_s -= late_s;
-            self.ledger.add_jump(
-                time_s,
-                Jump { is_sound: false, size_s: -late_s, reading: Reading::Undone },
-            );
+            if size_s < 0.0 {
+                self.ledger
+                    .add_jump(time_s, Jump { is_sound: false, size_s, reading: Reading::Undone });
+            }
         }
         let is_spare = |(at_s, _): &mut (f64, _)| self.plan.is_thinned && *at_s < time_s - reach_s;
         while let Some((at_s, _)) = self.pictures.pop_front_if(is_spare) {
