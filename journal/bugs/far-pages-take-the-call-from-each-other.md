@@ -1,13 +1,13 @@
-# Two *Go live* pages take the call from each other for ever
+# Two far Go live pages took the call from each other for ever
 
-**Found by.** an independent test of WHIP (whip-3). It is open.
+**Found by.** An independent test of WHIP (whip-3).
 
-**How it showed.** Two *Go live* pages take the call from each other for ever.
+**How it showed.** At 200 ms from the ingest, a page that was replaced connected again and cut the other off. The call changed its camera ten times in 40 s.
 
-**What it takes.** They are 200 ms from a cluster's ingest.
+**Cause.** A page learns of a takeover from the answer to its `DELETE`, for which it waited 1 s. On a cluster that takes six round trips.
 
-**Cause.** The test read the code of a322ce73, and points to `web/src/live/whip.ts:16`, `whip/http.rs:56`.
+**Fix.** It waits for 1 s more than twice the time that its offer took, which has had the same round trips.
 
-**Fix.** None has been tried.
+**Cost.** A far page whose link is cut waits that much longer before it connects again.
 
-**Test.** `known_issue_far_pages_take_the_call_from_each_other`, which is expected to fail.
+**Test.** The one on a far server in `web/test/whip.test.ts`.

@@ -12,7 +12,10 @@ const TIMEOUT_MS = 8000;
 /** The server reports on each packet, so a connection that brings nothing for this long is replaced. */
 const SILENCE_MS = 2500;
 const LOOK_MS = 250;
-/** How long the server may take to say why a connection has ended. */
+/**
+ * How long the server may take to say why a connection has ended, beyond twice the time of its first answer.
+ * That request has had the same round trips, but for a preflight that the browser may have remembered.
+ */
 const GOODBYE_MS = 1000;
 /** The pauses before each further try in a row. The last is repeated. */
 const PAUSES_MS = [0, 500, 1000, 2000];
@@ -65,12 +68,14 @@ async function sendOnce(
   try {
     const sender = await addTracks(connection, stream);
     await connection.setLocalDescription();
-    const response = await request(url, {
+    const askedMs = performance.now();
+    const response = await request(url, TIMEOUT_MS, {
       method: "POST",
       headers: { ...headers, "Content-Type": "application/sdp" },
       body: connection.localDescription?.sdp,
     });
     const text = await response.text();
+    const goodbyeMs = GOODBYE_MS + 2 * (performance.now() - askedMs);
     if (!response.ok) throw new (response.status < 500 ? Refused : Error)(sentence(text.trim()));
     await connection.setRemoteDescription({
       type: "answer",
@@ -82,7 +87,7 @@ async function sendOnce(
     connection.close();
 
     const session = new URL(response.headers.get("Location") ?? "", url);
-    const goodbye = request(session, { method: "DELETE", headers, keepalive: true });
+    const goodbye = request(session, goodbyeMs, { method: "DELETE", headers, keepalive: true });
     const ending = await goodbye.then((it) => it.json()).catch(() => undefined);
     if (ending?.replaced) throw new Refused("Another camera has taken over the call.");
     throw new Error(
@@ -173,9 +178,8 @@ async function untilSilent(connection: RTCPeerConnection): Promise<void> {
   }
 }
 
-async function request(url: string | URL, options: RequestInit): Promise<Response> {
-  const timeoutMs = options.method === "DELETE" ? GOODBYE_MS : TIMEOUT_MS;
-  return fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) }).catch(() => {
+async function request(url: string | URL, waitMs: number, options: RequestInit): Promise<Response> {
+  return fetch(url, { ...options, signal: AbortSignal.timeout(Math.ceil(waitMs)) }).catch(() => {
     throw new Unanswered("The server does not answer.");
   });
 }
