@@ -1,13 +1,13 @@
-# Calls are narrowed although other tilers are idle
+# A tiler's death narrowed its calls, although other tilers were idle
 
-**Found by.** an independent test of the connectors (feed-13). It is open.
+**Found by.** An independent test of the connectors and the pool (feed-13).
 
-**How it showed.** Calls are narrowed although other tilers are idle.
+**How it showed.** Five calls moved to five tilers with room for one each. One took three of them, two of those narrowed, and two tilers stayed idle.
 
-**What it takes.** A tiler dies, and the three roomiest cannot hold all of its calls.
+**Cause.** All calls of the dead tiler chose the same three peers at the same moment. When those had refused the full width, each call went back to the first.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/ingest/src/pool/route.rs:225`.
+**Fix.** A call that moves tries one more peer for each other call that its tiler had.
 
-**Fix.** None has been tried.
+**Cost.** In a pool that is full, such a call waits for that many more refusals before it is narrowed.
 
-**Test.** `known_issue_a_tilers_death_narrows_calls_beside_idle_tilers`, which is expected to fail.
+**Test.** `the_calls_of_one_tiler_are_offered_enough_peers_for_one_each`.

@@ -406,10 +406,11 @@ impl Route {
         let peers = self.registry.peers().into_iter().filter(|peer| peer.may_take(call));
         let (mut last, peers): (Vec<_>, Vec<_>) =
             peers.partition(|peer| left.as_ref().is_some_and(|it| it.address == peer.address));
+        let tried = peers_tried(last.first().into_iter().chain(&left));
         let last = last.pop().or(left.filter(|_| self.hold.is_some()));
         let mut tilers = Vec::from_iter(peers.into_iter().map(Some));
         tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
-        tilers.truncate(PEERS_TRIED);
+        tilers.truncate(tried);
         let goes_to_peer = self.asks_for_standby() && tilers.len() > 1;
         tilers.insert(if goes_to_peer { tilers.len() } else { 0 }, None);
         let mut choices = VecDeque::from_iter(tilers.iter().map(|it| (it.clone(), Fit::Full)));
@@ -505,6 +506,12 @@ impl Route {
             reason => Some(Parting::Final(reason.into())),
         }
     }
+}
+
+/// How many of the roomiest peers a stream is offered to, given what is known of the tiler that has `left` it. That
+/// tiler's other calls seek at the same moment, and each may fill one of them.
+fn peers_tried<'a>(left: impl Iterator<Item = &'a Peer>) -> usize {
+    PEERS_TRIED + left.map(|it| it.calls.len().saturating_sub(1)).max().unwrap_or(0)
 }
 
 impl Tiler {
