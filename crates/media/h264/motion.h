@@ -128,9 +128,9 @@ class MotionSearch {
       promises[shape] = (Sum(_mm_max_ps(gains, Quarters{})) / 4 - kPartitionBits) * kShapes[shape].count;
     }
     const int shape = std::max_element(promises, promises + 4) - promises;
-    if (shape == 1) SearchShape<1>(prediction);
-    if (shape == 2) SearchShape<2>(prediction);
-    if (shape == 3) SearchShape<3>(prediction);
+    if (shape == 1 || promises[1] > effort_.other_shape) SearchShape<1>(prediction);
+    if (shape == 2 || promises[2] > effort_.other_shape) SearchShape<2>(prediction);
+    if (shape == 3 || promises[3] > effort_.other_shape) SearchShape<3>(prediction);
   }
 
   // Puts a prediction's partitions together, and gives `own` their vectors. Returns its errors.
@@ -260,11 +260,13 @@ class MotionSearch {
     }
   }
 
-  // Tries a quarter of a sample downhill on each axis. The gradients do not see that interpolation also smooths noise.
+  // Tries a quarter of a sample downhill on each axis, and else uphill. The gradients do not see that interpolation
+  // also smooths noise.
   void Nudge(Best& best) {
     const Slopes& slopes = SlopesOf(*best.trial);
     for (Vector step : {Vector(Sum(slopes.across) > 0 ? 1 : -1, 0), Vector(0, Sum(slopes.down) > 0 ? 1 : -1)}) {
-      Consider(0, kWhole, predicted_, Try(kWhole, best.trial->vector + step), best);
+      if (Consider(0, kWhole, predicted_, Try(kWhole, best.trial->vector + step), best)) continue;
+      Consider(0, kWhole, predicted_, Try(kWhole, best.trial->vector - step), best);
     }
   }
 

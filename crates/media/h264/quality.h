@@ -12,6 +12,8 @@ struct Effort {
   float search, search_for_chroma;
   // Of the best prediction so far: a search of whole samples, the neighbours' vectors, a nudge, and partitions.
   float whole_samples, neighbours, nudge, split;
+  // What a shape must promise to be searched besides the most promising one. It may gain more than it promises.
+  float other_shape;
   // What a step along the gradients must promise.
   float step;
   // Of the final prediction: a residual in a quarter, and one in chroma.
@@ -25,8 +27,8 @@ struct Effort {
 };
 
 // Later frames inherit every gain in the lowest temporal layer.
-constexpr Effort kLowestLayerEffort = {40, 24, 20, 640, 160, 50, 2, 16, 16, 40, 1, 45, 24};
-constexpr Effort kUpperLayerEffort = {34, 32, 70, 800, 1000, 80, 1.5, 80, 40, 28, 2.2, 30, 15};
+constexpr Effort kLowestLayerEffort = {20, 24, 10, 320, 80, 25, -5, 1, 8, 16, 40, 1, 22, 24};
+constexpr Effort kUpperLayerEffort = {24, 32, 50, 560, 100, 60, INFINITY, 1, 60, 40, 28, 2.2, 22, 15};
 
 struct Quality {
   static constexpr int kNoQp = -100;
