@@ -21,6 +21,8 @@ pub(super) struct Gop {
     /// The picture at that resolution.
     pub scaled: Picture,
     pub keyframe: Frame,
+    /// When the next keyframe is due. The base and still tiles plan none, unless the interval is fixed.
+    pub due: Option<Frame>,
     pub keyframe_bytes: f64,
     /// The level's quantiser at the keyframe.
     pub keyframe_qp: f64,

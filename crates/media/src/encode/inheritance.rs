@@ -4,6 +4,9 @@
 //! it. x264's macroblock tree looks ahead for that. Here the frames to come are taken to be like the
 //! last ones. So noise gets flatter quantisers than a clean pan, and a chain's end than its start.
 
+use panorelay_proto::unit::Frame;
+
+use super::gop::MOVING_LAYERS;
 use super::params::params;
 use super::rate::Mean;
 
@@ -12,8 +15,6 @@ const MEMORY_FRAMES: f64 = 8.0;
 /// The limits of that share.
 const LEAST_SHARE: f64 = 0.05;
 const MOST_SHARE: f64 = 0.95;
-/// A chain that is spent has about so many more frames of the lowest layer until its track's turn.
-const WAITING_FRAMES: f64 = 2.0;
 
 /// What one track's frames inherit, with three temporal layers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,15 +30,15 @@ impl Inheritance {
         self.share.get_or_insert_default().add(share, MEMORY_FRAMES);
     }
 
-    /// How much finer than its level a frame of a layer is quantised, if its chain may yet grow by
-    /// `keyframes_left` keyframes' bytes. None until a frame has been counted.
-    pub fn qp_offset(&self, layer: u8, keyframes_left: f64) -> Option<f64> {
+    /// How much finer than its level a frame of a layer is quantised, if the next keyframe comes
+    /// `frames_left` frames later. None until a frame has been counted.
+    pub fn qp_offset(&self, layer: u8, frames_left: Frame) -> Option<f64> {
         let share = self.share?.value;
         let [one_on, two_on] = [0.25, 0.5].map(|distance| share.powf(distance));
         // How many frames' worth of picture each frame decides, itself included.
         let middle = 1.0 + one_on;
         let period = 1.0 + one_on + two_on * middle;
-        let periods_left = keyframes_left.max(0.0) / (1.0 - share) + WAITING_FRAMES;
+        let periods_left = (f64::from(frames_left) / f64::from(MOVING_LAYERS.period())).max(1.0);
         let lowest = period * (1.0 - share.powf(periods_left)) / (1.0 - share);
         let frames = [lowest, middle].get(usize::from(layer)).copied().unwrap_or(1.0);
         Some(params().inherited_qp * frames.log2())
@@ -48,16 +49,16 @@ impl Inheritance {
 mod tests {
     use super::*;
 
-    fn offsets(bytes: f64, keyframes_left: f64) -> [f64; 3] {
+    fn offsets(bytes: f64, frames_left: Frame) -> [f64; 3] {
         let mut inheritance = Inheritance::default();
-        assert_eq!(inheritance.qp_offset(0, keyframes_left), None);
+        assert_eq!(inheritance.qp_offset(0, frames_left), None);
         inheritance.add(bytes, 100.0);
-        [0, 1, 2].map(|layer| inheritance.qp_offset(layer, keyframes_left).unwrap())
+        [0, 1, 2].map(|layer| inheritance.qp_offset(layer, frames_left).unwrap())
     }
 
     #[test]
     fn references_are_finer_the_more_is_inherited_and_the_longer_their_chain_goes_on() {
-        let [clean, ending, noisy] = [offsets(20.0, 2.0), offsets(20.0, 0.0), offsets(300.0, 2.0)];
+        let [clean, ending, noisy] = [offsets(20.0, 48), offsets(20.0, 8), offsets(300.0, 48)];
         assert!(clean[0] > ending[0] + 1.0 && ending[0] > noisy[0] + 1.0);
         for [lowest, middle, highest] in [clean, ending, noisy] {
             assert!(lowest > middle && middle > 0.0 && highest == 0.0);

@@ -1,5 +1,6 @@
 //! The bitrate ladder: how the uplink is divided among the base and the levels.
 
+use panorelay_proto::unit::Level;
 use panorelay_proto::units::Rate;
 
 use super::params::params;
@@ -43,6 +44,17 @@ pub(crate) fn fit(nominal: Ladder, available: Rate, before: Ladder) -> Ladder {
 pub(crate) fn min_qp(ladder: &Ladder, rung: usize, codec: Codec) -> f64 {
     let levels_above = ladder[rung + 1..].iter().filter(|&&rate| rung > 0 && rate > Rate::ZERO);
     finest_qp(codec) + params().level_qp * levels_above.count() as f64
+}
+
+/// The share of some tiles' bytes that their keyframes should have. The highest level that is sent may be
+/// recorded, and so spends less on viewers who turn.
+pub(crate) fn keyframe_share(ladder: &Ladder, level: Level, is_polar: bool) -> f64 {
+    let [.., top] = *ladder;
+    match level {
+        _ if is_polar || level == Level::Low => params().least_keyframe_share,
+        Level::Middle if top > Rate::ZERO => params().middle_keyframe_share,
+        _ => params().keyframe_share,
+    }
 }
 
 /// How much finer than its level's `qp` a tile is quantised, if the views that it is in ask for

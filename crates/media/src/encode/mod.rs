@@ -1,10 +1,11 @@
 //! A frame of a source, as one unit for every track of a take.
 //!
 //! [`ladder`] divides the uplink among the levels, [`rate`] gives each level the quantiser that meets
-//! its share, and [`views`] moves each tile's from that. Each [`track`] places its own keyframes and
-//! picks its [`resolution`] at each. Tracks are encoded by [`worker`]s, so that a slow one delays its
-//! frame but not the next.
+//! its share, and [`views`] moves each tile's from that. Each [`track`] places its keyframes, if it
+//! moves by its level's [`cadence`], and picks its [`resolution`] at each. Tracks are encoded by
+//! [`worker`]s, so that a slow one delays its frame but not the next.
 
+mod cadence;
 mod gop;
 mod inheritance;
 mod ladder;
@@ -34,6 +35,7 @@ use panorelay_proto::units::{Rate, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use self::cadence::{Cadence, FrameSizes};
 use self::ladder::Ladder;
 use self::rate::{Mean, RateController};
 use self::rows::Rows;
@@ -106,6 +108,8 @@ pub struct SphereEncoder {
     slots: Vec<TrackSlot>,
     ladder: Ladder,
     controllers: [RateController; 4],
+    /// For each level, that of the tiles near the horizon and that of the polar ones.
+    cadences: [[Cadence; 2]; 3],
     sound: Option<sound::Encoder>,
     /// None unless the take is recorded.
     origins: Option<origin::Writer>,
@@ -155,7 +159,7 @@ impl SphereEncoder {
                 is_base: tile.is_none(),
                 is_low: track.tile().is_some_and(|(_, level)| level == Level::Low),
                 rows: tile.map(|tile| Rows::of(take.layout, tile)).unwrap_or_default(),
-                phase: tile.map_or(0.0, |tile| ((tile.index() + 1) as f64 * GOLDEN_RATIO).fract()),
+                phase: phase(track),
                 keyframe_interval: settings.keyframe_interval,
                 keeps_size: settings.stamped && tile.is_none(),
             };
@@ -176,6 +180,7 @@ impl SphereEncoder {
             slots: slots.collect::<Result<_, Error>>()?,
             ladder: nominal(&take),
             controllers: std::array::from_fn(|rung| RateController::new(guess(rung))),
+            cadences: Default::default(),
             sound: take.sound.then(sound::Encoder::new),
             origins: None,
             catalog: Catalog::nominal(&take),
@@ -296,6 +301,7 @@ impl SphereEncoder {
             finer_qp: 0.0,
             max_keyframe_bytes: f64::MAX,
             keyframes_from: self.keyframes_from,
+            cadence: Cadence::default(),
         };
         let Some(level) = rung.checked_sub(1).map(|index| Level::ALL[index]) else {
             let frames = track::base_keyframe_frames(self.take.fps) * KEYFRAME_TOLERANCE;
@@ -306,6 +312,7 @@ impl SphereEncoder {
         let offsets = self.views.qp_offsets(&Vec::from_iter(tiles().map(mse)));
         let of_tile = |(tile, offset)| Order {
             finer_qp: ladder::finer_qp(qp, spare_qp, offset, self.plainness(tile), self.codec),
+            cadence: self.cadences[level.index()][self.band(tile)],
             ..order
         };
         tiles().zip(offsets).map(of_tile).collect()
@@ -359,6 +366,7 @@ impl SphereEncoder {
         self.spares.extend(Arc::into_inner(raw));
         done.sort_by_key(|done| done.unit.header.track);
         self.learn(&done);
+        self.follow_cadences(&done);
         let mut units: Vec<_> = done.into_iter().map(|done| done.unit).collect();
         units.splice(1..1, sound);
         Ok(Some(units))
@@ -403,6 +411,28 @@ impl SphereEncoder {
             raw.whole.paste(&cell, corner);
         }
         raw
+    }
+
+    /// Which of its level's cadences a tile has.
+    fn band(&self, tile: Tile) -> usize {
+        Rows::of(self.take.layout, tile).is_polar().into()
+    }
+
+    fn follow_cadences(&mut self, done: &[Done]) {
+        let mut sums = [[FrameSizes::default(); 2]; 3];
+        for Done { unit, moving, .. } in done {
+            if let Some((tile, level)) = unit.header.track.tile() {
+                let sum = &mut sums[level.index()][self.band(tile)];
+                sum.keyframes += moving.keyframes;
+                sum.predicted += moving.predicted;
+            }
+        }
+        for level in Level::ALL {
+            for (band, cadence) in self.cadences[level.index()].iter_mut().enumerate() {
+                let share = ladder::keyframe_share(&self.ladder, level, band == 1);
+                cadence.follow(self.next, sums[level.index()][band], share);
+            }
+        }
     }
 
     /// Brings rate control and the catalog up to date with a frame's tracks, given in order.
@@ -457,6 +487,15 @@ impl SphereEncoder {
         }
         self.catalog.base_mse = self.base_mse.iter().map(|mean| mean.value as f32).collect();
     }
+}
+
+/// Where a track's keyframes fall in each interval, from 0 to 1. The middle level's lie between the top's, so that
+/// a tile has one young chain.
+fn phase(track: Track) -> f64 {
+    track.tile().map_or(0.0, |(tile, level)| {
+        let shift = if level == Level::Middle { 0.5 } else { 0.0 };
+        ((tile.index() + 1) as f64 * GOLDEN_RATIO + shift).fract()
+    })
 }
 
 /// The ladder that a take declares.

@@ -30,6 +30,11 @@ impl Rows {
         self.edges.map_or(1.0, |[top, bottom]| (top.cos() - bottom.cos()) / (bottom - top))
     }
 
+    /// Whether its pixels have under half the solid angle of those on the horizon.
+    pub fn is_polar(self) -> bool {
+        self.density() < 0.5
+    }
+
     /// The weight at each height, from 0 at the top to 1. Its mean is 1.
     pub fn weights(self) -> impl Fn(f64) -> f64 {
         let seen = move |height: f64| {

@@ -11,6 +11,7 @@ use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::Time;
 use rayon::ThreadPool;
 
+use super::cadence::FrameSizes;
 use super::track::{self, Encoded, Order, TrackEncoder};
 use crate::{Decoder, Error, Picture, Size, stamp};
 
@@ -35,6 +36,7 @@ pub(crate) struct Done {
     pub unit: Unit,
     pub complexity: f64,
     pub mean_bytes: f64,
+    pub moving: FrameSizes,
     pub mse: f64,
     pub size: Size,
     /// For the base, its mean squared error over those tiles that were measured in this frame.
@@ -117,7 +119,7 @@ impl State {
         let source = track.tile().map_or(&raw.whole, |(tile, _)| &raw.tiles[tile.index()]);
         let burn = |picture: &mut Picture| stamp::burn(picture, layout, track, order.frame);
         let mark = stamped.then_some(&burn as &dyn Fn(&mut Picture));
-        let Encoded { parent, bytes, complexity, mean_bytes, mse, size } =
+        let Encoded { parent, bytes, complexity, mean_bytes, moving, mse, size } =
             self.encoder.encode(source, order, mark)?;
 
         let mut tile_mse = Vec::new();
@@ -130,6 +132,15 @@ impl State {
         }
         let id = UnitId { track, frame: order.frame };
         let unit = Unit::seal(take, id, parent, raw.captured, bytes.into());
-        Ok(Done { unit, complexity, mean_bytes, mse, size, tile_mse, work: began.elapsed() })
+        Ok(Done {
+            unit,
+            complexity,
+            mean_bytes,
+            moving,
+            mse,
+            size,
+            tile_mse,
+            work: began.elapsed(),
+        })
     }
 }
