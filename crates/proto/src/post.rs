@@ -195,6 +195,8 @@ pub struct KeptMessages {
     pub since_ms: u64,
     /// In the order in which it has learned of them.
     pub messages: Vec<Post>,
+    /// The relays that it has lately seen to have a part in the call.
+    pub met: std::collections::BTreeSet<crate::member::RelayId>,
 }
 
 #[cfg(test)]

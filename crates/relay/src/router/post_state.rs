@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::post::{MAX_POST_BYTES, Post, PostRefusal};
 use panorelay_proto::room::{ParticipantId, Turn};
 use panorelay_proto::units::Time;
@@ -26,6 +27,8 @@ pub(super) struct Posts {
     /// This relay's share of the former. In a rush it hears too late of what other relays have taken.
     pub own_limit: RateLimit,
     pub seats: BTreeMap<ParticipantId, RateLimit>,
+    /// When each other relay was last seen to have a part in the call, for as long as its posts would be kept.
+    pub met: BTreeMap<RelayId, Time>,
     pub sweep_at: Time,
 }
 
@@ -40,6 +43,7 @@ impl Posts {
             limits: [limit; 2],
             own_limit: limit,
             seats,
+            met: BTreeMap::new(),
             sweep_at: now,
         }
     }

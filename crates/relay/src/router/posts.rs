@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::RunMark;
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::post::{
     Content, KeptMessages, MAX_POST_BYTES, OwnerAnswer, Post, PostRefusal,
 };
@@ -85,7 +86,14 @@ impl CallRouter {
     /// The messages that this relay has, whatever its part in the call.
     pub(crate) fn kept_messages(&self) -> KeptMessages {
         let since_ms = self.keeper.decisions.run().since_ms();
-        KeptMessages { since_ms, messages: self.posts.board.messages().cloned().collect() }
+        let messages = self.posts.board.messages().cloned().collect();
+        let met = self.posts.met.keys().copied().chain(self.relays_in_call()).collect();
+        KeptMessages { since_ms, messages, met }
+    }
+
+    fn relays_in_call(&self) -> impl Iterator<Item = RelayId> {
+        let linked = self.call.links.open.values().filter(|it| it.heard.is_some());
+        linked.map(|it| it.relay).chain(self.call.homes.iter().flat_map(|it| it.relays()))
     }
 
     /// What has become of a post that enters here, once that is known.
@@ -192,7 +200,10 @@ impl CallRouter {
             return;
         }
         let since_ms = self.kept_since_ms(cx).unwrap_or(0);
-        let Posts { board, cursors, unconfirmed, seats, sweep_at, .. } = &mut self.posts;
+        let present = Vec::from_iter(self.relays_in_call());
+        let Posts { board, cursors, unconfirmed, seats, met, sweep_at, .. } = &mut self.posts;
+        met.extend(present.into_iter().map(|relay| (relay, cx.now)));
+        met.retain(|_, at| cx.now - *at < params().memory);
         *sweep_at = cx.now + SWEEP_INTERVAL;
         board.forget_before(since_ms);
         cursors.retain(|conn, _| self.call.links.open.contains_key(conn));

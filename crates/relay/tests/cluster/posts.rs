@@ -234,6 +234,24 @@ fn all_relays_but_any_one_have_every_message_although_a_new_first_home_lacks_som
 }
 
 #[test]
+fn relays_remember_for_ten_minutes_that_a_dead_home_had_a_part_in_the_call() {
+    let mut world = running(4, 1000.0, 0);
+    let dead = ingest(&world);
+    world.run(2000);
+    world.kill(dead);
+    for (wait_ms, is_remembered) in [(590_000, true), (60_000, false)] {
+        world.run(wait_ms);
+        let mut is_met = false;
+        for relay in (0..4).map(RelayId).filter(|&it| it != dead) {
+            world.each_shard(relay, |_, shard, _| {
+                is_met |= shard.kept_messages(&"hall".parse().unwrap()).met.contains(&dead);
+            });
+        }
+        assert_eq!(is_met, is_remembered);
+    }
+}
+
+#[test]
 fn only_the_latest_news_of_a_note_on_the_live_take_is_kept() {
     let mut world = running(3, 1000.0, 0);
     let home = ingest(&world);

@@ -130,7 +130,7 @@ async fn list_messages(
 ) -> Answer<Json<MessageList>> {
     let Gathered { messages, may_be_short } = gather(&site.cluster, &name).await;
     if may_be_short && !partial {
-        let why = "two or more relays do not answer, and may have messages that no other has \
+        let why = "relays that do not answer may have messages that no other has \
                    (`?partial=true` lists the rest)";
         return Err(std::io::Error::other(why).into());
     }

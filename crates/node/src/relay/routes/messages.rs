@@ -41,7 +41,7 @@ async fn list(
     }
 }
 
-/// A number that is the same at relays which have the same, in whatever order.
+/// A number that is the same at relays which have the same, in whatever order, and the relays that it has met.
 async fn digest(
     State(relay): State<Arc<Control>>,
     Path(call): Path<CallName>,
@@ -50,10 +50,10 @@ async fn digest(
     if let Some(refusal) = refusal(&relay, &call, &headers) {
         return Ok(refusal);
     }
-    let KeptMessages { since_ms, messages } = kept(&relay, call).await?;
+    let KeptMessages { since_ms, messages, met } = kept(&relay, call).await?;
     let mut names = Vec::from_iter(messages.iter().map(|it| (it.from.0, it.turn.0, it.turn.1)));
     names.sort_unstable();
     let mut hasher = DefaultHasher::new();
     (since_ms, names).hash(&mut hasher);
-    Ok(Json(hasher.finish()).into_response())
+    Ok(Json((hasher.finish(), met)).into_response())
 }
