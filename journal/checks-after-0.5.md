@@ -51,7 +51,7 @@ A whole run of the suites on f3727b33 had two real failures, which were mended: 
 
 ## Leads that nobody has followed
 
-- One overloaded run with a backlog larger than any spool exported without pictures 390 to 479 and 510 to 539, and named no gap. Three others were whole.
+- One overloaded run with a backlog larger than any spool exported without pictures 390 to 479 and 510 to 539, and named no gap. Three others were whole. It has since been [traced and mended](bugs/a-full-spools-stills-displaced-saved-pictures.md).
 - Outages of a whole cluster of about 4 s are billed as `live_seconds`.
 - An ingest asks etcd once for each camera, in a row, so from about 25 cameras at 150 ms its entry in the pool should lapse.
 - All three copies of the events can lie in etcd's region. At 280 ms a note's change takes longer than its claim lasts.

@@ -740,9 +740,9 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 
 ## Found in 0.5 and since
 
-- [A cut-off take is imported as whole](a-cut-off-take-is-imported-as-whole.md): admin-1 (open)
+- [A cut-off take is imported as whole](a-cut-off-take-is-imported-as-whole.md): admin-1
 - [A moved catalog forgot lost frames](a-moved-catalog-forgot-lost-frames.md): admin-2
-- [A relay moves while others use the first catalog](a-relay-moves-while-others-use-the-first-catalog.md): admin-3 (open)
+- [A relay moves while others use the first catalog](a-relay-moves-while-others-use-the-first-catalog.md): admin-3
 - [A fetch of a take dropped a note in silence](a-fetch-of-a-take-dropped-a-note.md): admin-4
 - [An old backup taints the bills](an-old-backup-taints-the-bills.md): admin-6 (open)
 - [A new note hid the loss of an old one](a-new-note-hid-a-loss-in-the-archive.md): admin-7
@@ -750,17 +750,17 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [One call's revocations broke the API and the ingest for other calls](one-calls-revocations-broke-other-calls.md): bills-1
 - [A paused relay made a call twice](a-paused-relay-made-a-call-twice.md): bills-2
 - [The links of a deleted recording used up a call's shares](the-links-of-a-deleted-recording-used-up-shares.md): bills-5
-- [A tour without a guide has no room](a-tour-without-a-guide-has-no-room.md): clients-1 (open)
-- [A tour without a guide keeps passing for a small call](a-tour-without-a-guide-passes-for-a-small-call.md): clients-2 (open)
-- [Speech that a WebSocket has held up is dropped from the export, in silence](held-up-speech-by-websocket-is-not-exported.md): clients-3 (open)
-- [A lost tiler takes the talk of a camera's stall with it, unnamed](a-lost-tiler-takes-the-talk-of-a-stall.md): clients-4 (open)
-- [A tiler's crash in a stall puts talk 11 s early, and on top of itself](a-tilers-crash-in-a-stall-puts-speech-on-top-of-itself.md): clients-5 (open)
-- [After a takeover from a tiler that is cut off, voices are 2.1 s late](voices-are-two-seconds-late-after-a-takeover.md): clients-6 (open)
+- [A tour without a guide had no room](a-tour-without-a-guide-has-no-room.md): clients-1
+- [A tour without a guide passed for a small call](a-tour-without-a-guide-passes-for-a-small-call.md): clients-2
+- [Speech that a WebSocket had held up was dropped from the export](held-up-speech-by-websocket-is-not-exported.md): clients-3
+- [A lost tiler took the talk of a camera's stall with it](a-lost-tiler-takes-the-talk-of-a-stall.md): clients-4
+- [A tiler's crash in a stall put talk 11 s early, and on top of itself](a-tilers-crash-in-a-stall-puts-speech-on-top-of-itself.md): clients-5
+- [After a takeover from a tiler that was cut off, voices were 2.1 s late](voices-are-two-seconds-late-after-a-takeover.md): clients-6
 - [An outage turned a microphone off in silence](an-outage-turned-a-microphone-off-in-silence.md): clients-7
 - [A tour's guide does not see raised hands](a-tours-guide-does-not-see-raised-hands.md): clients-8 (open)
 - [A pool never names the faults of an SRT link](a-pool-never-names-an-srt-links-fault.md): clients-9 (open)
-- [A paused relay has listeners hear speech again](a-paused-relay-repeats-speech.md): clients-10 (open)
-- [A front's restart drops saved talk from the export](a-fronts-restart-drops-talk-from-the-export.md): clients-11 (open)
+- [A paused relay had listeners hear speech again](a-paused-relay-repeats-speech.md): clients-10
+- [A front's restart dropped saved talk from the export](a-fronts-restart-drops-talk-from-the-export.md): clients-11
 - [A replaced link got in at a relay whose partition had just ended](a-replaced-link-got-in-after-a-partition.md): doors-1
 - [A second lock showed a newcomer the locked time, and an unlocking hid it from those who were there](a-second-lock-showed-the-locked-time.md): doors-2, screens-22
 - [A clock that had been outvoted prolonged every ticket](an-outvoted-clock-prolonged-tickets.md): doors-3
@@ -794,7 +794,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A newcomer heard talk from before an unlocking](a-newcomer-heard-talk-that-relays-had-held.md): leads-6
 - [A call's end erased the last second that a front had](an-end-erased-a-fronts-last-second.md): leads-10
 - [A visit's page stopped saying that it may be short](a-page-stopped-saying-that-it-may-be-short.md): ledger-1
-- [Usage is dropped if relays restart between two losses of the catalog](a-second-loss-drops-usage.md): ledger-3 (open)
+- [Usage is dropped if relays restart between two losses of the catalog](a-second-loss-drops-usage.md): ledger-3
 - [Deleting a note erased another](deleting-a-note-erased-another.md): notes-1
 - [A listing lacked the notes in the bucket](a-listing-lacked-the-notes-in-the-bucket.md): notes-2, notes-13, ops-2
 - [A newcomer was sent notes of an earlier visit, and deleted ones](a-newcomer-was-sent-notes-that-it-may-not-read.md): notes-3
@@ -855,48 +855,51 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A deletion erased what was filmed later](a-deletion-erased-what-was-filmed-later.md)
 - [A standby was dismissed before its front had heard that it was warm](a-standby-was-dismissed-before-it-was-heard.md)
 - [An exiting ingest left its spool's entry in the catalog](an-exiting-ingest-left-its-spools-entry.md)
-- [Exported MP4s fill the relays' disks, and saving stops for up to a day](mp4s-stop-all-saving.md): bills-3 (open)
-- [`recording.finished` does not come](no-finished-event-while-the-archive-is-down.md): bills-4 (open)
-- [A call is billed a tenth of its time](a-slow-camera-is-not-billed.md): bills-6 (open)
-- [A recorded visit says `record` false](a-recorded-visit-is-called-unrecorded.md): bills-7 (open)
-- [A lock makes no `participants.refused`](a-lock-tells-no-refusal.md): bills-8 (open)
+- [Exported MP4s fill the relays' disks, and saving stops for up to a day](mp4s-stop-all-saving.md): bills-3
+- [`recording.finished` does not come](no-finished-event-while-the-archive-is-down.md): bills-4
+- [A call is billed a tenth of its time](a-slow-camera-is-not-billed.md): bills-6
+- [A recorded visit says `record` false](a-recorded-visit-is-called-unrecorded.md): bills-7
+- [A lock makes no `participants.refused`](a-lock-tells-no-refusal.md): bills-8
 - [A visit's page blames a viewer's link for the camera's stalls](a-cameras-stall-is-blamed-on-viewers.md): bills-9 (open)
-- [New calls have no visits and no list of their own events](new-calls-have-no-pages-while-the-archive-is-down.md): bills-10 (open)
+- [New calls have no visits and no list of their own events](new-calls-have-no-pages-while-the-archive-is-down.md): bills-10
 - [A visit's page blames 50 single links for a freeze of everyone](a-crowds-freeze-is-blamed-on-single-links.md): bills-11 (open)
-- [A visit has no page](a-long-visit-loses-its-page.md): bills-12 (open)
+- [A visit has no page](a-long-visit-loses-its-page.md): bills-12
 - [Tiles exceed a budget by up to a half](tiles-exceed-a-small-budget.md): doors-10 (open)
 - [One named token holds any number of replays and of waiting connections](named-token-holds-any-number-of-sessions.md): doors-12 (open)
 - [The room's lists and messages come on top of a budget](the-room-is-not-counted-in-a-budget.md): doors-14 (open)
 - [A call is full for half a minute after its viewers have left](viewers-who-leave-after-a-failover-keep-their-places.md): edge-3 (open)
 - [Viewers freeze for up to 2.2 s, in every valid run on many machines](viewers-freeze-when-a-zone-fails-under-admitted-load.md): edge-4 (open)
-- [Calls are narrowed although other tilers are idle](a-tilers-death-narrows-calls-beside-idle-tilers.md): feed-13 (open)
+- [A tiler's death narrowed its calls, although other tilers were idle](a-tilers-death-narrows-calls-beside-idle-tilers.md): feed-13
 - [A recording does not end for six minutes, and is not `whole` for sixteen](a-vanished-cameras-recording-does-not-end.md): leads-2 (open)
 - [A guide's lock lapses, and strangers get in](a-jump-of-the-clocks-unlocks-a-call.md): leads-7 (open)
-- [`GET /messages` lacks a confirmed message, and succeeds](a-split-hides-a-confirmed-message.md): leads-8 (open)
+- [`GET /messages` lacks a confirmed message, and succeeds](a-split-hides-a-confirmed-message.md): leads-8
 - [A crash loses what ffmpeg still holds: a few pictures, or a whole fragment of MP4](a-crash-loses-a-fragment-of-a-pipe.md): leads-9 (open)
 - [`publish` reports lost pictures and exits with 1, although the recording has them all](fields-count-as-lost-pictures.md): leads-11 (open)
-- [Messages are kept for two minutes, where ten are promised, and the list does not say so](messages-are-kept-for-two-minutes.md): notes-6 (open)
-- [Every reader of a call's notes and recordings gets 503 for half a minute](reading-notes-shuts-readers-out.md): notes-8 (open)
-- [The player and the report never get a call's notes](archived-notes-cannot-be-listed.md): notes-10 (open)
-- [An import stops for good at a take that has a gap](an-import-stops-at-a-gap.md): ops-14 (open)
+- [Messages are kept for two minutes, where ten are promised, and the list does not say so](messages-are-kept-for-two-minutes.md): notes-6
+- [Every reader of a call's notes and recordings gets 503 for half a minute](reading-notes-shuts-readers-out.md): notes-8
+- [The player and the report never get a call's notes](archived-notes-cannot-be-listed.md): notes-10
+- [An import stops for good at a take that has a gap](an-import-stops-at-a-gap.md): ops-14
 - [Each tab of one viewer has the whole budget](each-tab-has-the-whole-budget.md): record-5 (open)
 - [The camera's connection is blamed for a missing standby](a-missing-standby-is-blamed-on-the-camera.md): record-6 (open)
 - [A finished recording can never be read from the archive alone](a-retried-note-is-never-ended.md): record-8 (open)
-- [`note.deleted` never comes](a-lost-catalog-loses-note-deleted.md): record-9 (open)
+- [`note.deleted` never comes](a-lost-catalog-loses-note-deleted.md): record-9
 - [A keyframe is larger than its level of H.264 allows, which a hardware decoder may refuse](keyframes-exceed-their-level.md): review-1 (open)
 - [Macroblocks have more bits than H.264 allows](macroblocks-exceed-3200-bits.md): review-2 (open)
 - [The critical alert `ViewersRefused` fires on an idle cluster](a-calls-own-limit-fires-the-cluster-is-full.md): site-4 (open)
 - [The player is sent uncompressed, 500 kB at every visit](the-player-is-sent-uncompressed-every-time.md): site-8 (open)
 - [Ingests reach no relay, call themselves ready, and flood their logs](an-ingest-with-the-guides-ca-floods-its-log.md): site-9 (open)
-- [An MP4 has the camera's width, and does not say which stretches were tiled narrower](an-mp4-hides-that-it-was-narrowed.md): site-10 (open)
-- [Frames that two disks hold are never confirmed, so a replay lacks them, and `publish` blames the catalog](frames-of-a-zones-outage-are-never-confirmed.md): takes-2 (open)
+- [An MP4 did not say that it was narrowed](an-mp4-hides-that-it-was-narrowed.md): site-10
+- [Frames that two disks hold are never confirmed, so a replay lacks them, and `publish` blames the catalog](frames-of-a-zones-outage-are-never-confirmed.md): takes-2
 - [A recording of over about 4,200 takes cannot be played, and nothing says why](a-recording-of-many-takes-cannot-be-played.md): takes-6 (open)
 - [Expiry and deletion take hours, since each take lists the whole call](expiry-lists-the-whole-call-for-each-take.md): takes-7 (open)
 - [ffmpeg 8.0 cannot connect by WHIP, and the call's `problem` names no cause](ffmpeg-8-0-cannot-connect-by-whip.md): whip-2 (open)
-- [Two *Go live* pages take the call from each other for ever](far-pages-take-the-call-from-each-other.md): whip-3 (open)
-- [A sender without media stays for 30 s, and not 12](a-sender-without-media-stays-for-30-s.md): whip-5 (open)
-- [An export names a jump of the camera's clock by minutes, where there was none](a-short-cut-is-named-as-a-jump-of-minutes.md): whip-7 (open)
+- [Two far Go live pages took the call from each other for ever](far-pages-take-the-call-from-each-other.md): whip-3
+- [A sender without media stayed for 30 s, and not 12](a-sender-without-media-stays-for-30-s.md): whip-5
+- [A cut of 3.4 s was named as a jump of the camera's clock by minutes](a-short-cut-is-named-as-a-jump-of-minutes.md): whip-7
 - [*Go live* shifts colours](go-live-shifts-colours.md): whip-8 (open)
-- [A 2:1 picture is refused for its proportions](a-crop-at-the-left-is-ignored.md): whip-10 (open)
+- [A crop at the left was ignored, and a 2:1 picture was refused](a-crop-at-the-left-is-ignored.md): whip-10
 - [A viewer of the camera's own stream has only the base until the next keyframe](a-dialog-leaves-only-the-base.md): whip-11 (open)
 - [GStreamer cannot connect by WHIP, and the call's `problem` names no cause](an-rsa-certificate-cannot-connect-by-whip.md): whip-12 (open)
+- [Stills from a full spool displaced pictures that were saved](a-full-spools-stills-displaced-saved-pictures.md): feed-7
+- [An ingest on the former catalog admitted replaced keys](an-ingest-on-the-former-catalog.md): ops-6
+- [A WHIP stream's last pictures were lost without a count](whips-last-pictures-were-not-counted.md)

@@ -221,11 +221,6 @@ class Cluster:
                 "a relay did not start",
             )
 
-    def drain(self, n):
-        relay = self.relays.pop(n)
-        relay.terminate()
-        relay.wait(60)
-
     def kill(self, *numbers):
         for n in numbers:
             kill(self.relays.pop(n))
@@ -405,11 +400,6 @@ class Connection:
         with contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
 
-    def leave(self):
-        self.send({"type": "leave"})
-        time.sleep(0.1)
-        self.close()
-
     def read(self):
         try:
             while len(head := self.file.read(2)) == 2 and head[0] & 15 != 8:
@@ -516,21 +506,6 @@ class Connection:
         threading.Thread(target=run, daemon=True).start()
         return self
 
-    def talk(self, seconds):
-        for _ in range(int(seconds * 50)):
-            self.signals += 1
-            self.frame(
-                b"\1\x08"
-                + u(0)
-                + u(self.signals)
-                + b"\0"
-                + u(self.signals)
-                + u(len(VOICE))
-                + VOICE
-                + u(0)
-            )
-            time.sleep(0.02)
-
     def play(self, take, frames):
         """Plays these frames of a recorded take at their own speed, and returns those whose base came."""
         self.turns += 1
@@ -542,7 +517,6 @@ class Connection:
 
 
 # One packet of Opus that can be recognised in a recording.
-VOICE = b"\x78" + b"SPOKEN-WORDS-" * 3
 
 
 def join(place, token, ticket=None, call="hall", **more):

@@ -231,29 +231,6 @@ class Cluster:
     def status(self, n=None):
         return json.loads(self.get(min(self.relays) if n is None else n, "/status", timeout=10))
 
-    def bench(self, scenario, cores, name="run", flags=(), lead_s=3, via=None):
-        """Starts the load driver, with a thread for each  Its second 0 is that of `at`."""
-        (self.folder / f"{name}.toml").write_text(scenario)
-        self.zero = int(time.time()) + lead_s
-        words = [
-            PROGRAM,
-            "bench",
-            f"{name}.toml",
-            "--relay",
-            self.entries(relays=via),
-            *self.access,
-            "--witness",
-            self.entries(8080),
-        ]
-        driver = self.spawn(
-            [*words, "--threads", len(cores), "--start-at", self.zero, "--out", name, *flags],
-            name,
-            cores,
-        )
-        self.at(0)
-        need(driver.poll() is None, self.log(name)[-400:])
-        return driver
-
     def at(self, second):
         time.sleep(max(0, self.zero + second - time.time()))
 

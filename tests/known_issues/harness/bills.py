@@ -1,9 +1,7 @@
 """A cluster whose events are read as a back end reads them."""
 
 import asyncio
-import base64
 import contextlib
-import http.server
 import json
 import os
 import pathlib
@@ -14,7 +12,6 @@ import struct
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import traceback
 import uuid
@@ -23,11 +20,6 @@ from harness.common import PROGRAM, S3S_FS, kill, listens, need, request, wait
 
 CAMERA = "--synthetic walk --grid 4x2 --top-mbps 0.5"
 children, began = [], time.monotonic()
-
-
-def show(*words):
-    if "SHOW" in os.environ:
-        print(f"[{time.monotonic() - began:6.1f}]", *words, flush=True)
 
 
 def main(case, seconds=230):
@@ -135,32 +127,6 @@ class Bucket:
         kill(self.process)
 
 
-class Webhook(http.server.ThreadingHTTPServer):
-    """A back end that keeps the events which it accepts."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            if is_up := self.server.is_up:
-                self.server.events += body["events"]
-                self.server.short += bool(body.get("may_be_short"))
-            self.send_response(204 if is_up else 503)
-            self.end_headers()
-
-        def log_message(self, *_):
-            pass
-
-    def __init__(self, port=9800):
-        super().__init__(("127.0.0.1", port), self.Handler)
-        self.events, self.short, self.is_up = [], 0, True
-        pathlib.Path("webhook-secret").write_bytes(base64.b64encode(os.urandom(32)) + b"\n")
-        self.flags = f"--webhook http://127.0.0.1:{port}/ --webhook-secret webhook-secret"
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-
-    def handle_error(self, *_):
-        """A sender may be killed in the middle of a request."""
-
-
 class Etcd:
     """An etcd of one member."""
 
@@ -188,11 +154,6 @@ class Etcd:
             text=True,
             errors="replace",
         )
-
-    def lose(self):
-        self.stop()
-        shutil.rmtree(self.folder)
-        self.start()
 
 
 class Owner:
@@ -449,9 +410,4 @@ class Viewer:
         with contextlib.suppress(OSError):
             while await self.reader.read(65536):
                 pass
-        self.writer.close()
-
-    async def leave(self):
-        self.say(type="leave")
-        await asyncio.sleep(0.3)
         self.writer.close()

@@ -156,11 +156,6 @@ class Camera:
         wait_for("the camera names its take", lambda: "Publishing take" in self.said())
         return int(re.search(r"Publishing take (\d+)", self.said())[1])
 
-    def totals(self):
-        """How many frames it last said that it had captured, and how many of them were saved."""
-        found = re.findall(r"(\d+) frames at [\d.]+ Mbit/s, (\d+) saved", self.said())
-        return tuple(map(int, found[-1])) if found else (0, 0)
-
     def wait(self, timeout=120):
         status = self.child.wait(timeout)
         if VERBOSE:
@@ -235,11 +230,6 @@ class Cluster:
             with open(self.folder / f"etcd-{n}.log", "a") as log:
                 self.etcds[n] = self.launch([ETCD, *words.split()], stdout=log, stderr=log)
         wait_for("etcd listens", lambda: all(listens(2379, f"127.0.1.{1 + n}") for n in numbers))
-
-    def kill_etcd(self, *numbers):
-        for member in [self.etcds.pop(n) for n in numbers]:
-            member.kill()
-            member.wait()
 
     def etcdctl(self, words, member=None):
         urls = self.etcd_urls if member is None else self.etcd_urls.split(",")[member]

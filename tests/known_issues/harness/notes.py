@@ -23,10 +23,9 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness.common import PROGRAM, S3S_FS, NoCase, family, need, until
+from harness.common import PROGRAM, NoCase, family, need, until
 
 BEGAN = time.monotonic()
-ARCHIVE = ("--archive", "s3://bucket/recordings", "--trust-archive-disk")
 
 
 def say(*words):
@@ -111,17 +110,6 @@ class World:
         need(code == 0, f"{arguments[1:3]} failed: {text}")
         return text
 
-    def files_with(self, text, *folders):
-        """The files under these folders that have this text."""
-        found = []
-        for path in (it for folder in folders for it in self.folder.glob(f"{folder}/**/*")):
-            try:
-                if path.is_file() and text.encode() in path.read_bytes():
-                    found.append(str(path.relative_to(self.folder)))
-            except OSError:
-                pass
-        return found
-
     def close(self):
         for process in reversed(self.processes):
             kill(process)
@@ -144,11 +132,6 @@ def finish(process):
     """Stops a camera or a server in order."""
     process.send_signal(signal.SIGINT)
     process.wait(60)
-
-
-def jpeg(size=2000):
-    """Random bytes that begin as a JPEG does."""
-    return b"\xff\xd8\xff" + os.urandom(size - 3)
 
 
 def b64(data):
@@ -216,9 +199,6 @@ class Service:
 
     def notes(self, call, query="", **more):
         return self.ask("GET", f"calls/{call}/notes{query}", **more)["notes"]
-
-    def add_note(self, call, text, relay=0, **fields):
-        return self.ask("POST", f"calls/{call}/notes", {"text": text, **fields}, relay=relay)
 
     def command(self, *arguments, timeout=200):
         return self.world.call(
@@ -415,68 +395,6 @@ def cut(*rules):
     text = "flush ruleset\ntable inet cut {\n chain in {\n  type filter hook input priority 0;\n"
     text += "".join(f"  {rule} drop\n" for rule in rules) + " }\n}\n"
     subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
-
-
-def start_s3(world):
-    """A bucket on loopback, behind a `Gate`. Give relays `*ARCHIVE` for it."""
-    (world.folder / "s3/bucket").mkdir(parents=True, exist_ok=True)
-    world.env.update(
-        AWS_ACCESS_KEY_ID="ak",
-        AWS_SECRET_ACCESS_KEY="sk",
-        AWS_REGION="us-east-1",
-        AWS_ENDPOINT="http://127.0.0.1:9900",
-    )
-    world.start(
-        "s3",
-        S3S_FS,
-        "--host",
-        "127.0.0.1",
-        "--port",
-        9901,
-        "--access-key",
-        "ak",
-        "--secret-key",
-        "sk",
-        "s3",
-    )
-    until("the bucket listens", lambda: socket.socket().connect_ex(("127.0.0.1", 9901)) == 0)
-    return Gate(9900, 9901)
-
-
-class Gate:
-    """Passes TCP on. It holds each request that has `slow` in it up for `delay_s`, and drops all connections while
-    it `is_down`."""
-
-    def __init__(self, port, target):
-        self.delay_s, self.slow, self.is_down, self.requests, self.target = 0, b"", False, 0, target
-        self.listener = socket.create_server(("127.0.0.1", port), backlog=512)
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self):
-        while True:
-            near = self.listener.accept()[0]
-            far = socket.create_connection(("127.0.0.1", self.target))
-            for one, other in (near, far), (far, near):
-                one.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(
-                    target=self.pump, args=(one, other, one is near), daemon=True
-                ).start()
-
-    def pump(self, source, sink, asks):
-        try:
-            while (data := source.recv(1 << 18)) and not self.is_down:
-                if asks and data.startswith(
-                    (b"GET /", b"PUT /", b"POST /", b"HEAD /", b"DELETE /")
-                ):
-                    self.requests += 1
-                    time.sleep(self.delay_s * (self.slow in data))
-                sink.sendall(data)
-        except OSError:
-            pass
-        for it in source, sink:
-            with contextlib.suppress(OSError):
-                it.shutdown(socket.SHUT_RDWR)
-        source.close()
 
 
 def unsigned(number):

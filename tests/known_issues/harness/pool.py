@@ -11,7 +11,6 @@ import pathlib
 import re
 import shutil
 import signal
-import socket
 import struct
 import subprocess
 import sys
@@ -335,24 +334,6 @@ class Ingest:
     def call(self, name):
         return self.status()["calls"].get(name, {})
 
-    def settle(self, name, quiet_s=3, seconds=90):
-        """Waits until the call has had no new frame for a while, and all are saved."""
-        deadline, last = time.monotonic() + seconds, None
-        while time.monotonic() < deadline:
-            call = self.call(name)
-            if last == call.get("frames", 0) == (call.get("saved") or 0):
-                break
-            last = call.get("frames", 0)
-            time.sleep(quiet_s)
-        return call
-
-    def spooled(self, call):
-        """The folders that the call has in the spool."""
-        try:
-            return sorted(os.listdir(self.lab.folder / f"spool{self.number}" / call))
-        except FileNotFoundError:
-            return []
-
     def push(self, protocol, key, clip, options="-re", output=""):
         """ffmpeg as the camera."""
         target = {
@@ -375,9 +356,6 @@ class Ingest:
     def decoders(self):
         return children(self.process.pid)
 
-    def wipe(self):
-        shutil.rmtree(self.lab.folder / f"spool{self.number}")
-
     def kill(self):
         self.process.kill()
         self.process.wait()
@@ -386,19 +364,6 @@ class Ingest:
         """Drains it, and returns its exit status."""
         self.process.terminate()
         return self.process.wait(seconds)
-
-
-def tags(path):
-    """An FLV file's tags, as (kind, milliseconds, body)."""
-    data, at, found = pathlib.Path(path).read_bytes(), 13, []
-    while at < len(data):
-        size, ms = (
-            int.from_bytes(data[at + 1 : at + 4], "big"),
-            int.from_bytes(data[at + 4 : at + 7], "big"),
-        )
-        found.append((data[at], ms | data[at + 7] << 24, data[at + 11 : at + 11 + size]))
-        at += 15 + size
-    return found
 
 
 def is_header(tag):
@@ -430,74 +395,6 @@ def flv(tag):
     return head + body + struct.pack(">I", len(body) + 11)
 
 
-def paced(some_tags, when=lambda s: s):
-    """Gives each tag when(its seconds since the first) after the start."""
-    began = time.monotonic()
-    for tag in some_tags:
-        time.sleep(max(0, began + when((tag[1] - some_tags[0][1]) / 1000) - time.monotonic()))
-        yield tag
-
-
-class Rtmp:
-    """A camera that pushes whichever FLV tags it is given."""
-
-    def __init__(self, ingest, key):
-        self.socket = socket.create_connection(("127.0.0.1", ingest.ports["rtmp"]))
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.socket.sendall(b"\3" + bytes(2 * 1536))
-        self.send(1, 0, struct.pack(">I", 0xFFFFFF))  # Each message is one chunk.
-
-        def text(it):
-            return b"\2" + struct.pack(">H", len(it)) + it.encode()
-
-        self.send(20, 0, text("publish") + bytes(9) + b"\5" + text(key))
-        self.heard, self.is_open, self.pictures = b"", True, 0
-        in_background(self.listen)
-        need(until(lambda: b"NetStream.Publish" in self.heard, 5), "the ingest answers")
-
-    def listen(self):
-        try:
-            while data := self.socket.recv(65536):
-                self.heard = self.heard[-1000:] + data.replace(
-                    b"\xc3", b""
-                )  # Without the headers of later chunks.
-        except OSError:
-            pass
-        self.is_open = False
-
-    def refusal(self):
-        """Why the ingest has cut it off, if it has said."""
-        if b"Publish.Denied" in self.heard:
-            return re.findall(rb"description\x02..([ -~]+)", self.heard, re.S)[-1].decode()
-
-    def send(self, kind, ms, body):
-        ms %= 1 << 32
-        header = (
-            b"\4"
-            + min(ms, 0xFFFFFF).to_bytes(3, "big")
-            + len(body).to_bytes(3, "big")
-            + bytes([kind, 1, 0, 0, 0])
-        )
-        self.socket.sendall(header + (struct.pack(">I", ms) if ms >= 0xFFFFFF else b"") + body)
-
-    def play(self, some_tags, when=lambda s: s):
-        """Sends tags at their times, until it is cut off."""
-        for tag in paced(some_tags, when):
-            try:
-                if not self.is_open:
-                    break
-                self.send(*tag)
-            except OSError:
-                break
-            self.pictures += is_picture(tag)
-        return self
-
-    def close(self):
-        with contextlib.suppress(OSError):
-            self.socket.shutdown(socket.SHUT_WR)
-        return self
-
-
 def pool(lab, size=2):
     """A front that only holds connections, and so many tilers."""
     tilers = [lab.ingest("--catalog catalog", number + 1) for number in range(size)]
@@ -511,16 +408,6 @@ def pool(lab, size=2):
         "the pool forms",
     )
     return front, tilers
-
-
-def live_tiler(tilers, call):
-    def is_live(tiler):
-        try:
-            return tiler.process.poll() is None and tiler.call(call).get("state") == "live"
-        except OSError:
-            return False
-
-    return need(until(lambda: list(filter(is_live, tilers)), 20), "a tiler has the call")[0]
 
 
 def notes(movie):

@@ -25,11 +25,6 @@ MANIFEST = 0xFFFFFFFF
 children, began = [], time.monotonic()
 
 
-def show(*words):
-    if "SHOW" in os.environ:
-        print(f"[{time.monotonic() - began:6.1f}]", *words, flush=True)
-
-
 def main(case, seconds=230):
     """Runs `case` in a temporary folder and in namespaces of its own. It returns (is_bug, what it saw)."""
     if "IN_NAMESPACE" not in os.environ:

@@ -6,15 +6,11 @@ its processes, shuts its file system down without flushing anything (as xfstests
 them.
 """
 
-import contextlib
-import fcntl
 import os
-import signal
-import struct
 import sys
 
 from harness import zones
-from harness.zones import address, now
+from harness.zones import address
 
 DELAY = r"""
 import collections, fcntl, os, select, struct, sys, time
@@ -84,57 +80,6 @@ class World(zones.Cluster):
         if node in self.disks:
             variables.pop("ETCD_UNSAFE_NO_FSYNC", None)
         return super().spawn(name, command, node, **variables)
-
-    def processes_of(self, node):
-        """All that run in that node's network namespace. Only this script's own can be seen, since it has a namespace of processes too."""
-        space, found = os.readlink(f"/proc/{self.spaces[node]}/ns/net"), []
-        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-            with contextlib.suppress(OSError):
-                found += [pid] * (
-                    pid != self.spaces[node] and os.readlink(f"/proc/{pid}/ns/net") == space
-                )
-        return found
-
-    def cut_power(self, *nodes, loses_writes=True):
-        """Without `loses_writes` it is a crash in which the page cache survives."""
-
-        def tell(which):
-            for pid in (pid for node in nodes for pid in self.processes_of(node)):
-                with contextlib.suppress(OSError):
-                    os.kill(pid, which)
-
-        off = "ip faults off '{ " + ", ".join(map(address, nodes)) + " }'"
-        for node in set(nodes) & set(self.running):
-            self.running[node].was_told = True
-        self.shell(f"nft add element {off}", "router")
-        tell(signal.SIGSTOP)
-        moment, disks = now(), [node for node in nodes if node in self.disks and loses_writes]
-        for node in disks:
-            folder = os.open(self.folder / f"disk-{node}", os.O_RDONLY)
-            fcntl.ioctl(
-                folder, 0x8004587D, struct.pack("I", 2)
-            )  # EXT4_IOC_SHUTDOWN, with EXT4_GOING_FLAGS_NOLOGFLUSH
-            os.close(folder)
-        zones.wait_for(
-            "the processes' end",
-            lambda: tell(signal.SIGKILL) or not any(map(self.processes_of, nodes)),
-            20,
-            0.05,
-        )
-        for node in disks:
-            self.shell(
-                f"for n in $(seq 50); do umount disk-{node} && break; sleep 0.1; done; ! mountpoint -q disk-{node} && mount -o loop,noinit_itable images/{node} disk-{node}"
-            )
-        return moment
-
-    def power_on(self, *nodes):
-        self.shell(
-            "nft delete element ip faults off '{ " + ", ".join(map(address, nodes)) + " }'",
-            "router",
-        )
-        for node in nodes:
-            if node in self.running:
-                self.start(node)
 
     def close(self):
         super().close()

@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import ctypes
 import fcntl
 import heapq
 import http.client
@@ -12,7 +11,6 @@ import re
 import select
 import shutil
 import signal
-import socket
 import ssl
 import struct
 import subprocess
@@ -24,7 +22,6 @@ import traceback
 import uuid
 from pathlib import Path
 
-import numpy
 from harness.common import PROGRAM, NoCase, family, need, until
 
 BEGAN = time.monotonic()
@@ -189,14 +186,6 @@ class Link:
 Rtp = collections.namedtuple("Rtp", "kind is_last number stamp source size")
 
 
-def rtp_of(packet):
-    """The header of a packet of RTP, which SRTP leaves readable."""
-    body = packet[28:]
-    if packet[9] != 17 or len(body) < 12 or body[0] >> 6 != 2 or 192 <= body[1] <= 223:
-        return None
-    return Rtp(body[1] & 127, bool(body[1] & 128), *struct.unpack("!HII", body[2:12]), len(body))
-
-
 class Service:
     def request(self, method, path, body=None):
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
@@ -347,30 +336,6 @@ class Cluster(Service):
         return http.client.HTTPConnection("127.0.0.1", 8000, timeout=30)
 
 
-def numbered(count, width=512, height=256, grain=0):
-    """Grey pictures of a scene that drifts. The lowest eighth of each shows its number in 16 bars."""
-    random = numpy.random.default_rng(1)
-    scene = numpy.kron(
-        random.integers(40, 216, (height // 16, width // 16)), numpy.ones((16, 16), int)
-    )
-    scene = (scene + random.integers(-grain, grain + 1, scene.shape)).astype("u1")
-    pictures = numpy.stack([numpy.roll(scene, 2 * nth, 1) for nth in range(count)])
-    for nth in range(count):
-        pictures[nth, -height // 8 :] = numpy.repeat(
-            (nth >> numpy.arange(16) & 1) * 200 + 25, width // 16
-        )
-    return pictures
-
-
-def write_y4m(path, pictures, fps=30):
-    _, height, width = pictures.shape
-    with open(path, "wb") as file:
-        file.write(f"YUV4MPEG2 W{width} H{height} F{fps}:1 Ip A1:1 C420mpeg2\n".encode())
-        for picture in pictures:
-            file.write(b"FRAME\n" + picture.tobytes() + b"\x80" * (width * height // 2))
-    return path
-
-
 PRELUDE = """
 const given = JSON.parse(process.env.GIVEN), sleep = (ms) => new Promise((done) => setTimeout(done, ms));
 const { execSync } = require("child_process"), closers = [];
@@ -472,49 +437,4 @@ def runs(numbers):
     return (
         ", ".join(f"{first}-{last}" if last > first else str(first) for first, last in found)
         or "none"
-    )
-
-
-def forward_pages(world, link):
-    """Lets the camera's host load a cluster's pages from its own loopback, where a browser allows cameras without a certificate."""
-
-    def carry(source, sink):
-        try:
-            while data := source.recv(65536):
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_WR)
-        except OSError:
-            pass
-
-    def accept(server):
-        while True:
-            near, far = (
-                server.accept()[0],
-                socket.create_connection(("127.0.0.1", server.getsockname()[1])),
-            )
-            for ends in ((near, far), (far, near)):
-                threading.Thread(target=carry, args=ends, daemon=True).start()
-
-    def listen():
-        ctypes.CDLL(None).setns(os.open(f"/proc/{link.enter[-1]}/ns/net", os.O_RDONLY), 0)
-        servers.extend(socket.create_server(("127.0.0.1", port)) for port in (8000, 8001))
-
-    servers = []
-    (thread := threading.Thread(target=listen)).start()
-    thread.join()
-    for server in servers:
-        threading.Thread(target=accept, args=(server,), daemon=True).start()
-
-
-def send_by_aiortc(world, link, call, seconds, **options):
-    return world.start(
-        "sender",
-        *link.enter,
-        sys.executable,
-        "-B",
-        Path(__file__).resolve().parent.parent / "whip_sender.py",
-        f"http://{SERVER}:1935/whip",
-        call["stream_key"],
-        seconds,
-        json.dumps(options),
     )

@@ -370,10 +370,6 @@ class Cluster:
         for node in nodes:
             self.running[node].wait()
 
-    def wipe(self, *nodes):
-        for node in nodes:
-            shutil.rmtree(self.folder / f"disk-{node}", ignore_errors=True)
-
     def rules(self, rules=()):
         """Replaces the router's rules. Each names packets to drop."""
         self.shell(
