@@ -131,27 +131,62 @@ fn a_standby_chosen_during_another_zones_outage_leaves_its_edges_zone() {
     assert_eq!(freezes_at_a_zones_death(&[outage]), 0, "viewers froze");
 }
 
-/// The longest that a viewer of a call on six relays is without a standby once a zone has died.
-fn wait_for_a_standby_ms() -> u64 {
-    let text = "name = 'standbys'
-        duration_s = 9
-        cluster = { relays = 6, zones = 3, threads = 1 }
-        events = [{ at_s = 4, fault = { kind = 'kill', relay = 'zone:0' } }]
+/// The longest that any of a call's `viewers` on six relays is without a standby once `victim` has died.
+fn wait_for_a_standby_ms(viewers: usize, victim: &str) -> u64 {
+    let scenario = format!(
+        "duration_s = 9
+        cluster = {{ relays = 6, zones = 3, threads = 1 }}
         [[calls]]
-        viewers = 150
+        viewers = {viewers}
         join_over_s = 2
-        camera = { top_mbps = 0.6, grid = [4, 2], fps = 15 }
-        audience = [{ gaze_hz = 10, head = { model = 'still' }, link = { mbps = 1, rtt_ms = 60 } }]";
-    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
-    let history = sim::run(&population, &Options::default(), |_| {});
+        camera = {{ top_mbps = 0.6, grid = [4, 2], fps = 15 }}
+        [[calls.audience]]
+        gaze_hz = 10
+        head = {{ model = 'still' }}
+        link = {{ mbps = 1, rtt_ms = 60 }}"
+    );
+    let death = format!("{{ at_s = 4, fault = {{ kind = 'kill', relay = '{victim}' }} }}");
+    let (population, history) = run(&scenario, &[death]);
     let report = judge(&population, history.run, &history.viewers, None).unwrap();
+    assert_eq!(report.violations, Default::default());
     report.faults.iter().map(|fault| fault.new_standby_ms).max().unwrap()
 }
 
 #[test]
-#[should_panic(expected = "the last new standby is late")]
-fn known_issue_a_viewer_whose_idle_standby_dies_has_another_only_after_over_two_seconds() {
-    let ms = wait_for_a_standby_ms();
-    assert!((1000..4000).contains(&ms), "{ms} ms is another fault");
-    assert!(ms <= 2000, "the last new standby is late: {ms} ms");
+fn every_viewer_has_a_new_standby_within_a_second_of_a_zones_death() {
+    let waits = ["zone:0", "zone:1", "zone:2"].map(|zone| wait_for_a_standby_ms(150, zone));
+    assert!(waits.iter().all(|ms| (1..=1000).contains(ms)), "{waits:?} ms");
+}
+
+#[test]
+fn a_viewer_whose_idle_standby_dies_has_another_within_a_second() {
+    let ms = wait_for_a_standby_ms(20, "recorder:0");
+    assert!((1..=1000).contains(&ms), "{ms} ms");
+}
+
+#[test]
+fn a_standby_is_not_given_up_for_what_the_viewers_link_does() {
+    let links = [
+        "rtt_ms = [20, 150], loss = 0.05",
+        "rtt_ms = [250, 400], loss = 0.02",
+        "rtt_ms = [20, 60], gap_every_s = 3, gap_ms = 300, gap_loss = 0.5",
+        "rtt_ms = [20, 60], back_queue_ms = 400",
+    ];
+    for link in links {
+        let scenario = format!(
+            "duration_s = 15
+            cluster = {{ relays = 3, threads = 1 }}
+            [[calls]]
+            viewers = 20
+            camera = {{ top_mbps = 6, grid = [4, 2] }}
+            audience = [{{ gaze_hz = 20, head = {{ model = 'still' }}, link = {{ mbps = 2, {link} }} }}]"
+        );
+        let (population, history) = run(&scenario, &[]);
+        for viewer in history.viewers.iter().map(|log| log.unpack(&population)) {
+            let settled = viewer.join + TimeDelta::ms(3000);
+            let is_new =
+                |&(at, note): &(Time, Note)| at > settled && matches!(note, Note::Welcome(_));
+            assert!(!viewer.notes.iter().any(is_new), "{link}: {:?}", viewer.notes);
+        }
+    }
 }

@@ -235,8 +235,17 @@ impl ShardState {
 
     /// Whether one more of its viewers may be found a new relay now. If so, that is counted.
     pub fn allows_move(&mut self, now: Time) -> bool {
-        let slowing = if self.gaps.steady > TimeDelta::ZERO { 2.0 } else { 1.0 };
-        self.moves.allows(now, params().move_interval * slowing)
+        self.allows_request(now, params().move_interval)
+    }
+
+    /// The same for a viewer that needs only a standby, which takes no feed's start.
+    pub fn allows_standby(&mut self, now: Time) -> bool {
+        self.allows_request(now, params().standby_interval)
+    }
+
+    fn allows_request(&mut self, now: Time, cost: TimeDelta) -> bool {
+        let is_short = self.gaps.steady > TimeDelta::ZERO;
+        self.moves.allows(now, if is_short { params().move_interval * 2.0 } else { cost })
     }
 
     /// Whether cameras and viewers should wait for it. Those of a relay that drains should leave instead.

@@ -92,7 +92,10 @@ impl ViewerSession {
                 if !limit.allows(cx.now, own_cost) {
                     return Ok(());
                 }
-                if subscribers.standbys.can_answer(&constraints, cx) {
+                if constraints.edge == Some(cx.shard.id()) {
+                    if !constraints.avoid.is_empty() {
+                        subscribers.standbys.on_failure(cx.now);
+                    }
                     self.await_standby(conn, constraints.avoid, subscribers, cx);
                 } else if cx.shard.allows_move(cx.now) {
                     self.ask(conn, Constraints { only_near: None, ..constraints }, cx);

@@ -1,4 +1,5 @@
-//! A shard finds new standbys for the viewers of a large call by itself, among its relay's partners.
+//! A shard finds its viewers new standbys in turn: in a large call by itself, among its relay's partners,
+//! and otherwise by asking a home.
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
@@ -22,7 +23,7 @@ impl ViewerSession {
         if self.placement.assign_pending {
             return;
         }
-        if subscribers.standbys.waiting.is_empty() && cx.shard.allows_move(cx.now) {
+        if subscribers.standbys.waiting.is_empty() && cx.shard.allows_standby(cx.now) {
             return self.give_standby(conn, avoid, subscribers, cx);
         }
         self.placement.assign_pending = true;
@@ -37,7 +38,8 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) {
         let (mut random, shard) = (cx.shard.random.fork(), &*cx.shard);
-        let (partners, edge) = (&subscribers.standbys.partners, (&self.call, &shard.config.member));
+        let (partners, edge) =
+            (subscribers.standbys.partners(cx.now), (&self.call, &shard.config.member));
         let standby = draw_standby(partners, edge, &avoid, |it| shard.member(it), &mut random);
         let Some(standby) = standby.filter(|_| self.access.is_in()) else {
             let edge = Some(shard.id());
@@ -55,7 +57,9 @@ impl Viewers {
         for subscribers in self.by_call.values_mut() {
             let mut waiting = std::mem::take(&mut subscribers.standbys.waiting);
             waiting.retain(|(conn, _)| self.sessions.contains_key(conn));
-            while let Some((conn, avoid)) = waiting.pop_front_if(|_| cx.shard.allows_move(cx.now)) {
+            while let Some((conn, avoid)) =
+                waiting.pop_front_if(|_| cx.shard.allows_standby(cx.now))
+            {
                 let session = self.sessions.get_mut(&conn).expect("it is present");
                 session.placement.assign_pending = false;
                 session.give_standby(conn, avoid, subscribers, cx);

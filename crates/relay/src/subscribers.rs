@@ -223,7 +223,10 @@ impl Subscribers {
             let is_gone = |&relay: &RelayId| {
                 !homes.include(relay) || (relay == old.ingest && relay != homes.ingest)
             };
-            self.dropped = old.relays().find(is_gone).map(|relay| (relay, cx.now)).or(self.dropped);
+            if let Some(relay) = old.relays().find(is_gone) {
+                self.dropped = Some((relay, cx.now));
+                self.standbys.on_failure(cx.now);
+            }
         }
         // Viewers would otherwise leave until the router's next tick, just as the base comes back.
         self.misses_homes = false;

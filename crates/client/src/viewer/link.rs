@@ -26,6 +26,8 @@ pub(super) struct Timeouts {
     pub silence: TimeDelta,
     /// How long a report may go unanswered.
     pub answer: TimeDelta,
+    /// For how much longer a standby's checks are repeated before it is given up.
+    pub repeats: TimeDelta,
     /// How long a relay may take from the dial to its welcome.
     pub handshake: TimeDelta,
     /// How long the base may stall.
@@ -238,6 +240,9 @@ impl Link {
         Timeouts {
             silence,
             answer: self.rtt() + params.answer_margin,
+            // TCP holds up all that follow a lost one.
+            repeats: params.check_time
+                + if self.has_tcp { params.stall_timeout } else { TimeDelta::ZERO },
             handshake: if self.is_browser {
                 handshake * 2.0 + params.failure_timeout
             } else {

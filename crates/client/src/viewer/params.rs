@@ -29,6 +29,9 @@ panorelay_proto::params! {
         stall_timeout: TimeDelta = TimeDelta::ms(270),
         /// A relay has failed once a report has gone unanswered for this long.
         failure_timeout: TimeDelta = TimeDelta::ms(800),
+        /// A standby has failed sooner, if the edge is heard and the link has room: once the checks of this long
+        /// have all had time to be answered.
+        check_time: TimeDelta = TimeDelta::ms(80),
         /// A relay must welcome a viewer within this many RTTs of the dial, and `stall_timeout`.
         /// A browser allows twice as long, since it may fall back to a WebSocket.
         handshake_rtts: f64 = 2.5,

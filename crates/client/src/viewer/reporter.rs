@@ -22,17 +22,29 @@ pub(super) enum Request {
     Started,
 }
 
+/// A share from 0 to 1 that differs widely between moments which are close, as in Fibonacci hashing.
+fn phase(now: Time) -> f64 {
+    f64::from((now.0 as u32).wrapping_mul(0x9e37_79b9)) / f64::from(u32::MAX)
+}
+
 pub(super) struct Reporter {
     pub request: Request,
     /// Counts the starts. The relay begins afresh at each new count.
     starts: u32,
     receiver: Receiver,
     rtt: WindowedMin<TimeDelta>,
+    /// How long the last answer took.
+    pub last_rtt: TimeDelta,
     last_at: Time,
+    /// When a keepalive is next due. Other reports do not move it, or whatever makes all viewers check their
+    /// standbys at once would leave them in step, and a death would then go unnoticed for a whole interval.
+    keepalive_at: Time,
     /// None until the connection opens.
     next_at: Option<Time>,
     /// When the first report since the last answer left.
     unanswered_since: Option<Time>,
+    /// Whether any report has, even a single keepalive.
+    awaits_answer: bool,
 }
 
 impl Reporter {
@@ -42,9 +54,12 @@ impl Reporter {
             starts: 0,
             receiver: Receiver::default(),
             rtt: WindowedMin::new(params().window),
+            last_rtt: TimeDelta::ZERO,
             last_at: now,
+            keepalive_at: now + params().keepalive_interval * phase(now),
             next_at: None,
             unanswered_since: None,
+            awaits_answer: false,
         }
     }
 
@@ -90,7 +105,7 @@ impl Reporter {
 
     /// Takes a sign that the relay is alive and hears the reports.
     pub fn on_answer(&mut self) {
-        self.unanswered_since = None;
+        (self.unanswered_since, self.awaits_answer) = (None, false);
     }
 
     /// Takes a heartbeat. False if it answers a report from before the present start: a link may
@@ -101,12 +116,13 @@ impl Reporter {
             Request::Starting(_) | Request::Started => self.request = Request::Started,
             Request::Idle | Request::Offered => {
                 if (heartbeat.live || heartbeat.no_camera) && !heartbeat.partitioned {
-                    self.next_at = Some(self.last_at + params().keepalive_interval);
+                    self.next_at = Some(self.keepalive_at);
                 }
             }
         }
         let rtt = (now - heartbeat.answers).clamp(TimeDelta::ZERO, params().failure_timeout * 0.5);
         self.rtt.push(now, rtt);
+        self.last_rtt = rtt;
         self.on_answer();
         true
     }
@@ -138,6 +154,14 @@ impl Reporter {
         }
     }
 
+    /// Repeats a check `at` this time if its `answer` is overdue, and from then on at this `interval`. One that
+    /// had a reason is repeated at once.
+    pub fn repeat_check(&mut self, at: Time, answer: TimeDelta, interval: TimeDelta) {
+        if self.awaits_answer && self.unanswered_for(at) < params().failure_timeout {
+            self.check(at, if self.unanswered_since.is_some() { interval } else { answer });
+        }
+    }
+
     /// Has a report leave no later than `at`, as far as the least interval allows.
     pub fn report_by(&mut self, at: Time) {
         if let Some(next_at) = &mut self.next_at {
@@ -153,9 +177,13 @@ impl Reporter {
     /// Makes a report. `rate` is the link's, as seen on any connection.
     pub fn report(&mut self, now: Time, playout: &Playout, rate: Rate) -> Report {
         // The loss of a single keepalive says nothing about the relay.
-        if now - self.last_at < params().keepalive_interval {
+        if self.awaits_answer || self.has_start() || now < self.keepalive_at {
             self.unanswered_since.get_or_insert(now);
         }
+        while self.keepalive_at <= now {
+            self.keepalive_at += params().keepalive_interval;
+        }
+        self.awaits_answer = true;
         let active = self.is_asking();
         let interval = if active { params().report_interval } else { params().keepalive_retry };
         self.last_at = now;

@@ -324,7 +324,8 @@ impl Signaling {
             self.avoid(now, standby.and_then(|it| it.relay));
             // A standby that never answered has failed for this viewer only, so there is no herd.
             let is_shared = standby.is_some_and(|it| it.welcomed_at.is_some());
-            let jitter = if is_shared { params().standby_jitter } else { TimeDelta::ZERO };
+            let is_spread = is_shared && !pool.has_slack;
+            let jitter = if is_spread { params().standby_jitter } else { TimeDelta::ZERO };
             self.ask_at = Some(now + jitter * self.random.f64());
         }
         if self.ask_at.is_some_and(|at| at <= now)

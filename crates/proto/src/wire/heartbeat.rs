@@ -26,6 +26,8 @@ pub struct RelayHeartbeat {
     pub crowded: bool,
     /// What the relay asks for, if it is overloaded.
     pub patience: Patience,
+    /// Whether another relay seems to have failed, so that the viewer should check its standby now.
+    pub check_standby: bool,
 }
 
 impl RelayHeartbeat {
@@ -40,6 +42,7 @@ impl RelayHeartbeat {
             upstream_late,
             crowded,
             self.patience.is_needed(),
+            self.check_standby,
         ];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         out.extend(self.patience.is_needed().then_some(self.patience.0));
@@ -50,6 +53,16 @@ impl RelayHeartbeat {
         let [live, no_camera, queued, partitioned, upstream_late, crowded, overloaded] =
             [0, 1, 2, 3, 4, 5, 6].map(|bit| bits >> bit & 1 == 1);
         let patience = if overloaded { Patience(reader.byte()?) } else { Patience::NONE };
-        Ok(Self { answers, live, no_camera, queued, partitioned, upstream_late, crowded, patience })
+        Ok(Self {
+            answers,
+            live,
+            no_camera,
+            queued,
+            partitioned,
+            upstream_late,
+            crowded,
+            patience,
+            check_standby: bits >> 7 == 1,
+        })
     }
 }

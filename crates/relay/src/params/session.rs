@@ -44,12 +44,17 @@ panorelay_proto::params! {
         /// The size of the token bucket for a viewer's messages. A viewer's own bursts are under half
         /// of it, since a link that stalls delivers the messages of seconds at once.
         message_burst: TimeDelta = TimeDelta::ms(6000),
-        /// The least mean interval at which a shard finds new standbys for its viewers; twice that
+        /// The least mean interval at which a shard finds new relays for its viewers; twice that
         /// while it is short of CPU. After a failure, all their handshakes at once would hold up
         /// its media.
         move_interval: TimeDelta = TimeDelta::ms(4),
+        /// The same for viewers who need only a standby, while the shard has CPU to spare. A handshake takes half of it.
+        standby_interval: TimeDelta = TimeDelta::ms(2),
         /// The size of the token bucket for a shard's requests for new standbys.
         move_burst: TimeDelta = TimeDelta::ms(200),
+        /// The least interval at which a call's viewers are told to check their standbys, because some relay
+        /// seems to have failed.
+        check_interval: TimeDelta = TimeDelta::ms(250),
         /// How many changes of seats all relays of a call together send each of its homes in a second.
         /// With more, a home that had lost a zone fell behind its camera. See journal/an-event-of-100000.md.
         seat_changes_per_second: f64 = 30_000.0,

@@ -94,7 +94,10 @@ impl ViewerSession {
         let crowded = self.active_feed(cx.now).is_some_and(|feed| feed.is_crowded(cx.now));
         let is_reminder_due =
             cx.now - self.pacing.last_heartbeat_at >= params().partitioned_interval;
+        let check_standby =
+            report.active && subscribers.standbys.asks_check(self.pacing.last_heartbeat_at, cx.now);
         let is_due = is_news
+            || check_standby
             || cx.now - self.pacing.last_sent_at >= timeout
             || ((partitioned || crowded || overloaded) && is_reminder_due);
         if is_due || !report.active || report.start.is_some() {
@@ -109,6 +112,7 @@ impl ViewerSession {
                 upstream_late: subscribers.is_upstream_late(cx.now),
                 crowded,
                 patience,
+                check_standby,
             };
             cx.net.send_datagram(conn, Datagram::Heartbeat(heartbeat));
         }
