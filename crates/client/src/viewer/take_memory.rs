@@ -3,13 +3,19 @@
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::Time;
 
-use super::output::Output;
 use crate::playout::Picture;
+
+/// Why there is no camera.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Notice {
+    Waiting,
+    Ended,
+}
 
 #[derive(Default)]
 pub(super) struct Takes {
     /// What it last said about the camera's absence, so that it does not repeat itself.
-    pub notice: Option<Output>,
+    pub notice: Option<Notice>,
     /// Whether all relays that answer were without a camera, when that was last looked at.
     pub was_absent: bool,
     /// Whether a relay has said that the take being followed is over.
@@ -35,7 +41,7 @@ impl Takes {
             return false;
         }
         self.shown = Some(picture.frame);
-        self.notice.take_if(|notice| *notice == Output::Waiting);
+        self.notice.take_if(|notice| *notice == Notice::Waiting);
         self.offered = None;
         true
     }

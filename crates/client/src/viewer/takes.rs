@@ -12,7 +12,7 @@ use super::candidate::{Candidate, Word};
 use super::output::Output;
 use super::params::params;
 use super::select::State;
-use super::take_memory::Takes;
+use super::take_memory::{Notice, Takes};
 
 /// The most takes that are remembered after they were left.
 const MAX_LEFT: usize = 8;
@@ -76,7 +76,7 @@ impl Viewer {
             return;
         }
         if self.takes.is_over {
-            return self.notify(Output::Ended);
+            return self.notify(Notice::Ended);
         }
         let words = || self.witnesses().map(|it| it.word.as_ref());
         let is_absent = words().all(|word| matches!(word, Some(Word::Waiting | Word::Ended(_))));
@@ -91,22 +91,25 @@ impl Viewer {
         });
         let was_absent = std::mem::replace(&mut self.takes.was_absent, is_absent);
         if is_absent && !was_absent {
-            self.notify(if has_ended { Output::Ended } else { Output::Waiting });
+            self.notify(if has_ended { Notice::Ended } else { Notice::Waiting });
         } else if is_back
             && self
                 .takes
                 .notice
-                .take_if(|it| !self.pool.wants_video || *it == Output::Ended)
+                .take_if(|it| !self.pool.wants_video || *it == Notice::Ended)
                 .is_some()
         {
             self.outputs.extend(self.playout.take().cloned().map(Output::Take));
         }
     }
 
-    pub(super) fn notify(&mut self, notice: Output) {
-        if self.takes.notice != Some(Output::Ended) && self.takes.notice.as_ref() != Some(&notice) {
-            self.takes.notice = Some(notice.clone());
-            self.outputs.push(notice);
+    pub(super) fn notify(&mut self, notice: Notice) {
+        if self.takes.notice != Some(Notice::Ended) && self.takes.notice != Some(notice) {
+            self.takes.notice = Some(notice);
+            self.outputs.push(match notice {
+                Notice::Waiting => Output::Waiting,
+                Notice::Ended => Output::Ended,
+            });
         }
     }
 
