@@ -296,10 +296,17 @@ impl LoadTable {
     ) -> Option<RelayId> {
         let take = &context.homes.take;
         let edge_zone = edge.and_then(|it| self.relays.get(&it)).map(|it| &it.load.member.zone);
+        // A viewer finds a relay dead long before its home does, and the rest of that zone may be dead too.
+        let may_have_failed = |it: &Candidate| {
+            let mut failed =
+                applicant.constraints.avoid.iter().filter_map(|id| self.relays.get(id));
+            failed.any(|failed| failed.load.member.shares_zone_with(&it.load.member))
+        };
         let class = |it: &Candidate| {
             let shares_zone = edge_zone == Some(&it.load.member.zone);
             let strain = it.strain_as_standby(context.reservation);
-            (it.seems_unreachable(), strain > 1, !it.is_in(&applicant.region), shares_zone, strain)
+            let is_far = !it.is_in(&applicant.region);
+            (it.seems_unreachable(), strain > 1, is_far, shares_zone, may_have_failed(it), strain)
         };
         let allowed = self.allowed(context, &applicant.constraints, edge);
         let best @ (_, are_full, ..) = allowed.clone().map(class).min()?;

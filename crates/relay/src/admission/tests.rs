@@ -282,6 +282,15 @@ fn a_standby_is_in_another_zone_than_the_edge() {
 }
 
 #[test]
+fn a_new_standby_is_outside_the_zone_of_one_that_has_failed() {
+    let mut home = Home::new(6, 1000.0);
+    home.loads.iter_mut().for_each(|load| load.member.zone = (load.member.id.0 % 3).to_string());
+    let constraints =
+        Constraints { edge: Some(RelayId(2)), avoid: vec![RelayId(3)], only_near: None };
+    assert!(home.assign(20, &constraints, false).iter().all(|it| it[0].relay.0 % 3 == 1));
+}
+
+#[test]
 fn a_crowded_relay_passes_a_call_on_only_if_that_is_worth_another_pull() {
     let stays = |viewers, work| {
         let mut home = Home::new(4, 6000.0);
