@@ -205,8 +205,8 @@ impl Link {
         true
     }
 
-    /// `is_shared` says that more than one relay may be sending, so that a busy link excuses none.
-    pub fn timeouts(&self, now: Time, playout: &Playout, is_shared: bool) -> Timeouts {
+    /// A busy link is `no_excuse` for a stall if more than one relay may be sending, or the edge seems to lose packets.
+    pub fn timeouts(&self, now: Time, playout: &Playout, no_excuse: bool) -> Timeouts {
         let params = params();
         let gap = self.gap.get().map_or(params.max_silence, |gap| gap.0);
         let handshake = self.rtt() * params.handshake_rtts + params.stall_timeout;
@@ -253,7 +253,7 @@ impl Link {
             decoded_at: playout.last_base_at(),
             decoded: playout.decoded(),
             blameless_until: self.upstream_late_at,
-            is_busy: is_busy && !is_shared,
+            is_busy: is_busy && !no_excuse,
             overload,
             lateness: (longest - silence).max(TimeDelta::ZERO).min(overload),
             is_thin,

@@ -25,6 +25,8 @@ const LATER_GAPS: u64 = 4;
 const THIN_DOUBT: (u32, u32) = (3, 12);
 const THIN_BLAME: (u32, u32) = (7, 20);
 const THIN_ANSWERS: u32 = 4;
+/// After so many answers a stall is no longer put down to a busy link.
+const CLEARING_ANSWERS: u32 = 3;
 /// No more of one run of losses counts, since that may be an outage.
 const LONGEST_RUN: u64 = 4;
 /// How long after one such test the next may begin.
@@ -158,6 +160,11 @@ impl LossWatch {
         if let Some(test) = self.test.as_mut().filter(|it| (it.began..=it.sent_at).contains(&at)) {
             test.answered += 1;
         }
+    }
+
+    /// Whether the standby's answers come through while the edge's media do not.
+    pub fn clears_link(&self) -> bool {
+        self.test.as_ref().is_some_and(|test| test.answered >= CLEARING_ANSWERS)
     }
 
     /// Whether the losses are the edge's own.
