@@ -60,8 +60,8 @@ panorelay_proto::params! {
         initial_backoff: TimeDelta = TimeDelta::ms(50),
         /// The longest wait before dialling again.
         max_backoff: TimeDelta = TimeDelta::ms(5000),
-        /// A new standby is asked for at a random moment within this time, so that a failure starts
-        /// no thundering herd.
+        /// On a thin link, in an overload, or in place of one that still answers, a new standby is asked for
+        /// at a random moment within this time, so that a failure starts no thundering herd.
         standby_jitter: TimeDelta = TimeDelta::ms(400),
         /// The longest wait between two requests for a standby, while those that are named fail at
         /// once. It starts at `initial_backoff`, and doubles.

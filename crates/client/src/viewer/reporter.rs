@@ -22,11 +22,6 @@ pub(super) enum Request {
     Started,
 }
 
-/// A share from 0 to 1 that differs widely between moments which are close, as in Fibonacci hashing.
-fn phase(now: Time) -> f64 {
-    f64::from((now.0 as u32).wrapping_mul(0x9e37_79b9)) / f64::from(u32::MAX)
-}
-
 pub(super) struct Reporter {
     pub request: Request,
     /// Counts the starts. The relay begins afresh at each new count.
@@ -36,9 +31,11 @@ pub(super) struct Reporter {
     /// How long the last answer took.
     pub last_rtt: TimeDelta,
     last_at: Time,
-    /// When a keepalive is next due. Other reports do not move it, or whatever makes all viewers check their
-    /// standbys at once would leave them in step, and a death would then go unnoticed for a whole interval.
+    /// When a keepalive is next due.
     keepalive_at: Time,
+    /// Whether the check under way is one that all of an edge's viewers make at once. If that moved their
+    /// keepalives, they would be in step, and the next death could go unnoticed for a whole interval.
+    is_joint_check: bool,
     /// None until the connection opens.
     next_at: Option<Time>,
     /// When the first report since the last answer left.
@@ -56,7 +53,8 @@ impl Reporter {
             rtt: WindowedMin::new(params().window),
             last_rtt: TimeDelta::ZERO,
             last_at: now,
-            keepalive_at: now + params().keepalive_interval * phase(now),
+            keepalive_at: now,
+            is_joint_check: false,
             next_at: None,
             unanswered_since: None,
             awaits_answer: false,
@@ -66,6 +64,7 @@ impl Reporter {
     pub fn on_opened(&mut self, now: Time) {
         self.last_at = now - params().min_report_interval;
         self.next_at = Some(now);
+        self.keepalive_at = now + params().keepalive_interval;
     }
 
     pub fn is_open(&self) -> bool {
@@ -105,7 +104,7 @@ impl Reporter {
 
     /// Takes a sign that the relay is alive and hears the reports.
     pub fn on_answer(&mut self) {
-        (self.unanswered_since, self.awaits_answer) = (None, false);
+        (self.unanswered_since, self.awaits_answer, self.is_joint_check) = (None, false, false);
     }
 
     /// Takes a heartbeat. False if it answers a report from before the present start: a link may
@@ -154,6 +153,12 @@ impl Reporter {
         }
     }
 
+    /// Has a check leave now, because the edge asks all its viewers for one.
+    pub fn check_jointly(&mut self, now: Time) {
+        self.is_joint_check = true;
+        self.report_by(now);
+    }
+
     /// Repeats a check `at` this time if its `answer` is overdue, and from then on at this `interval`. One that
     /// had a reason is repeated at once.
     pub fn repeat_check(&mut self, at: Time, answer: TimeDelta, interval: TimeDelta) {
@@ -177,11 +182,11 @@ impl Reporter {
     /// Makes a report. `rate` is the link's, as seen on any connection.
     pub fn report(&mut self, now: Time, playout: &Playout, rate: Rate) -> Report {
         // The loss of a single keepalive says nothing about the relay.
-        if self.awaits_answer || self.has_start() || now < self.keepalive_at {
+        if self.awaits_answer || now < self.keepalive_at {
             self.unanswered_since.get_or_insert(now);
         }
-        while self.keepalive_at <= now {
-            self.keepalive_at += params().keepalive_interval;
+        if !self.is_joint_check || self.keepalive_at <= now {
+            self.keepalive_at = now + params().keepalive_interval;
         }
         self.awaits_answer = true;
         let active = self.is_asking();

@@ -324,7 +324,9 @@ impl Signaling {
             self.avoid(now, standby.and_then(|it| it.relay));
             // A standby that never answered has failed for this viewer only, so there is no herd.
             let is_shared = standby.is_some_and(|it| it.welcomed_at.is_some());
-            let is_spread = is_shared && !pool.has_slack;
+            // The edge spaces the answers. But one that still answers may be about to recover.
+            let is_dead = standby.is_some_and(|it| it.state == State::Failed);
+            let is_spread = is_shared && !(is_dead && pool.has_slack);
             let jitter = if is_spread { params().standby_jitter } else { TimeDelta::ZERO };
             self.ask_at = Some(now + jitter * self.random.f64());
         }

@@ -48,8 +48,8 @@ panorelay_proto::params! {
         /// while it is short of CPU. After a failure, all their handshakes at once would hold up
         /// its media.
         move_interval: TimeDelta = TimeDelta::ms(4),
-        /// The same for viewers who need only a standby, while the shard has CPU to spare. A handshake takes half of it.
-        standby_interval: TimeDelta = TimeDelta::ms(2),
+        /// The same for viewers who need only a standby, while the shard has CPU to spare.
+        standby_interval: TimeDelta = TimeDelta::ms(4),
         /// The size of the token bucket for a shard's requests for new standbys.
         move_burst: TimeDelta = TimeDelta::ms(200),
         /// The least interval at which a call's viewers are told to check their standbys, because some relay
