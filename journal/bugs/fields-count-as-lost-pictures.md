@@ -1,13 +1,11 @@
-# `publish` reports lost pictures and exits with 1, although the recording has them all
+# Interlaced fields counted as lost pictures
 
-**Found by.** an independent test of suspected losses and wrong answers (leads-11). It is open.
+**Found by.** An independent test of open leads (leads-11).
 
-**How it showed.** `publish` reports lost pictures and exits with 1, although the recording has them all.
+**How it showed.** `publish` said that 249 of 250 pictures were lost and exited with 1, although the export had them all.
 
-**What it takes.** The H.264 is interlaced, and its fields have their own timestamps.
+**Cause.** Each field had its own timestamp, and so counted as a picture. A decoder makes one of two.
 
-**Cause.** It has not been placed in the code here.
+**Fix.** Both demuxers read the start of each first slice, and join a second field to its first: one with the same `frame_num` and the other parity. In MPEG-TS that fails if a packet ends within those few bytes.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_fields_count_as_lost_pictures`, which is expected to fail.
+**Test.** `two_fields_are_one_picture_although_each_has_a_timestamp`.

@@ -539,3 +539,39 @@ impl Tiler {
         if has_had_it { Parting::Moved } else { Parting::Passed(Declined::Refused) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing;
+
+    #[tokio::test]
+    async fn the_calls_of_one_tiler_are_offered_enough_peers_for_one_each() {
+        let (registry, key) = testing::registry();
+        let peer = |port: u16, calls: usize| Peer {
+            address: ([127, 0, 0, 1], port).into(),
+            pin: String::new(),
+            free_cores: 1.0,
+            calls: (0..calls).map(|it| format!("call{it}").parse().unwrap()).collect(),
+        };
+        registry.set_peers((1..10).map(|port| peer(port, 0)).collect());
+        let log = StreamLog::in_memory(Default::default());
+        let route = Route {
+            admission: registry.check_key(&key).unwrap(),
+            protocol: Protocol::Rtmp,
+            address: ([127, 0, 0, 1], 0).into(),
+            closer: connection::pipe().0.closer.clone(),
+            offer: Fit::Any.into(),
+            may_move: true,
+            hold: None,
+            standby: Standby::new(registry.clone(), log.clone()),
+            registry,
+            log,
+        };
+        let at_full_width = |left| {
+            let choices = route.choices(Fit::Any, left);
+            choices.iter().filter(|(peer, fit)| peer.is_some() && *fit == Fit::Full).count()
+        };
+        assert_eq!([None, Some(peer(10, 1)), Some(peer(10, 5))].map(at_full_width), [3, 3, 7]);
+    }
+}

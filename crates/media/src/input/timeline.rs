@@ -302,6 +302,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn pictures_that_come_one_by_one_after_their_sound_are_named_as_one_step_back() {
+        let streams =
+            Streams { size: [2, 2].into(), fps: None, has_sound: true, has_length: false };
+        let plan =
+            Plan { fps: 25.0, is_thinned: false, is_live: true, looks_ahead: true, from_s: 0.0 };
+        let (mut timeline, mut back_s) = (Timeline::new(streams, plan, Ledger::default()), 0.0);
+        let mut push = |packet| {
+            timeline.push(Some(packet), None);
+            let frames = std::iter::from_fn(|| timeline.pop());
+            back_s -= frames.flat_map(|it| it.origin.jumps).map(|it| it.size_s).sum::<f64>();
+        };
+        let picture = |nth: u32| Packet::Picture(f64::from(nth) / 25.0, Picture::new(streams.size));
+        for nth in 0..250 {
+            push(Packet::Sound(f64::from(nth) / 25.0, vec![[0.5; 2]; 1920]));
+            // Those of four seconds wait for their repairs.
+            match nth {
+                50..150 => {}
+                150 => (50..=150).for_each(|it| push(picture(it))),
+                _ => push(picture(nth)),
+            }
+        }
+        assert!((1.0..4.1).contains(&back_s), "{back_s}");
+    }
+
+    #[test]
     fn a_handover_at_a_rounded_time_adds_no_silent_frame() {
         let streams =
             Streams { size: [2, 2].into(), fps: None, has_sound: true, has_length: false };

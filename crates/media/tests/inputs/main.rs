@@ -7,6 +7,7 @@ mod changed_clock;
 mod crashes;
 mod damage;
 mod endings;
+mod fields;
 mod gaps;
 mod late_sound;
 mod moves;

@@ -93,7 +93,8 @@ impl ByteStream {
             };
             self.add(&rest[..at]);
             rest = &rest[at..];
-            let Some(head) = rest.get(START_CODE.len()..START_CODE.len() + HEAD_BYTES) else {
+            let Some(head) = rest.get(START_CODE.len()..).filter(|it| it.len() >= HEAD_BYTES)
+            else {
                 break;
             };
             self.begin_unit(head, pieces);
@@ -179,6 +180,11 @@ impl ByteStream {
                 // A keyframe that is still held has yet to say whether pictures have fields.
                 pieces.extend(self.release());
             }
+            if role == Role::FirstSlice && !self.is_hevc() {
+                let fields = &mut self.statements.fields;
+                self.preface.units().for_each(|unit| fields.see_setup(unit));
+                self.are_stamps_new &= !fields.is_second(head);
+            }
             if let Some(stamps) = self.stamps.filter(|_| self.begins_picture(role)) {
                 pieces.extend(self.release());
                 self.begin_picture(stamps, head);
@@ -193,7 +199,7 @@ impl ByteStream {
 
     fn begins_picture(&self, slice: Role) -> bool {
         match slice {
-            // The second field of an interlaced picture has no timestamp of its own.
+            // The second field of an interlaced picture has no timestamp of its own, or that has been dropped.
             Role::FirstSlice => {
                 self.are_stamps_new || self.is_hevc() || !self.statements.has_fields()
             }

@@ -181,11 +181,13 @@ impl Track {
                 self.preface.add(is_hevc, unit);
                 continue;
             }
-            let is_first = role == Role::FirstSlice;
+            let is_second_field =
+                role == Role::FirstSlice && !is_hevc && self.statements.fields.is_second(unit);
+            let is_first = role == Role::FirstSlice && !is_second_field;
             if pictures.is_empty() || (is_first && (is_hevc || !self.statements.has_fields())) {
                 let is_key = is_key && pictures.is_empty();
                 // A camera that sends slices apart may drop the first when its uplink is full.
-                let begins = is_first || damage.is_past_picture(stamp);
+                let begins = is_first || (!is_second_field && damage.is_past_picture(stamp));
                 if begins {
                     damage.see_picture(stamp, self.preface.entry(is_hevc, unit), is_first);
                 }

@@ -4,10 +4,10 @@
 //! encoders put that only in keyframes, and some after the slices. So the demuxers repeat it.
 //! It also keeps colour tags, and in some versions the orientation, that the stream has ceased to state.
 
-use h264_reader::nal::sps::{FrameMbsFlags, SeqParameterSet};
-use h264_reader::nal::{Nal, RefNal};
+use h264_reader::nal::sps::FrameMbsFlags;
 
-use super::starts::{is_first_slice, is_sequence_header};
+use super::fields::{Fields, sequence_parameters};
+use super::starts::is_first_slice;
 
 const SEI: u8 = 6;
 const DISPLAY_ORIENTATION: usize = 47;
@@ -67,6 +67,7 @@ pub struct Statements {
     colours: Option<ColourStatement>,
     last_seen_orientation: Option<Orientation>,
     is_progressive: bool,
+    pub fields: Fields,
 }
 
 impl Statements {
@@ -74,10 +75,8 @@ impl Statements {
     pub fn update<'a>(&mut self, units: impl Iterator<Item = &'a [u8]>) -> bool {
         let (was_turned, old_colours) = (self.orientation.take().is_some(), self.colours);
         for unit in units {
-            if is_sequence_header(false, unit)
-                && let Ok(set) =
-                    SeqParameterSet::from_bits(RefNal::new(unit, &[], true).rbsp_bits())
-            {
+            self.fields.see_setup(unit);
+            if let Some(set) = sequence_parameters(unit) {
                 self.is_progressive = set.frame_mbs_flags == FrameMbsFlags::Frames;
                 let signal = set.vui_parameters.and_then(|it| it.video_signal_type);
                 self.colours = Some(match signal.map(|it| it.colour_description) {

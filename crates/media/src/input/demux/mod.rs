@@ -4,6 +4,7 @@
 mod byte_stream;
 mod damage;
 mod duration;
+mod fields;
 mod flv;
 mod flv_tag;
 mod flv_track;
