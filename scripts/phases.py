@@ -116,8 +116,9 @@ class Logs:
         for name, line in ((name, it) for name, text in texts.items() for it in text):
             if played := re.search(r"played slice=(\d+) late_p99_ms=(\S+)", line):
                 by_slice[int(played[1])], self.late_ms[name] = name, float(played[2])
-            elif homes := re.search(r"homes at (\d+) ms: (\[.*\])", line):
-                self.homes.append((int(homes[1]), json.loads(homes[2])))
+            elif homes := re.search(r"([\d.]+) camera \d+: Homes (.*)", line):
+                relays = [int(it) for it in re.findall(r"\d+", homes[2])]
+                self.homes.append((round(float(homes[1]) * 1000), relays))
             elif " TRACE {" in line:
                 self.viewers.append(json.loads(line[line.index("{") :]))
         for viewer in self.viewers:
