@@ -46,11 +46,14 @@ impl Remembered {
         let age = (now - self.since).max(dated_age - params().save_interval);
         if !self.is_lasting && age >= params().memory {
             let decisions = Arc::new(self.memory.decisions.lasting());
-            self.memory = Memory { decisions, ..Memory::default() };
+            // Either this machine has stood still or the date has jumped, and only the catalog can tell which.
+            let may_be_locked = self.memory.decisions.is_locked() && !decisions.is_locked();
+            let doubted_until = may_be_locked.then(|| self.since + params().memory);
+            self.memory = Memory { decisions, doubted_until, ..Memory::default() };
             self.is_lasting = true;
         }
-        let has_any = !self.memory.decisions.is_empty() || self.memory.finished.is_some();
-        has_any && now - self.since < params().lasting_memory
+        self.memory.doubted_until.take_if(|until| now >= *until);
+        self.memory.has_any() && now - self.since < params().lasting_memory
     }
 }
 
@@ -139,7 +142,7 @@ impl Calls {
     }
 
     pub fn remember(&mut self, call: CallName, memory: Memory, (since, date): (Time, WallTime)) {
-        if !memory.decisions.is_empty() || memory.finished.is_some() {
+        if memory.has_any() {
             self.remembered.insert(call, Remembered { memory, since, date, is_lasting: false });
         }
     }

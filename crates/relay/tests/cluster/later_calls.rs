@@ -293,3 +293,27 @@ fn a_cameras_ticket_outlasts_its_date_but_the_decisions_in_it_do_not() {
         assert_eq!(stranger.refusal(&world), refusal);
     }
 }
+
+#[test]
+fn with_the_catalog_down_a_jump_of_the_date_lets_no_stranger_past_a_lock_before_its_time() {
+    let (mut world, _) = guarded(2);
+    for node in 0..world.nodes.len() {
+        if !matches!(world.nodes[node], Node::Shard(..)) {
+            (world.nodes[node], world.wires.sender) = (Node::Dead, node);
+            world.wires.conns_of(node).into_iter().for_each(|conn| world.wires.close(conn));
+        }
+    }
+    world.run(200_000);
+    assert!(world.hall().is_empty(), "a relay still has the call");
+    let mut world = world.without_catalog();
+    world.keys.date_s.store(910, Ordering::Relaxed);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    for relay in 0..2 {
+        let stranger = knock(&mut world, relay, LINK);
+        world.run(5000);
+        assert!(!stranger.is_assigned(&world));
+    }
+    world.run(400_000);
+    assert!(knock(&mut world, 0, LINK).is_assigned(&world));
+}

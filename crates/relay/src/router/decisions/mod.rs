@@ -30,6 +30,14 @@ pub(crate) struct Memory {
     pub finished: Option<(Finish, Time)>,
     /// The last take whose finish this relay saw as it happened.
     pub seen_finishing: Option<TakeId>,
+    /// Until when a guide's lock may stand that has lapsed by the date alone.
+    pub doubted_until: Option<Time>,
+}
+
+impl Memory {
+    pub fn has_any(&self) -> bool {
+        !self.decisions.is_empty() || self.finished.is_some() || self.doubted_until.is_some()
+    }
 }
 
 pub(crate) struct DecisionKeeper {
@@ -52,7 +60,8 @@ pub(crate) struct DecisionKeeper {
 }
 
 impl DecisionKeeper {
-    pub fn new(now: Time, Memory { decisions, finished, seen_finishing }: Memory) -> Self {
+    pub fn new(now: Time, memory: Memory) -> Self {
+        let Memory { decisions, finished, seen_finishing, doubted_until } = memory;
         Self {
             clock: None,
             needs_census: false,
@@ -61,7 +70,7 @@ impl DecisionKeeper {
             clock_sent: now,
             confirmation: Confirmation::new(now, &decisions),
             hosting: Hosting::default(),
-            stored: Stored::default(),
+            stored: Stored { doubted_until, ..Stored::default() },
             runs: Runs { finished, seen_finishing, ..Runs::default() },
             decisions,
         }
@@ -69,7 +78,8 @@ impl DecisionKeeper {
 
     pub fn into_memory(self) -> Memory {
         let Runs { finished, seen_finishing, .. } = self.runs;
-        Memory { decisions: self.decisions, finished, seen_finishing }
+        let doubted_until = self.stored.doubted_until.filter(|_| !self.stored.is_informed);
+        Memory { decisions: self.decisions, finished, seen_finishing, doubted_until }
     }
 
     /// Whether a decision is not yet known to hold.

@@ -83,6 +83,8 @@ pub(super) struct Stored {
     pub has_answered: Option<bool>,
     /// Whether the catalog has ever answered, or else this node's copy of the calls has been read.
     pub is_informed: bool,
+    /// Until when that copy will not do, since it has no guide's lock and one may stand.
+    pub doubted_until: Option<Time>,
     /// Since when that copy has been known to hold a lock or an end.
     pub kept_since: Option<Time>,
     /// When the last request was made.

@@ -127,7 +127,7 @@ impl DecisionKeeper {
 
     /// Goes by this node's copy of the calls, unless the catalog answers soon. The copy may lag behind an opening.
     pub fn recall_kept(&mut self, call: &mut Call, cx: &mut Context<'_>) {
-        if self.stored.is_informed {
+        if self.stored.is_informed || self.stored.doubted_until > Some(cx.now) {
             return;
         }
         let Some(kept) = cx.shard.config.authority.kept_decisions(&call.name) else { return };
