@@ -49,7 +49,7 @@ panorelay_proto::params! {
         /// its media.
         move_interval: TimeDelta = TimeDelta::ms(4),
         /// The same for viewers who need only a standby, while the shard has CPU to spare.
-        standby_interval: TimeDelta = TimeDelta::ms(4),
+        standby_interval: TimeDelta = TimeDelta::ms(2),
         /// The size of the token bucket for a shard's requests for new standbys.
         move_burst: TimeDelta = TimeDelta::ms(200),
         /// The least interval at which a call's viewers are told to check their standbys, because some relay

@@ -108,9 +108,9 @@ fn a_shard_answers_all_who_ask_at_once_at_the_pace_that_handshakes_allow() {
     crowd.viewers.retain(|&(edge, _)| edge == RelayId(0));
     assert_eq!(crowd.ask((1, 1), 1100).len(), 270);
     crowd.run(3000);
-    // A shard answers one in 4 ms.
+    // A shard answers one in 2 ms.
     let answered = crowd.try_to_ask((1, 1), 400).iter().flatten().count();
-    assert!((75..=125).contains(&answered), "{answered}");
+    assert!((200..=250).contains(&answered), "{answered}");
 }
 
 #[test]
