@@ -1,7 +1,7 @@
 //! Of two stores that both have a cluster's catalog, the one that was chosen last is in force.
 //!
 //! A move leaves the former store as it was, and a node whose settings were forgotten would go on using it. Such a
-//! node learns of the later choice from another, and marks its own store as abandoned, which shuts all nodes out.
+//! node learns from most relays that they use one which was restored later, and marks its own store as abandoned, which shuts all nodes out.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ pub const KEY: &str = "choice";
 /// The value of [`KEY`]. Its dates are in milliseconds since 1970.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Choice {
-    /// When this store was last restored or moved to.
+    /// When this store was last restored. No node dates a store, since it may have come there by a wrong setting.
     pub chosen_ms: u64,
     /// When another was, as far as a node of this one has heard.
     pub other_ms: u64,

@@ -65,8 +65,12 @@ fn a_notes_deletion_is_marked_again_though_the_archive_has_its_tombstone() {
     marks_after(&mut cluster, 10.0);
     cluster.relays[2].catalog.delete(cluster.now, take.key(), Extent::Visit, None);
     cluster.run(2.0);
+    let tombstone = cluster.archive.as_ref().unwrap()[&take.key()].clone();
+    assert!(tombstone.archived.erased);
+    // A disk that has yet to hear of it would have it marked too.
     for stored in cluster.relays.iter_mut().flat_map(|it| it.disk.takes.values_mut()) {
-        stored.manifest.archived.erased = true;
+        stored.manifest.merge(&tombstone);
+        stored.frames = Default::default();
     }
     cluster.lose_store();
     let marked = marks_after(&mut cluster, 30.0).into_iter().map(|it| (it.call, it.take));

@@ -74,7 +74,6 @@ pub fn admit(
     };
     if let Some(stamp) = &moved_from {
         ensure_unused(stamp, location, &store, peers)?;
-        founding::choose(&store).context("cannot write to the catalog")?;
     }
     let gate = Gate::new(Err("it has yet to answer".into()));
     let mut keeper = Keeper {

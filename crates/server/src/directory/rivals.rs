@@ -66,7 +66,7 @@ pub async fn rivals(
 }
 
 impl Directory {
-    /// Runs for ever. If relays have moved to another catalog, it shuts all nodes out of this one.
+    /// Runs for ever. If most relays have moved to another catalog, it shuts all nodes out of this one.
     pub async fn watch_rivals(self: Arc<Self>, trust: Trust, duty: Duty) -> Infallible {
         let mut rounds = 0;
         loop {
@@ -82,13 +82,21 @@ impl Directory {
         }
     }
 
-    async fn yield_to(&self, relays: &[Member], trust: &Trust) -> io::Result<()> {
-        for (relay, rival) in rivals(&self.store, relays, (&self.keys, trust)).await? {
-            tracing::error!(%relay, "that relay uses another catalog: give all nodes the same");
-            let read = stored::transact(&self.store, Overview::ops()).await?;
-            if let Some(ops) = Overview::read(read).map_err(io::Error::other)?.abandon_for(&rival) {
-                stored::transact(&self.store, ops).await?;
-            }
+    async fn yield_to(&self, some: &[Member], trust: &Trust) -> io::Result<()> {
+        let Some((relay, rival)) = rivals(&self.store, some, (&self.keys, trust)).await?.pop()
+        else {
+            return Ok(());
+        };
+        tracing::error!(%relay, "that relay uses another catalog: give all nodes the same");
+        let read = stored::transact(&self.store, Overview::ops()).await?;
+        let Some(ops) = Overview::read(read).map_err(io::Error::other)?.abandon_for(&rival) else {
+            return Ok(());
+        };
+        // A few relays may be on a store that was restored for a drill, or for a move that was called off.
+        let all = self.relays();
+        let moved = rivals(&self.store, &all, (&self.keys, trust)).await?;
+        if 2 * moved.iter().filter(|it| it.1.chosen_ms == rival.chosen_ms).count() > all.len() {
+            stored::transact(&self.store, ops).await?;
         }
         Ok(())
     }

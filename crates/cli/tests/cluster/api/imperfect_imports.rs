@@ -87,8 +87,9 @@ fn the_rest_of_a_take_that_had_expired_is_imported_whole() {
     let camera = "publish --call tour --synthetic walk --grid 4x2 --top-mbps 0.5 --record";
     assert!(service.start(&format!("{camera} --duration-s 12"), &service.token).succeeds());
     let (whole, frames) = service.fetched("tour").remove(0);
-    // Its first frames are there only for the chains of later ones, and may be of any temporal layer.
-    for first in 92..96 {
+    // Its first frame is there only for one tile's keyframe, and the chains of its other tiles are gone.
+    let has_keyframe = |record: &Record| matches!(record, Record::Frame(it) if it.units.iter().any(|unit| unit.header.parent.is_none()));
+    for first in (92..frames.len()).filter(|&it| has_keyframe(&frames[it])).take(3) {
         let (mut chains, frames) = (panorelay_reader::Chains::default(), frames[first..].to_vec());
         let broken = frames.iter().filter_map(|record| match record {
             Record::Frame(it) => (!chains.add(it, &whole)).then_some(it.frame),

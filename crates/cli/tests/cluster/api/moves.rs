@@ -77,3 +77,25 @@ fn an_ingest_that_is_left_on_the_former_catalog_obeys_a_key_that_is_replaced_in_
     let pushing = camera(PATTERN, &format!("{url}/{}", text(&call["stream_key"])));
     assert!(complaint(pushing).contains("the stream key is wrong"));
 }
+
+#[test]
+fn a_relay_that_starts_first_on_the_wrong_catalog_does_not_shut_the_others_out() {
+    for is_move_called_off in [false, true] {
+        let (mut service, new) = about_to_move();
+        let Service { cluster, etcd: old, .. } = &mut service;
+        let (right, wrong) = if is_move_called_off { (&*old, &new) } else { (&new, &*old) };
+        for etcds in [[right; 3], [wrong, right, right]] {
+            (0..3).for_each(|relay| cluster.kill(relay).unwrap());
+            (0..3).for_each(|relay| restart_on(cluster, relay, etcds[relay]).unwrap());
+        }
+        // One that has asked twice has finished with its first answer.
+        let has_compared = |relay| cluster.log(relay).matches("uses another catalog").count() > 1;
+        eventually("they have compared their catalogs", || match is_move_called_off {
+            true => (1..3).all(has_compared),
+            false => cluster.log(0).contains("has moved to another catalog"),
+        });
+        cluster.kill(0).unwrap();
+        restart_on(cluster, 0, right).unwrap();
+        service.ask(0, "POST calls", json!({ "name": "site" }));
+    }
+}

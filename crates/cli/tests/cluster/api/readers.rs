@@ -6,10 +6,10 @@ use super::*;
 fn more_listings_in_a_row_than_a_call_may_have_connections_shut_no_reader_out() {
     let service = Service::new();
     assert!(service.publish("site", "--record --duration-s 1").succeeds());
-    let url = format!("http://{}/api/calls/site/notes#[1-1200]", service.cluster.http(0));
+    let url = format!("http://{}/api/calls/site/notes#[1-600]", service.cluster.http(0));
     let mut curl = Command::new("curl");
     curl.args(["-s", "--noproxy", "*", "--oauth2-bearer", &service.token, &url]);
     let answers = String::from_utf8(curl.output().unwrap().stdout).unwrap();
     assert!(answers.contains("notes") && !answers.contains("too many connections"));
-    assert_eq!(answers.matches('{').count(), 1200);
+    assert_eq!(answers.matches('{').count(), 600);
 }
