@@ -4,6 +4,7 @@
 //! its course from that. A stop that the viewer names, or that the `crowd` shows, takes its place.
 
 mod crowd;
+mod jumps;
 mod motion;
 mod network;
 
@@ -15,6 +16,7 @@ use panorelay_proto::wire::{Stop, View};
 
 use self::crowd::TurnEnd;
 pub use self::crowd::{CommonTarget, Target};
+use self::jumps::Jumps;
 use self::motion::{BLUR_DEG_S, MOVING_DEG_S, Motion};
 use self::network::{AHEAD_S, Course, Expectation};
 use super::params::params;
@@ -115,11 +117,23 @@ impl Forecast {
     }
 }
 
+/// What is remembered of a view's samples.
+#[derive(Clone, Copy, Debug, Default)]
+struct Past {
+    motion: Motion,
+    /// For how much longer the viewer counts as turning fast, and as jumpy.
+    turning_for: TimeDelta,
+    jumpy_for: TimeDelta,
+    /// For how much longer its last moment above the speed of a blur is remembered.
+    blurred_for: TimeDelta,
+}
+
 /// Follows one viewer's reports.
 #[derive(Debug, Default)]
 pub struct Predictor {
     view: View,
-    motion: Motion,
+    past: Past,
+    jumps: Jumps<Past>,
     speed_deg_s: f32,
     /// The same without a sensor's noise, and so a little out of date.
     smooth_deg_s: f32,
@@ -127,11 +141,6 @@ pub struct Predictor {
     course: Option<Course>,
     /// The time between the last two views, until the crowd has counted it.
     step_s: f32,
-    /// For how much longer the viewer counts as turning fast, and as jumpy.
-    turning_for: TimeDelta,
-    jumpy_for: TimeDelta,
-    /// For how much longer its last moment above the speed of a blur is remembered.
-    blurred_for: TimeDelta,
     is_device_bound: bool,
     target: Option<Target>,
 }
@@ -149,23 +158,30 @@ impl Predictor {
             return;
         }
         (self.step_s, self.course) = (elapsed.as_secs() as f32, None);
-        self.motion.observe(&before, &view, self.step_s);
-        let [reported, smooth] =
-            [view.velocity_deg_s, self.motion.smooth_velocity()].map(|it| view.gaze.length_deg(it));
+        let has_jumped = self.jumps.remove(&before, &mut self.view, &mut self.past);
+        let view = self.view;
+        let moved_from = if has_jumped { &view } else { &before };
+        self.past.motion.observe(moved_from, &view, self.step_s);
+        let [reported, smooth] = [view.velocity_deg_s, self.past.motion.smooth_velocity()]
+            .map(|it| view.gaze.length_deg(it));
         self.speed_deg_s = if reported > MOVING_DEG_S { reported } else { reported.min(smooth) };
         self.smooth_deg_s = smooth;
         let renew = |left: TimeDelta, above_deg_s, span| match reported > above_deg_s {
             true => span,
             false => (left - elapsed).max(TimeDelta::ZERO),
         };
-        self.turning_for = renew(self.turning_for, BLUR_DEG_S, FAST_TURN);
-        self.blurred_for = renew(self.blurred_for, BLUR_DEG_S, JUMP_MEMORY);
-        self.jumpy_for = renew(self.jumpy_for, 2.0 * BLUR_DEG_S, JUMP_MEMORY);
+        self.past.turning_for = renew(self.past.turning_for, BLUR_DEG_S, FAST_TURN);
+        self.past.blurred_for = renew(self.past.blurred_for, BLUR_DEG_S, JUMP_MEMORY);
+        self.past.jumpy_for = renew(self.past.jumpy_for, 2.0 * BLUR_DEG_S, JUMP_MEMORY);
+        if has_jumped {
+            // The viewer has a new view to make out, as after a turn. But nothing says that more will follow.
+            self.past.blurred_for = JUMP_MEMORY;
+        }
     }
 
     /// Tells the call's other viewers where a fast turn will end, and learns where theirs do.
     pub fn share_target(&mut self, now: Time, common: &mut CommonTarget) {
-        let end = (self.turning_for > TimeDelta::ZERO && self.view.stop.is_none())
+        let end = (self.past.turning_for > TimeDelta::ZERO && self.view.stop.is_none())
             .then(|| self.turn_end());
         let target = common.note(now, std::mem::take(&mut self.step_s), end);
         self.target = target.filter(|it| it.chance >= 2.0 * params().least_chance);
@@ -219,11 +235,11 @@ impl Predictor {
         Forecast {
             estimates,
             later,
-            calm_s: (JUMP_MEMORY - self.blurred_for + lead).as_secs() as f32,
+            calm_s: (JUMP_MEMORY - self.past.blurred_for + lead).as_secs() as f32,
             speed_deg_s: self.speed_deg_s,
-            is_jumpy: self.jumpy_for > TimeDelta::ZERO,
+            is_jumpy: self.past.jumpy_for > TimeDelta::ZERO,
             is_device_bound: self.is_device_bound,
-            activity_deg_s: self.motion.activity_deg_s(),
+            activity_deg_s: self.past.motion.activity_deg_s(),
             target: self.target,
         }
     }
@@ -243,7 +259,7 @@ impl Predictor {
     }
 
     fn learned(&mut self, lead_s: f32, after_s: f32) -> Estimate {
-        let Self { motion, view, course, .. } = self;
+        let Self { past: Past { motion, .. }, view, course, .. } = self;
         let course = course.get_or_insert_with(|| Course::new(&motion.inputs(view), motion.side()));
         let expected = course.at(lead_s + after_s);
         let least = params().stray_deg_s * (lead_s + after_s);

@@ -27,7 +27,7 @@ struct Movement {
 }
 
 /// The recent motion of one view, in yaw and pitch.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Motion {
     velocities: [[f32; 2]; 5],
     speeds: [f32; 2],

@@ -137,3 +137,73 @@ fn a_drag_is_followed_less_far_for_a_device_that_is_slower_than_its_link() {
     });
     assert!(bound.gaze.yaw_deg < free.gaze.yaw_deg && bound.spread_deg[0] < free.spread_deg[0]);
 }
+
+/// Each forecast for a crowd of `count` whose trackers all give these yaws at 60 Hz, as a viewer reports them.
+fn tracked(count: usize, yaws_deg: impl Iterator<Item = f32>) -> Vec<Forecast> {
+    let mut viewers = Vec::from_iter((0..count).map(|_| Predictor::default()));
+    let (mut common, mut last) = (CommonTarget::default(), View::default());
+    let follow = |(sample, yaw_deg): (i64, f32)| {
+        let (mut next, [smoothed, _]) = (view(sample, |_| yaw_deg), last.velocity_deg_s);
+        let speed = wrap_deg(yaw_deg - last.gaze.yaw_deg) * 60.0;
+        next.velocity_deg_s[0] = smoothed + (speed - smoothed) * 5.0 / 6.0;
+        last = next;
+        for predictor in &mut viewers {
+            predictor.observe(next);
+            predictor.share_target(next.at, &mut common);
+        }
+        viewers[0].forecast(TimeDelta::ms(40))
+    };
+    (0..).zip(yaws_deg).map(follow).collect()
+}
+
+/// The yaws of a view that drifts at this speed for two seconds, and has these `steps` added after one.
+fn with_steps(deg_s: f32, steps: &[f32]) -> impl Iterator<Item = f32> {
+    (0..120usize).map(move |sample| {
+        deg_s * sample as f32 / 60.0 + steps.iter().take(sample.saturating_sub(59)).sum::<f32>()
+    })
+}
+
+#[test]
+fn a_trackers_jump_leaves_the_forecast_as_it_was_whether_the_view_stays_or_comes_back() {
+    let jumps: [&[f32]; 7] = [
+        &[12.0],
+        &[-120.0],
+        &[20.0, 50.0],
+        &[70.0, 9.0],
+        &[15.0, -15.0],
+        &[-160.0, 160.0],
+        &[18.0, 24.0, -42.0],
+    ];
+    for (steps, deg_s) in jumps.into_iter().flat_map(|it| [(it, 0.0), (it, 30.0)]) {
+        let [calm, jumped] = [&[], steps].map(|steps| tracked(1, with_steps(deg_s, steps)));
+        for (calm, jumped) in calm.iter().zip(&jumped).skip(60 + steps.len()) {
+            let [expected, found] = [calm, jumped].map(|it| it.estimates[2].gaze.yaw_deg);
+            let error_deg = wrap_deg(found - expected - steps.iter().sum::<f32>());
+            assert!(error_deg.abs() < 1.0, "{steps:?} at {deg_s}: {error_deg}");
+            assert!(!jumped.is_jumpy && jumped.estimates[0].dwell > 0.9, "{steps:?} at {deg_s}");
+        }
+    }
+}
+
+#[test]
+fn a_far_jump_is_not_extrapolated_even_for_one_sample_and_its_view_counts_as_new() {
+    let forecast = tracked(1, with_steps(0.0, &[90.0]))[60];
+    assert!(forecast.estimates.iter().all(|it| (it.gaze.yaw_deg - 90.0).abs() < 1.0));
+    assert!(forecast.calm_s < 0.05, "{}", forecast.calm_s);
+}
+
+#[test]
+fn trackers_that_glitch_together_give_the_crowd_no_target() {
+    let forecasts = tracked(8, with_steps(0.0, &[100.0, -100.0]));
+    assert!(forecasts.iter().all(|it| it.target.is_none()));
+}
+
+#[test]
+fn a_drag_is_a_turn_from_its_first_sample_and_one_too_fast_to_believe_from_its_fifth() {
+    for (step_deg, first) in [(12.0, 0), (30.0, 4)] {
+        let forecasts = tracked(1, with_steps(0.0, &[step_deg; 8]));
+        let is_turning = |it: &Forecast| it.is_jumpy && it.speed_deg_s > 45.0 * step_deg;
+        assert!(forecasts[60 + first..68].iter().all(is_turning), "{step_deg}");
+        assert!(forecasts[119].is_jumpy);
+    }
+}
