@@ -60,14 +60,25 @@ pub struct Step {
     pub size: u32,
 }
 
+/// A whole chain, summed up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainSum {
+    /// The frame at which it begins.
+    pub keyframe: Frame,
+    /// The bytes of all its units.
+    pub bytes: u32,
+}
+
 /// A cached unit, with a copy of its [`Step`] inline. Chains are walked for every viewer and frame,
-/// and four of these share a CPU cache line, where following each unit's pointer would miss.
+/// and several of these share a CPU cache line, where following each unit's pointer would miss.
 #[derive(Clone, Debug)]
 struct CachedUnit {
     unit: Arc<Unit>,
     size: u32,
     /// The distance to the unit's parent, in frames; 0 for a keyframe.
     back: Frame,
+    /// It has no bytes if an ancestor was missing when the unit came.
+    chain: ChainSum,
 }
 
 /// One track's units, by frame. Units arrive out of order, so there may be holes.
@@ -88,6 +99,8 @@ struct TrackBuffer {
     refresh: Frame,
     /// The frames between a keyframe and a refresh frame, until no viewer can show them any more.
     bypassed: Option<Range<Frame>>,
+    /// No unit from this frame on has been dropped.
+    unbroken_from: Frame,
 }
 
 /// A GOP cache: each track of a take, back to the keyframe before the oldest frame that any viewer
@@ -301,11 +314,11 @@ impl Cache {
         (id.frame >= self.visible_from.get()).then_some(&held.unit)
     }
 
-    /// Asks the processor for the [`Step`]s of a track's newest frames: two lines of its cache.
+    /// Asks the processor for the [`Step`]s of a track's newest frames: three lines of its cache.
     #[inline]
     pub fn prefetch_newest(&self, track: Track) {
         let Some(TrackBuffer { units, .. }) = self.buffers.get(track.index()) else { return };
-        for back in [1, 5] {
+        for back in [1, 4, 6] {
             units.get(units.len().wrapping_sub(back)).into_iter().for_each(prefetch);
         }
     }
@@ -313,15 +326,37 @@ impl Cache {
     /// A unit's chain, newest first, as [`Step`]s. Unlike [`Self::chain`], it does not touch the
     /// units. A chain that is longer than its take allows ends early, like one that is not all held.
     pub fn steps(&self, id: UnitId) -> impl Iterator<Item = Step> {
-        let (buffer, mut next) = (self.buffers.get(id.track.index()), Some(id.frame));
+        let mut next = Some(id.frame);
         std::iter::from_fn(move || {
-            let frame = next.filter(|&frame| frame >= self.visible_from.get())?;
-            self.walked.set(self.walked.get() + 1);
-            let &CachedUnit { size, back, .. } = buffer?.get(frame)?;
-            next = (back > 0).then(|| frame - back);
-            Some(Step { id: UnitId { frame, ..id }, parent: next, size })
+            self.step(UnitId { frame: next?, ..id }).inspect(|step| next = step.parent)
         })
         .take(self.take.chain_frames() as usize + 1)
+    }
+
+    /// The first of a unit's [`Self::steps`].
+    #[inline]
+    pub fn step(&self, id: UnitId) -> Option<Step> {
+        let &CachedUnit { size, back, .. } = self.visit(id)?;
+        Some(Step { id, parent: (back > 0).then(|| id.frame - back), size })
+    }
+
+    /// What a unit's [`Self::steps`] add up to, without taking them. None if that is not known, or if
+    /// they may end early.
+    #[inline]
+    pub fn chain_sum(&self, id: UnitId) -> Option<ChainSum> {
+        let (chain, buffer) = (self.visit(id)?.chain, &self.buffers[id.track.index()]);
+        let oldest = id.frame.saturating_sub(self.take.chain_frames()).max(self.visible_from.get());
+        (chain.bytes > 0 && chain.keyframe >= oldest.max(buffer.unbroken_from)).then_some(chain)
+    }
+
+    /// Looks a unit up, and counts that as a step.
+    #[inline]
+    fn visit(&self, id: UnitId) -> Option<&CachedUnit> {
+        if id.frame < self.visible_from.get() {
+            return None;
+        }
+        self.walked.set(self.walked.get() + 1);
+        self.buffers.get(id.track.index())?.get(id.frame)
     }
 
     /// How many steps along chains have ever been taken, as a measure of work.
@@ -387,6 +422,7 @@ impl Cache {
 }
 
 impl TrackBuffer {
+    #[inline]
     fn get(&self, frame: Frame) -> Option<&CachedUnit> {
         self.units.get(frame.checked_sub(self.first)? as usize)?.as_ref()
     }
@@ -408,7 +444,12 @@ impl TrackBuffer {
         }
         let index = (frame - self.first) as usize;
         let back = parent.map_or(0, |parent| frame.saturating_sub(parent));
-        let cached = Some(CachedUnit { unit, size, back });
+        let chain = match self.get(frame - back).map(|parent| parent.chain) {
+            _ if back == 0 => ChainSum { keyframe: frame, bytes: size },
+            Some(it) if it.bytes > 0 => ChainSum { bytes: it.bytes.saturating_add(size), ..it },
+            _ => ChainSum { keyframe: frame, bytes: 0 },
+        };
+        let cached = Some(CachedUnit { unit, size, back, chain });
         match self.units.get_mut(index) {
             Some(Some(_)) => return false,
             Some(hole) => *hole = cached,
@@ -448,11 +489,15 @@ impl TrackBuffer {
         let keep_from = keyframe.max(incoming.saturating_sub(MAX_FRAMES - 1));
         let surplus = (keep_from.saturating_sub(self.first) as usize).min(self.units.len());
         self.first += surplus as Frame;
+        if surplus > 0 {
+            self.unbroken_from = self.unbroken_from.max(self.first);
+        }
         self.units.range(..surplus).flatten().for_each(|it| prefetch(&it.unit.header));
         let freed: usize = self.units.drain(..surplus).flatten().map(|it| it.size as usize).sum();
         let Some(bypassed) = self.bypassed.take_if(|it| it.end <= oldest_shown) else {
             return freed;
         };
+        self.unbroken_from = self.unbroken_from.max(bypassed.end);
         let places = self.units.iter_mut().zip(self.first..).filter(|it| bypassed.contains(&it.1));
         freed + places.filter_map(|it| it.0.take()).map(|it| it.size as usize).sum::<usize>()
     }
@@ -500,6 +545,34 @@ mod tests {
             [cache.keyframes(Track(5)), cache.entry_points(Track(5))],
             [[0, 450], [388, 420]]
         );
+    }
+
+    #[test]
+    fn a_chains_sum_is_that_of_its_steps_however_units_come_and_go() {
+        let mut summed = 0;
+        for seed in 0..40 {
+            let random = &mut fastrand::Rng::with_seed(seed);
+            let unit = if seed % 2 == 0 { sample::unit } else { sample::still_unit };
+            let mut cache = Cache::new(sample::take());
+            let mut frames = Vec::from_iter((0..200).filter(|_| random.u8(..50) > 0));
+            frames.chunks_mut(1 + seed as usize % 3).for_each(|near| random.shuffle(near));
+            for newest in frames {
+                cache.insert(Arc::new(sample::unit(Track::BASE, newest)));
+                cache.insert(Arc::new(unit(Track(5), newest)));
+                let id = UnitId { track: Track(5), frame: random.u32(newest / 2..=newest) };
+                cache.starting_at(random.u32(..=newest) / 2, |cache| {
+                    let Some(sum) = cache.chain_sum(id) else { return };
+                    let bytes = cache.steps(id).map(|step| step.size).sum();
+                    let oldest = cache.steps(id).last().filter(|step| step.parent.is_none());
+                    assert_eq!(
+                        oldest.map(|it| ChainSum { keyframe: it.id.frame, bytes }),
+                        Some(sum)
+                    );
+                    summed += 1;
+                });
+            }
+        }
+        assert!(summed > 1000, "{summed}");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What a viewer has been sent.
 
 use panorelay_cc::Run;
-use panorelay_proto::cache::{Cache, Step};
+use panorelay_proto::cache::{Cache, ChainSum, Step};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Frame, Level, Track, UnitId};
@@ -57,8 +57,25 @@ impl SendHistory {
     /// The bytes still to be sent before a unit can be decoded.
     pub fn lacking_bytes(&self, id: UnitId, cache: &Cache) -> usize {
         let pending = self.pending(id.track).filter(|run| run.unit.frame <= id.frame);
-        let unsent = self.unsent(id, cache).map(|step| step.size);
-        unsent.chain(pending.map(|run| run.len)).map(|len| len as usize).sum()
+        self.unsent_bytes(id, cache) as usize + pending.map(|run| run.len as usize).sum::<usize>()
+    }
+
+    /// The bytes of [`Self::unsent`]. Of most chains a viewer has all, nothing or only the keyframe, and
+    /// those are not walked.
+    pub fn unsent_bytes(&self, id: UnitId, cache: &Cache) -> u32 {
+        if self.has(id) {
+            return 0;
+        }
+        let summed = || {
+            let ChainSum { keyframe, bytes } = cache.chain_sum(id)?;
+            let before = !u64::MAX.checked_shl(id.frame - keyframe)?;
+            match self.window(id.track, keyframe) & before {
+                0 => Some(bytes),
+                1 => Some(bytes - cache.step(UnitId { frame: keyframe, ..id })?.size),
+                _ => None,
+            }
+        };
+        summed().unwrap_or_else(|| self.unsent(id, cache).map(|step| step.size).sum())
     }
 
     pub fn mark(&mut self, id: UnitId) {
@@ -263,6 +280,31 @@ mod tests {
         let unsent =
             Vec::from_iter(history.unsent(base(53), &sample::cache(53)).map(|it| it.id.frame));
         assert_eq!(unsent, [53, 52, 48]);
+    }
+
+    #[test]
+    fn the_unsent_bytes_are_those_of_the_unsent_units_whatever_has_been_sent() {
+        let (cache, random) = (sample::cache(100), &mut fastrand::Rng::with_seed(1));
+        let id = |frame| UnitId { track: Track(5), frame };
+        for _ in 0..500 {
+            let mut history = SendHistory::new(6);
+            (0..random.u8(..4)).for_each(|_| history.mark(id(4 * random.u32(15..26))));
+            for id in (60..105).map(id) {
+                let walked: u32 = history.unsent(id, &cache).map(|step| step.size).sum();
+                assert_eq!(history.unsent_bytes(id, &cache), walked, "{id:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_chain_of_which_at_most_the_keyframe_was_sent_is_not_walked() {
+        let (cache, id) = (sample::cache(100), |frame| UnitId { track: Track(5), frame });
+        let mut history = SendHistory::new(6);
+        history.unsent_bytes(id(95), &cache);
+        assert_eq!(cache.walked(), 1);
+        history.mark(id(64));
+        history.unsent_bytes(id(95), &cache);
+        assert_eq!(cache.walked(), 3);
     }
 
     #[test]

@@ -67,9 +67,7 @@ impl Demand {
     fn add_known(&mut self, track: Track, end: Frame, slots: &Slots, it: &Situation<'_>) -> f32 {
         let first = slots.all().start;
         let sent = it.history.window(track, first);
-        let lacking = |frame| {
-            it.history.unsent(UnitId { track, frame }, it.cache).map(|step| step.size).sum::<u32>()
-        };
+        let lacking = |frame| it.history.unsent_bytes(UnitId { track, frame }, it.cache);
         let (mut chains, mut slot, mut walked) = ([0; KNOWN_FRAMES], 0, (Frame::MAX, 0));
         for frame in first..end.min(slots.all().end) {
             let place = (frame - first) as usize;
@@ -77,7 +75,7 @@ impl Demand {
             if sent >> place & 1 == 1 {
                 continue;
             }
-            let Some(step) = it.cache.steps(UnitId { track, frame }).next() else { continue };
+            let Some(step) = it.cache.step(UnitId { track, frame }) else { continue };
             let ancestors = match step.parent {
                 None => 0,
                 Some(parent) if parent >= first => chains[(parent - first) as usize],
