@@ -73,37 +73,39 @@ impl Capacity {
         std::array::from_fn(|slot| self.limits[2][slot] - loads[slot])
     }
 
-    /// The cost of each of four loads by a slot.
-    pub fn cost(&self, slot: usize, loads: Vec4) -> Vec4 {
-        self.cost_by(loads, |series| Vec4::splat(series[slot]))
+    /// The cost of each of four `loads` by a slot, `beside` that of the other tiles.
+    #[inline(always)]
+    pub fn cost(&self, slot: usize, loads: Vec4, beside: f32) -> Vec4 {
+        let part = |part: usize| {
+            let excess = loads + (beside - self.limits[part][slot]);
+            excess.max(Vec4::ZERO) * (excess * self.costs[part][slot])
+        };
+        part(0) + part(1) + part(2)
     }
 
-    /// The cost of the load by each slot.
-    pub fn costs(&self, loads: &Series) -> Series {
-        let mut costs = [0.0; SLOTS];
+    /// The cost of the load by each slot, summed.
+    pub fn total(&self, loads: &Series) -> f32 {
+        let mut sums = Vec4::ZERO;
         for first in (0..SLOTS).step_by(4) {
             let four = |series: &Series| Vec4::from_slice(&series[first..]);
-            self.cost_by(four(loads), four).write_to_slice(&mut costs[first..]);
+            let part = |part: usize| {
+                let excess = (four(loads) - four(&self.limits[part])).max(Vec4::ZERO);
+                excess * excess * four(&self.costs[part])
+            };
+            sums += part(0) + part(1) + part(2);
         }
-        costs
+        sums.element_sum()
     }
 
-    /// The cost of four loads, whose slots `pick` takes out of a series.
-    fn cost_by(&self, loads: Vec4, pick: impl Fn(&Series) -> Vec4) -> Vec4 {
-        let [risk, deep, wall] = [0, 1, 2].map(|part| {
-            let excess = (loads - pick(&self.limits[part])).max(Vec4::ZERO);
-            excess * excess * pick(&self.costs[part])
-        });
-        risk + deep + wall
-    }
-
-    /// What a little more would cost that is due by each slot, beside these `loads`.
-    pub fn prices(&self, loads: &Series) -> Series {
-        let mut prices = [0.0; SLOTS];
-        for (limits, costs) in self.limits.iter().zip(&self.costs) {
-            for slot in 0..SLOTS {
-                prices[slot] += 2.0 * (loads[slot] - limits[slot]).max(0.0) * costs[slot];
-            }
+    /// What a little more would cost that is due by each slot, or after the last, beside these `loads`.
+    pub fn prices(&self, loads: &Series) -> [f32; SLOTS + 1] {
+        let mut prices = [0.0; SLOTS + 1];
+        for first in (0..SLOTS).step_by(4) {
+            let four = |series: &Series| Vec4::from_slice(&series[first..]);
+            let part = |part: usize| {
+                (four(loads) - four(&self.limits[part])).max(Vec4::ZERO) * four(&self.costs[part])
+            };
+            (2.0 * (part(0) + part(1) + part(2))).write_to_slice(&mut prices[first..]);
         }
         let mut sum = params().price;
         for price in prices.iter_mut().rev() {

@@ -16,8 +16,9 @@ pub type Series = [f32; SLOTS];
 
 #[derive(Clone, Debug)]
 pub struct Slots {
-    starts: [Frame; SLOTS + 1],
-    /// Where each begins and the last one ends, as in [`Self::offset`].
+    /// Where each begins and the last one ends.
+    pub starts: [Frame; SLOTS + 1],
+    /// The same as in [`Self::offset`].
     pub offsets: [f32; SLOTS + 1],
     /// How long each is on the screen, in seconds.
     pub lasts_s: Series,

@@ -73,7 +73,14 @@ fn layer<const N: usize>(inputs: &[f32], weights: &mut &[f32]) -> [f32; N] {
     let rows = weights.as_chunks::<N>().0;
     *weights = &weights[(inputs.len() + 1) * N..];
     let mut sums = rows[inputs.len()];
-    for (input, row) in inputs.iter().zip(rows) {
+    // Many hidden units are off. They are left out without a branch, since no processor predicts which.
+    let (mut active, mut count) = ([0; HIDDEN], 0);
+    for (place, &input) in inputs.iter().enumerate() {
+        active[count] = place as u8;
+        count += usize::from(input != 0.0);
+    }
+    for place in active[..count].iter().map(|&place| usize::from(place)) {
+        let (input, row) = (inputs[place], &rows[place]);
         for index in 0..N {
             sums[index] += input * row[index];
         }
