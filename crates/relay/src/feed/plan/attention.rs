@@ -159,22 +159,18 @@ impl TilePoints {
                     it.share[2] = it.share[2].max(share);
                 }
             }
-            let shares = |[in_focus, in_view]: [f32; 2]| Shares {
-                focus: in_focus / outline.focus_solid_angle,
-                view: in_view / outline.view_solid_angle,
-            };
-            if let Some(lens) = &later {
-                let coarse = &self.points[patch.points[1].clone()];
-                it.later = shares(lens.weigh(coarse, SPACINGS_DEG[1], &outline));
-            }
-            if let Some(lens) = &target
-                && let Some([_, in_focus, in_view]) = lens.measure(patch, &self.points, &outline)
-            {
-                it.target = shares([in_focus, in_view]);
-            }
+            [it.later, it.target] = [&later, &target].map(|lens| {
+                let measured =
+                    lens.as_ref().and_then(|it| it.measure(patch, &self.points, &outline));
+                measured.map_or(Shares::default(), |[_, in_focus, in_view]| Shares {
+                    focus: in_focus / outline.focus_solid_angle,
+                    view: in_view / outline.view_solid_angle,
+                })
+            });
             let far = it.later.view.max(it.target.view);
+            // A later plan can still fetch what is seen later, so that counts half.
             let seen_later = far * outline.view_solid_angle / patch.solid_angle;
-            let mut chances = it.look.into_iter().chain(it.seen).chain([seen_later]);
+            let mut chances = it.look.into_iter().chain(it.seen).chain([seen_later / 2.0]);
             chances.any(|chance| chance > params().least_chance / 2.0).then_some(it)
         })
     }
@@ -308,6 +304,18 @@ mod tests {
                 let sum: f32 = attention.iter().map(|it| it.share[0]).sum();
                 assert!((0.9..1.1).contains(&sum), "{layout:?} {fov_deg:?}: {sum}");
             }
+        }
+    }
+
+    #[test]
+    fn tiles_far_beyond_the_later_view_are_left_out() {
+        let now = Estimate { dwell: 1.0, ..Estimate::default() };
+        let later = Estimate { spread_deg: [16.0, 4.0], ..now };
+        let forecast = Forecast { estimates: [now; 3], later, ..Forecast::default() };
+        let points = TilePoints::shared(Layout::grid(Projection::Erp, 12, 6));
+        for it in points.attend(&forecast, [90, 90], true) {
+            let middle = points.patches[it.tile.index()].middle;
+            assert!(middle.yaw_deg.abs() < 100.0 || middle.pitch_deg.abs() > 60.0, "{middle:?}");
         }
     }
 

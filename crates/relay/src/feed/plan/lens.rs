@@ -160,7 +160,7 @@ impl Lens {
     }
 
     /// The solid angles of these points that are expected in the focus and in the viewport.
-    pub fn weigh(&self, points: &[[Vec4; 4]], spacing_deg: f32, outline: &Outline) -> [f32; 2] {
+    fn weigh(&self, points: &[[Vec4; 4]], spacing_deg: f32, outline: &Outline) -> [f32; 2] {
         let least = (spacing_deg * LEAST_SPREAD).to_radians().powi(2);
         let [wide, tall] = outline.edges;
         let (mut in_focus, mut in_view) = (Vec4::ZERO, Vec4::ZERO);

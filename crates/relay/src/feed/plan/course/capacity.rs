@@ -34,7 +34,8 @@ impl Capacity {
         let trusted = between(link.lasting[0], link.lasting[1], erratic * erratic) / 8.0;
         let lasting = (trusted.min(bandwidth) * fill).min(cap * planner().share_keep);
         let byte_s = 1.0 / present.min(budget).max(1.0);
-        let buffered = present * (slots.newest_due_s - params.margin_s);
+        let is_turning = !it.forecast.is_resting() || it.forecast.calm_s < params.boost_s;
+        let timely = if is_turning { present * params.turn_fill } else { present };
         let burst = it.burst_bytes as f32;
         let (mut easy, mut most) = ([0.0; SLOTS], [0.0; SLOTS]);
         for slot in 0..SLOTS {
@@ -43,7 +44,8 @@ impl Capacity {
             let comes_s = due_s - slots.newest_due_s;
             let carried = comes_s * if comes_s > 0.0 { lasting } else { present };
             easy[slot] = byte_s * carried.min(burst + budget * (comes_s - params.budget_kept_s));
-            most[slot] = byte_s * (carried + buffered).min(burst + budget * due_s);
+            let buffered = timely * (due_s.min(slots.newest_due_s) - params.margin_s);
+            most[slot] = byte_s * (carried.max(0.0) + buffered).min(burst + budget * due_s);
         }
         let mut risk =
             slots.lasts_s.map(|it| it * between(params.risk, params.erratic_risk, erratic));

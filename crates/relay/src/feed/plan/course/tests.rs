@@ -1,5 +1,6 @@
 //! A plan and the scheduler together, on a link without delay or loss.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
@@ -13,6 +14,7 @@ use super::*;
 use crate::feed::Strategy;
 use crate::feed::burst::Burst;
 use crate::feed::history::SendHistory;
+use crate::feed::plan::gaze::Target;
 use crate::feed::plan::{Plan, Predictor};
 use crate::feed::schedule::Scheduler;
 use crate::feed::window::PlayoutWindow;
@@ -21,6 +23,9 @@ use Level::{Low, Middle, Top};
 /// A gaze at yaw 0 and pitch 0 has these four tiles in its focus, and one at yaw 180 the others.
 const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
 const BEHIND: [Tile; 4] = [Tile(8), Tile(15), Tile(16), Tile(23)];
+/// Where a crowd is sure to turn.
+const BEHIND_TARGET: Target =
+    Target { gaze: Gaze { yaw_deg: -180.0, pitch_deg: 0.0 }, spread_deg: 3.0, chance: 0.9 };
 /// How many frames the playout is behind the newest.
 const PLAYOUT_FRAMES: Frame = 6;
 const BURSTS_PER_FRAME: i64 = 4;
@@ -34,6 +39,9 @@ struct Viewer {
     cache: Cache,
     history: SendHistory,
     view: View,
+    /// The frame at which its last fast turn ended, and where the crowd turns.
+    turned: Option<Frame>,
+    target: Option<Target>,
     budget: Rate,
     burst_bytes: usize,
     /// Each picture that it has shown, and the bytes that it has been sent of each track.
@@ -62,7 +70,8 @@ impl Viewer {
         assert!(cache.set_catalog(Arc::new(catalog)));
         let view = View { fov_deg: [80, 80], ..View::default() };
         let (budget, burst_bytes) = (Rate::UNLIMITED, usize::MAX);
-        Self { plan, cache, history, view, budget, burst_bytes, shown: Vec::new(), bytes }
+        let (turned, target, shown) = Default::default();
+        Self { plan, cache, history, view, turned, target, budget, burst_bytes, shown, bytes }
     }
 
     /// Watches so many frames on a link of this rate, and returns their pictures.
@@ -107,13 +116,19 @@ impl Viewer {
         let window = PlayoutWindow::new(cache, newest, Some(due), now);
         let (mut predictor, view) = (Predictor::default(), View { at: now, ..self.view });
         predictor.observe(view);
+        let mut forecast = predictor.forecast(TimeDelta::ZERO);
+        forecast.target = self.target;
+        if let Some(turned) = self.turned {
+            forecast.calm_s = (now - captured + take.frame_interval() * f64::from(newest - turned))
+                .as_secs() as f32;
+        }
         self.history.expire(window.first, None, cache);
         self.plan.follow_gaze(&Situation {
             now,
             cache,
             history: &self.history,
             view: &view,
-            forecast: predictor.forecast(TimeDelta::ZERO),
+            forecast,
             window,
             bandwidth: rate,
             is_measured: true,
@@ -137,6 +152,11 @@ impl Viewer {
         };
         scheduler.fill(&[], &self.plan.keyframes, rate.bytes_in(step), 0);
         burst.fragments().for_each(|(id, it)| self.bytes[id.track.index()] += it.len as usize);
+    }
+
+    /// Turns to yaw 180 at once.
+    fn turn_round(&mut self) {
+        (self.view.gaze, self.turned) = (Gaze::new(180.0, 0.0), self.cache.newest());
     }
 
     fn focus(&self) -> [Option<Level>; 4] {
@@ -207,6 +227,53 @@ fn after_a_turn_the_new_focus_is_covered_soon_and_then_only_rises() {
         assert_eq!(softest(&pictures[59]), Some(Some(Top)), "{phase}");
         assert_eq!(falls(pictures, BEHIND), 0, "{phase}");
     }
+}
+
+/// How many dB the error of [`BEHIND`] is below the base's in some `pictures` after a `turn`, on average
+/// over all ages of the chains.
+fn gain_db(mbps: f64, pictures: Range<usize>, turn: impl Fn(&mut Viewer)) -> f32 {
+    let error = |level: Option<Level>| level.map_or(1.0, |it| 0.18 / SCALES[it.index()] as f32);
+    let mut gains_db = Vec::new();
+    for phase in 0..32 {
+        let mut viewer = Viewer::new();
+        viewer.watch(mbps, 64 + phase);
+        turn(&mut viewer);
+        for picture in &viewer.watch(mbps, pictures.end)[pictures.start..] {
+            let errors = BEHIND.map(|tile| error(picture[tile.index()]));
+            gains_db.push(-10.0 * (errors.iter().sum::<f32>() / 4.0).log10());
+        }
+    }
+    gains_db.iter().sum::<f32>() / gains_db.len() as f32
+}
+
+#[test]
+fn a_viewer_who_follows_the_crowd_finds_the_target_sharp() {
+    let follow = |viewer: &mut Viewer| {
+        viewer.target = Some(BEHIND_TARGET);
+        viewer.watch(9.0, 8);
+        viewer.turn_round();
+    };
+    let gain_db = gain_db(9.0, 0..5, follow);
+    assert!(gain_db > 10.25, "{gain_db}");
+}
+
+#[test]
+fn a_resting_viewer_takes_few_searches() {
+    let mut viewer = Viewer::new();
+    viewer.watch(14.0, 300);
+    assert!(viewer.plan.steps < 2550 * SEARCH_STEPS, "{}", viewer.plan.steps / SEARCH_STEPS);
+}
+
+#[test]
+fn the_crowds_target_changes_nothing_for_a_viewer_who_has_turned_to_it() {
+    let [alone, in_crowd] = [None, Some(BEHIND_TARGET)].map(|target| {
+        let mut viewer = Viewer::new();
+        viewer.watch(9.0, 100);
+        viewer.turn_round();
+        viewer.target = target;
+        viewer.watch(9.0, 30).to_vec()
+    });
+    assert_eq!(alone, in_crowd);
 }
 
 #[test]
