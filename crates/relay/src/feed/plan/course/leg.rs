@@ -39,6 +39,14 @@ impl Leg {
         window.bits_from(self.frames.start) & !window.bits_from(self.frames.end)
     }
 
+    /// The frames from the first of its ancestors that can still be shown. If that came in time without
+    /// those after it, its tile would rise for one picture and fall again.
+    fn lead_in(&self, window: &PlayoutWindow, cache: &Cache) -> u64 {
+        let chain = cache.steps(UnitId { track: self.track(), frame: self.frames.start });
+        let oldest = chain.take_while(|step| step.id.frame >= window.first).last();
+        oldest.map_or(0, |it| window.bits_from(it.id.frame) & !window.bits_from(self.frames.start))
+    }
+
     /// The frames whose chains are to be sent now. None if not even what is pending of the track is.
     pub fn wanted(
         &self,
@@ -50,7 +58,10 @@ impl Leg {
         let until = match self.ahead {
             _ if self.frames.end <= window.first => return None,
             _ if self.frames.start <= window.newest => {
-                return Some(self.bits(window) & !history.window(track, window.first));
+                let unsent = !history.window(track, window.first);
+                let is_entering = unsent & window.bit(self.frames.start) != 0;
+                let lead_in = if is_entering { self.lead_in(window, cache) } else { 0 };
+                return Some((lead_in | self.bits(window)) & unsent);
             }
             Ahead::Nothing => return None,
             Ahead::Past => window.first.max(cache.keyframes(track)[0]).min(window.newest),
@@ -59,5 +70,28 @@ impl Leg {
         let frame = newest_reference(track, until, cache);
         let is_sent = history.has(UnitId { track, frame });
         Some(if is_sent { 0 } else { window.bit(frame.max(window.first)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+    use panorelay_proto::units::Time;
+
+    use super::*;
+
+    #[test]
+    fn a_leg_leaves_no_gap_after_an_ancestor_that_can_still_be_shown() {
+        let cache = sample::cache(47);
+        let history = SendHistory::new(cache.take().track_count());
+        let wanted = |first, start| {
+            let window = PlayoutWindow { first, ..PlayoutWindow::new(&cache, 47, None, Time(0)) };
+            let (deadline_offset, ahead) = (TimeDelta::ZERO, Ahead::Nothing);
+            let frames = start..Frame::MAX;
+            let leg = Leg { tile: Tile(3), level: Level::Top, frames, deadline_offset, ahead };
+            Vec::from_iter(window.frames_of(leg.wanted(&window, &history, &cache).unwrap()))
+        };
+        assert_eq!(wanted(42, 46), [44, 45, 46, 47]);
+        assert_eq!(wanted(45, 46), [46, 47]);
     }
 }
