@@ -25,6 +25,10 @@ The link also ends with the camera's connection, so talk while the camera is dis
 | The front estimates the camera's present from the arrival of its pieces | Not built. It needs a window and a guess for cameras that pause their clocks. It also differs from a tiler's own placing by the delay of its decoder, which would leave a hole in the talk at each move |
 | Each tiler says at which time of the stream it would put a voice now, and the front adds the time since | Chosen. In the test's four runs every word is within 0.1 s of its picture, as it is without a fault |
 
+A camera may also film nothing during a stall. The jump in its timestamps then comes a few frames after the late ones begin, or with a new tiler's first frame.
+The lag that it explains becomes a pause for the talk, and the rest stays. A camera that has stopped its clock leaves no jump, so a lag becomes a pause too if the stream arrives no earlier after 3 s. Watching the lag itself failed, since a new tiler also catches up on its own start.
+The first version had neither rule, and [left talk late by the whole gap](bugs/talk-was-late-after-a-tilers-crash-in-a-gap.md).
+
 The homes now give each missed voice its true age. They used to cut the gap short, since the tiler would have lagged by all of it.
 
 ## What went wrong

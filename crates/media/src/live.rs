@@ -242,7 +242,8 @@ impl LiveEncoder {
         let (Some(inbox), Some(log)) = (inbox, self.source.log()) else { return Vec::new() };
         let (now, talk) = ((self.pace.clock)(), log.take_inheritance());
         if let Some((present_s, first)) = talk.present_s.zip(self.source.origin()) {
-            inbox.take_over(now - TimeDelta::secs(present_s - first.time_s));
+            let time_s = talk.from_s.map_or(first.time_s, |it| it.min(first.time_s));
+            inbox.take_over(now - TimeDelta::secs(present_s - time_s), time_s);
         }
         talk.voices.into_iter().map(|(age, voice)| (now - age, voice)).collect()
     }
@@ -286,7 +287,9 @@ impl LiveEncoder {
             let timeout = may_submit.then(|| Duration::from_secs_f64(until_due));
             if let Some(mut units) = self.encoder.finish(timeout)? {
                 let (ingredients, picture, note) = self.pending.pop_front().unwrap_or_default();
-                let voices = self.voices.as_mut().map_or(0, |it| it.add_with(note, &mut units));
+                let behind = ingredients.claim.as_ref().map_or(TimeDelta::ZERO, Claim::behind);
+                let voices =
+                    self.voices.as_mut().map_or(0, |it| it.add_with(note, behind, &mut units));
                 let Header { take, frame, captured, .. } = units[0].header;
                 let original = self.originals.next(picture, take, frame, captured);
                 let voice_lag = self.voices.as_ref().map_or(TimeDelta::ZERO, VoiceQueue::lag);

@@ -9,10 +9,10 @@ use panorelay_proto::sound::{VOICE_HEADER_BYTES, write_waited};
 use panorelay_proto::unit::{Frame, Track, Unit, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::Backlog;
 use crate::note::Note;
 use crate::origin::Mark;
 use crate::sound::{self, VOICE_FLAG};
+use crate::{Backlog, Reading};
 
 /// The packets in a second of four voices, with room to spare. Frames carry no more, since relays limit sound.
 const PACKETS_A_SECOND: f64 = 250.0;
@@ -26,6 +26,11 @@ const QUIET: TimeDelta = TimeDelta::ms(200);
 const MAX_AHEAD: TimeDelta = TimeDelta::ms(250);
 /// Frames that have not made up for a hiccup in this long never will.
 const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
+/// If a stream that comes from another tiler still arrives as late after this time, its camera has no backlog to
+/// send. Its clock had stood still.
+const CATCH_UP_TRIAL: TimeDelta = TimeDelta::ms(3000);
+/// The voices that homes have kept for a take come this soon after its first frame.
+const MISSED_WITHIN: TimeDelta = TimeDelta::ms(1000);
 /// For how long a take says that it goes on from another tiler, since some of its frames may be lost.
 const NOTED_FOR: TimeDelta = TimeDelta::ms(2000);
 
@@ -33,8 +38,9 @@ const NOTED_FOR: TimeDelta = TimeDelta::ms(2000);
 #[derive(Debug, Default)]
 struct Heard {
     packets: VecDeque<(Time, Voice)>,
-    /// When the take's first frame would have been captured by the tiler that it goes on from.
-    took_over_at: Option<Time>,
+    /// When the tiler that the take goes on from would have captured its next frame, and that frame's time in
+    /// its stream.
+    took_over_at: Option<(Time, f64)>,
 }
 
 /// The voices that a camera has heard, and that no take has taken. Clones are the same inbox.
@@ -66,15 +72,26 @@ impl VoiceInbox {
         }
     }
 
-    /// Notes that the take goes on from another tiler's, which would have captured its first frame at that time.
-    /// Its frames are late by as much, so what has been said since belongs beside the first of them.
-    pub fn take_over(&self, at: Time) {
-        self.heard().took_over_at = Some(at);
+    /// Notes that the take goes on from another tiler's, which would have captured the frame of a time in the stream
+    /// `at` this one. Its frames are late by as much, so what has been said since belongs beside the first of them.
+    pub fn take_over(&self, at: Time, time_s: f64) {
+        self.heard().took_over_at = Some((at, time_s));
     }
 
     fn heard(&self) -> MutexGuard<'_, Heard> {
         self.heard.lock().expect("nothing panics with it")
     }
+}
+
+/// How much of the camera's time is left out before the frame with this unit of sound, whose time in its stream
+/// would otherwise be `due_s`.
+fn left_out(unit: &[u8], due_s: Option<f64>) -> TimeDelta {
+    let skipped_s = Mark::of(unit).zip(due_s).map_or(0.0, |(it, due_s)| it.time_s - due_s);
+    let undone_s = Note::all(unit).filter_map(|note| match note {
+        Note::Jump(it) if it.reading == Reading::Undone => Some(it.size_s),
+        _ => None,
+    });
+    TimeDelta::secs(undone_s.fold(skipped_s, f64::max))
 }
 
 /// The voices of one take.
@@ -101,6 +118,8 @@ pub struct VoiceQueue {
     last_stamp: Option<Time>,
     /// The frames before this place say that it goes on from another tiler.
     goes_on_until: TimeDelta,
+    /// By when its stream must have begun to catch up, and how late that arrived at first.
+    trial: Option<(Time, TimeDelta)>,
 }
 
 impl VoiceQueue {
@@ -118,6 +137,7 @@ impl VoiceQueue {
             closed_at: None,
             last_stamp: None,
             goes_on_until: TimeDelta::ZERO,
+            trial: None,
         }
     }
 
@@ -149,11 +169,16 @@ impl VoiceQueue {
     /// Moves voices into one frame's unit of sound. A frame without that unit is given one.
     /// Returns how many packets it has moved.
     pub fn add_to(&mut self, units: &mut Vec<Unit>) -> usize {
-        self.add_with(None, units)
+        self.add_with(None, TimeDelta::ZERO, units)
     }
 
-    /// The same, and gives that unit a `note` too.
-    pub(crate) fn add_with(&mut self, note: Option<Note>, units: &mut Vec<Unit>) -> usize {
+    /// The same for a frame that is so far `behind` what has arrived of its stream, and gives that unit a `note` too.
+    pub(crate) fn add_with(
+        &mut self,
+        note: Option<Note>,
+        behind: TimeDelta,
+        units: &mut Vec<Unit>,
+    ) -> usize {
         let find = |track| units.iter().position(|unit: &Unit| unit.header.track == track);
         let Some(base) = find(Track::BASE) else { return 0 };
         let (header, sound) = (units[base].header, find(Track::SOUND));
@@ -169,11 +194,27 @@ impl VoiceQueue {
         let first_heard = heard.front().map(|&(at, _)| at).filter(|_| took_over_at.is_none());
         let previous = self.last_frame.map(|(at, _)| at);
         self.inbox.has_past |= took_over_at.is_some();
-        let pause = self.note_frame(captured, &bytes, first_heard);
-        if let Some(at) = took_over_at {
+        let due_s = took_over_at
+            .map(|(_, time_s)| time_s + self.place.as_secs())
+            .or(self.next_time_s(&bytes));
+        let mut pause = self.note_frame(captured, &bytes, first_heard);
+        if let Some((at, _)) = took_over_at {
             self.lag = (captured - at - self.place).max(TimeDelta::ZERO);
-            (self.in_step_at, self.last_heard) = (captured, captured);
+            (self.in_step_at, self.last_heard) = (captured, captured - self.lag + MISSED_WITHIN);
+            self.trial = Some((captured + CATCH_UP_TRIAL, self.lag - behind));
             self.goes_on_until = self.place + NOTED_FOR;
+        }
+        // Frames that seemed late will not make up for time of which the camera has sent nothing.
+        let trial = self
+            .trial
+            .take_if(|(until, _)| captured >= *until)
+            .filter(|_| self.closed_at.is_none());
+        let stays_late = trial.is_some_and(|(_, late)| self.lag - behind + QUIET > late);
+        let gap =
+            if stays_late { self.lag - behind } else { left_out(&bytes, due_s).min(self.lag) };
+        if gap > MAX_HICCUP && pause == TimeDelta::ZERO {
+            self.lag -= gap;
+            pause = if heard.is_empty() && self.placed.is_empty() { pause } else { gap };
         }
         note.inspect(|it| it.write(&mut bytes));
         if self.place < self.goes_on_until {
@@ -202,6 +243,12 @@ impl VoiceQueue {
             None => units.insert(base + 1, unit),
         }
         count
+    }
+
+    /// The time in its stream at which the frame with this unit of sound is due, unless that is a new stream.
+    fn next_time_s(&self, unit: &[u8]) -> Option<f64> {
+        let (last, next) = (self.last_frame?.1?, Mark::of(unit)?);
+        (last.stream == next.stream).then(|| last.time_s + self.interval.as_secs())
     }
 
     /// Notes the next frame, with its unit of sound, and when the first voice since the last one was heard.

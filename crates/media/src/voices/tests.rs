@@ -246,7 +246,7 @@ fn a_relay_can_tell_what_was_said_before_a_frame_however_late_it_is_carried() {
 fn talk_that_an_earlier_tiler_has_left_is_only_for_those_who_were_there_at_the_takes_start() {
     let (inbox, time) = (VoiceInbox::default(), |ms| Time(0) + TimeDelta::ms(ms));
     let mut queue = VoiceQueue::new(inbox.clone(), INTERVAL);
-    inbox.take_over(time(20_000));
+    inbox.take_over(time(20_000), 0.0);
     for frame in 0..5 {
         inbox
             .push(time(10_000), Voice { from: ParticipantId(1), index: frame, packet: "a".into() });

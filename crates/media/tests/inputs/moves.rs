@@ -195,7 +195,9 @@ fn add_talk(
     let mut voices = talk(indices).peekable();
     for (nth, units) in (0..).zip(frames) {
         let captured_ms = first_ms + nth * 100 / 3;
-        took_over_ms.iter().filter(|_| nth == 2).for_each(|&ms| inbox.take_over(time(ms)));
+        for &ms in took_over_ms.iter().filter(|_| nth == 2) {
+            inbox.take_over(time(ms), ms as f64 / 1e3);
+        }
         while let Some(voice) = voices.next_if(|it| nth >= 2 && said_ms(it) < captured_ms + 120) {
             inbox.push(time(said_ms(&voice).max(took_over_ms.unwrap_or(0))), voice);
         }
@@ -223,6 +225,19 @@ fn what_is_said_while_a_stream_moves_is_heard_in_its_place_and_unbroken() {
         assert!(first.abs_diff(said as usize * 3 / 5) <= 2 && last.abs_diff(150) <= 2, "{loud:?}");
         let powers = &played.powers[first + 2..last - 1];
         assert!(powers.iter().all(|it| (0.09..0.16).contains(it)), "{powers:?}");
+    }
+}
+
+#[test]
+fn talk_returns_to_its_pictures_if_the_cameras_clock_stood_still_while_its_stream_moved() {
+    // Talk goes on through the five seconds in between, or begins two seconds after them.
+    for (first, stills) in [(100, 150), (450, 0)] {
+        let mut takes = tiled(shares(&tags(30, "-an -bf 0"), &[0..60, 60..180]));
+        add_talk(&mut takes[1].1, 7000, Some(2000), first..530);
+        let (played, _) = Played::exported(&takes, 30);
+        assert!(played.pictures.len().abs_diff(180 + stills) <= 1, "{:?}", played.pictures);
+        let last = played.powers.iter().rposition(|&it| it > 0.02).unwrap();
+        assert!(played.pictures[last].abs_diff(168) <= 2, "{first}: {}", played.pictures[last]);
     }
 }
 

@@ -12,7 +12,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::camera::{Played, flv, tags};
+use crate::camera::{Played, Tag, flv, tags};
 use crate::crashes::{Process, SETUP, eventually};
 use crate::endings::{encoder, recorded};
 use crate::moves::{Pause, shares, talk, tiled};
@@ -26,9 +26,13 @@ type Tiled = (Take, Vec<Vec<Unit>>);
 
 /// A front that has all of a stream, and the loan of its first tiler.
 fn front() -> (Process, Loan) {
+    front_of(tags(30, "-an -bf 0"))
+}
+
+fn front_of(tags: Vec<Tag>) -> (Process, Loan) {
     let front = Process::with(LogSetup { provenance: Some(Provenance::random()), ..SETUP });
     let (open, pause) = Pause::new();
-    front.log.accept(Container::Flv, pause.chain(Cursor::new(flv(tags(30, "-an -bf 0")))), || None);
+    front.log.accept(Container::Flv, pause.chain(Cursor::new(flv(tags))), || None);
     let loan = front.log.lend_live().unwrap();
     drop(open);
     eventually(|| front.log.has_ended());
@@ -59,8 +63,8 @@ fn tile(loan: &Loan, id: u64, most: usize) -> (Arc<StreamLog>, Tiled, Vec<Claim>
     (log, take, claims)
 }
 
-/// Has a tiler save its frames and the talk beside them, hear four more seconds, and be lost.
-fn lose_tiler(loan: Loan) -> Tiled {
+/// Has a tiler save its frames and the talk beside them, hear four more seconds, and be lost so long into a stall.
+fn lose_tiler(loan: Loan, stalled_s: f64) -> Tiled {
     let (log, take, claims) = tile(&loan, 100, SAVED);
     for voice in talk(0..WAITING.end) {
         let unsaved = claims[0].log_voice(TimeDelta::ms(20 * i64::from(voice.index) + 20), &voice);
@@ -69,8 +73,10 @@ fn lose_tiler(loan: Loan) -> Tiled {
         }
     }
     claims.into_iter().for_each(|it| it.release_unconfirmed().confirm());
-    let receipt = serde_json::to_string(&log.watch().receipt(false)).unwrap();
-    loan.note(serde_json::from_str(&receipt).unwrap());
+    let mut receipt = serde_json::to_value(log.watch().receipt(false)).unwrap();
+    let present_s = &mut receipt["talk"]["present_s"];
+    *present_s = (present_s.as_f64().unwrap() + stalled_s).into();
+    loan.note(serde_json::from_value(receipt).unwrap());
     take
 }
 
@@ -87,7 +93,7 @@ fn assert_heard(played: &Played, frames: Range<usize>) {
 #[test]
 fn the_next_tiler_records_in_its_place_the_talk_that_a_lost_one_had_not_saved() {
     let (front, loan) = front();
-    let first = lose_tiler(loan);
+    let first = lose_tiler(loan, 4.0);
     let next = front.log.lend_live().unwrap();
     let (played, written) = Played::exported(&vec![first, tile(&next, 200, usize::MAX).1], 30);
     assert_eq!(played.pictures, Vec::from_iter(0..180));
@@ -98,7 +104,7 @@ fn the_next_tiler_records_in_its_place_the_talk_that_a_lost_one_had_not_saved() 
 #[test]
 fn without_a_next_tiler_its_front_records_that_talk() {
     let (front, loan) = front();
-    let mut takes = vec![lose_tiler(loan)];
+    let mut takes = vec![lose_tiler(loan, 4.0)];
     takes.extend(front.crash());
     let (played, _) = Played::exported(&takes, 30);
     assert_eq!(played.pictures, Vec::from_iter(0..180));
@@ -108,7 +114,7 @@ fn without_a_next_tiler_its_front_records_that_talk() {
 #[test]
 fn a_deletion_takes_that_talk_too() {
     let (front, loan) = front();
-    lose_tiler(loan);
+    lose_tiler(loan, 4.0);
     front.log.discard();
     assert!(front.crash().is_empty());
 }
@@ -125,7 +131,7 @@ fn carry(units: &mut Vec<Unit>, indices: Range<u32>) {
 #[test]
 fn talk_that_a_crashed_tiler_has_kept_too_is_heard_once_and_holds_up_no_picture() {
     let (front, loan) = front();
-    let mut first = lose_tiler(loan);
+    let mut first = lose_tiler(loan, 4.0);
     carry(&mut first.1[SAVED], WAITING);
     let next = front.log.lend_live().unwrap();
     let (played, _) = Played::exported(&vec![first, tile(&next, 200, usize::MAX).1], 30);
@@ -145,4 +151,16 @@ fn talk_after_a_streams_last_picture_is_kept_although_another_take_has_that_pict
         played.pictures[played.pictures.len() - 31..],
         Vec::from_iter([64].into_iter().chain(0..30))
     );
+}
+
+#[test]
+fn the_picture_stands_for_that_talk_if_the_camera_has_filmed_nothing_meanwhile() {
+    let mut tags = tags(30, "-an -bf 0");
+    tags.iter_mut().filter(|tag| tag.ms > 1500).for_each(|tag| tag.ms += 4000);
+    let (front, loan) = front_of(tags);
+    let first = lose_tiler(loan, 6.0);
+    let next = front.log.lend_live().unwrap();
+    let (played, _) = Played::exported(&vec![first, tile(&next, 200, usize::MAX).1], 30);
+    assert_eq!(played.pictures, Vec::from_iter((0..46).chain([45; 120]).chain(46..180)));
+    assert_heard(&played, 30..150);
 }

@@ -58,7 +58,12 @@ impl Claim {
 
     /// Whether its input is from before the last moment that has arrived, and so has to outlast a power cut.
     pub fn is_behind(&self) -> bool {
-        self.log.0.lock().state.newest_s() > self.until_s + LAST_MOMENT_S
+        self.behind().as_secs() > LAST_MOMENT_S
+    }
+
+    /// How much of its stream has arrived after its frame.
+    pub(crate) fn behind(&self) -> TimeDelta {
+        TimeDelta::secs((self.log.0.lock().state.newest_s() - self.until_s).max(0.0))
     }
 
     /// Says that its frame, and each earlier one of the take, is in the spool or on two relays.

@@ -69,6 +69,8 @@ pub(super) struct Talk {
     present: Option<(Instant, f64)>,
     /// Whether that is another tiler's word, from which no take of this log has gone on yet.
     is_inherited: bool,
+    /// The time of the frame at which this log's live share begins, if it goes on from another.
+    pub from_s: Option<f64>,
     /// The voices that an earlier tiler has left, and that no take has.
     waiting: Vec<Spoken>,
     /// Those that each loan's tiler has yet to save.
@@ -121,6 +123,7 @@ impl Talk {
         let aged = |it: Spoken| (TimeDelta::secs(present_s - it.time_s), it.into_voice());
         Inheritance {
             present_s: std::mem::take(&mut self.is_inherited).then_some(present_s),
+            from_s: self.from_s,
             voices: self.waiting.drain(..).map(aged).collect(),
         }
     }
@@ -196,6 +199,8 @@ pub(super) struct Standing {
 pub(crate) struct Inheritance {
     /// The time of the stream at which a voice belongs that is heard now, unless a take has been told that before.
     pub present_s: Option<f64>,
+    /// Where its frames would begin if the camera had left no gap.
+    pub from_s: Option<f64>,
     /// The voices that they have not saved, each after how long ago it was heard.
     pub voices: Vec<(TimeDelta, Voice)>,
 }

@@ -11,6 +11,7 @@ impl State {
     pub fn borrow(&mut self, share: &Share) {
         self.begin(share.container);
         self.talk.borrow();
+        self.talk.from_s = share.resumes_s;
         if share.is_standby {
             self.stand_by();
         } else if share.pictures_s.start > f64::MIN {

@@ -45,6 +45,7 @@ impl State {
             (from_s == played_s && from_s > self.erased_s).then_some(from_s + half_frame_s);
         let (reader, share) =
             self.lend(Gap { pictures_s: from_s..f64::MAX, after: None, resumes_s })?;
+        self.talk.from_s = resumes_s;
         self.lent.live = Some(reader);
         self.lent.live_from_s = Some(from_s);
         Some((reader, share))
