@@ -18,7 +18,7 @@ panorelay_proto::params! {
         /// How fast the view strays sideways from its forecast, even from rest. Up and down it is half.
         stray_deg_s: f32 = 6.0,
         /// How far the view may have strayed sideways from its learned course, a second after the forecast.
-        later_spread_deg: f32 = 11.0,
+        later_spread_deg: f32 = 13.0,
         /// With this much of that evidence for each viewer, any other is as likely as not to follow.
         crowd_share: f32 = 0.15,
         /// The share of the focus from which a tile counts as looked at.
