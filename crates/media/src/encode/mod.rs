@@ -6,7 +6,6 @@
 //! [`worker`]s, so that a slow one delays its frame but not the next.
 
 mod cadence;
-mod denoise;
 mod gop;
 mod inheritance;
 mod ladder;
