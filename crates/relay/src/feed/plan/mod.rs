@@ -70,9 +70,6 @@ pub(super) struct Plan {
     pub steps: u64,
     /// When it was made, and for which forecast and bandwidth.
     made: Option<(Time, Forecast, Rate)>,
-    /// The tiles that mattered to a viewer of real pictures, and when and for which forecast they were weighed.
-    attended: Vec<Attention>,
-    weighed: Option<(Time, Forecast)>,
     points: Arc<TilePoints>,
     link: LinkHistory,
     /// The tiles that were given a level.
@@ -92,8 +89,6 @@ impl Plan {
             appetite: take.base_rate,
             steps: 0,
             made: None,
-            attended: Vec::new(),
-            weighed: None,
             points: TilePoints::shared(take.layout),
             keyframes: Keyframes::new(),
             link: LinkHistory::new(now, take.base_rate + take.level_rates[Level::Top.index()]),
@@ -141,14 +136,13 @@ impl Plan {
         }
         let mut link = self.link.observe(it, steady);
         link.present = allowed.min(it.cap * f64::from(params().share_keep)).0 as f32;
-        let is_reused = it.has_errors() && !self.attend(it);
         let mut items = if it.has_errors() { self.ranked_items(it) } else { self.items(it) };
         self.steps += ITEM_STEPS * items.len() as u64;
         let budget = budget(it, link);
         self.focus.choose(it, &self.points, &items, &budget);
         self.appetite = self.focus.appetite;
         if it.has_errors() {
-            self.plan_courses(&mut items, it, link, is_reused);
+            self.plan_courses(&mut items, it, link);
         } else {
             self.plan_levels(&mut items, it, budget);
         }
@@ -159,15 +153,9 @@ impl Plan {
     }
 
     /// Plans by the errors that the camera has measured.
-    fn plan_courses(
-        &mut self,
-        items: &mut [Item],
-        it: &Situation<'_>,
-        link: Bandwidth,
-        is_reused: bool,
-    ) {
+    fn plan_courses(&mut self, items: &mut [Item], it: &Situation<'_>, link: Bandwidth) {
         self.requests.clear();
-        self.steps += self.courses.plan(items, link, is_reused, it);
+        self.steps += self.courses.plan(items, link, it);
         if it.now < self.keyframes_due {
             return;
         }
@@ -240,22 +228,10 @@ impl Plan {
         }
     }
 
-    /// Weighs the tiles anew unless the forecast is as it was, and says whether it did.
-    fn attend(&mut self, it: &Situation<'_>) -> bool {
-        let reuse = prices::params().reuse;
-        if self.weighed.is_some_and(|(at, old)| it.now - at < reuse && it.forecast.is_like(&old)) {
-            return false;
-        }
-        self.weighed = Some((it.now, it.forecast));
-        let forecast = it.forecast.with_spreads(prices::params().spread);
-        self.attended.clear();
-        self.attended.extend(self.points.attend(&forecast, it.view.fov_deg, true));
-        true
-    }
-
     /// The tiles that matter to a viewer of real pictures, those with the best claim to a decoder first.
     fn ranked_items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
-        let attended = self.attended.iter().copied();
+        let forecast = it.forecast.with_spreads(prices::params().spread);
+        let attended = self.points.attend(&forecast, it.view.fov_deg, true);
         let mut items: SmallVec<[Item; 32]> = attended.map(|tile| self.item(tile, it)).collect();
         items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
         if it.is_slow_device() {
