@@ -15,6 +15,9 @@ It repeated 2 times of 2, and once of one on a322ce73. Without the restarts the 
 **Fix.** The holders of the ledger's copies say which reports their disks have. A relay keeps each report until two of them do. It writes it to its own disk if that takes over 10 s, or if it is stopped first.
 A repeat also names the process that came before it. The ledger forgets the oldest processes first, so it knows that it has had nothing of one that follows a known one, and bills it. Before, it dropped the repeats of every process that it had not heard of.
 
+A process that has not seen the catalog since its start repeats none of the reports that its folder calls sent, and says that they are lost. The first version repeated them. An independent test (moves-3) then put all folders back from a backup and lost the catalog, and a call was billed in full a second time.
+As in release 0.5, that case can still tell the end of a call again, for the part that the backup's ledger had and with `may_be_short`.
+
 For the short bills that did not say so, a run that begins within 7.5 s after lost reports now has `may_be_short`, since its start may have been among them.
 
-**Test.** `no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog` and `a_bill_is_whole_or_says_that_it_may_be_short_if_its_call_began_just_before_a_loss`, with 40 seeds each.
+**Test.** `no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog` and `a_bill_is_whole_or_says_that_it_may_be_short_if_its_call_began_just_before_a_loss`, with 40 seeds each, and `reports_that_were_sent_are_repeated_only_by_a_process_that_has_seen_the_catalog_have_them`.

@@ -66,6 +66,9 @@ struct Queue {
     latest: Option<ReportId>,
     /// The report that tells of a loss of the catalog. It goes before all others.
     loss: Option<Arc<Waiting>>,
+    /// Whether this process has seen a catalog agree with it. Until then its folder may be a backup, from before
+    /// events that nobody remembers.
+    is_vouched_for: bool,
     /// Whether rows have been dropped since the last report.
     has_dropped: bool,
     pushed_at: Option<Instant>,
@@ -246,7 +249,7 @@ impl Queue {
     }
 
     fn on_sent(&mut self, count: usize, seen: Seen) {
-        self.seen = seen;
+        (self.seen, self.is_vouched_for) = (seen, true);
         if self.loss.take().is_some() {
             return;
         }
@@ -267,6 +270,8 @@ impl Queue {
     /// Goes back to the reports that a catalog may have lost. Those of an earlier process count as repeats
     /// too, since the folder may be a backup.
     fn rewind(&mut self, relay: u32) {
+        // A bill that says that it may be short is better than a second one.
+        self.sent.retain(|_| self.is_vouched_for);
         let sent = self.copied.drain(..).chain(self.sent.drain(..).map(|it| it.waiting));
         let waiting = self.reports.drain(..).map(|it| (it.id.process != self.last.process, it));
         let all = Vec::from_iter(sent.map(|it| (true, it)).chain(waiting));
@@ -276,7 +281,8 @@ impl Queue {
         for (is_repeat, waiting) in all {
             let (mut report, previous) = (waiting.report.clone(), waiting.previous());
             report.is_repeat |= is_repeat;
-            report.follows = report.is_repeat.then(|| previous.unwrap_or_default().process);
+            let may_be_billed = report.is_repeat && self.is_vouched_for;
+            report.follows = may_be_billed.then(|| previous.unwrap_or_default().process);
             // A process that was killed has taken some with it.
             if last.replace(waiting.id) != previous {
                 report.loss = Some(Loss::Reports);

@@ -164,7 +164,8 @@ async fn no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalo
             cluster.run(rng.u64(1..12)).await;
             cluster.restart(rng.usize(..cluster.size()));
         }
-        cluster.run(rng.u64(..5)).await;
+        // A relay that has not reached the catalog since its start cannot tell its folder from a backup.
+        cluster.run(rng.u64(2..7)).await;
         cluster.suffer(Fault::Lose(None), 3).await;
         cluster.hold_up_rebuilds(false);
         cluster.run(200).await;

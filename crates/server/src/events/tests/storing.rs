@@ -163,6 +163,28 @@ async fn a_restored_folder_bills_nothing_again_to_a_catalog_that_was_lost() {
 }
 
 #[tokio::test]
+async fn reports_that_were_sent_are_repeated_only_by_a_process_that_has_seen_the_catalog_have_them()
+{
+    for has_seen_it in [false, true] {
+        let (lost, empty, folder) = (Catalog::new(), Catalog::new(), tempfile::tempdir().unwrap());
+        let open = || Outbox::open(1, Some(folder.path().into()));
+        let first = open();
+        first.push(minutes_ago(&whole_call()));
+        first.send(&lost.store).await.unwrap();
+        first.keep_all().unwrap();
+        let second = open();
+        if has_seen_it {
+            second.send(&lost.store).await.unwrap();
+        }
+        second.send(&empty.store).await.unwrap();
+        let entries = reports::page(&empty.store, "").await.unwrap().entries;
+        let read = |value| serde_json::from_slice::<Report>(&super::super::packing::unpack(value));
+        let is_repeated = entries.iter().any(|it| read(&it.value).is_ok_and(|it| it.rows() > 0));
+        assert_eq!(is_repeated, has_seen_it);
+    }
+}
+
+#[tokio::test]
 async fn long_names_fit_in_reports_and_events() {
     let (catalog, viewer) = (Catalog::new(), Some("x".repeat(2800)));
     let row = |id| {
