@@ -33,7 +33,7 @@ pub use receiver::{FeedbackGaps, Receiver};
 pub use sender::{Padding, Sender};
 
 /// What IP, UDP and QUIC add to each datagram. Links count it, so rates here do too.
-const PACKET_OVERHEAD_BYTES: usize = 58;
+pub const PACKET_OVERHEAD_BYTES: usize = 58;
 /// The largest packet, headers included.
 const MTU_BYTES: usize = 1500;
 /// The size of a jumbo frame, which paths between relays may carry.

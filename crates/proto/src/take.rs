@@ -100,6 +100,12 @@ impl Take {
         self.level_rates[level.index()] * (1.0 / self.layout.tile_count() as f64)
     }
 
+    /// Whether the base is under a hundredth of the top level, as that of real pictures is. A few times
+    /// its bitrate is then a poor guess of a viewer's link, so a newcomer's is measured first.
+    pub fn has_slight_base(&self) -> bool {
+        self.base_rate * 100.0 < self.level_rates[Level::Top.index()]
+    }
+
     /// The nominal rate of all tracks together.
     pub fn full_rate(&self) -> Rate {
         self.level_rates.iter().fold(self.base_rate, |sum, &rate| sum + rate)

@@ -193,7 +193,9 @@ impl ViewerSession {
         let own = cx.shard.config.member.endpoint(cx.shard.config.shard);
         cx.shard.kept_newcomers += u32::from(here.is_some_and(|it| *it != own));
         let here = here.map(|it| it.relay);
+        let gauged = take.clone().filter(Take::has_slight_base);
         cx.net.send(conn, Message::Assignment { endpoints, ticket, take, here });
+        gauged.inspect(|take| self.gauge_link(conn, take, cx));
     }
 
     fn on_admission_answered(

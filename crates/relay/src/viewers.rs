@@ -48,6 +48,8 @@ pub(super) struct Viewers {
     pub last_join: FxHashMap<(CallName, ViewerId), Time>,
     /// Sessions that have ended and whose meters are yet to be read. None if nobody reads them.
     pub ended: Option<Vec<ViewerSession>>,
+    /// The feed that has sent its train to a newcomer who is beginning anew. It numbers its packets on from that.
+    staying: Option<(ConnId, Box<Feed>)>,
     timers: Timers<ConnId>,
 }
 
@@ -62,6 +64,7 @@ impl Viewers {
             is_short: false,
             last_join: FxHashMap::default(),
             ended: None,
+            staying: None,
             timers: Timers::new(),
         }
     }
@@ -113,6 +116,7 @@ impl Viewers {
         if cx.shard.is_draining() {
             cx.net.send(conn, Message::Leave);
         }
+        session.feed = self.staying.take().filter(|it| it.0 == conn).map(|it| it.1);
         subscribers.work.on_join(session.credentials.viewer, &mut session.work);
         self.sessions.insert(conn, Box::new(session));
     }
@@ -146,9 +150,16 @@ impl Viewers {
                     subscribers.room.on_signal(conn, &session.call, signal, cx);
                 }
             }
+            // A replay would number its packets from 0 again, so its viewer must dial anew.
+            (Event::Message(Message::Join { hello, .. }), None)
+                if hello.replay.is_some() && session.feed.is_some() =>
+            {
+                cx.close(conn)
+            }
             (event @ Event::Message(Message::Join { ticket: Some(_), .. }), None)
                 if session.access.is_assigned =>
             {
+                self.staying = session.feed.take().map(|feed| (conn, feed));
                 return Some(event);
             }
             (Event::Message(message), subscribers) => {

@@ -127,7 +127,7 @@ impl Signaling {
                     self.dialer.pass(conn, net);
                     self.dialer.learn(endpoint);
                     let mut candidate = self.join_at(now, (conn, endpoint), role, net);
-                    candidate.reporter.on_opened(now);
+                    candidate.reporter.on_opened(pool.gauge.due_at.map_or(now, |at| at.max(now)));
                     pool.add(candidate, net);
                 }
                 None => self.dial(now, endpoint, role, pool, net),

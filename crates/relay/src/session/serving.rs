@@ -1,17 +1,25 @@
 //! A session sends its viewer's bursts, in turn with the shard's other sessions.
 
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time};
 
 use super::ViewerSession;
 use super::pacing::REPORT_WAIT;
 use crate::admission::base_reservation;
 use crate::context::Context;
+use crate::feed::Feed;
 use crate::params::egress::params as egress_params;
 use crate::params::session::params;
 use crate::subscribers::Subscribers;
 
 impl ViewerSession {
+    /// Lets a newcomer measure its link while it shakes hands with its edge.
+    pub fn gauge_link(&mut self, conn: ConnId, take: &Take, cx: &mut Context<'_>) {
+        let feed = self.feed.insert(Box::new(Feed::new(cx.now, cx.shard.config.strategy)));
+        feed.send_train(cx.now, take, conn, cx.net);
+    }
+
     /// When the viewer's next burst is due. A turn, or a loss of the base, cuts a steady head's gap short.
     pub fn deadline(&self, cx: &Context<'_>) -> Time {
         let Some(feed) = self.active_feed(cx.now) else { return Time::NEVER };
@@ -67,8 +75,10 @@ impl ViewerSession {
         let budget = self.credentials.budget.min(subscribers.budget);
         feed.limit_to(cx.now, budget.max(cx.shard.config.floor.reservation(cache)), cache);
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
-        let mut sent =
-            cache.starting_at(first, |cache| feed.wake(cx.now, cache, cap, conn, cx.net));
+        let mut sent = cache.starting_at(first, |cache| {
+            feed.wake(cx.now, cache, cap, conn, cx.net)
+                + feed.fill_buffer(cx.now, cache, conn, cx.net)
+        });
         let steps = feed.take_steps();
         subscribers.work.charge(cx.now, &mut self.work, steps, is_cpu_scarce);
         cx.shard.counters.steps += steps;

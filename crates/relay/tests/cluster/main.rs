@@ -21,6 +21,7 @@ mod hoards;
 mod honest_takes;
 mod hostile;
 mod hostile_cameras;
+mod joins;
 mod keys;
 mod knocks;
 mod large_ledgers;
