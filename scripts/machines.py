@@ -43,7 +43,10 @@ UDP_PORT, HTTP_PORT, LEAD_PORT, ETCD_PORT, ETCD_PEER_PORT = 4433, 8080, 7000, 23
 WITNESS_PORT = 4533
 SERVER_NAME = "relay.test"
 STATUS_INTERVAL_S = 2
-DRIVER_LOG = "panorelay=info,panorelay_lab::bench=debug,panorelay_lab::judge=trace"
+DRIVER_LOG = (
+    "panorelay=info,panorelay_lab::bench=debug,panorelay_lab::judge=trace,"
+    "panorelay_lab::actor::camera=debug"
+)
 
 
 def make_secrets(folder: Path, program: str) -> None:
