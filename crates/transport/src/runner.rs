@@ -16,6 +16,7 @@ use crate::socket::entries::Entries;
 use crate::socket::{RecvBuffer, SendQueue, Socket};
 use crate::thread_stats::{LoadMeter, ThreadStats};
 use crate::tls::Trust;
+use crate::transport::params::params;
 use crate::transport::{Burst, Config, Host, Packet, Sink};
 use crate::websocket::{Pipe, WebSockets};
 
@@ -33,11 +34,6 @@ const READ_BUDGET: TimeDelta = TimeDelta::ms(6);
 /// In one tick commands are run for at most this long, or for as long as reading took, so that a
 /// flood of them cannot keep the thread from its socket and its timers.
 const COMMAND_BUDGET: TimeDelta = TimeDelta::ms(20);
-/// Once a tick has read for this long, what other relays ask is deferred until the media is done.
-const DEFER_AFTER: TimeDelta = TimeDelta::ms(2);
-/// What was deferred then gets as long again, or this share of the time that the rest of the tick took. So it delays
-/// media by little, and still goes on when media fills the core.
-const DEFERRED_SHARE: f64 = 0.5;
 /// In one tick new clients are accepted for at most this long, after all else. Ticks grow longer as
 /// the core fills, so handshakes get the time that media leaves, however many ask.
 const ACCEPT_BUDGET: TimeDelta = TimeDelta::ms(1);
@@ -246,8 +242,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             self.now = clock::now();
             self.obey(COMMAND_BUDGET.max(self.now - started));
             self.wake(TIMER_BUDGET.max(self.now - started - READ_BUDGET));
-            let has_caught_up =
-                self.catch_up(DEFER_AFTER.max((self.now - started) * DEFERRED_SHARE));
+            let has_caught_up = self.catch_up(params().time_to_catch_up(self.now - started));
             let has_accepted_all = self.accept();
             self.handle.stats.sent(self.socket.sent_bytes() + self.websockets.sent_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
@@ -280,7 +275,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
                 let packets = joined.iter().map(|&(packet, _)| packet).filter(is_own);
                 let are_stale = batches_read >= STALE_AFTER.0 && waited >= STALE_AFTER.1;
                 let sink = &mut |burst: Burst<'_>| self.socket.send(burst);
-                self.host.set_deferring(clock::now() - started >= DEFER_AFTER);
+                self.host.set_deferring(clock::now() - started >= params().defer_after);
                 self.host.receive_urgent(self.now, packets, are_stale, sink);
             }
         })

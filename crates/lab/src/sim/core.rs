@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use panorelay_node::transport::params::params;
 use panorelay_proto::backlog::Backlog;
 use panorelay_proto::machine::Machine;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -33,10 +34,6 @@ const WAKEUP_NS: f64 = 100_000.0;
 const ACCEPT_BUDGET: TimeDelta = TimeDelta::ms(1);
 const ACCEPT_WAIT: TimeDelta = TimeDelta::ms(500);
 const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
-/// As in a real shard: the time that each turn has for the work that other relays ask and that can wait. It is a
-/// first part, and a second that grows to this share of the turn's other work.
-const DEFER_AFTER: TimeDelta = TimeDelta::ms(2);
-const DEFERRED_SHARE: f64 = 0.5;
 /// The time constant of [`Core::demand`].
 const DEMAND_MEMORY: TimeDelta = TimeDelta::ms(1000);
 
@@ -174,7 +171,7 @@ impl Core {
             is_dial(it) || (matches!(it.body, Body::Segment(_)) && machine.can_wait(it.conn))
         };
         let urgent = self.time_for(packets.iter().filter(|it| !can_wait(it)).map(reading_ns).sum());
-        let allowance = DEFER_AFTER + DEFER_AFTER.max((urgent + self.sending) * DEFERRED_SHARE);
+        let allowance = params().defer_after + params().time_to_catch_up(urgent + self.sending);
         let mut spent = [TimeDelta::ZERO; 2];
         let must_wait = |packet: &mut Packet| {
             let spent = &mut spent[usize::from(is_dial(packet))];

@@ -1,5 +1,7 @@
 //! The transport's settings.
 
+use panorelay_proto::units::TimeDelta;
+
 panorelay_proto::params! {
     /// How QUIC packets are handled.
     "transport" {
@@ -12,5 +14,17 @@ panorelay_proto::params! {
         /// Whether the kernel may hand over several packets of one sender in one piece (UDP GRO). `bench`
         /// turns it off in the relays of a crowd, whose viewers share the load driver's sockets.
         receive_offload: bool = true,
+        /// Once a crowded shard has read for this long in one tick, what other relays ask waits until its media is done.
+        defer_after: TimeDelta = TimeDelta::ms(2),
+        /// What was deferred then gets as long again, or this share of the time that the rest of the tick took. So it
+        /// delays media by little, and still goes on when media fills the core.
+        deferred_share: f64 = 0.5,
+    }
+}
+
+impl Params {
+    /// How long a tick has for what was deferred, if the `rest` of it took this long.
+    pub fn time_to_catch_up(&self, rest: TimeDelta) -> TimeDelta {
+        self.defer_after.max(rest * self.deferred_share)
     }
 }
