@@ -84,6 +84,8 @@ A viewer reports to an idle standby once a second and repeats that after 250 ms.
 
 The last row meets the aim. It is not the default, since it changes every viewer's packets and has not been through the fault trials.
 
+**Later,** [another design](new-standbys.md) gave 99% of viewers a new standby within a second, and kept the interval of the keepalives.
+
 ## Handshakes
 
 Browsers learn the ports of all shards, but a native client knows only the first. At 300 joins a second that shard had twice the work of the others.

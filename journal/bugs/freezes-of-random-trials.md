@@ -4,6 +4,7 @@
 
 **How it showed.** In the first, one of 698 viewers on 400 kbit/s froze for 564 ms while a forwarding relay lost packets. In the last, a viewer of a full cluster froze for 521 ms. Both pass on 979a6056 and fail on 9562a908.
 
-**Cause.** It has not been traced, and no fix has been tried. Whether such freezes have become more common, or only these seeds have tipped, is not known.
+**Cause.** The first came back with other timing, at 569 ms, and was then traced. The edge lost half of its packets. The few parts of the base that still came excused the stall as a busy link's, although the standby answered every check.
+Three such answers now end that excuse, and the gap is 454 ms. Over eight other timings the longest gaps hardly changed. The last has not been traced. Whether such freezes have become more common, or only these seeds have tipped, is not known.
 
-**Test.** Two tests in `crates/lab/src/chaos/tests.rs` name the first and the last. Both have passed since other changes shifted their trials.
+**Test.** Two tests in `crates/lab/src/chaos/tests.rs` name the first and the last. `a_busy_link_is_no_excuse_while_the_edge_loses_half_and_the_standby_answers` shows the fix. The last has passed since other changes shifted its trial.

@@ -47,3 +47,5 @@ One stable sort by a boolean turned out to cost 2 kB. A partition gives the same
 The next 3 kB or so are in `sinf`, `cosf` and `tanf`, with their reduction of huge angles, and 1 kB in one `select_nth_unstable`; neither was tried.
 
 **Later: 5.1 kB less,** from 199.8 to 194.7 kB, to make room for new features. WebAssembly got a short series for sines (`proto/src/trigonometry.rs`), and the allocator `talc`. The two were measured together.
+
+**Later: 2.4 kB less.** The viewer kept its last notice of the camera as an `Output`, which linked that whole type's `Clone` and `PartialEq`. With an enum of two values, and with new code for standbys and joins, the player is 198.2 kB.
