@@ -4,7 +4,8 @@ use std::fs::File;
 use std::io::BufReader;
 
 use panorelay_node::recording::{FetchedWriter, Record, read_fetched};
-use panorelay_proto::recording::Manifest;
+use panorelay_proto::recording::{LevelRun, Manifest, Roots};
+use panorelay_proto::unit::Level;
 
 use super::*;
 
@@ -87,18 +88,18 @@ fn the_rest_of_a_take_that_had_expired_is_imported_whole() {
     let camera = "publish --call tour --synthetic walk --grid 4x2 --top-mbps 0.5 --record";
     assert!(service.start(&format!("{camera} --duration-s 12"), &service.token).succeeds());
     let (whole, frames) = service.fetched("tour").remove(0);
-    // Its first frame is there only for one tile's keyframe, and the chains of its other tiles are gone.
-    let has_keyframe = |record: &Record| matches!(record, Record::Frame(it) if it.units.iter().any(|unit| unit.header.parent.is_none()));
-    for first in (92..frames.len()).filter(|&it| has_keyframe(&frames[it])).take(3) {
-        let (mut chains, frames) = (panorelay_reader::Chains::default(), frames[first..].to_vec());
-        let broken = frames.iter().filter_map(|record| match record {
-            Record::Frame(it) => (!chains.add(it, &whole)).then_some(it.frame),
-            Record::Manifest(_) => None,
-        });
-        let saved = whole.saved.since(broken.max().unwrap() + 1);
+    let (mut roots, run) = (Roots::default(), LevelRun { start: 0, level: Some(Level::Top) });
+    let roots = Vec::from_iter(frames.iter().map(|record| match record {
+        Record::Frame(it) => roots.add(it, run).unwrap() as usize,
+        Record::Manifest(_) => unreachable!(),
+    }));
+    // Its first frame is there only for the oldest keyframe that it needs, and the other chains of that one are gone.
+    for own in [155, 200, 245] {
+        let first = *roots[own..].iter().min().unwrap();
+        let (frames, saved) = (frames[first..].to_vec(), whole.saved.since(own as u32));
         let rest = Manifest { renewals: 1, saved: saved.clone(), ..whole.clone() };
-        assert!(service.imports(&[(rest, frames)], &format!("--call yard{first}")));
-        assert_eq!(service.fetched(&format!("yard{first}"))[0].0.saved, saved);
+        assert!(service.imports(&[(rest, frames)], &format!("--call yard{own}")));
+        assert_eq!(service.fetched(&format!("yard{own}"))[0].0.saved, saved);
     }
 }
 
