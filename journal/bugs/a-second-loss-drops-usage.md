@@ -16,7 +16,8 @@ It repeated 2 times of 2, and once of one on a322ce73. Without the restarts the 
 A repeat also names the process that came before it. The ledger forgets the oldest processes first, so it knows that it has had nothing of one that follows a known one, and bills it. Before, it dropped the repeats of every process that it had not heard of.
 
 A process that has not seen the catalog since its start repeats none of the reports that its folder calls sent, and says that they are lost. The first version repeated them. An independent test (moves-3) then put all folders back from a backup and lost the catalog, and a call was billed in full a second time.
-As in release 0.5, that case can still tell the end of a call again, for the part that the backup's ledger had and with `may_be_short`.
+That gave up one case again: a relay that starts after the second loss, or within about two seconds before it, loses those reports, with `may_be_short`. So the trial's pause before that loss, which had been 0 to 4 s, is now 2 to 6 s, and `known_issue_usage_is_lost_if_the_catalog_is_lost_again_just_after_a_restart` has the shorter ones.
+As in release 0.5, a backup can still tell the end of a call again, for the part that the backup's ledger had and with `may_be_short`.
 
 For the short bills that did not say so, a run that begins within 7.5 s after lost reports now has `may_be_short`, since its start may have been among them.
 

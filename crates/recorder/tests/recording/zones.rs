@@ -222,3 +222,22 @@ fn a_zone_that_has_room_again_is_needed_again() {
     }
     assert!(site.saved().len() > before);
 }
+
+#[test]
+#[should_panic(expected = "frames are not confirmed")]
+fn known_issue_frames_of_a_zones_outage_wait_for_their_camera_if_both_homes_restart() {
+    let mut site =
+        placed(4, Redundancy::Three, |member| member.zone = (member.id.0 / 2).to_string());
+    site.run(3.0);
+    (2..4).for_each(|relay| site.kill(relay));
+    site.run(5.0);
+    site.end_take();
+    site.run(6.0);
+    site.kill_camera();
+    (0..2).for_each(|relay| site.kill(relay));
+    (0..4).for_each(|relay| site.start(relay));
+    site.run(200.0);
+    let key = site.key.clone();
+    let saved = site.listing().takes[&key].manifest.saved.len();
+    assert_eq!(saved, site.frames as usize, "frames are not confirmed");
+}

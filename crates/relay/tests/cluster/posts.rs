@@ -390,3 +390,20 @@ fn an_owners_post_on_the_page_of_another_is_not_taken_for_its_repeat() {
     assert_eq!([49, 51].map(|it| tell(it, "other")), [OwnerAnswer::Taken, OwnerAnswer::Taken]);
     assert!(matches!(tell(50, "first"), OwnerAnswer::Posts(it) if it.len() == 1));
 }
+
+#[test]
+#[should_panic(expected = "it lacks the first")]
+fn known_issue_a_newcomer_is_sent_only_the_latest_of_many_long_messages() {
+    let mut world = running(2, 1000.0, 0);
+    for nth in 1..=560 {
+        let draft = draft(&format!("{nth} {}", "x".repeat(480)), Readers::Everyone);
+        let content = Content::Message { name: "Site".into(), leads: true, draft };
+        let home = ingest(&world);
+        let answer = ask_as_owner(&mut world, home, Some((Turn(nth, 1), content)));
+        assert!(!matches!(answer, OwnerAnswer::Refused(_)), "{answer:?}");
+        world.run(850);
+    }
+    let lea = join(&mut world, "listener", "lea");
+    world.run(5000);
+    assert!(read(&world, lea)[0].starts_with("1 "), "it lacks the first");
+}

@@ -99,3 +99,17 @@ fn a_relay_that_starts_first_on_the_wrong_catalog_does_not_shut_the_others_out()
         service.ask(0, "POST calls", json!({ "name": "site" }));
     }
 }
+
+#[test]
+#[should_panic(expected = "it answers from the former catalog")]
+fn known_issue_most_relays_go_on_with_a_former_catalog_that_returns_after_one_has_moved() {
+    let (mut service, new) = about_to_move();
+    service.etcd.process = None;
+    service.cluster.kill(0).unwrap();
+    restart_on(&mut service.cluster, 0, &new).unwrap();
+    service.etcd.start("data");
+    let compared = || service.cluster.log(1).matches("uses another catalog").count();
+    eventually("they have compared their catalogs", || compared() > 1);
+    let is_answered = (0..20).any(|_| service.request(1, "GET calls", &NONE).0 == 200);
+    assert!(!is_answered, "it answers from the former catalog");
+}

@@ -507,3 +507,14 @@ fn a_visit_is_recorded_if_any_of_its_cameras_recorded() {
     assert_eq!(cluster.told("call.started").len(), 1);
     assert_eq!(Vec::from_iter(visits.0.iter().map(|it| it.record)), [true]);
 }
+
+#[test]
+#[should_panic(expected = "it says that nothing is recorded")]
+fn known_issue_a_running_visit_whose_second_camera_records_is_called_unrecorded() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1, 2], (1, 20), false);
+    cluster.plan.push((21, 1, Row::Live { take: TakeId(2), record: true }));
+    let mut visits = Visits::default();
+    cluster.run_to(26).events.iter().for_each(|event| visits.add(event));
+    assert!(visits.0[0].record, "it says that nothing is recorded");
+}

@@ -150,25 +150,45 @@ async fn each_fact_is_told_once_though_the_catalog_is_lost_again_while_it_is_ref
     }
 }
 
+/// Loses the catalog twice, and restarts relays in between. The last does so some seconds before the second loss.
+async fn lose_twice(seed: u64, pause_s: std::ops::Range<u64>) -> Cluster {
+    let (mut cluster, mut rng) =
+        (filming(seed, 1 + seed as usize % 3), fastrand::Rng::with_seed(seed));
+    // More are sent during the rebuild than a relay keeps of those that the copies have.
+    cluster.other_reports = 5 * (seed as usize % 2);
+    cluster.run(rng.u64(4..15)).await;
+    cluster.hold_up_rebuilds(true);
+    cluster.suffer(Fault::Lose(None), 3).await;
+    for _ in 0..rng.u8(1..6) {
+        cluster.run(rng.u64(1..12)).await;
+        cluster.restart(rng.usize(..cluster.size()));
+    }
+    cluster.run(rng.u64(pause_s)).await;
+    cluster.suffer(Fault::Lose(None), 3).await;
+    cluster.hold_up_rebuilds(false);
+    cluster.run(200).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "usage is lost")]
+async fn known_issue_usage_is_lost_if_the_catalog_is_lost_again_just_after_a_restart() {
+    let mut short = 0;
+    for seed in 0..40 {
+        // A relay that has not reached the catalog since its start cannot tell its folder from a backup.
+        let cluster = lose_twice(seed, 0..2).await;
+        let (events, may_be_short) = cluster.read_all().await.unwrap();
+        let (bytes, owed) = (bill(&events)[2], cluster.owed()[2]);
+        assert!(bytes == owed || bytes < owed && may_be_short, "seed {seed}: {bytes} of {owed}");
+        short += usize::from(bytes < owed);
+    }
+    assert_eq!(short, 0, "usage is lost");
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog() {
     for seed in 0..40 {
-        let (mut cluster, mut rng) =
-            (filming(seed, 1 + seed as usize % 3), fastrand::Rng::with_seed(seed));
-        // More are sent during the rebuild than a relay keeps of those that the copies have.
-        cluster.other_reports = 5 * (seed as usize % 2);
-        cluster.run(rng.u64(4..15)).await;
-        cluster.hold_up_rebuilds(true);
-        cluster.suffer(Fault::Lose(None), 3).await;
-        for _ in 0..rng.u8(1..6) {
-            cluster.run(rng.u64(1..12)).await;
-            cluster.restart(rng.usize(..cluster.size()));
-        }
-        // A relay that has not reached the catalog since its start cannot tell its folder from a backup.
-        cluster.run(rng.u64(2..7)).await;
-        cluster.suffer(Fault::Lose(None), 3).await;
-        cluster.hold_up_rebuilds(false);
-        cluster.run(200).await;
+        let cluster = lose_twice(seed, 2..7).await;
         let (events, may_be_short) = cluster.read_all().await.unwrap();
         let (bill, owed) = (bill(&events), cluster.owed());
         assert!(bill[2] == owed[2] && !may_be_short, "seed {seed}: {bill:?} {owed:?}");
@@ -259,4 +279,28 @@ async fn another_relay_takes_over_the_copy_of_one_that_dies_and_that_later_drops
     cluster.suffer(Fault::Crash(first[0]), 10).await;
     let second = holders(&cluster);
     assert!(second.len() == 3 && !second.contains(&first[0]), "{first:?}, {second:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is billed again")]
+async fn known_issue_backups_of_every_folder_bill_a_call_again() {
+    let mut cluster = filming(0, 3);
+    cluster.run(cluster.calls[0].during.end + 1).await;
+    let (folder, backup) =
+        (cluster.folder(0).parent().unwrap().to_owned(), tempfile::tempdir().unwrap());
+    let copy = |from: &std::path::Path, to: &std::path::Path| {
+        let status = std::process::Command::new("cp").arg("-rT").args([from, to]).status();
+        assert!(status.unwrap().success());
+    };
+    copy(&folder, backup.path());
+    cluster.run(60).await;
+    assert_eq!(of_kind(&cluster.followed, "call.ended").len(), 1);
+    for relay in 0..3 {
+        cluster.kill(relay);
+        fs::remove_dir_all(cluster.folder(relay)).unwrap();
+    }
+    copy(backup.path(), &folder);
+    cluster.suffer(Fault::Lose(None), 5).await;
+    cluster.run(300).await;
+    assert_eq!(of_kind(&cluster.followed, "call.ended").len(), 1, "it is billed again");
 }
