@@ -871,10 +871,10 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Viewers freeze for up to 2.2 s, in every valid run on many machines](viewers-freeze-when-a-zone-fails-under-admitted-load.md): edge-4 (open)
 - [A tiler's death narrowed its calls, although other tilers were idle](a-tilers-death-narrows-calls-beside-idle-tilers.md): feed-13
 - [A recording does not end for six minutes, and is not `whole` for sixteen](a-vanished-cameras-recording-does-not-end.md): leads-2 (open)
-- [A guide's lock lapses, and strangers get in](a-jump-of-the-clocks-unlocks-a-call.md): leads-7 (open)
+- [A guide's lock lapses, and strangers get in](a-jump-of-the-clocks-unlocks-a-call.md): leads-7
 - [`GET /messages` lacks a confirmed message, and succeeds](a-split-hides-a-confirmed-message.md): leads-8
 - [A crash loses what ffmpeg still holds: a few pictures, or a whole fragment of MP4](a-crash-loses-a-fragment-of-a-pipe.md): leads-9 (open)
-- [`publish` reports lost pictures and exits with 1, although the recording has them all](fields-count-as-lost-pictures.md): leads-11 (open)
+- [Interlaced fields counted as lost pictures](fields-count-as-lost-pictures.md): leads-11
 - [Messages are kept for two minutes, where ten are promised, and the list does not say so](messages-are-kept-for-two-minutes.md): notes-6
 - [Every reader of a call's notes and recordings gets 503 for half a minute](reading-notes-shuts-readers-out.md): notes-8
 - [The player and the report never get a call's notes](archived-notes-cannot-be-listed.md): notes-10
@@ -903,3 +903,4 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Stills from a full spool displaced pictures that were saved](a-full-spools-stills-displaced-saved-pictures.md): feed-7
 - [An ingest on the former catalog admitted replaced keys](an-ingest-on-the-former-catalog.md): ops-6
 - [A WHIP stream's last pictures were lost without a count](whips-last-pictures-were-not-counted.md)
+- [Talk was late after a tiler's crash in a camera's gap](talk-was-late-after-a-tilers-crash-in-a-gap.md): voices-1

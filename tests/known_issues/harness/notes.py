@@ -538,10 +538,6 @@ class Connection:
                 return answer
         return "unconfirmed"
 
-    def lock(self, is_locked):
-        self.turn += 1
-        self.send({"type": "lock", "locked": is_locked, "turn": [self.page, self.turn]})
-
 
 def enter(place, call, token, name="Viewer", ticket=None, seconds=15, guide=False):
     """A viewer that is admitted, gets pictures and is in the room."""
@@ -562,12 +558,6 @@ def enter(place, call, token, name="Viewer", ticket=None, seconds=15, guide=Fals
         return answer.get("type") == "assignment" and answer
 
     return follow(until(f"{name} is admitted", assigned, seconds), call, token, name, guide)
-
-
-def knock(place, call, token, name):
-    return Connection(
-        place, {"type": "join", "call": call, "token": token, "newcomer": {"name": name}}
-    )
 
 
 def follow(answer, call, token, name, guide=False):

@@ -11,7 +11,6 @@ import pathlib
 import re
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
@@ -382,17 +381,6 @@ def part(all_tags, first, end):
     return [(kind, chosen[0][1], body) for kind, _, body in filter(is_header, all_tags)] + [
         it for it in chosen if not is_header(it)
     ]
-
-
-def flv(tag):
-    kind, ms, body = tag
-    head = (
-        bytes([kind])
-        + len(body).to_bytes(3, "big")
-        + (ms & 0xFFFFFF).to_bytes(3, "big")
-        + bytes([ms >> 24, 0, 0, 0])
-    )
-    return head + body + struct.pack(">I", len(body) + 11)
 
 
 def pool(lab, size=2):
