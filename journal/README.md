@@ -238,3 +238,14 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 - [What settles a share](what-settles-a-share.md)
 - [Where notes are listed from](where-notes-are-listed-from.md)
 - [Which notes a seat has](which-notes-a-seat-has.md)
+- [A prompt home](a-prompt-home.md)
+- [A tracker's jumps](a-trackers-jumps.md)
+- [Deletions in the stream](deletions-in-the-stream.md)
+- [The first picture](first-picture.md)
+- [New standbys in half a second](new-standbys.md)
+- [One cadence for a level](one-cadence-for-a-level.md)
+- [One catalog in force](one-catalog-in-force.md)
+- [Prices for turns, for flicker, and for the planner's own CPU](prices-for-turns.md)
+- [Replacing a second home that still answers](second-home-handover.md)
+- [Talk at the front](talk-at-the-front.md)
+- [What becomes of a picture](what-becomes-of-a-picture.md)

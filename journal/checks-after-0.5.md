@@ -43,7 +43,7 @@ Many of the new tests were never run without their fixes, since a build took up 
 
 ## Tests that failed on busy cores
 
-A whole run of the suites on f3727b33 had two real failures, which were mended: a test's receipt lacked a new field, and the player was 205 bytes over its size. Three more are put down to the load, by reading, and their tests are unchanged:
+A whole run of the suites on f3727b33 had two real failures, which were mended: a test's receipt lacked a new field, and the player was 205 bytes over its size. Three more are put down to the load, by reading, and have [since been mended](bugs/tests-that-raced-with-their-relays.md):
 
 - `a_lost_catalog_takes_neither_events_nor_the_bill_of_a_call_that_is_under_way` expects 30 frames of `--duration-s 1`, which counts from the program's start, and got 29.
 - `an_orderly_stop_leaves_every_saved_frame_in_the_archive_and_no_other_archive_will_do` found something in the wrong archive's folder. It waits for only one relay to be bound to its archive, so the other can probably write there first.
