@@ -363,11 +363,13 @@ fn pictures_that_were_waiting_for_the_clock_follow_those_that_it_had_timed() {
 }
 
 /// The takes of a tiler that crashes after 15 frames, and whose spool has lacked room for these seconds of its share.
-fn crash_with_holes(mut link: Link, seconds: &[usize]) -> Recording {
+/// `talk` is given the claim of the last of those frames.
+fn crash_with_holes(mut link: Link, seconds: &[usize], talk: impl FnOnce(&Claim)) -> Recording {
     // That record ends the share.
     link.0.pop();
     let (process, stream) = Process::of_tiler(link);
     let (mut takes, claims) = first_take(stream, 15);
+    talk(&claims[14]);
     claims.into_iter().take(15).for_each(Claim::release);
     let folder = process.folder.path().to_owned();
     takes.extend(process.crash_and(|| {
@@ -385,7 +387,7 @@ fn crash_with_holes(mut link: Link, seconds: &[usize]) -> Recording {
 fn what_a_crashed_tilers_full_spool_lacks_is_named_and_displaces_no_other_tilers_pictures() {
     let mut links = shares(&tags(30, "-an -bf 0"), &[0..180, 0..170]);
     let others = tiled(links.split_off(1));
-    let mut takes = crash_with_holes(links.remove(0), &[2, 4]);
+    let mut takes = crash_with_holes(links.remove(0), &[2, 4], |_| ());
     let (played, written) = Played::exported(&takes, 30);
     assert_eq!(played.pictures, Vec::from_iter((0..60).chain(90..120).chain(150..180)));
     assert_eq!(gaps(&written), [Some(0.0), Some(10.0), Some(10.0)]);
@@ -397,12 +399,34 @@ fn what_a_crashed_tilers_full_spool_lacks_is_named_and_displaces_no_other_tilers
 #[test]
 fn holes_that_are_too_many_for_a_take_each_are_named_too() {
     let link = shares(&tags(30, "-an -bf 0 -t 15"), std::slice::from_ref(&(0..450))).remove(0);
-    let takes = crash_with_holes(link, &[1, 3, 5, 7, 9, 11, 13]);
+    let takes = crash_with_holes(link, &[1, 3, 5, 7, 9, 11, 13], |_| ());
     let written = Played::exported(&takes, 30).1;
     let damaged = |event| if let Event::Jump(it) = event { it.damaged_pictures() } else { 0 };
     let named: u32 = written.remarks.iter().map(|it| damaged(it.event)).sum();
     assert_eq!((gaps(&written).iter().flatten().sum::<f64>(), named), (50.0, 60));
     assert!(takes.len() <= 8);
+}
+
+#[test]
+#[should_panic(expected = "stills displace saved pictures")]
+fn known_issue_the_stills_of_a_sixth_hole_displace_saved_pictures() {
+    let mut links = shares(&tags(30, "-an -bf 0 -t 15"), &[0..450, 0..440]);
+    let others = tiled(links.split_off(1));
+    let mut takes = crash_with_holes(links.remove(0), &[1, 3, 5, 7, 9, 11, 13], |_| ());
+    takes.splice(1..1, others);
+    let shown = Played::exported(&takes, 30).0.pictures;
+    assert!((0..450).all(|it| shown.contains(&it)), "stills displace saved pictures");
+}
+
+#[test]
+#[should_panic(expected = "the talk is out of its place")]
+fn known_issue_talk_from_before_a_hole_comes_after_it() {
+    let link = shares(&tags(30, "-an -bf 0"), std::slice::from_ref(&(0..180))).remove(0);
+    let talk =
+        |claim: &Claim| speech().for_each(|it| _ = claim.log_voice(TimeDelta::ms(1000), &it));
+    let (played, _) = Played::exported(&crash_with_holes(link, &[4], talk), 30);
+    let first = played.powers.iter().position(|&it| it > 0.02).unwrap();
+    assert!(played.pictures[first].abs_diff(44) <= 3, "the talk is out of its place");
 }
 
 #[test]
