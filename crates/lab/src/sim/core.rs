@@ -284,7 +284,7 @@ mod tests {
             core.read(core.free_at, &mut packets, &Crowded, |_| true);
             turns.push(Vec::from_iter(packets.drain(..).map(|it| it.from.host)));
         }
-        assert_eq!(turns[0], Vec::from_iter((1..=12).chain([0])));
-        assert_eq!(turns[1..].concat(), Vec::from_iter(13..=120));
+        assert_eq!(turns[0], Vec::from_iter((1..=23).chain([0])));
+        assert_eq!(turns[1..].concat(), Vec::from_iter(24..=120));
     }
 }

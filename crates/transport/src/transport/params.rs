@@ -15,10 +15,10 @@ panorelay_proto::params! {
         /// turns it off in the relays of a crowd, whose viewers share the load driver's sockets.
         receive_offload: bool = true,
         /// Once a crowded shard has read for this long in one tick, what other relays ask waits until its media is done.
-        defer_after: TimeDelta = TimeDelta::ms(2),
-        /// What was deferred then gets as long again, or this share of the time that the rest of the tick took. So it
-        /// delays media by little, and still goes on when media fills the core.
-        deferred_share: f64 = 0.5,
+        defer_after: TimeDelta = TimeDelta::ms(4),
+        /// What was deferred then gets as long again, or this many times what the rest of the tick took. With half of
+        /// that, a rush's requests were answered so late that they were asked again. See journal/a-prompt-home.md.
+        deferred_share: f64 = 2.0,
     }
 }
 
