@@ -106,7 +106,7 @@ fn a_shard_answers_all_who_ask_at_once_at_the_pace_that_handshakes_allow() {
     crowd.add(RelayId(0), 200);
     crowd.run(1000);
     crowd.viewers.retain(|&(edge, _)| edge == RelayId(0));
-    assert_eq!(crowd.ask((1, 1), 1100).len(), 270);
+    assert_eq!(crowd.ask((1, 1), 600).len(), 270);
     crowd.run(3000);
     // A shard answers one in 2 ms.
     let answered = crowd.try_to_ask((1, 1), 400).iter().flatten().count();
