@@ -16,8 +16,8 @@ panorelay_proto::params! {
         receive_offload: bool = true,
         /// Once a crowded shard has read for this long in one tick, what other relays ask waits until its media is done.
         defer_after: TimeDelta = TimeDelta::ms(4),
-        /// What was deferred then gets as long again, or this many times what the rest of the tick took. With half of
-        /// that, a rush's requests were answered so late that they were asked again. See journal/a-prompt-home.md.
+        /// What was deferred then gets as long again, or this many times what the rest of the tick took. With only half,
+        /// a rush's requests were answered so late that they were asked again. See journal/a-prompt-home.md.
         deferred_share: f64 = 2.0,
     }
 }
