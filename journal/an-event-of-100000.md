@@ -8,6 +8,7 @@ So: can 100,000 real connections join one call at 5,000 a second, turn at once, 
 **They can join. At the zone's death they collapsed, for two reasons that no smaller run had shown.** With both removed by settings, 12 of the 100,000 froze.
 No run of that size was valid, because the machines' network was too slow. The largest valid run had 30,000 viewers, and held every guard.
 [Later runs](#a-home-that-is-swamped), with default settings, found and mended a third collapse. None of those was valid at over 300 viewers.
+[A prompt home](a-prompt-home.md) goes on from there.
 
 ## The set-up
 
@@ -71,7 +72,7 @@ Here that is 72 a second for each relay, where the fifth run had 75. The homes g
 
 ## A home that is swamped
 
-The runs above were before partners and the ledger's steps. These came after, with a minute more after the zone's death. Each row is one run of a plain release build. [Where the time goes](where-the-time-goes.md) takes the fifth apart.
+The runs above were before partners and the ledger's steps. These came after, with a minute more after the zone's death. Each row is one run of a plain release build. [Where the time went](where-the-time-went-before-deferral.md) takes the fifth apart.
 *Prompt* viewers are those whose own driver was at most 10 ms late at p99. No run lost a saved frame, or called one saved early.
 
 | | Viewers | Relays × cores; drivers | Code | Driver late at p99 | Turns in time, %: all; prompt | Freezes in all | Prompt viewers who froze at the zone's death | Their last standby, s |
@@ -106,7 +107,7 @@ The shards' time and the sockets' drops were measured, and the loop was read fro
 
 The fourth run had those, and a core more for each relay, so it does not tell the two apart. Its camera changed homes in the rush too, and nobody was refused.
 At the zone's death, though, the surviving home got 100,000 changes of seats a second beside its own viewers' handshakes, and the camera changed homes nine times in 4 s.
-The fifth run had 30,000 a second and a dial every 8 ms, which are now the defaults. Those two were changed together. The camera changed homes four times in a second.
+The fifth run had 30,000 a second and a dial every 8 ms, which became the defaults. Those two were changed together. The camera changed homes four times in a second.
 
 **The price.** Among 270 relays the last reaches a new home after 1.9 s, and has only one tree until then. If both homes are new, its viewers wait as long.
 A new ingest learns the seats of 15,000 viewers a second, where it learned 50,000, and admits nobody to a call with a limit meanwhile. Those figures are calculated.
@@ -115,4 +116,4 @@ A new ingest learns the seats of 15,000 viewers a second, where it learned 50,00
 |---|---|
 | Larger machines would keep drivers on time | Lateness follows what the host steals, on eight cores as on three |
 | So would leaving out the drivers that were late before, or running them ahead of the tunnel | Runs 5 and 8 did the first, and 6 to 8 the second |
-| A new home's handshakes are mostly cryptography | On loopback about 45% of its time went to reading padding, probably of the probes for a larger MTU. That was not mended |
+| A new home's handshakes are mostly cryptography | On loopback about 45% of its time went to reading padding, probably of the probes for a larger MTU. That was [mended later](a-prompt-home.md#padding) |

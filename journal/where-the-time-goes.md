@@ -1,26 +1,41 @@
 # Where the time goes
 
-This is the main job at the largest size that we could run: [one call of 100,000](an-event-of-100000.md#a-home-that-is-swamped) that joins at 5,000 a second, turns at once, loses its ingest and then a zone, and runs for a minute more.
+This is the main job at the largest size that we could run: [one call of 100,000](an-event-of-100000.md) that joins at 5,000 a second, turns at once, loses a home and then its ingest's zone, and runs for a minute more.
 Its viewers are light, with synthetic pictures at a hundredth of the usual bitrate. [Where a turn's time goes](where-a-turns-time-goes.md) has the stages of one turn on real pictures.
+*Before* means [the former run](where-the-time-went-before-deferral.md), which was on other machines.
 
-**The run is void,** as were all runs of this scenario with over 300 viewers on these machines. Their hosts took cores away from the load drivers, which were 656 ms late at p99.
-So the tables have only the 67,755 viewers of the 126 drivers that were at most 10 ms late. The relays carried all 100,000. That shows where time goes, and proves no promise.
+**The run is void.** The machines' hosts took cores away from the load drivers, which were 130 ms late at p99. So, unless they say *all*, the tables have only the 46,249 *prompt* viewers, whose 86 drivers were at most 10 ms late.
+The relays carried all 100,000. That shows where time goes, and proves no promise.
 
-## The questions for many machines
+**A second run, on slower machines and with today's constants for deferral, [collapsed before any fault](a-prompt-home.md#the-second-run-collapsed).** It has no phases to time, so this page takes the first apart. Neither alone says what a call of this size will do.
 
-One machine of 32 cores carries at most 20,000 light viewers, and all its relays share their cores. So these needed more:
+## The question for many machines
 
-| Question | Answer |
-|---|---|
-| Do relays with their own cores, about 80% busy, come back within 10 s from a zone's loss? | [Yes](recovery.md#with-cores-of-their-own) |
-| How large must a machine be for its driver to be on time? | Size does not decide it. Of 8-core machines, about one in ten was [late anyway](#why-the-last-were-last) |
-| Does one call of 100,000 outlast its ingest and a zone, and where does its time go? | It collapsed at first, and now outlasts both, with some freezes. The tables follow |
-| Are the frames of [3,000 recorded calls](many-calls.md) saved within a second, once a zone with etcd's leader has lost power? | Not known. We set the one attempt's start too early, so it never began |
+When a zone dies under 100,000 viewers, do [the homes now stay prompt](a-prompt-home.md), and does the camera keep them?
+
+**The camera kept them.** At both deaths it replaced only the home that had died. At the zone's, the homes were late for about a second, and no packet waited for 100 ms.
+**Viewers were little better off.** Most had a new standby in half the time, but the last was no sooner, and as large a share froze. Those who fared worst were on slow machines.
+
+| | Before | This run |
+|---|---|---|
+| Changes of homes at the zone's death, of which two are needed | 4 | 2 |
+| Freezes of over 500 ms, of all viewers in the whole run | 12,312 | 13,243 |
+| Who froze at the zone's death, of all viewers | Not counted | 1,334, of whom 927 had one of three drivers that were over 1.5 s late |
+| The same, of prompt viewers | 168 of 67,755, for up to 0.8 s | 137 of 46,249, for up to 1.1 s |
+| Their new standbys: the median, p99 and the last, in s | 1.7; 2.9; 4.4 | 0.76; 2.3; **4.3** |
+| The same, of all viewers | Not counted | 0.83; 3.3; never, for some of a driver that stood still for seconds |
+| A join at p99, ms | 763 | **2,058** |
+| Turns in time, %: all; prompt | 85.0; 88.1 | 84.3; 90.1 |
+
+All viewers were admitted. No saved frame was lost, or called saved early.
 
 ## The run
 
-`scenarios/cluster/event.toml` with `relays = 270`, `threads = 2` and seed 913 ran once by `scripts/machines.py`, on a plain release build. It had today's defaults, two of them by `--set`, and lacked the latest changes to the links' control. `scripts/phases.py DIR --late-ms 10` made the figures.
-Each relay had a virtual machine of four cores, and all drivers but the first one of three. No more than 500 machines were to be had. Their speeds differ by up to a factor of two, and their network is a tunnel in software with one thread on each.
+`scenarios/cluster/event.toml` with `relays = 270`, `threads = 2` and seed 2001 ran once by `scripts/machines.py`, on a plain release build of 08e87991, with a standby every 2 ms as is now the default. Homes deferred by their [first constants](a-prompt-home.md#the-first-seconds-of-a-rush), which slowed the first joins.
+`scripts/phases.py DIR --late-ms 10` made the figures. The camera's changes were read from the relays' logs.
+
+Each relay had a virtual machine of four cores, and all 186 drivers but the first one of three. Their speeds differ by up to a factor of two. Their network is a tunnel in software with one thread on each, which delays the first packets between two machines.
+A round trip between two relays' machines took 30 ms, where it had taken 7 to 12. The relay that died at 32 s was the second home, since the camera had swapped its homes in the first second.
 
 ## The phases, beside their limits
 
@@ -28,43 +43,61 @@ Times are milliseconds from the phase's start. A relay has finished when the las
 
 | Phase | Limit | Half of the relays | 90% | The last | Long tail | Drivers: half, 90%, last |
 |---|---|---|---|---|---|---|
-| All join | 20,140 | 20,327 | 20,495 | 20,714 | 219 | 20,460; 20,633; 20,714 |
-| The storm's turns are sharp, for 95% of each machine's viewers | 454 | 590 | 631 | Never | | 619; 656; 1,574 |
-| The ingest dies: the longest gap between pictures | 67 | 135 | 200 | 351 | 151 | 169; 229; 351 |
-| Its viewers have two relays again | 244 | 2,367 | 2,689 | 2,921 | 232 | 2,432; 2,712; 2,921 |
-| A zone dies: the longest gap | 126 | 297 | 466 | 831 | 365 | 583; 715; 831 |
-| Its viewers have two relays again | 244 | 2,508 | 3,286 | 4,351 | 1,065 | 3,399; 3,889; 4,351 |
+| All join | 20,140 | 20,356 | 20,480 | 20,911 | 431 | 20,452; 20,726; 20,911 |
+| The storm's turns are sharp, for 95% of each machine's viewers | 454 | 574 | 617 | Never | | 588; 609; 622 |
+| A home dies: the longest gap between pictures | 67 | 147 | 202 | 406 | 204 | 216; 303; 406 |
+| Its viewers have two relays again | 244 | 913 | 1,228 | 2,649 | 1,421 | 1,037; 1,291; 2,649 |
+| A zone dies: the longest gap | 126 | 295 | 458 | 1,093 | 635 | 625; 1,028; 1,093 |
+| Its viewers have two relays again | 244 | 1,605 | 2,173 | 4,276 | 2,103 | 3,395; 3,746; 4,276 |
 
-Of the storm's turns 0.2% were not sharp within 2 s, which counts as never. Over a tenth of the relays had such a turn, so that row goes by 95% of the viewers. By all of them, half of the relays had finished at 877 ms.
+Of the storm's turns 0.1% were not sharp within 2 s, which counts as never. By all their viewers, half of the relays had finished the storm at 748 ms.
 
 **How the limits were counted.** The longest round trip is 59 ms, a frame lasts 67 ms, and a link carries about 0.35 Mbit/s.
 
 - *Joins:* the last viewer asks at 20 s. It needs one round trip for the handshake, one for its request and the answer, and 20 ms for a keyframe of the base.
-- *The storm:* the last head stops 454 ms after the first, and a relay that foresaw every turn would be done then. One that foresaw none would need about 225 ms more: a round trip of 39 ms, and six tiles' keyframes of 1.35 kB.
-- *The ingest's death* need cost no frame, since the base comes by two paths. *A zone's* costs its viewers a frame in which to notice, and a round trip to their standbys.
+- *The storm:* the last head stops 454 ms after the first, and a relay that foresaw every turn would be done then. One that foresaw none would need about 225 ms more.
+- *A home's death* need cost no frame, since the base comes by two paths. *A zone's* costs its viewers a frame in which to notice, and a round trip to their standbys.
 - *Two relays again:* a frame to notice, and three round trips to ask, shake hands and be welcomed. The 67,000 handshakes take 0.19 s of the 358 surviving shards, at 1 ms each, and can run meanwhile.
-- *CPU:* with all viewers watching, the relays took 131 cores for 8.7 million packets a second. The kernel's part of that is 43, which is the least while each packet passes a socket. The tunnels took 126 more.
+- *CPU:* with all viewers watching, the relays took 133 cores for 9.9 million packets a second. The kernel's part of that is 45, which is the least while each packet passes a socket. The tunnels took 127 more.
 
 ## Single requests
 
-The last column is the same scenario with 300 viewers on nine relays of eight cores. That run was valid, and held every guard.
-
-| Milliseconds | Limit, at the median round trip | Typical (median) | Slowest 1% (p99) | With 300 viewers |
+| Milliseconds | Limit, at the median round trip | Typical (median) | Slowest 1% (p99) | Before |
 |---|---|---|---|---|
-| **A join** | 98 | **492** | **763** | 491; 680 |
-| Until it is admitted | | 177 | 360 | 181; 245 |
-| From then to its first unit | | 255 | 377 | 258; 352 |
-| From then to its first picture | | 51 | 227 | 49; 198 |
+| **A join** | 98 | **511** | **2,058** | 492; 763 |
+| Until it is admitted | | 187 | 1,736 | 177; 360 |
+| The same, for those who came in the first 2 s | | 588 | 3,037 | |
+| The same, for those who came from 10 to 12 s | | 177 | 314 | |
+| From then to its first unit | | 241 | 434 | 255; 377 |
+| From then to its first picture | | 53 | 239 | 51; 227 |
 | **A turn outside the storm** | 0 | **0** | **Never** | 0; never |
-| If it was not sharp at once, as 13% were: until its last unit came | | 330 | 1,867 | 301; 1,897 |
-| From then until that was shown | | 28 | 119 | 28; 118 |
-| **A turn of the storm** | 0 to 225 | **97** | **576** | 127; never |
-| If it was not sharp at once, as 78% were: until its last unit came | | 102 | 547 | 115; 1,205 |
-| From then until that was shown | | 27 | 69 | 31; 82 |
-| The longest gap at the zone's death | 106 | 150 | 386 | 69; 147 |
-| Two relays again after it | 184 | 1,681 | 2,896 | 1,618; 2,685 |
+| If it was not sharp at once, as 11% were: until its last unit came | | 296 | 1,863 | 330; 1,867 |
+| From then until that was shown | | 29 | 123 | 28; 119 |
+| **A turn of the storm** | 0 to 225 | **90** | **479** | 97; 576 |
+| If it was not sharp at once, as 78% were: until its last unit came | | 93 | 457 | 102; 547 |
+| From then until that was shown | | 27 | 76 | 27; 69 |
+| The longest gap at the zone's death | 106 | 119 | 368 | 150; 386 |
+| Two relays again after it | 184 | 764 | 2,326 | 1,681; 2,896 |
 
-Of all these viewers' turns 88.1% were in time, and of all 100,000 viewers' 85.0%, against 93.4% with 300 (95.1% simulated). The aim was three points. From 8 s after the zone's death it was 93.0%.
+After the zone's death 88% of those who needed a new standby had it within a second. From 8 s after that death, 94.6% of turns were in time.
+
+## How long packets waited at the homes
+
+These are the homes' own counts, for both of their shards. A camera leaves an ingest whose answer is 30 ms late while the other home's is on time, or later if answers have lately been late.
+
+| Home | Seconds | Packets | Over 10 ms, % | Over 30 ms, % | Over 50 ms, % | Over 100 ms, % |
+|---|---|---|---|---|---|---|
+| The first ingest, which the camera made its second home at 0.6 s | 0 to 6 | 91,639 | 14.5 | 6.7 | 4.0 | 2.4 |
+| | 6 to 31 | 441,509 | 0.2 | 0 | 0 | 0 |
+| The ingest from then on | 0 to 6 | 129,274 | 6.7 | 1.3 | 0.4 | 0 |
+| | 6 to 41 | 790,512 | 0.5 | 0.01 | 0 | 0 |
+| The second home that was new at 32 s | 32 to 35 | 77,284 | 13.1 | 0.3 | 0 | 0 |
+| The same, as the ingest from the zone's death | 42 to 43 | 36,115 | 22.5 | 6.9 | 0.9 | 0 |
+| | 43 to 102 | 1,787,525 | 0.2 | 0 | 0 | 0 |
+| The second home that was new then | 42 to 45 | 98,648 | 19.6 | 9.7 | 4.1 | 0 |
+| | 45 to 102 | 1,588,744 | 0.01 | 0 | 0 | 0 |
+
+The last two homes' sockets dropped nothing. The new second home took over its share of the dead zone's viewers while 178 relays dialled it. In its worst second 41% of the packets for the shard with the camera waited for over 30 ms, and two thirds of its viewers left for other relays.
 
 ## What the machines did, up to the 90%
 
@@ -72,32 +105,30 @@ These are the median machine's shares of its cores, in percent, from the kernel'
 
 | Phase | Computing | Sending | The tunnel | Other | Stolen by the host | Idle | Disk busy | Threads waiting for a core | Mbit/s out |
 |---|---|---|---|---|---|---|---|---|---|
-| Relays: joins | 6 | 3 | 8 | 17 | 4 | 62 | 0 | 0.06 | 63 |
-| The storm | 9 | 4 | 12 | 23 | 4 | 48 | 0 | 0.11 | 120 |
-| The ingest's death | 8 | 4 | 12 | 23 | 4 | 50 | 0 | 0.09 | 115 |
-| The zone's, until two relays again | 13 | 6 | 14 | 26 | 4 | 38 | 0 | 0.29 | 125 |
-| Drivers: joins | 7 | 4 | 12 | 21 | 4 | 52 | 0 | 0.14 | 84 |
-| The zone's death | 12 | 6 | 17 | 25 | 4 | 36 | 0 | 0.33 | 123 |
-
-Through the storm the median relay's machine spent 13% in user code, 26% in the kernel and 6% in soft interrupts. Its round trip to another was 7 ms, and 12 after the zone's death.
+| Relays: joins | 6 | 3 | 8 | 16 | 3 | 64 | 0 | 0.05 | 61 |
+| The storm | 8 | 4 | 12 | 22 | 4 | 50 | 0 | 0.10 | 118 |
+| A home's death | 8 | 4 | 12 | 25 | 2 | 49 | 0 | 0.10 | 118 |
+| The zone's, until two relays again | 13 | 7 | 15 | 24 | 2 | 39 | 0 | 0.28 | 150 |
+| Drivers: joins | 7 | 4 | 12 | 21 | 3 | 53 | 0 | 0.13 | 84 |
+| The zone's death | 13 | 8 | 18 | 23 | 5 | 33 | 0 | 0.35 | 149 |
 
 **So the machines mostly waited,** and the table of requests shows for what. A join takes as long as twelve round trips, where two would do. A late turn waits for its units, and then for half a frame.
-A new standby waits for the viewer's timers: up to 1 s for its next check of an idle standby, 250 ms for a repeat, 800 ms to give it up, and up to 400 ms before it asks. None of those three grows with the call.
+Only the homes were busy: in the first 6 s of the joins, and for a second or two after each death.
 
 ## Why the last were last
 
 | Who | Why | Measured |
 |---|---|---|
-| The last two relays at the joins, and the last three at the storm and at both deaths' gaps | A slower machine | Their hosts took 1.4 to 2.2 of their four cores, and the median relay's 0.15. The 15 relays that lost over a core had 84.5% of their turns in time between the events, and the others 97% |
-| The last relay to find all its standbys | More work | It was the home that survived the zone. Its first shard ran for 70 to 80% of the time, and the median relay's two for 37% each |
-| All relays, at the zone's death | Waiting for others | The camera took homes that were behind for dead, and changed them four times in a second. For that second viewers got a third of their bytes |
-| The late drivers | A slower machine | Those under 5 ms late lost 0.07 of a core to their hosts, and the 14 that were over 100 ms late 0.69. Leaving out the 41 latest of one run did not help, since others were late in the next |
+| The last three relays at the joins, the storm and the first death's gap | A slower machine | Their hosts took 1.0 to 2.5 of their four cores, and the median relay's 0.15. The 17 relays that lost over a core had 82% of their turns in time between the events, and the others 93% |
+| Those who froze at the zone's death | A slower machine | 121 of the 137 were at the 11 relays of 179 that then lost over a core, and 113 at two of those |
+| The last to have a new standby | A slower machine | Of the 476 who waited for over 2 s, 424 were at those 11. At the others, p99 was 1.7 s and the last 2.9 |
+| The slowest joins | Waiting for others | They came in the first 4 s, when all 270 relays dialled the homes at once and those were [fully busy](a-prompt-home.md#the-first-seconds-of-a-rush) |
+| The late drivers | A slower machine | The 42 under 5 ms late lost 0.04 of a core to their hosts, and the 24 that were over 100 ms late 0.43 |
 
 ## What stands in the way
 
-1. **A home is one thread,** which reads the camera in one queue with every relay's seats, requests and handshakes. With the joins it was 60% busy, and at the zone's death it fell behind. [Pacing the others](an-event-of-100000.md#a-home-that-is-swamped) took the freezes from 28% of viewers to 0.2%.
-   The rest needs the camera and the trees on a socket or a thread of their own.
-2. **A slow machine keeps its viewers.** A relay makes way only when packets wait long for seconds on end, and those that lost half of their cores had as many viewers as the others. The likely reason is that their hosts took the cores in short spells.
-3. **Timers hold new standbys at ten times their limit.** [Shorter ones](a-million-seats.md#standbys) meet the aim of 2 s in the simulator. They change every viewer's packets, and have not been through the fault trials.
-4. **A join takes five times its limit,** at any size. Half of it lies between the admission and the first unit, and was not traced further.
+1. **A slow machine keeps its viewers.** A relay makes way only when packets wait long for seconds on end. Two that lost half of their cores had as many viewers after the zone's death as the median relay.
+2. **A home's thread also serves viewers,** and sends every relay that links with it the base until that has found its parent. [Deferral](a-prompt-home.md#what-is-left) covers neither.
+3. **A rush begins before the call is known to be large,** so nothing paces its first dials and requests. On slow machines that can still collapse the call.
+4. **A join takes five times its limit** on these thin links, at any size. Half of it lies between the admission and the first unit.
 5. **These machines cannot give a valid run.** That needs hosts that leave a driver its cores.
