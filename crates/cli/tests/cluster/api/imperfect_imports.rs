@@ -85,7 +85,7 @@ fn an_import_leaves_out_the_frames_that_a_gap_has_spoiled_and_goes_on() {
 #[test]
 fn the_rest_of_a_take_that_had_expired_is_imported_whole() {
     let service = Service::new();
-    let camera = "publish --call tour --synthetic walk --grid 4x2 --top-mbps 0.5 --record";
+    let camera = "publish --call tour --synthetic walk --grid 4x2 --top-mbps 0.5 --record=top";
     assert!(service.start(&format!("{camera} --duration-s 12"), &service.token).succeeds());
     let (whole, frames) = service.fetched("tour").remove(0);
     let (mut roots, run) = (Roots::default(), LevelRun { start: 0, level: Some(Level::Top) });

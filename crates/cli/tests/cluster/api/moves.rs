@@ -110,6 +110,6 @@ fn known_issue_most_relays_go_on_with_a_former_catalog_that_returns_after_one_ha
     service.etcd.start("data");
     let compared = || service.cluster.log(1).matches("uses another catalog").count();
     eventually("they have compared their catalogs", || compared() > 1);
-    let is_answered = (0..20).any(|_| service.request(1, "GET calls", &NONE).0 == 200);
+    let is_answered = service.retry(1, "GET calls", &NONE).0 == 200;
     assert!(!is_answered, "it answers from the former catalog");
 }
