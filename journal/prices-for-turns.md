@@ -21,6 +21,7 @@ Seeds are the fresh 2001 to 2004. Cells are turns in time with the worst seed, v
 **The turns are the encoder's gain.** With the old chains a draft of these prices gave the hall's `dense` 3 points and `lean`'s `random` 2 to 4. With the new ones that was spent on flicker, which is a sixth to a third lower.
 It has costs. The hall's stall rises from 2 to 5 ms a minute, and the p99 of `random` from 519 to 815 ms on the hall. On `lean`, one seed of four has over 1% of its storms' turns never sharp, as two had in a322ce73.
 On tuning seeds, the 5th percentile of `swing` is 0.04 dB below a322ce73's on `park` and `cliff`, and 0.2 on the tripod. Their storms lose up to 0.18 dB of mean PSNR.
+Under a budget of 6.5 Mbit/s at 8K, on two fresh seeds, the hall's turns rise from 97.3 to 99.1% and `lean`'s from 93.9 to 97.1. But `lean`'s mean PSNR falls by 0.22 dB there, which is just over the 0.2 allowed.
 
 ## Each change by itself
 
@@ -57,7 +58,7 @@ On tuning seeds, the 5th percentile of `swing` is 0.04 dB below a322ce73's on `p
 
 With 8 decoders, every guard held on `random` and `mobile` of eight clips, on one fresh seed.
 
-**`storm` still fails in some runs:** in one of four of the hall's `dense`, by a hair, where a322ce73 reached 1.50 of the 1.5 allowed. We read ten storms of one such run, with the old chains.
+**`storm` still fails in some runs:** in one of four of the hall's `dense`, by a hair, where a322ce73 reached 1.50 of the 1.5 allowed. We read the ten storms of a run that reached 1.47, with the old chains and prices.
 Each peak came 0.6 to 1.9 s after the turn. Links had been 85 to 89% full, and in the peak's 100 ms viewers completed 1.0 to 1.15 times what their links carry, two fifths or more of it keyframes.
 Everybody watches the same tiles then, and a unit counts whole at its last byte. So the peak is full links, keyframes that end together, and the drift of 60 links' sum.
 Only a cap that is made for this limit would hold it, or bytes that are sent to raise the mean. We built neither.
@@ -65,7 +66,7 @@ Only a cap that is made for this limit would hold it, or bytes that are sent to 
 **`stall`** was reported to fail on one noisy clip with the first draft of the boost. We do not have that clip, and could not make it fail: in about 400 runs the worst was 58 ms a minute, of 100 allowed.
 Stall does rise wherever a plan fills the link to the last moment, which is why the boost is smaller than that draft's and `turn_fill` exists. On narrow clips it is about a tenth above a322ce73's.
 
-## The planner's CPU
+## The CPU of planning
 
 `perf` on a real relay of a322ce73, with 200 viewers of the hall, gave the planner 22%: the search 9, the bytes of each track 5.5, the lens 2.4, the gaze's network 1.1, and building plans the rest.
 A viewer has 16 plans a second. These counts are exact, and are of the hall's `swing` on seed 101.
@@ -82,6 +83,8 @@ A viewer has 16 plans a second. These counts are exact, and are of the hall's `s
 - **A wrong guess:** that most tiles have no course, and could sleep. Of 19.7, 16.4 had one, since the heavy tails of the later view gave every tile near it a low level two seconds ahead. Cutting the tails was the larger gain.
 - **Another:** that AVX2 would help. The same code compiled for it was no faster, and 13% faster with AVX-512.
 - **Keeping the tiles' weights between plans,** while far tiles sleep, cost 0.08 of flicker and 0.02 dB. It is commit cef3a1da, and the next one removes it.
+
+[A whole relay gained 4 to 8%](three-thousand-viewers.md#viewers-a-core), where we had expected 11.
 
 ## What stands in the way
 
