@@ -249,3 +249,6 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 - [Replacing a second home that still answers](second-home-handover.md)
 - [Talk at the front](talk-at-the-front.md)
 - [What becomes of a picture](what-becomes-of-a-picture.md)
+- [Checks of the work on speed, and of the fixes beside it](checks-of-the-work-on-speed.md)
+- [Where the time goes with 3,000 viewers of the hall](three-thousand-viewers.md)
+- [Where the time went, before homes deferred requests](where-the-time-went-before-deferral.md)
