@@ -7,7 +7,7 @@ All of these ran on one machine of 32 cores at a load of 60 to 180, so none says
 | | a322ce73 | Now | Aim | What stands in the way |
 |---|---|---|---|---|
 | Ten random storms, the hall | 84% | 95 to 96% | 95%: met | |
-| Five random storms, `lean` | 84% | 88% | 93%: **missed** | [The bytes of a noisy tile](one-cadence-for-a-level.md) |
+| Five random storms, `lean` | 84% | 88% | 93%: **missed** | [It needs a nearly perfect plan](where-a-turns-time-goes.md#what-stands-in-the-way) |
 | `swing`, the hall; its p99 | 96.8%; 590 ms | 98.2%; 405 ms | 98.5%; 300 ms: **missed** | [Falls of the link](where-a-turns-time-goes.md) |
 | A join on the hall, median | 328 ms | 229 ms | 200 ms: **missed** | [Four round trips](first-picture.md) |
 | The last new standby after a zone's death | 4.4 s | 4.3 s under 100,000, and 1.6 s under 2,200 simulated | 1 s: **missed** | [Slow machines and thin links](new-standbys.md) |
