@@ -906,4 +906,4 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Talk was late after a tiler's crash in a camera's gap](talk-was-late-after-a-tilers-crash-in-a-gap.md): voices-1
 - [Backups of every folder bill a call again](backups-of-every-folder-bill-a-call-again.md): moves-3 (open)
 - [One relay on the wrong catalog stopped the cluster](one-relay-on-the-wrong-catalog-stopped-the-cluster.md): moves-1
-- [Four tests failed now and then](tests-that-raced-with-their-relays.md)
+- [Tests that failed now and then](tests-that-raced-with-their-relays.md)

@@ -66,21 +66,28 @@ async function startCall(name: string, ...publish: string[]) {
 async function heardHz(page: Page): Promise<number> {
   const meter = await page.evaluateHandle(() => {
     const { voices } = viewer.room;
-    return voices.connect(new AnalyserNode(voices.context, { fftSize: 4096 })) as AnalyserNode;
+    const options = { fftSize: 4096, smoothingTimeConstant: 0 };
+    return voices.connect(new AnalyserNode(voices.context, options)) as AnalyserNode;
   });
-  const peak = await page.waitForFunction((meter) => {
-    // A sound that fills only the end of the meter's window has no clear frequency yet.
-    const samples = new Float32Array(meter.fftSize);
-    meter.getFloatTimeDomainData(samples);
-    const eighth = (i: number) => samples.subarray(i * 512, (i + 1) * 512);
-    const peaks = Array.from({ length: 8 }, (_, i) => Math.max(...eighth(i)));
-    if (Math.min(...peaks) <= Math.max(...peaks) / 4) return false;
-    const levels = new Float32Array(meter.frequencyBinCount);
-    meter.getFloatFrequencyData(levels);
-    const loudest = Math.max(...levels);
-    return loudest > -60 && (levels.indexOf(loudest) * meter.context.sampleRate) / meter.fftSize;
-  }, meter);
-  return Number(await peak.jsonValue());
+  // One late packet smears the spectrum of its window, so the median of several counts.
+  const readings: number[] = [];
+  while (readings.length < 9) {
+    const peak = await page.waitForFunction((meter) => {
+      // A sound that fills only the end of the meter's window has no clear frequency yet.
+      const samples = new Float32Array(meter.fftSize);
+      meter.getFloatTimeDomainData(samples);
+      const eighth = (i: number) => samples.subarray(i * 512, (i + 1) * 512);
+      const peaks = Array.from({ length: 8 }, (_, i) => Math.max(...eighth(i)));
+      if (Math.min(...peaks) <= Math.max(...peaks) / 4) return false;
+      const levels = new Float32Array(meter.frequencyBinCount);
+      meter.getFloatFrequencyData(levels);
+      const loudest = Math.max(...levels);
+      return loudest > -60 && (levels.indexOf(loudest) * meter.context.sampleRate) / meter.fftSize;
+    }, meter);
+    readings.push(Number(await peak.jsonValue()));
+    await page.waitForTimeout(100);
+  }
+  return readings.sort((a, b) => a - b)[4] ?? Number.NaN;
 }
 
 test("a voice is heard in the other window and not in its own, across the death of relays", async () => {

@@ -27,6 +27,7 @@ test("a call that was not recorded has a page that says who came and how the pic
   await owner.getByRole("button", { name: "New call" }).click();
   await owner.getByRole("link", { name: "Visits" }).click();
   await owner.getByText("has had no visit").waitFor();
+  const visits = owner.url();
   await owner.getByRole("link", { name: "All calls" }).click();
 
   const guest = await site.open(await linkOf(owner, "Watch"), PHONE);
@@ -35,8 +36,13 @@ test("a call that was not recorded has a page that says who came and how the pic
   // A relay reads its viewers every five seconds.
   await guest.waitForTimeout(7000);
   owner.once("dialog", (dialog) => dialog.accept());
-  await owner.getByRole("button", { name: "End now" }).click();
+  const end = owner.getByRole("button", { name: "End now" });
+  await end.click();
+  // The card changes when the call has ended, and a click can miss a link that moves.
+  await end.waitFor({ state: "hidden" });
   await owner.getByRole("link", { name: "Visits" }).click();
+  // A reload before the page has come would load the list of calls again.
+  await owner.waitForURL(visits);
   const summary = async () => {
     await owner.reload();
     await owner.getByText(/Not recorded|no visit/).waitFor();
