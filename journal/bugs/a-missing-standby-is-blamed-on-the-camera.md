@@ -1,13 +1,11 @@
-# The camera's connection is blamed for a missing standby
+# The camera's connection was blamed for a missing standby
 
-**Found by.** an independent test of a whole cluster's record (record-6). It is open.
+**Found by** an independent test of a whole cluster's record (record-6).
 
-**How it showed.** The camera's connection is blamed for a missing standby.
+**How it showed.** A call asked for a standby in a pool with one tiler, and had a `camera.problem` of the kind `connection`.
 
-**What it takes.** The call asks for one, and the pool has one tiler.
+**Cause.** A front joined three different notices in one text, and its tiler took them all for the connection's.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/ingest/src/status.rs:180`, `pool/notices.rs`.
+**Fix.** Each notice is sent with what it is about. A missing standby and a spool that fails are in the call's `problem`, and make no event.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_a_missing_standby_is_blamed_on_the_camera`, which is expected to fail.
+**Test.** `only_what_has_happened_to_the_cameras_connection_is_blamed_on_that`, in `crates/ingest/src/status.rs`.

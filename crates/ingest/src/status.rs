@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use panorelay_control::events::event::ProblemKind;
 use panorelay_media::{Fisheye, Size, StreamLog};
 use panorelay_proto::call::CallName;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::feed::Holdup;
@@ -137,20 +137,31 @@ pub(crate) struct Troubles {
     pub is_carried: Option<bool>,
     /// What is wrong with the recording, until frames are saved again.
     pub warning: Option<String>,
-    /// When pictures were last dropped with their connection, and why. A new decoder does not put that right.
-    pub loss: Option<(Instant, String)>,
     /// The width that its owner and this ingest allow. Being narrowed to that is as it should be.
     pub max_width: usize,
-    /// What was last said to be wrong with its camera's connection or its front's spool, and when.
-    pub notice: Option<(Instant, String)>,
+    /// What was last said to be wrong on the way from its camera, and when.
+    pub notices: BTreeMap<Notice, (Instant, String)>,
     /// The width that it has the cores for.
     pub granted_width: usize,
     pub fisheye: Option<Fisheye>,
 }
 
+/// What a front can know to be wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// The camera's connection has broken off.
+    BrokenOff,
+    /// It loses packets or pictures.
+    Loss,
+    /// The front cannot spool the stream.
+    Spool,
+    /// The call lacks the standby that it asks for.
+    NoStandby,
+}
+
 impl Troubles {
-    /// All that is wrong with a call, worst first.
-    pub fn problems(&self, call: &CallStatus) -> Vec<(ProblemKind, String)> {
+    /// All that is wrong with a call, worst first. What is only a risk has no kind, and makes no event.
+    pub fn problems(&self, call: &CallStatus) -> Vec<(Option<ProblemKind>, String)> {
         let outage = "no relay answers: viewers have no picture, and nothing is being saved";
         let wanted = call.input.map_or(0, |input| input.size.width).min(self.max_width);
         let narrowing = (1..wanted).contains(&call.width).then(|| {
@@ -160,8 +171,11 @@ impl Troubles {
             };
             format!("the picture is lowered from {wanted} to {} wide, because {why}", call.width)
         });
-        let [loss, notice] = [&self.loss, &self.notice]
-            .map(|it| it.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE).map(|(_, why)| why));
+        let notice = |about| {
+            let recent = self.notices.get(&about).filter(|(at, _)| at.elapsed() <= LOSS_NOTICE);
+            recent.map(|(_, why)| why.clone())
+        };
+        let loss = notice(Notice::Loss);
         // A stream of which much is lost seems slow too, and the loss names its own cause.
         let slowness = call.slowed_to.filter(|_| call.state == CallState::Live && loss.is_none()).map(|speed| {
             format!(
@@ -177,7 +191,7 @@ impl Troubles {
             (thin_if(call.is_damaged, ProblemKind::Stream), call.problem.clone()),
             (ProblemKind::Recording, self.warning.clone()),
             (thin_if(call.slowed_to.is_some(), ProblemKind::Connection), loss),
-            (ProblemKind::Connection, notice),
+            (ProblemKind::Connection, notice(Notice::BrokenOff)),
             (ProblemKind::ThinUplink, slowness),
             (
                 thin_if(matches!(holdup, Some(Holdup::Bitrate(_))), ProblemKind::Stream),
@@ -186,7 +200,9 @@ impl Troubles {
             (ProblemKind::Stream, self.fisheye.map(|guess| guess.to_string())),
             (ProblemKind::ShortTiler, narrowing),
         ];
-        problems.into_iter().filter_map(|(kind, words)| Some((kind, words?))).collect()
+        let risks = [Notice::Spool, Notice::NoStandby].map(|about| (None, notice(about)));
+        let all = problems.map(|(kind, words)| (Some(kind), words)).into_iter().chain(risks);
+        all.filter_map(|(kind, words)| Some((kind, words?))).collect()
     }
 }
 
@@ -211,5 +227,23 @@ impl Status {
     /// The cores set aside for all calls.
     pub fn busy_cores(&self) -> f64 {
         self.calls.values().map(|call| call.cores).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_has_happened_to_the_cameras_connection_is_blamed_on_that() {
+        let kinds_of = |about| {
+            let notices = BTreeMap::from([(about, (Instant::now(), "words".into()))]);
+            let problems =
+                Troubles { notices, ..Troubles::default() }.problems(&CallStatus::default());
+            Vec::from_iter(problems.into_iter().map(|it| it.0))
+        };
+        let all = [Notice::BrokenOff, Notice::Loss, Notice::Spool, Notice::NoStandby];
+        let connection = [Some(ProblemKind::Connection)];
+        assert_eq!(all.map(kinds_of), [connection, connection, [None], [None]]);
     }
 }

@@ -15,7 +15,7 @@ use super::link::client_of;
 use crate::connection::{BROKEN_OFF, Closer};
 use crate::peers::Peer;
 use crate::registry::Registry;
-use crate::status::spool_problem;
+use crate::status::{Notice, spool_problem};
 
 /// Where a tiler is told.
 pub const PATH: &str = "/notices/{call}";
@@ -31,7 +31,7 @@ const NO_STANDBY: &str =
 #[derive(Default)]
 pub struct Notices {
     /// What it has last told it, and when.
-    told: Option<(Instant, String)>,
+    told: Option<(Instant, Vec<(Notice, String)>)>,
     lacking_since: Option<Instant>,
 }
 
@@ -51,33 +51,40 @@ impl Notices {
         self.lacking_since = lacks_standby.then(|| self.lacking_since.unwrap_or_else(Instant::now));
         let lack =
             self.lacking_since.filter(|it| it.elapsed() > STANDBY_WAIT).map(|_| NO_STANDBY.into());
-        let problems = Vec::from_iter(broken.into_iter().chain(spool_problem(log)).chain(lack));
-        let notice = problems.join("; ");
-        let is_told =
-            |(at, last): &(Instant, String)| *last == notice && at.elapsed() < REPEAT_EVERY;
-        if notice.is_empty() || self.told.as_ref().is_some_and(is_told) {
+        let all = [
+            (Notice::BrokenOff, broken),
+            (Notice::Spool, spool_problem(log)),
+            (Notice::NoStandby, lack),
+        ];
+        let notices =
+            Vec::from_iter(all.into_iter().filter_map(|(about, words)| Some((about, words?))));
+        let is_told = |(at, last): &(Instant, _)| *last == notices && at.elapsed() < REPEAT_EVERY;
+        if notices.is_empty() || self.told.as_ref().is_some_and(is_told) {
             return;
         }
-        self.told = Some((Instant::now(), notice.clone()));
+        let notice = serde_json::json!(notices).to_string();
+        self.told = Some((Instant::now(), notices));
         let (client, tiler, call) = (client_of(tiler, keys), tiler.address, call.clone());
         tokio::spawn(async move {
             let path = format!("/notices/{call}");
             if let Err(error) = client.request_with(tiler, Method::POST, &path, &notice).await {
-                tracing::warn!(%call, %tiler, %error, "cannot tell a tiler that {notice}");
+                tracing::warn!(%call, %tiler, %error, notice, "cannot tell a tiler what is wrong");
             }
         });
     }
 }
 
-/// Takes a front's notice.
+/// Takes a front's notices.
 pub async fn accept(
     State(registry): State<Arc<Registry>>,
     Path(call): Path<CallName>,
     headers: HeaderMap,
-    notice: String,
+    notices: String,
 ) -> Result<(), (StatusCode, String)> {
     let allowed = registry.config.keys.verify(bearer(&headers), None, Right::Publish);
     allowed.map_err(|why| (StatusCode::UNAUTHORIZED, why))?;
-    registry.give_notice(&call, &notice);
+    let notices: Vec<(Notice, String)> =
+        serde_json::from_str(&notices).map_err(|why| (StatusCode::BAD_REQUEST, why.to_string()))?;
+    notices.iter().for_each(|(about, words)| registry.give_notice(&call, *about, words));
     Ok(())
 }

@@ -8,6 +8,7 @@ use panorelay_publisher::Unfinished;
 
 use super::{LOSS_NOTICE, Registry, State, now};
 use crate::connection::{BROKEN_OFF, Closer, Connection};
+use crate::status::Notice;
 
 const UNPLAYED: &str = "some pictures that had arrived were neither played nor kept in the spool";
 const TOO_MANY: &str =
@@ -81,14 +82,14 @@ impl Registry {
     /// fails no drain.
     pub fn note_broken_off(&self, call: &CallName, camera: &Closer) {
         camera.break_off();
-        self.give_notice(call, BROKEN_OFF);
+        self.give_notice(call, Notice::BrokenOff, BROKEN_OFF);
     }
 
     /// Logs what is wrong on the way to a call's tiler, and adds it to the call's problem if that is running here.
-    pub fn give_notice(&self, call: &CallName, notice: &str) {
+    pub(crate) fn give_notice(&self, call: &CallName, about: Notice, notice: &str) {
         let mut calls = self.calls();
-        let own = calls.running.get_mut(call).map(|it| &mut it.troubles.notice);
-        let last = own.and_then(|it| it.replace((now().at, notice.into())));
+        let own = calls.running.get_mut(call).map(|it| &mut it.troubles.notices);
+        let last = own.and_then(|it| it.insert(about, (now().at, notice.into())));
         drop(calls);
         if last.is_none_or(|(at, last)| last != notice || at.elapsed() > LOSS_NOTICE) {
             tracing::warn!(%call, "{notice}");

@@ -5,7 +5,7 @@ use panorelay_proto::call::CallName;
 use super::{Calls, Now, Stop};
 use crate::connection::{DRAINING, REPLACED};
 use crate::peers::Peer;
-use crate::status::CallState;
+use crate::status::{CallState, Notice};
 
 impl<T> Calls<T> {
     /// Has a call that a later take elsewhere has replaced let go of its camera, and record all that has arrived.
@@ -76,7 +76,7 @@ impl<T> Calls<T> {
         self.note_loss(call, why);
         self.status_of(call).dropped += pictures;
         if let Some(running) = self.running.get_mut(call) {
-            running.troubles.loss = Some((now.at, why.into()));
+            running.troubles.notices.insert(Notice::Loss, (now.at, why.into()));
         }
     }
 }

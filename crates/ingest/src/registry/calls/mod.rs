@@ -326,9 +326,10 @@ impl<T> Calls<T> {
         status.peers_free_cores = self.peers.iter().fold(0.0, |sum, it| sum + it.free_cores);
         for (name, running) in &self.running {
             let call = status.calls.entry(name.clone()).or_default();
-            call.problems = running.troubles.problems(call);
-            let words = call.problems.iter().map(|it| it.1.clone());
+            let problems = running.troubles.problems(call);
+            let words = problems.iter().map(|it| it.1.clone());
             call.problem = words.reduce(|worse, next| format!("{worse}; {next}"));
+            call.problems = problems.into_iter().filter_map(|it| Some((it.0?, it.1))).collect();
             call.state = match (call.state, running.troubles.is_carried) {
                 (CallState::Live, None) => CallState::Starting,
                 (CallState::Live, Some(false)) => CallState::Reconnecting,
