@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use hyper::body::Incoming;
@@ -33,6 +33,8 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it has to begin sending a file. It first asks the cluster whether that has been deleted.
 const FILE_TIMEOUT: Duration = Duration::from_secs(45);
+/// How soon a post is tried again.
+const POST_PAUSE: Duration = Duration::from_millis(200);
 /// How many relays are tried for what any one can do.
 const ENTRIES: usize = 3;
 /// So many silent relays can hide anyone.
@@ -92,7 +94,7 @@ impl Cluster {
     }
 
     /// Has a call's ingest send a post, and returns that. Without one, it returns all of the call's posts.
-    /// Posts that name the same request are sent once.
+    /// Posts that name the same request are sent once. It waits for a camera that is changing its homes.
     pub(crate) async fn post(
         &self,
         name: &CallName,
@@ -102,6 +104,20 @@ impl Cluster {
         let mut written = written.map(|(request, content)| {
             (turn_of(&request.map_or_else(unnamed, Into::into)), content)
         });
+        let deadline = Instant::now() + ORDER_TIMEOUT;
+        loop {
+            match self.try_post(name, &mut written).await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(POST_PAUSE).await,
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn try_post(
+        &self,
+        name: &CallName,
+        written: &mut Option<(Turn, Content)>,
+    ) -> io::Result<Result<Vec<Post>, PostRefusal>> {
         let (client, path) = (self.client(ORDER_TIMEOUT), format!("/calls/{name}/posts"));
         let (mut errors, mut relays) = (Vec::new(), VecDeque::from(self.entries()));
         for _ in 0..2 * ENTRIES {
@@ -212,7 +228,9 @@ fn turn_of(request: &str) -> Turn {
 
 #[cfg(test)]
 mod tests {
-    use axum::Router;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use axum::{Json, Router};
     use panorelay_node::http::{Room, Routers, serve};
     use panorelay_node::tls::Identity;
     use panorelay_proto::member::{RelayId, Web};
@@ -230,15 +248,11 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_relay_that_takes_four_round_trips_of_260_ms_is_not_called_silent() {
+    /// A cluster of one relay that answers so.
+    async fn served_by(private: Router) -> Cluster {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let answer = async || {
-            tokio::time::sleep(Duration::from_millis(4 * 260)).await;
-            "[]"
-        };
-        let routers = Routers { private: Router::new().fallback(answer), exposed: Router::new() };
+        let routers = Routers { private, exposed: Router::new() };
         tokio::spawn(serve(
             listener,
             Identity::self_signed(),
@@ -249,7 +263,31 @@ mod tests {
         let web =
             Web { name: None, certificate_hash: None, public_key: None, http_port: address.port() };
         let member = Member::new(RelayId(1), address.ip(), vec![1], Rate::mbps(1.0));
-        let cluster = cluster(vec![Member { web: Some(web), ..member }], true);
+        cluster(vec![Member { web: Some(web), ..member }], true)
+    }
+
+    #[tokio::test]
+    async fn a_post_waits_for_relays_that_still_name_a_dead_ingest() {
+        let asked = Arc::new(AtomicBool::new(false));
+        let answer = async move || {
+            let has_moved = asked.swap(true, Ordering::Relaxed);
+            Json(if has_moved {
+                OwnerAnswer::Posts(Vec::new())
+            } else {
+                OwnerAnswer::Elsewhere(RelayId(2))
+            })
+        };
+        let cluster = served_by(Router::new().fallback(answer)).await;
+        assert!(matches!(cluster.post(&"hall".parse().unwrap(), None).await, Ok(Ok(_))));
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_takes_four_round_trips_of_260_ms_is_not_called_silent() {
+        let answer = async || {
+            tokio::time::sleep(Duration::from_millis(4 * 260)).await;
+            "[]"
+        };
+        let cluster = served_by(Router::new().fallback(answer)).await;
         assert_eq!(cluster.occupants(&"hall".parse().unwrap(), (ParticipantId(0), 9)).await.1, 0);
     }
 

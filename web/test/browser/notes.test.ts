@@ -165,10 +165,7 @@ test("messages come once and as text although a relay dies, and a guide shows a 
   await openPanel(bob);
   await say(bob, "Is it still on?");
   await expect.poll(read(ann, "chat"), soon).toEqual([MARKUP, "Is it still on?"]);
-  // The API refuses until it knows the call's new first home. A refusal may have acted, so repeats carry one key.
-  const [message, key] = [{ text: "Five minutes left" }, { "Idempotency-Key": "five-minutes" }];
-  const announce = () => ask(cluster, "POST", "calls/site/messages", message, key);
-  await expect.poll(announce, soon).toMatchObject(message);
+  await ask(cluster, "POST", "calls/site/messages", { text: "Five minutes left" });
   await bob.evaluate(() => viewer.room.say("How old is the roof?", { to: "guide" }));
   await openPanel(gus);
   await gus.getByRole("button", { name: "Show everyone" }).waitFor();

@@ -42,18 +42,12 @@ export async function recordedFor(cluster: Cluster, call: string, seconds: numbe
 }
 
 /** Makes a request of the API, as the owner. */
-export async function ask(
-  cluster: Cluster,
-  method: string,
-  path: string,
-  body?: object,
-  moreHeaders: Record<string, string> = {},
-) {
+export async function ask(cluster: Cluster, method: string, path: string, body?: object) {
   const { origin, hash } = new URL(cluster.link(""));
   const headers = { Authorization: `Bearer ${hash.slice(7)}`, "Content-Type": "application/json" };
   const answer = await fetch(`${origin}/api/${path}`, {
     method,
-    headers: { ...headers, ...moreHeaders },
+    headers,
     body: JSON.stringify(body),
   });
   expect(answer.ok, await answer.clone().text()).toBe(true);
