@@ -225,6 +225,17 @@ fn held_up_speech_stops_when_its_speaker_is_muted() {
     assert!((75..150).contains(&heard) && voices(&world, guide).len() == heard, "{heard}");
 }
 
+#[test]
+#[should_panic(expected = "speech is lost")]
+fn known_issue_what_is_said_before_the_mark_falls_is_lost_if_its_stream_never_returns() {
+    let (mut world, first, guide) = call_with_guide(RecordMode::Top);
+    world.nodes[first] = Node::Dead;
+    let said = speak(&mut world, guide, 4000);
+    let second = add_camera(&mut world, 2, RecordMode::Top, "second");
+    world.run(1000);
+    assert_follows_mark(&recorded(&world, second), &said);
+}
+
 /// Only a camera can record it. The export says that 2.5 s are lost where the recording breaks off.
 #[test]
 fn no_more_is_said_under_the_mark_after_a_camera_has_gone_than_the_export_names_as_lost() {

@@ -196,3 +196,15 @@ fn refusals_of_cameras_and_viewers_are_events_that_are_found_by_time() {
     service.act_for("acme_*");
     assert_eq!(service.retry(0, "GET visits/site", &NONE).0, 401);
 }
+
+#[test]
+fn a_newcomer_who_has_to_knock_at_a_locked_call_is_told_as_refused() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let _camera = service.publish("site", "");
+    eventually("it is live", || service.has_event("site", "type", "call.started"));
+    service.ask(0, "POST calls/site/lock", NONE);
+    let _viewer = service.watch(&service.cluster.token(&[Right::Watch]).unwrap());
+    eventually("the viewer is refused", || service.has_event("site", "reason", "locked"));
+    assert_eq!(each(&json!(service.events("")), "type"), ["call.started", "participants.refused"]);
+}

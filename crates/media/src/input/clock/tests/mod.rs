@@ -251,9 +251,14 @@ fn a_very_large_jitter_at_fifteen_frames_a_second_leaves_sound_in_step() {
     let mut sent = camera(15.0, AAC_S);
     jitter(&mut sent, BOTH, 5.21, 0.1);
     assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S);
-    for start_s in [-1.0, 4.0] {
-        is_mostly_mended(0.0, |sent, tracks, at_s| jitter(sent, tracks, start_s + at_s, 0.1));
-    }
+    skews_of_large_jitter();
+}
+
+fn skews_of_large_jitter() -> Vec<f64> {
+    let from = |start_s: f64| {
+        is_mostly_mended(0.0, |sent, tracks, at_s| jitter(sent, tracks, start_s + at_s, 0.1))
+    };
+    [-1.0, 4.0].map(from).concat()
 }
 
 #[test]
@@ -267,20 +272,47 @@ fn timestamps_may_begin_to_be_late_at_random() {
 
 #[test]
 fn long_bursts_at_fifteen_frames_a_second_leave_sound_in_step() {
-    is_mostly_mended(0.0, |sent, tracks, at_s| bursts(sent, tracks, 4.0 + at_s, 0.5));
+    skews_of_long_bursts();
+}
+
+fn skews_of_long_bursts() -> Vec<f64> {
+    is_mostly_mended(0.0, |sent, tracks, at_s| bursts(sent, tracks, 4.0 + at_s, 0.5))
 }
 
 #[test]
 fn a_loss_that_is_shorter_than_the_scatter_is_found() {
+    skews_of_hidden_losses();
+}
+
+fn skews_of_hidden_losses() -> Vec<f64> {
     let coarse = |sent: &mut [Made], tracks: &[Kind], at_s, _| {
         restamp(sent, tracks, at_s, |it| (it / 0.4).floor() * 0.4);
     };
-    for scatter in [jitter, coarse] {
+    let under = |scatter: fn(&mut [Made], &[Kind], f64, f64)| {
         is_mostly_mended(15.0, |sent, tracks, at_s| {
             scatter(sent, tracks, 4.0 + at_s, 0.08);
             sent.retain(|it| it.1.kind != tracks[0] || !(10.0..10.1).contains(&(it.0 - at_s)));
-        });
-    }
+        })
+    };
+    [under(jitter), under(coarse)].concat()
+}
+
+#[test]
+#[should_panic(expected = "out of step")]
+fn known_issue_a_very_large_jitter_now_and_then_leaves_sound_out_of_step() {
+    assert_eq!(skews_of_large_jitter(), [0.0; 0], "out of step");
+}
+
+#[test]
+#[should_panic(expected = "out of step")]
+fn known_issue_long_bursts_now_and_then_leave_sound_out_of_step() {
+    assert_eq!(skews_of_long_bursts(), [0.0; 0], "out of step");
+}
+
+#[test]
+#[should_panic(expected = "out of step")]
+fn known_issue_a_loss_that_scatter_hides_now_and_then_leaves_sound_out_of_step() {
+    assert_eq!(skews_of_hidden_losses(), [0.0; 0], "out of step");
 }
 
 #[test]
