@@ -9,7 +9,7 @@ use panorelay_catalog::MAX_PAUSE_MS;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
-use super::event::{Arrival, CallUsage, EventKind, ProblemKind};
+use super::event::{Arrival, CallUsage, EventKind};
 use super::format::{Format, Source};
 use super::hearing::Hearing;
 use super::minute::Watched;
@@ -139,7 +139,10 @@ impl Account {
                 if source.format >= Format::Sixth {
                     watched.ms = billed_ms;
                 }
-                self.minute_of(source).into_iter().for_each(|it| it.on_watched(id, watched));
+                let stayed = self.stays.get(&id).map(|it| it.span.clone()).unwrap_or_default();
+                if let Some(minute) = self.minute_of(source) {
+                    minute.on_watched(id, watched, stayed);
+                }
             }
             Row::Replay(ReplayReading { recording: TakeId(recording_id), viewer, bytes }) => {
                 news.tell(None, EventKind::Played { recording_id, viewer, bytes });
@@ -246,13 +249,17 @@ impl Account {
             self.close_stays(|it| it.is_from_before(end_ms), news);
             self.close_run(news);
         }
+        self.note_stall(source);
         let run = self.run.get_or_insert_with(|| {
-            news.tell(None, EventKind::Started { record });
+            let goes_on = |last: &Run| last.may_go_on_unheard() && last.takes.contains(&take);
+            let resumed =
+                source.format >= Format::Sixth && self.past.runs.last().is_some_and(goes_on);
+            news.tell(None, EventKind::Started { record, resumed });
             if let Some(last) = self.past.runs.last_mut() {
                 last.followed_ms = Some(at_ms);
                 self.past.added_live_ms += last.on_stop(&mut self.live, relay, at_ms);
             }
-            Run { started_ms: date_ms, began_ms: at_ms, ..Run::default() }
+            Run { started_ms: date_ms, began_ms: at_ms, is_resumed: resumed, ..Run::default() }
         });
         if at_ms > run.heard_ms && run.finished_ms.is_none() && std::mem::take(&mut run.is_lost) {
             news.tell(None, EventKind::CameraReturned);
@@ -266,6 +273,16 @@ impl Account {
         }
         run.record |= record;
         run.on_live(&mut self.live, take, relay, at_ms);
+    }
+
+    /// Notes in the minute if the frames that come now follow a pause, however short.
+    fn note_stall(&mut self, source: Source) {
+        let has_stalled =
+            |run: &&Run| source.at_ms > run.heard_ms + 1000 && run.is_known_silent(source.at_ms);
+        let run = self.run.as_ref().filter(|_| source.format >= Format::Sixth).filter(has_stalled);
+        if let Some(since_ms) = run.map(Run::heard_date_ms) {
+            self.minute_of(source).into_iter().for_each(|it| it.note_lost(since_ms));
+        }
     }
 
     fn on_ended(&mut self, take: TakeId, Source { relay, at_ms, .. }: Source) {
@@ -318,7 +335,12 @@ impl Account {
             None if !is_watching => {
                 (told_ms.is_some() && !is_apart) || self.run.is_none() || is_in_past_run
             }
-            None => is_late && (reading.watched_ms > 0 || is_in_past_run || Some(at_ms) < told_ms),
+            None => {
+                // A session that begins as a told stay ends is the rest of that.
+                let slack_ms = if format >= Format::Sixth { GRACE_MS } else { 0 };
+                let is_told = told_ms.is_some_and(|end_ms| at_ms < end_ms + slack_ms);
+                is_late && (reading.watched_ms > 0 || is_in_past_run || is_told)
+            }
         };
         if is_addition {
             let open_ms = self.stays.get(&id).map_or(u64::MAX, |it| it.span.start);
@@ -333,8 +355,9 @@ impl Account {
             return ms;
         }
         let start_ms = span.start.max(told_ms.unwrap_or(0));
-        let resumed =
-            format >= Format::Third && reading.watched_ms > 0 && self.goes_on(id, span.start);
+        let resumed = format >= Format::Third
+            && reading.watched_ms > 0
+            && self.goes_on(id, span.start, format);
         let stay = self.stays.entry(id).or_insert_with(|| {
             let (viewer, name) = (reading.viewer.clone(), reading.name.clone());
             let joined_ms = date_ms.saturating_sub(at_ms.saturating_sub(start_ms));
@@ -344,14 +367,26 @@ impl Account {
         });
         let earlier_ms = stay.span.start.saturating_sub(start_ms);
         stay.span.start -= earlier_ms;
-        earlier_ms + stay.on_reading(reading, relay, at_ms, format)
+        let is_renamed = !reading.name.is_empty() && reading.name != stay.arrival.name;
+        let added_ms = stay.on_reading(reading, relay, at_ms, format);
+        if is_renamed && is_watching && format >= Format::Sixth {
+            news.named.push(stay.arrival.clone());
+        }
+        earlier_ms + added_ms
     }
 
-    /// Whether what has been told of a participant in this run reaches up to this time.
-    fn goes_on(&self, id: u64, at_ms: u64) -> bool {
-        self.past.stays.get(&id).zip(self.run.as_ref()).is_some_and(|(told, run)| {
-            at_ms <= told.end_ms() + GRACE_MS && told.last_start_ms() + GRACE_MS >= run.began_ms
-        })
+    /// Whether what has been told of a participant in this run, or in one that this resumes, reaches up to this time.
+    fn goes_on(&self, id: u64, at_ms: u64, format: Format) -> bool {
+        let is_of_call = |told: &Spans| match &self.run {
+            Some(run) => run.is_resumed || told.last_start_ms() + GRACE_MS >= run.began_ms,
+            None => {
+                format >= Format::Sixth && self.past.runs.last().is_some_and(Run::may_go_on_unheard)
+            }
+        };
+        self.past
+            .stays
+            .get(&id)
+            .is_some_and(|told| at_ms <= told.end_ms() + GRACE_MS && is_of_call(told))
     }
 
     /// Ends the participant's stay if this reading is of a later one.
@@ -412,7 +447,7 @@ impl Account {
             traffic: counts.into(),
             record: run.record,
             may_be_short: run.may_be_short,
-            unheard: run.is_lost && run.is_unheard && run.finished_ms.is_none(),
+            unheard: run.may_go_on_unheard(),
         };
         news.tell(Some(run.heard_date_ms()), EventKind::Ended { usage });
         news.recorded.extend(run.takes.iter().filter(|_| run.record));
@@ -422,8 +457,8 @@ impl Account {
 
     fn advance_minute(&mut self, now_ms: u64, news: &mut News) {
         let Some(mut minute) = self.minute.take() else { return };
-        if self.run.as_ref().is_some_and(|run| run.is_lost && !run.is_unheard) {
-            minute.note_problem(ProblemKind::Lost);
+        if let Some(run) = self.run.as_ref().filter(|run| run.is_lost && !run.is_unheard) {
+            minute.note_lost(run.heard_date_ms());
         }
         self.minute =
             Some(if minute.is_over(now_ms) { minute.close(now_ms, news) } else { minute });
@@ -443,7 +478,10 @@ impl Account {
             run.is_out_of_reach = run.finished_ms.is_none() && run.has_silent_home(hearing);
             if run.is_closed {
                 prospect = Prospect::Closed;
-            } else if run.finished_ms.is_none() && !run.is_over(now_ms) {
+            } else if format.awaits_down()
+                && run.finished_ms.is_none()
+                && !run.is_over(now_ms, format)
+            {
                 prospect = Prospect::MayGoOn;
             }
         }
@@ -467,7 +505,7 @@ impl Account {
                         if is_unheard { EventKind::CameraUnheard } else { EventKind::CameraLost };
                     news.tell(Some(run.heard_date_ms()), kind);
                 }
-                if run.is_over(now_ms) && self.stays.is_empty() {
+                if run.is_over(now_ms, format) && self.stays.is_empty() {
                     self.close_run(news);
                 }
             }
@@ -475,7 +513,7 @@ impl Account {
             None if self.totals.0 > 0 && now_ms > self.past.left_ms + MAX_CAMERA_WAIT_MS => {
                 let (_, watched_ms, Counts { bytes, .. }) = std::mem::take(&mut self.totals);
                 let (participant_seconds, participants) = (watched_ms as f64 / 1e3, Vec::new());
-                let (live_seconds, used_ms) = (0.0, None);
+                let (live_seconds, used_ms, end_ms) = (0.0, None, None);
                 news.tell(
                     None,
                     EventKind::Added {
@@ -484,6 +522,7 @@ impl Account {
                         bytes,
                         participants,
                         used_ms,
+                        end_ms,
                     },
                 );
             }

@@ -30,8 +30,8 @@ impl Event {
     }
 
     /// Whether it is only kept for a visit's page, and is neither listed nor posted.
-    pub fn is_minute(&self) -> bool {
-        matches!(self.kind, EventKind::Minute(_))
+    pub fn is_for_page(&self) -> bool {
+        matches!(self.kind, EventKind::Minute(_) | EventKind::Named { .. })
     }
 }
 
@@ -44,6 +44,9 @@ pub enum EventKind {
     Started {
         /// Whether they are recorded.
         record: bool,
+        /// Present, and true, if this goes on from a call that was ended as `unheard`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        resumed: bool,
     },
     /// They have stopped, and the call waits for the camera.
     #[serde(rename = "camera.lost")]
@@ -120,6 +123,9 @@ pub enum EventKind {
         /// When the first of it was used, in milliseconds since 1970, if that is known. All of it is of one visit.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         used_ms: Option<u64>,
+        /// When the camera's last pictures came, likewise. Present only with `live_seconds`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        end_ms: Option<u64>,
     },
     /// A recording has ended. This comes again whenever one that has ended changes.
     #[serde(rename = "recording.finished")]
@@ -152,6 +158,12 @@ pub enum EventKind {
     /// How the minute looked that began at `time_ms`.
     #[serde(rename = "minute")]
     Minute(Minute),
+    /// Some who are watching have given another name. Like a minute, it is only kept for a visit's page.
+    #[serde(rename = "named")]
+    Named {
+        /// Who they are now.
+        participants: Vec<Arrival>,
+    },
 }
 
 /// Someone who has begun to watch.

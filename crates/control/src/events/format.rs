@@ -32,3 +32,10 @@ pub enum Format {
     Fifth,
     Sixth,
 }
+
+impl Format {
+    /// Whether a call and its stays wait without limit for a relay that is down.
+    pub fn awaits_down(self) -> bool {
+        matches!(self, Self::Fourth | Self::Fifth)
+    }
+}

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reports::GRACE_MS;
 
-/// How long a stay waits for a relay that may know more of it, if its call is over or that relay is not down.
+/// How long a stay waits for a relay that may know more of it.
 pub const MAX_RELAY_WAIT_MS: u64 = 120_000;
 /// A relay that reaches the catalog again has begun on its backlog within so many ticks.
 const TICKS_TO_RETURN: u8 = 6;

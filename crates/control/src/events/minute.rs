@@ -25,6 +25,9 @@ pub struct Minute {
     /// What was wrong with it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub problems: BTreeSet<ProblemKind>,
+    /// When the first pause in its pictures began that reaches into this minute, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_from_ms: Option<u64>,
     /// What all viewers have watched.
     #[schema(value_type = Vec<u64>)]
     pub all: Watched,

@@ -10,6 +10,7 @@ pub struct News {
     /// Each with its date, unless that is the report's.
     kinds: Vec<(Option<u64>, EventKind)>,
     pub joined: Vec<Arrival>,
+    pub named: Vec<Arrival>,
     pub left: Vec<Departure>,
     /// The takes of the recorded runs that have ended.
     pub recorded: Vec<TakeId>,
@@ -33,5 +34,7 @@ impl News {
         self.kinds.extend(left.map(|participants| (None, EventKind::Left { participants })));
         let joined = batches(std::mem::take(&mut self.joined)).into_iter();
         self.kinds.extend(joined.map(|participants| (None, EventKind::Joined { participants })));
+        let named = batches(std::mem::take(&mut self.named)).into_iter();
+        self.kinds.extend(named.map(|participants| (None, EventKind::Named { participants })));
     }
 }

@@ -1,6 +1,7 @@
 //! Gathers what nodes report of a call into its present minute.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,9 @@ pub struct OpenMinute {
     date_ms: u64,
     minute: Minute,
     rows: BTreeMap<u64, Watched>,
+    /// Those who had trouble while they had no row. All their time in this minute is counted as troubled.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    troubled: BTreeSet<u64>,
 }
 
 impl OpenMinute {
@@ -46,43 +50,49 @@ impl OpenMinute {
         minute.problems.extend(sample.problems.iter().map(|it| it.0));
     }
 
-    pub fn note_problem(&mut self, kind: ProblemKind) {
-        self.minute.problems.insert(kind);
+    /// Notes that the camera's pictures have stopped, since a date.
+    pub fn note_lost(&mut self, since_ms: u64) {
+        self.minute.problems.insert(ProblemKind::Lost);
+        self.minute.lost_from_ms.get_or_insert(since_ms);
     }
 
-    pub fn on_watched(&mut self, id: u64, watched: Watched) {
+    /// Takes a reading of a viewer who has `stayed` so long.
+    pub fn on_watched(&mut self, id: u64, watched: Watched, stayed: Range<u64>) {
         if watched == Watched::default() {
             return;
         }
         self.minute.all += watched;
-        if self.rows.len() >= MAX_ROWS && !self.rows.contains_key(&id) {
-            if !watched.is_troubled() {
-                return;
-            }
-            self.minute.troubled_ms += self.make_room(watched);
-            if self.rows.len() >= MAX_ROWS {
-                return;
-            }
+        let has_room = self.rows.len() < MAX_ROWS || self.rows.contains_key(&id);
+        if self.troubled.contains(&id) {
+            self.minute.troubled_ms += watched.ms;
+        } else if !has_room && watched.is_troubled() {
+            let in_minute_ms = stayed.end.saturating_sub(stayed.start.max(self.began_ms));
+            self.minute.troubled_ms += in_minute_ms.max(watched.ms);
+            self.troubled.insert(id);
         }
-        *self.rows.entry(id).or_default() += watched;
+        if has_room || watched.is_troubled() && self.make_room(watched) {
+            *self.rows.entry(id).or_default() += watched;
+        }
     }
 
-    /// Drops the row of the viewer who has fared best, if this one has fared worse. Returns the troubled time
-    /// that will then be in no row.
-    fn make_room(&mut self, watched: Watched) -> u64 {
+    /// Drops the row of the viewer who has fared best, if this one has fared worse. Returns whether it has.
+    fn make_room(&mut self, watched: Watched) -> bool {
         let best = self.rows.iter().min_by_key(|it| it.1.badness()).map(|(&id, &row)| (id, row));
         let Some((id, row)) = best.filter(|it| it.1.badness() < watched.badness()) else {
-            return watched.ms;
+            return false;
         };
         self.rows.remove(&id);
-        if row.is_troubled() { row.ms } else { 0 }
+        if row.is_troubled() && self.troubled.insert(id) {
+            self.minute.troubled_ms += row.ms;
+        }
+        true
     }
 
     /// Tells it, and returns the one that `now_ms` is in.
     pub fn close(self, now_ms: u64, news: &mut News) -> Self {
-        let Self { began_ms, date_ms, mut minute, rows } = self;
-        let troubled = rows.values().filter(|it| it.is_troubled());
-        minute.troubled_ms += troubled.map(|it| it.ms).sum::<u64>();
+        let Self { began_ms, date_ms, mut minute, rows, troubled } = self;
+        let uncounted = rows.iter().filter(|(id, row)| row.is_troubled() && !troubled.contains(id));
+        minute.troubled_ms += uncounted.map(|it| it.1.ms).sum::<u64>();
         minute.viewers = rows.into_iter().collect();
         if minute != Minute::default() {
             news.tell(Some(date_ms), EventKind::Minute(minute));

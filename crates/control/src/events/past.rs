@@ -94,10 +94,13 @@ impl Past {
             let joined_ms = arrivals.get(&id).copied();
             Addition { id, viewer, seconds: ms as f64 / 1e3, bytes, joined_ms }
         };
+        let is_extended = |run: &&Run| measured.is_some_and(|it| run.began_ms <= it.1);
+        let end_ms = self.runs.iter().rfind(is_extended).map(Run::heard_date_ms);
         let mut all = batches(std::mem::take(&mut self.added).into_iter().map(addition));
         all.resize_with(all.len().max(1), Vec::new);
         for participants in all {
             let kind = EventKind::Added {
+                end_ms: end_ms.filter(|_| self.added_live_ms > 0),
                 live_seconds: std::mem::take(&mut self.added_live_ms) as f64 / 1e3,
                 participant_seconds: participants.iter().fold(0.0, |sum, it| sum + it.seconds),
                 bytes: participants.iter().map(|it| it.bytes).sum(),

@@ -6,6 +6,7 @@ use crate::usage::MAX_CAMERA_WAIT_MS;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
+use super::format::Format;
 use super::hearing::Hearing;
 use super::reports::{GRACE_MS, LIVE_EVERY_S, PATIENCE_MS};
 use super::spans::Spans;
@@ -31,7 +32,7 @@ pub struct Run {
     pub is_lost: bool,
     #[serde(default)]
     pub is_unheard: bool,
-    /// Whether the camera may be live at a home that is down for the catalog. The run then cannot time out.
+    /// Whether the camera may be live at a home that is down for the catalog.
     #[serde(default)]
     pub is_out_of_reach: bool,
     /// When the camera finished, or the call was closed.
@@ -42,6 +43,9 @@ pub struct Run {
     /// Whether the call is known to be closed. Its stays then wait for no relay.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_closed: bool,
+    /// Whether it goes on from a run that was ended as unheard.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_resumed: bool,
     /// When the next run began.
     pub followed_ms: Option<u64>,
     /// It is from a backup, and is dropped at this time unless its take is reported again.
@@ -134,9 +138,20 @@ impl Run {
         })
     }
 
-    /// Whether its time is up, and no relay may know better.
-    pub fn is_over(&self, now_ms: u64) -> bool {
-        now_ms > self.ends_ms() && !self.is_out_of_reach
+    /// Whether its time is up.
+    pub fn is_over(&self, now_ms: u64, format: Format) -> bool {
+        now_ms > self.ends_ms() && !(self.is_out_of_reach && format.awaits_down())
+    }
+
+    /// Whether its camera may be live, although its relays have fallen silent.
+    pub fn may_go_on_unheard(&self) -> bool {
+        self.is_lost && self.is_unheard && self.finished_ms.is_none()
+    }
+
+    /// Whether its homes have all said that frames have stopped, or have been given up.
+    pub fn is_known_silent(&self, at_ms: u64) -> bool {
+        let is_overdue = |it: &(u64, TakeId)| it.0 + 1000 * LIVE_EVERY_S + GRACE_MS < at_ms;
+        self.homes.values().all(is_overdue) && !self.is_out_of_reach && !self.may_go_on_unheard()
     }
 
     /// When the camera counts as lost, unless more is heard.

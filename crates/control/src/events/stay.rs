@@ -42,7 +42,7 @@ pub struct Session {
 /// How a stay's call stands, which decides for how long it waits for a relay that cannot report.
 #[derive(Clone, Copy)]
 pub enum Prospect {
-    /// The stay may go on too, so the wait for a relay that is down has no limit.
+    /// In the formats that wait without limit for a relay that is down, the stay may go on too.
     MayGoOn,
     /// It waits for [`MAX_RELAY_WAIT_MS`].
     Over,

@@ -10,6 +10,8 @@ use crate::events::minute::{MINUTE_MS, Minute, Watched};
 const SOFT_SHARE: f64 = 0.5;
 /// Less of a minute than this says little of a viewer, whose first seconds are always soft.
 const TELLING_MS: u64 = 15_000;
+/// Pictures that reach the relays this late can freeze any viewer.
+const FREEZING_LAG_MS: u64 = 500;
 
 /// Why a picture was bad.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
@@ -42,13 +44,29 @@ pub struct Finding {
     pub to_ms: u64,
 }
 
-/// All that was wrong in each minute, of some that are given with their times.
-pub(super) fn of_minutes(minutes: &[(u64, Minute)]) -> Vec<Finding> {
+/// All that was wrong in each minute, of some that are given with their times. The camera has begun again at
+/// `restarts_ms`, and has sent its last picture at `end_ms`.
+pub(super) fn of_minutes(
+    minutes: &[(u64, Minute)],
+    restarts_ms: &[u64],
+    end_ms: Option<u64>,
+) -> Vec<Finding> {
+    let is_well = |minute: &Minute| {
+        minute.problems.iter().all(|it| *it == ProblemKind::Recording)
+            && minute.lag_ms < Some(FREEZING_LAG_MS)
+    };
     let of_nth = |(nth, (time_ms, minute)): (usize, &(u64, Minute))| {
         // Viewers feel a camera's problem before it is noticed, and are read after it is over.
         let around = &minutes[nth.saturating_sub(1)..minutes.len().min(nth + 2)];
-        let mut problems = around.iter().flat_map(|it| &it.1.problems);
-        of_minute(*time_ms, minute, problems.all(|it| *it == ProblemKind::Recording))
+        // The wait for a camera that begins again counts as a freeze.
+        let is_awaited = restarts_ms.contains(time_ms);
+        let is_camera_well = !is_awaited && around.iter().all(|it| is_well(&it.1));
+        let mut found = of_minute(*time_ms, minute, is_camera_well);
+        // A pause after the last picture is no part of the visit.
+        if end_ms.is_some() && minute.lost_from_ms >= end_ms {
+            found.retain(|it| it.problem != Some(ProblemKind::Lost));
+        }
+        found
     };
     minutes.iter().enumerate().flat_map(of_nth).collect()
 }

@@ -52,8 +52,10 @@ impl Visits {
     /// Takes the call's next event.
     pub fn add(&mut self, event: &Event) {
         match &event.kind {
-            EventKind::Started { record } => {
-                let visit = self.reopen(event.time_ms, &event.id);
+            EventKind::Started { record, resumed } => {
+                // Its relays may have yet to report the time between.
+                let end_ms = self.0.last().and_then(|it| it.end_ms).filter(|_| *resumed);
+                let visit = self.reopen(end_ms.unwrap_or(event.time_ms), &event.id);
                 visit.record |= record;
             }
             EventKind::Ended { usage } => {
@@ -68,7 +70,7 @@ impl Visits {
                 visit.participants += usage.participants;
                 visit.live_seconds += usage.live_seconds;
             }
-            EventKind::Added { live_seconds, participants, used_ms, .. } => {
+            EventKind::Added { live_seconds, participants, used_ms, end_ms, .. } => {
                 let own = match used_ms {
                     Some(used_ms) => self.position(*used_ms),
                     None => self.0.len().checked_sub(1),
@@ -78,6 +80,7 @@ impl Visits {
                 visit.participants +=
                     participants.iter().filter(|it| it.joined_ms.is_some()).count() as u64;
                 visit.live_seconds += live_seconds;
+                visit.end_ms = visit.end_ms.and(visit.end_ms.max(*end_ms));
             }
             _ => {}
         }

@@ -127,6 +127,8 @@ pub struct PageBuilder {
     visit: Visit,
     selection: Selection,
     minutes: Vec<(u64, Minute)>,
+    /// When later runs have begun within those.
+    restarts_ms: Vec<u64>,
     next_from_ms: Option<u64>,
     events: Vec<Event>,
     stays: u64,
@@ -154,6 +156,7 @@ impl PageBuilder {
             visit,
             selection,
             minutes,
+            restarts_ms: Vec::new(),
             next_from_ms,
             events,
             stays,
@@ -177,6 +180,12 @@ impl PageBuilder {
                 participants.into_iter().for_each(|it| self.on_addition(it))
             }
             _ if is_after => {}
+            EventKind::Started { .. } if is_shown && time_ms > self.visit.began_ms => {
+                self.restarts_ms.push(time_ms)
+            }
+            EventKind::Named { participants } => {
+                participants.into_iter().for_each(|it| self.on_presence(&it))
+            }
             EventKind::Ended { usage } => self.is_unheard |= usage.unheard,
             EventKind::Minute(minute) if is_shown && self.minutes.len() < MAX_MINUTES as usize => {
                 for (id, _) in &minute.viewers {
@@ -211,7 +220,11 @@ impl PageBuilder {
 
     fn on_arrival(&mut self, arrival: Arrival) {
         self.stays += u64::from(!arrival.resumed);
-        if let Some(viewer) = self.note(&arrival) {
+        self.on_presence(&arrival);
+    }
+
+    fn on_presence(&mut self, arrival: &Arrival) {
+        if let Some(viewer) = self.note(arrival) {
             viewer.is_present = true;
         }
     }
@@ -287,7 +300,9 @@ impl PageBuilder {
             let (width, audience) = ((width > 0).then_some(width), Quality::new(time_ms, &all));
             minutes.push(VisitMinute { width, lag_ms, problems, audience });
         }
-        let Self { visit, next_from_ms, events, stays, .. } = self;
+        let Self { visit, next_from_ms, mut events, stays, .. } = self;
+        // Some are told only a while after their time.
+        events.sort_by_key(|it| it.time_ms);
         let viewers = self.viewers.into_values().collect();
         VisitPage {
             visit,
@@ -304,7 +319,7 @@ impl PageBuilder {
 
     /// Joins the findings of neighbouring minutes, and keeps those that matter most.
     fn findings(&self) -> Vec<Finding> {
-        let mut all = findings::of_minutes(&self.minutes);
+        let mut all = findings::of_minutes(&self.minutes, &self.restarts_ms, self.visit.end_ms);
         all.sort_by_key(|it| (it.subject(), it.from_ms));
         all.dedup_by(|next, first| {
             let goes_on = next.subject() == first.subject() && next.from_ms <= first.to_ms;

@@ -114,7 +114,7 @@ impl Film {
 fn a_visit_whose_start_has_expired_is_known_by_its_minutes() {
     let mut film = Film::default();
     film.run(300, (2, 5), |_| Faults { camera: None, lossy: None });
-    let minutes = Vec::from_iter(film.events.iter().filter(|it| it.is_minute()).skip(2).cloned());
+    let minutes = Vec::from_iter(film.events.iter().filter(|it| it.is_for_page()).skip(2).cloned());
     let mut visits = Visits::default();
     minutes.iter().for_each(|it| visits.add_if_none(it));
     let visit = visits.at(START_MS + 299_000).unwrap().clone();
@@ -264,4 +264,136 @@ fn minutes_add_up_to_the_bill_however_many_tabs_a_viewer_has() {
         let watched: f64 = page.minutes.iter().map(|it| it.audience.seconds).sum();
         assert!(watched > 0.0 && watched == usage.participant_seconds, "seed {seed}");
     }
+}
+
+/// A reading after 5 s.
+fn reading(id: u64, name: &str, freezes: u64) -> Row {
+    Row::Viewer(Reading {
+        id: ParticipantId(id),
+        name: name.into(),
+        next_s: 5,
+        watched_ms: 5000,
+        counts: Counts { freezes, frozen_ms: 900 * freezes, ..Counts::default() },
+        ..Reading::default()
+    })
+}
+
+impl Film {
+    /// Some seconds of a live take, at whose end each viewer is read with so many freezes.
+    fn live(&mut self, take: u64, seconds: u64, viewers: u64, freezes: u64) {
+        for at_s in 1..=seconds {
+            let freezes = if at_s + 5 > seconds { freezes } else { 0 };
+            let own = (1..=viewers).filter(|id| id % 5 == at_s % 5);
+            let mut rows = vec![Row::Live { take: TakeId(take), record: false }];
+            rows.extend(own.map(|id| reading(id, "", freezes)));
+            self.second(rows);
+        }
+    }
+
+    fn causes(&self) -> Vec<(Cause, Option<ProblemKind>)> {
+        self.page(Selection::default()).findings.iter().map(|it| (it.cause, it.problem)).collect()
+    }
+}
+
+const LOST: (Cause, Option<ProblemKind>) = (Cause::Camera, Some(ProblemKind::Lost));
+
+#[test]
+fn a_cameras_short_stall_is_blamed_on_the_camera_and_a_change_of_homes_is_not() {
+    for (viewers, stall_s) in [(1, 1), (5, 1), (5, 2), (1, 0)] {
+        let mut film = Film::default();
+        film.live(1, 20, viewers, 0);
+        if stall_s > 0 {
+            film.second(vec![Row::Silent]);
+            film.wait(stall_s - 1);
+        } else {
+            let silent = [("hall".parse().unwrap(), Row::Silent)];
+            film.ledger.apply(Report::of(2, START_MS + 1000 * film.now_s, silent));
+        }
+        film.live(1, 5, viewers, 1);
+        film.live(1, 60, viewers, 0);
+        let cause = if stall_s > 0 { LOST } else { (Cause::ViewerLink, None) };
+        assert_eq!(film.causes(), [cause], "{viewers} viewers, {stall_s} s");
+    }
+}
+
+#[test]
+fn nobody_is_blamed_for_a_freeze_while_the_cameras_pictures_were_late() {
+    let mut film = Film::default();
+    film.live(1, 20, 1, 1);
+    film.second(vec![Row::Camera(CameraSample { lag_ms: Some(800), ..CameraSample::default() })]);
+    film.live(1, 60, 1, 0);
+    assert_eq!(film.causes(), []);
+}
+
+#[test]
+fn a_freeze_of_most_viewers_is_blamed_on_no_single_link_however_many_they_are() {
+    for viewers in [90, 300, 5000] {
+        for at_s in [10, 30, 55] {
+            let mut film = Film::default();
+            film.live(1, at_s, viewers, 1);
+            film.live(1, 70, viewers, 0);
+            assert_eq!(film.causes(), [(Cause::Audience, None)], "{viewers} at {at_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_few_who_freeze_again_and_again_are_not_taken_for_the_audience() {
+    let mut film = Film::default();
+    for _ in 0..14 {
+        film.second((1..=1000).map(|id| reading(id, "", u64::from(id > 700))).collect());
+        film.live(1, 4, 0, 0);
+    }
+    assert_eq!(film.causes(), [(Cause::ViewerLink, None); 50]);
+}
+
+#[test]
+fn a_camera_that_stops_for_good_is_no_fault_but_an_earlier_stall_is() {
+    for has_stalled in [false, true] {
+        let mut film = Film::default();
+        film.live(1, 20, 1, 0);
+        film.second(Vec::from_iter(has_stalled.then_some(Row::Silent)));
+        film.live(1, 10, 1, 1);
+        film.second(vec![Row::Silent]);
+        film.wait(70);
+        assert_eq!(film.causes(), [LOST], "it may yet return");
+        film.wait(70);
+        assert_eq!(film.causes(), Vec::from_iter(has_stalled.then_some(LOST)));
+    }
+}
+
+#[test]
+fn the_wait_for_a_call_that_is_opened_again_is_nobodys_fault() {
+    for viewers in [1, 5] {
+        let mut film = Film::default();
+        film.run(30, (viewers, 5), |_| Faults::default());
+        film.live(100, 10, viewers, 1);
+        film.live(100, 120, viewers, 0);
+        assert_eq!(film.causes(), []);
+    }
+}
+
+#[test]
+fn a_name_that_is_typed_after_joining_is_shown_and_found_at_once() {
+    let mut film = Film::default();
+    film.live(1, 10, 2, 0);
+    film.second(vec![reading(2, "Site office", 0)]);
+    film.live(1, 3, 0, 0);
+    let page = film.page(Selection { search: "office".into(), ..Selection::default() });
+    let found = Vec::from_iter(page.viewers.iter().map(|it| (it.id, &*it.name, it.is_present)));
+    assert_eq!((found, page.stays), (vec![(2, "Site office", true)], 2));
+    assert_eq!(film.events.iter().filter(|it| !it.is_for_page()).count(), 3);
+}
+
+#[test]
+fn a_pages_events_are_in_the_order_of_their_times() {
+    let mut film = Film::default();
+    let problems = vec![(ProblemKind::Stream, "words".into())];
+    film.live(1, 5, 0, 0);
+    film.second(vec![Row::Camera(CameraSample { problems, ..CameraSample::default() })]);
+    film.live(1, 5, 0, 0);
+    film.second(vec![Row::Silent]);
+    film.wait(60);
+    let events = film.page(Selection::default()).events;
+    assert!(events.len() == 3 && events.is_sorted_by_key(|it| it.time_ms), "{events:?}");
 }

@@ -216,7 +216,7 @@ fn divide(
         let (lines, runs) = calls.entry(&event.call).or_default();
         lines.extend(&line);
         *runs += u64::from(Class::of(event) == Class::Run);
-        if !event.is_minute() {
+        if !event.is_for_page() {
             piece.extend(line);
             earliest_ms = earliest_ms.min(event.time_ms);
         }

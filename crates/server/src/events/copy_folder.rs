@@ -163,7 +163,7 @@ impl CopyFolder {
                 fs::remove_file(file)?;
             } else if *end > before.thinned && end <= thinned && *end != self.last {
                 let events = self.events(name)?;
-                data::replace(&file, &event_lines(events.iter().filter(|it| !it.is_minute()))?)?;
+                data::replace(&file, &event_lines(events.iter().filter(|it| !it.is_for_page()))?)?;
             }
         }
         Ok(())

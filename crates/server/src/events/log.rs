@@ -90,7 +90,7 @@ impl Class {
             EventKind::Started { .. } | EventKind::Ended { .. } | EventKind::Added { .. } => {
                 Self::Run
             }
-            EventKind::Minute(_) => Self::Minute,
+            _ if event.is_for_page() => Self::Minute,
             _ => Self::Other,
         }
     }
@@ -134,7 +134,7 @@ impl Span {
 
     /// The count of bytes that an event is in.
     pub(super) fn bytes_of(&mut self, event: &Event) -> &mut usize {
-        if event.is_minute() { &mut self.minute_bytes } else { &mut self.bytes }
+        if event.is_for_page() { &mut self.minute_bytes } else { &mut self.bytes }
     }
 
     /// Notes that something from before this id was lost.
@@ -173,7 +173,7 @@ impl Span {
         for events in events.chunks(MAX_OPS - 1) {
             let indexes = events.iter().map(|event| index(&event.call) + &event.id).collect();
             let entries = events.iter().zip(stored::get_all(store, indexes).await?);
-            let is_thinned = |event: &Event| event.is_minute() && event.id <= self.thinned;
+            let is_thinned = |event: &Event| event.is_for_page() && event.id <= self.thinned;
             let lacking = entries.filter(|(event, entry)| {
                 entry.is_none() && *event.id > *self.start() && !is_thinned(event)
             });

@@ -106,7 +106,7 @@ impl Story {
 
 /// What back ends are told of a log.
 fn without_minutes(mut events: Vec<Event>) -> Vec<Event> {
-    events.retain(|it| !it.is_minute());
+    events.retain(|it| !it.is_for_page());
     events
 }
 

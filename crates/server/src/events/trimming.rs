@@ -87,7 +87,7 @@ impl Span {
             } else if id < oldest_id && !is_owed || self.bytes > MAX_BYTES && self.moved.is_empty()
             {
                 self.removed = id.max(&self.removed).into();
-                undelivered += usize::from(is_owed && !event.is_minute());
+                undelivered += usize::from(is_owed && !event.is_for_page());
             } else if self.bytes > self.max_bytes() {
                 // The older events in the archive stay, so this leaves a gap.
                 tracing::error!(id, "an event is lost: the archive has been down for too long");

@@ -154,7 +154,7 @@ impl Call {
         if self.finished.is_some_and(|(finished, _)| finished == take) {
             return None;
         }
-        let mut kind = self.run.is_none().then_some(EventKind::Started { record });
+        let mut kind = self.run.is_none().then_some(EventKind::Started { record, resumed: false });
         let run = self.run.get_or_insert(Run {
             started_ms: time_ms,
             take,

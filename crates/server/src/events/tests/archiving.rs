@@ -176,7 +176,7 @@ impl Shelf {
             let time_ms = day * DAY_MS + nth * 600_000;
             let kind = match nth % 3 {
                 0 => EventKind::Minute(Minute::default()),
-                1 => EventKind::Started { record: false },
+                1 => EventKind::Started { record: false, resumed: false },
                 _ => EventKind::CameraLost,
             };
             let call = format!("site{}", (nth + 1).trailing_zeros()).parse().unwrap();

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::*;
 use panorelay_control::events::reports::Loss;
 use panorelay_control::events::setting::ClockSetting;
-use panorelay_control::visit::{PageBuilder, Selection, Visits};
+use panorelay_control::visit::{PageBuilder, Selection, Visit, Visits};
 
 const DATE_MS: u64 = 1_800_000_000_000;
 
@@ -120,6 +120,19 @@ impl Cluster {
         ends.chain(self.told("usage.added")).map(figures).collect()
     }
 
+    /// Each visit's length, live seconds and number of stays.
+    fn visits(&self) -> Vec<(u64, f64, u64)> {
+        let mut visits = Visits::default();
+        self.events.iter().for_each(|event| visits.add(event));
+        let length_s = |it: &Visit| (it.end_ms.unwrap() - it.began_ms) / 1000;
+        visits.0.iter().map(|it| (length_s(it), it.live_seconds, it.participants)).collect()
+    }
+
+    /// A flag of the first participant in each event of a kind.
+    fn flags(&self, kind: &str, flag: &str) -> Vec<bool> {
+        self.told(kind).iter().map(|it| it["participants"][0][flag] == true).collect()
+    }
+
     fn total(&self) -> [f64; 3] {
         [0, 1, 2].map(|nth| self.bills().iter().map(|it| it[nth]).sum())
     }
@@ -188,15 +201,19 @@ fn a_move_from_an_edge_that_cannot_report_is_no_new_stay_and_only_time_that_it_v
 }
 
 #[test]
-fn a_stay_whose_relay_cannot_report_for_minutes_is_told_as_one() {
+fn a_stay_whose_relay_cannot_report_for_minutes_is_ended_in_time_and_resumed_as_one() {
     for (first, back_s) in [(2, 200), (2, 3000), (0, 200), (0, 3000)] {
         let (mut cluster, end_s) = (Cluster::default(), back_s + 101);
         cluster.camera(1, &[1], (1, end_s), true);
         cluster.viewer(7, first, (2, 13), Some(false));
         cluster.viewer(7, 2, (13, end_s), Some(true));
-        cluster.cut(&[2], (12, back_s)).run_to(end_s + 100);
-        assert_eq!(types(&cluster.events), USUAL, "{first}, {back_s}");
-        assert_eq!(cluster.stays(), [((end_s - 2) as f64, false)]);
+        assert_eq!(cluster.cut(&[2], (12, 125)).stays(), [], "{first}, {back_s}");
+        assert_eq!(cluster.cut(&[2], (125, 145)).flags("participants.left", "unheard"), [true]);
+        cluster.cut(&[2], (145, back_s)).run_to(end_s + 100);
+        assert_eq!(cluster.flags("participants.joined", "resumed"), [false, true]);
+        let [live_s, watched_s] = [1, 2].map(|from_s| (end_s - from_s) as f64);
+        assert_eq!(cluster.total(), [live_s, watched_s, 100.0 * watched_s], "{first}, {back_s}");
+        assert_eq!(cluster.visits(), [(end_s - 1, live_s, 1)], "{first}, {back_s}");
     }
 }
 
@@ -208,56 +225,73 @@ fn a_stay_whose_relay_is_given_up_is_told_as_unheard_and_resumed() {
     cluster.cut(&[2], (12, 150)).is_given_up[2] = true;
     cluster.cut(&[2], (150, 200)).run_to(400);
     assert_eq!(cluster.total(), [300.0, 300.0, 30_000.0]);
-    let flags = |kind, flag| {
-        Vec::from_iter(cluster.told(kind).iter().map(|it| it["participants"][0][flag] == true))
-    };
-    assert_eq!(flags("participants.left", "unheard"), [true, false]);
-    assert_eq!(flags("participants.joined", "resumed"), [false, true]);
+    assert_eq!(cluster.flags("participants.left", "unheard"), [true, false]);
+    assert_eq!(cluster.flags("participants.joined", "resumed"), [false, true]);
     assert_eq!(cluster.told("call.ended")[0]["usage"]["participants"], 1);
 }
 
 #[test]
-fn a_call_whose_homes_cannot_report_for_minutes_is_told_as_one() {
-    for back_s in [200, 3000] {
-        let (mut cluster, end_s) = (Cluster::default(), back_s + 101);
+fn a_call_whose_homes_cannot_report_for_minutes_is_ended_in_time_and_resumed_as_one_visit() {
+    for (back_s, end_s) in [(200, 301), (3000, 3101), (3000, 1001)] {
+        let mut cluster = Cluster::default();
         cluster.camera(1, &[1, 2], (1, end_s), true);
-        cluster.cut(&[1, 2], (12, back_s)).run_to(end_s + 100);
-        assert_eq!(cluster.bills(), [[(end_s - 1) as f64, 0.0, 0.0]], "the call is told as two");
-        let told = ["call.started", "camera.unheard", "camera.returned", "call.ended"];
-        assert_eq!(types(&cluster.events), told);
+        cluster.viewer(7, 2, (1, end_s), Some(true));
+        assert_eq!(cluster.cut(&[1, 2], (12, 125)).bills().len(), 0);
+        let ended = cluster.cut(&[1, 2], (125, 150)).told("call.ended");
+        assert!(ended.len() == 1 && ended[0]["usage"]["unheard"] == true);
+        cluster.cut(&[1, 2], (150, back_s)).run_to(back_s + 300);
+        let resumed =
+            Vec::from_iter(cluster.told("call.started").iter().map(|it| it["resumed"] == true));
+        assert_eq!(resumed, &[false, true][..if end_s > back_s { 2 } else { 1 }]);
+        let live_s = (end_s - 1) as f64;
+        assert_eq!(cluster.total(), [live_s, live_s, 100.0 * live_s], "{back_s}, {end_s}");
+        assert_eq!(cluster.visits(), [(end_s - 1, live_s, 1)], "{back_s}, {end_s}");
     }
 }
 
 #[test]
-fn a_camera_that_turns_from_silent_homes_to_another_relay_has_one_call() {
+fn a_call_goes_on_while_an_edge_has_its_viewers_though_its_homes_cannot_report() {
     let mut cluster = Cluster::default();
-    cluster.camera(1, &[1, 2], (1, 202), false);
-    cluster.camera(1, &[0], (201, 301), true);
-    cluster.cut(&[1, 2], (12, 250)).run_to(400);
-    assert_eq!(cluster.bills(), [[300.0, 0.0, 0.0]]);
+    cluster.camera(1, &[1, 2], (1, 701), true);
+    cluster.viewer(7, 0, (1, 701), Some(true));
+    cluster.cut(&[1, 2], (12, 600)).run_to(800);
+    assert_eq!(cluster.bills(), [[700.0, 700.0, 70_000.0]]);
+}
+
+#[test]
+fn a_camera_that_turns_from_silent_homes_to_another_relay_has_one_visit() {
+    for (turn_s, ends) in [(101, 1), (201, 2), (1001, 2)] {
+        let mut cluster = Cluster::default();
+        cluster.camera(1, &[1, 2], (1, turn_s + 1), false);
+        cluster.camera(1, &[0], (turn_s, turn_s + 100), true);
+        cluster.cut(&[1, 2], (12, turn_s + 49)).run_to(turn_s + 200);
+        assert_eq!(cluster.visits(), [(turn_s + 99, (turn_s + 99) as f64, 0)]);
+        assert_eq!(cluster.told("call.ended").len(), ends);
+    }
 }
 
 #[test]
 fn a_camera_whose_ingest_has_never_been_able_to_report_is_not_called_lost() {
-    for back_s in [40, 300] {
+    let ended = ["call.ended", "call.started", "usage.added"];
+    for (back_s, meanwhile) in [(40, &["camera.returned"][..]), (300, &ended)] {
         let mut cluster = Cluster::default();
         cluster.camera(1, &[2], (10, 11), false);
         cluster.plan.extend([(10, 2, Row::Ingest(1)), (12, 2, Row::Silent)]);
         cluster.camera(1, &[1], (10, 330), true);
         cluster.cut(&[1], (5, back_s)).run_to(400);
-        let told = ["call.started", "camera.unheard", "camera.returned", "call.ended"];
+        let told = [&["call.started", "camera.unheard"], meanwhile, &["call.ended"]].concat();
         assert_eq!(types(&cluster.events), told);
-        assert_eq!(cluster.bills(), [[320.0, 0.0, 0.0]]);
+        assert_eq!((cluster.total(), cluster.visits()), ([320.0, 0.0, 0.0], vec![(320, 320.0, 0)]));
     }
 }
 
 #[test]
-fn a_call_whose_homes_stay_away_ends_once_they_are_given_up() {
+fn a_call_whose_homes_stay_away_ends_once_whether_or_not_they_are_given_up() {
     let mut cluster = one_call();
-    assert_eq!(cluster.cut(&[1, 2], (12, 600)).told("call.ended").len(), 0);
+    assert_eq!(cluster.cut(&[1, 2], (12, 150)).told("call.ended").len(), 1);
     cluster.is_given_up = [false, true, true];
-    let ended = cluster.cut(&[1, 2], (600, 630)).told("call.ended");
-    assert_eq!(ended[0]["usage"]["unheard"], true);
+    let ended = cluster.cut(&[1, 2], (150, 630)).told("call.ended");
+    assert!(ended.len() == 1 && ended[0]["usage"]["unheard"] == true);
 }
 
 #[test]

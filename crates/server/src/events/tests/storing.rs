@@ -282,8 +282,10 @@ async fn takes_that_the_first_format_billed_as_one_call_are_not_billed_again() {
         may_be_short: false,
         unheard: false,
     };
-    let told =
-        vec![(0, EventKind::Started { record: false }), (13_500, EventKind::Ended { usage })];
+    let told = vec![
+        (0, EventKind::Started { record: false, resumed: false }),
+        (13_500, EventKind::Ended { usage }),
+    ];
     catalog.leave_first_format(started_ms, &seconds, told).await;
     assert_eq!(types(&catalog.fold(Closed(false)).await), ["call.started", "call.ended"]);
 }
@@ -292,7 +294,7 @@ async fn takes_that_the_first_format_billed_as_one_call_are_not_billed_again() {
 async fn reports_that_a_keeper_of_the_first_format_had_not_told_are_billed() {
     let catalog = Catalog::new();
     let seconds = [vec![LIVE], vec![viewer(7, 5, false, 10)], whole_call()[2..].to_vec()];
-    let told = vec![(0, EventKind::Started { record: false })];
+    let told = vec![(0, EventKind::Started { record: false, resumed: false })];
     catalog.leave_first_format(date_ms() - 320_000, &seconds, told).await;
     let events = catalog.fold(Closed(false)).await;
     assert_eq!(types(&events), USUAL);
