@@ -39,11 +39,32 @@ A take costs one more write and one deletion. In the simulator a call's first pi
 - An ingest wrote its own take's hosts over any other's. One whose camera had died thus erased those of the next take, in one trial of 1,000. A later take now keeps its place.
 - One cleared home is not enough to serve a take. A camera that finds only one other relay goes on naming the home that it has lost.
 
-**What is left.** Three cases need a take that began without the catalog, and whose hosts have never reached it since.
-All its witnesses on the other side restart before they reach the catalog either; or relays are added during the partition and displace witnesses; or the camera of another take acknowledges the order on this side.
-We found no rule that fails aloud there. A witness that has restarted cannot tell a take that it has forgotten from none. If it had to hear every relay before it counted again, one dead relay would hold up all orders after a rolling restart. If it kept the hosts on a disk, an empty disk would bring the case back.
+**What is left.** Witnesses that restart are the subject of [the next section](#witnesses-with-disks).
 An edge that has just been cut off can still show the last pictures that it had before the order. The trials first counted those too, but no rule can recall them.
 A camera that dies together with a host still leaves orders pending until that relay is back or given up, since the two may be cut off together.
+
+## Witnesses with disks
+
+A witness that had restarted could not tell a take that it had forgotten from none. We had found no rule for that, since each of two remedies fails alone. Together they hold.
+
+| Option | Why not alone |
+|---|---|
+| A restarted witness counts only once every relay has been back | One dead relay holds up all orders after a rolling restart |
+| It keeps the hosts on its disk | An empty disk brings the case back, and so do new relays that displace the witnesses |
+| **It keeps them on its disk, and one with a new disk counts only once every relay that was down at its start has been back** | Chosen |
+
+- A witness's word counts only once its disk has synced the hosts. It writes them if they are still not cleared after 100 ms, so no disk is written while the catalog answers. Its router then stays, over restarts too, until it has seen them stored.
+- A new disk counts as silent only while the relay that takes the order knows of some relay that is absent. Otherwise each new cluster would have begun with pending orders.
+- A camera's acknowledgement confirms nothing while a later take is known whose hosts are silent.
+
+We first meant to write the hosts when a host falls silent, as the witness then stays for the catalog. But a witness that is no host has no link on which to notice that, and one that dies with the partition has no time to.
+
+**The cost.** While the catalog is out of reach, a new take's first picture also waits for most witnesses' disks, about 0.2 to 0.5 s. If most of a call's witnesses have been given new disks while a dead relay has not been given up, its orders stay pending while it has no camera. Otherwise the first picture waits for the catalog, where three linked witnesses could be quicker.
+
+**What is left.**
+
+- Most witnesses get new disks, and start in the three seconds before the catalog notices that a host is away. The catalog's heartbeats have no dates, and waiting for a later one would have left orders pending in any cluster that loses a relay in its first seconds.
+- Two cameras film one call on the two sides of a partition, and the one on the order's side has the later take, or nobody there knows of the other. That looks like a camera which has restarted after its relays died, whose orders must not wait.
 
 ## Clocks that stood still
 

@@ -20,6 +20,20 @@ pub struct Hosts {
     pub cleared: BTreeSet<RelayId>,
 }
 
+/// What one relay tells another of a call's hosts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Those that it knows of.
+    #[serde(flatten)]
+    pub hosts: Hosts,
+    /// Whether its disk lacks them, so that a restart would lose them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unsaved: bool,
+    /// Whether its disk is so new that a relay which is down may serve a take that it never saw.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_new_disk: bool,
+}
+
 impl Hosts {
     /// These relays for a take, none of them cleared.
     pub fn proposed(take: TakeId, relays: impl IntoIterator<Item = RelayId>) -> Self {

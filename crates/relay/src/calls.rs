@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
+use panorelay_proto::hosts::Hosts;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::unit::Track;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -49,11 +50,15 @@ impl Remembered {
             // Either this machine has stood still or the date has jumped, and only the catalog can tell which.
             let may_be_locked = self.memory.decisions.is_locked() && !decisions.is_locked();
             let doubted_until = may_be_locked.then(|| self.since + params().memory);
-            self.memory = Memory { decisions, doubted_until, ..Memory::default() };
+            let hosts = self.memory.hosts.take();
+            self.memory = Memory { decisions, doubted_until, hosts, ..Memory::default() };
             self.is_lasting = true;
         }
         self.memory.doubted_until.take_if(|until| now >= *until);
-        self.memory.has_any() && now - self.since < params().lasting_memory
+        if now - self.since >= params().lasting_memory {
+            self.memory = Memory { hosts: self.memory.hosts.take(), ..Memory::default() };
+        }
+        self.memory.has_any()
     }
 }
 
@@ -147,10 +152,22 @@ impl Calls {
         }
     }
 
+    /// Adds the hosts that the disk has to what is remembered of a call.
+    pub fn recall_hosts(&mut self, now: Time, call: &CallName, hosts: Hosts) {
+        let (memory, date) = (Memory::default(), self.authority.now());
+        let new = Remembered { memory, since: now, date, is_lasting: false };
+        self.remembered.entry(call.clone()).or_insert(new).memory.hosts = Some(hosts);
+    }
+
     /// Drops the routers that nothing refers to. One whose take has just finished is replaced by an empty
-    /// one, which is there to save the end of the run when that comes.
+    /// one, which is there to save the end of the run when that comes. Remembered hosts get a router to store them.
     pub fn drop_idle(&mut self, now: Time) {
-        self.remembered.retain(|_, remembered| remembered.age(now, None));
+        let mut with_hosts = Vec::new();
+        self.remembered.retain(|call, remembered| {
+            with_hosts.extend(remembered.memory.hosts.as_ref().map(|_| call.clone()));
+            remembered.age(now, None)
+        });
+        with_hosts.iter().for_each(|call| self.with(now, call, |_| {}));
         let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
         for (call, router) in idle {
             if let Some(dropped) = &mut self.dropped {

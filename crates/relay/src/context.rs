@@ -23,7 +23,7 @@ use super::events::{EventKind, Events, RelayEvent};
 use super::limits::RateLimit;
 use super::pacer::Pacer;
 use super::peers::Peers;
-use super::room_store::Requests;
+use super::room_store::{HostsDisk, Requests};
 use super::shard_message::{ShardEnvelope, ShardMessage};
 use super::shares::Curb;
 use super::throttle::Gaps;
@@ -48,6 +48,7 @@ pub(super) struct ShardState {
     /// The registered relays whose heartbeats the catalog misses, and those that have drained or been given up.
     pub relays_down: BTreeMap<RelayId, (String, String)>,
     pub relays_gone: BTreeSet<RelayId>,
+    pub hosts_disk: HostsDisk,
     pub pacer: Pacer,
     /// Its viewers' feeds at the last tick, and those that have started since.
     pub feeds: Feeds,
@@ -118,6 +119,7 @@ impl ShardState {
             catalog: Requests::default(),
             relays_down: BTreeMap::new(),
             relays_gone: BTreeSet::new(),
+            hosts_disk: HostsDisk::default(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             feeds: Feeds::default(),

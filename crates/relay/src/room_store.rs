@@ -83,6 +83,17 @@ pub(super) fn marks(call: &str) -> [Op; 2] {
     [Op::Put(format!("{ACTIVE}{call}"), Vec::new()), Op::Delete(format!("{IDLE}{call}"))]
 }
 
+/// The disk on which a shard keeps the hosts that the catalog lacks.
+#[derive(Default)]
+pub(super) struct HostsDisk {
+    /// Whether its driver has one.
+    pub exists: bool,
+    /// Whether that, or else the relay's memory, is newer than the absence of some other relay.
+    pub is_new: bool,
+    /// What the driver has yet to be given for it. None erases a call's hosts.
+    pub unsent: Vec<(CallName, Option<Hosts>)>,
+}
+
 /// Whom a reply is for.
 pub(super) enum Asker {
     Router(CallName),

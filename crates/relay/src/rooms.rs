@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
+use panorelay_proto::hosts::Hosts;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::post::{Content, KeptMessages, OwnerAnswer};
@@ -165,6 +166,40 @@ impl Shard {
             let memory = Memory { decisions: saved.decisions, ..Memory::default() };
             self.calls.remember(call.clone(), memory, (now - age, saved.date));
         }
+    }
+
+    /// Tells a new shard that its driver [saves hosts](Self::take_hosts), and gives it those that were saved. It must
+    /// have been given its decisions first.
+    pub fn recall_hosts(&mut self, now: Time, saved: &BTreeMap<CallName, Hosts>) {
+        self.state.hosts_disk.exists = true;
+        for (call, hosts) in saved.iter().filter(|(call, _)| self.state.routers(call)) {
+            self.calls.recall_hosts(now, call, hosts.clone());
+        }
+    }
+
+    /// Takes the hosts to save, or None for a call whose hosts are to be erased. Viewers wait for
+    /// [`Self::on_hosts_synced`].
+    pub fn take_hosts(&mut self) -> Vec<(CallName, Option<Hosts>)> {
+        std::mem::take(&mut self.state.hosts_disk.unsent)
+    }
+
+    /// Notes that a call's hosts would now outlast a restart.
+    pub fn on_hosts_synced(
+        &mut self,
+        now: Time,
+        (call, hosts): (&CallName, &Hosts),
+        net: &mut dyn Net,
+    ) {
+        self.forget_if_paused(now, net);
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        self.calls.with(now, call, |router| router.on_hosts_synced(hosts, cx));
+        self.settle(now, net);
+    }
+
+    /// Says whether some relay may have been away for longer than this one's disk goes back. This one then
+    /// cannot tell what takes the other serves, and counts as a silent witness.
+    pub fn set_new_disk(&mut self, is_new: bool) {
+        self.state.hosts_disk.is_new = is_new;
     }
 
     /// Notes that the machine has been suspended for `span`, which its monotonic clock has not counted.

@@ -11,7 +11,7 @@ use crate::access::{Ticket, Withdrawal};
 use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::decisions::{Decisions, RunMark, SeatSet};
-use crate::hosts::Hosts;
+use crate::hosts::Testimony;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::overload::Overloaded;
@@ -314,7 +314,7 @@ pub enum Message {
     },
     /// From relay to relay, after the first briefing and at each change: who may be serving the take.
     #[cfg_attr(target_family = "wasm", serde(skip))]
-    Hosts(Box<Hosts>),
+    Hosts(Box<Testimony>),
     /// To a home: first all the sender's seats, and then each change.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Seats {

@@ -86,9 +86,9 @@ impl CallRouter {
                 });
                 outcome?;
             }
-            Message::Hosts(hosts) => {
-                let relay = link.relay;
-                self.with_keeper(cx, |keeper, call, cx| keeper.on_hosts(call, relay, &hosts, cx));
+            Message::Hosts(word) => {
+                let from = (conn, link.relay);
+                self.with_keeper(cx, |keeper, call, cx| keeper.on_hosts(call, from, &word, cx));
             }
             Message::Refused(_) => cx.close(conn),
             Message::AskCensus { with_seats, locked_ms } => {

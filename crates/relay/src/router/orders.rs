@@ -1,6 +1,7 @@
 //! Where decisions come into a router, and what its other jobs then do about them.
 
 use panorelay_proto::decisions::Decisions;
+use panorelay_proto::hosts::Hosts;
 use panorelay_proto::room::{CallState, Order};
 use panorelay_store::{Applied, RequestId};
 
@@ -47,6 +48,11 @@ impl CallRouter {
     ) {
         self.with_keeper(cx, |keeper, call, cx| keeper.on_stored(call, id, applied, cx));
         self.tend_stored(cx);
+    }
+
+    /// Takes in that the relay's disk has synced these hosts.
+    pub(crate) fn on_hosts_synced(&mut self, hosts: &Hosts, cx: &mut Context<'_>) {
+        self.with_keeper(cx, |keeper, call, cx| keeper.on_hosts_synced(call, hosts, cx));
     }
 
     /// Takes in decisions that have not come by a link. This relay names the seats of a lock that `is_own`.

@@ -55,5 +55,6 @@ mod trees;
 mod wall_clocks;
 mod weeks;
 mod windows;
+mod witnesses;
 mod work;
 mod world;

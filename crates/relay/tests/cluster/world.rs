@@ -10,6 +10,7 @@ use panorelay_client::viewer::{Output, RoomEvent, Viewer};
 use panorelay_client::{camera, viewer};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
+use panorelay_proto::hosts::Hosts;
 use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
 use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::recording::RecordMode;
@@ -247,6 +248,8 @@ pub struct World {
     pub islander: Option<usize>,
     /// The decisions that each relay has saved and when, if relays have disks.
     pub disks: Option<BTreeMap<RelayId, Disk>>,
+    /// The hosts that each relay has saved. Those without an entry save none.
+    pub saved_hosts: BTreeMap<RelayId, BTreeMap<CallName, Hosts>>,
 }
 
 /// What a relay's monotonic clock reads.
@@ -298,6 +301,7 @@ impl World {
             island,
             islander: None,
             disks,
+            saved_hosts: BTreeMap::new(),
         };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
@@ -307,6 +311,16 @@ impl World {
     /// Puts the catalog out of every relay's reach.
     pub fn without_catalog(mut self) -> Self {
         self.catalog.cut_off = self.members.iter().map(|it| it.id).collect();
+        self
+    }
+
+    /// Gives every relay a disk for its decisions and its hosts.
+    pub fn with_disks(mut self) -> Self {
+        self.disks = Some(BTreeMap::new());
+        for relay in Vec::from_iter(self.members.iter().map(|it| it.id)) {
+            self.saved_hosts.insert(relay, BTreeMap::new());
+            self.each_shard(relay, |now, shard, _| shard.recall_hosts(now, &BTreeMap::new()));
+        }
         self
     }
 
@@ -347,6 +361,8 @@ impl World {
             for (call, (saved, at)) in self.disks.iter().filter_map(|it| it.get(&relay)).flatten() {
                 shard.recall(self.now(), call, saved.clone(), self.now() - *at);
             }
+            self.saved_hosts.get(&relay).inspect(|it| shard.recall_hosts(self.now(), it));
+            shard.set_new_disk(self.disks.is_none() && self.now() > Time(0));
             self.nodes.push(Node::Shard(relay, shard));
         }
     }
@@ -621,6 +637,14 @@ impl World {
                 if let Some(disks) = &mut self.disks {
                     let saved = shard.take_decisions(now).into_iter();
                     disks.entry(*id).or_default().extend(saved.map(|(call, it)| (call, (it, now))));
+                }
+                for (call, hosts) in shard.take_hosts() {
+                    let saved = self.saved_hosts.get_mut(id).expect("it has a disk");
+                    saved.remove(&call);
+                    hosts
+                        .iter()
+                        .for_each(|it| shard.on_hosts_synced(now, (&call, it), &mut self.wires));
+                    saved.extend(hosts.map(|it| (call, it)));
                 }
                 let (bucket, sent_bytes) = self.wires.egress.get_mut(&index).expect("it has one");
                 shard.sync_egress(now, *sent_bytes, bucket);

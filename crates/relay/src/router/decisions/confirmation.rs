@@ -64,6 +64,10 @@ impl DecisionKeeper {
         let is_nowhere_else =
             || !self.decisions.has_any() || !self.may_be_hidden(call, is_heard, cx);
         let Some(homes) = &call.homes else { return is_nowhere_else() };
+        // What a camera acknowledges holds for its own take alone.
+        if self.decisions.has_any() && self.may_hide_later_take(call, homes.take.id, is_heard, cx) {
+            return false;
+        }
         let is_echo = |(census, at): &&(Census, Time)| {
             *at >= since && census.digest == self.decisions.digest()
         };

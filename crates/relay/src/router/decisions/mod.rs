@@ -5,6 +5,7 @@
 mod briefing;
 mod confirmation;
 mod hosting;
+mod kept_hosts;
 mod runs;
 mod standstill;
 mod state;
@@ -15,6 +16,7 @@ mod witnesses;
 use std::sync::Arc;
 
 use panorelay_proto::decisions::{Decisions, Finish};
+use panorelay_proto::hosts::Hosts;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 
@@ -32,11 +34,16 @@ pub(crate) struct Memory {
     pub seen_finishing: Option<TakeId>,
     /// Until when a guide's lock may stand that has lapsed by the date alone.
     pub doubted_until: Option<Time>,
+    /// The hosts that the disk has, and that the catalog may lack.
+    pub hosts: Option<Hosts>,
 }
 
 impl Memory {
     pub fn has_any(&self) -> bool {
-        !self.decisions.is_empty() || self.finished.is_some() || self.doubted_until.is_some()
+        !self.decisions.is_empty()
+            || self.finished.is_some()
+            || self.doubted_until.is_some()
+            || self.hosts.is_some()
     }
 }
 
@@ -61,7 +68,7 @@ pub(crate) struct DecisionKeeper {
 
 impl DecisionKeeper {
     pub fn new(now: Time, memory: Memory) -> Self {
-        let Memory { decisions, finished, seen_finishing, doubted_until } = memory;
+        let Memory { decisions, finished, seen_finishing, doubted_until, hosts } = memory;
         Self {
             clock: None,
             needs_census: false,
@@ -69,7 +76,7 @@ impl DecisionKeeper {
             saved_at: None,
             clock_sent: now,
             confirmation: Confirmation::new(now, &decisions),
-            hosting: Hosting::default(),
+            hosting: Hosting::recalled(hosts),
             stored: Stored { doubted_until, ..Stored::default() },
             runs: Runs { finished, seen_finishing, ..Runs::default() },
             decisions,
@@ -79,7 +86,8 @@ impl DecisionKeeper {
     pub fn into_memory(self) -> Memory {
         let Runs { finished, seen_finishing, .. } = self.runs;
         let doubted_until = self.stored.doubted_until.filter(|_| !self.stored.is_informed);
-        Memory { decisions: self.decisions, finished, seen_finishing, doubted_until }
+        let hosts = self.hosting.kept.map(|it| it.hosts);
+        Memory { decisions: self.decisions, finished, seen_finishing, doubted_until, hosts }
     }
 
     /// Whether a decision is not yet known to hold.

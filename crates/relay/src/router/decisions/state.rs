@@ -1,10 +1,11 @@
 //! What is kept beside a call's decisions, one type for each task.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use panorelay_proto::decisions::{Decisions, Finish};
 use panorelay_proto::hosts::Hosts;
+use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
@@ -67,6 +68,27 @@ pub(super) struct Hosting {
     pub is_abandoned: bool,
     /// Since when the router has stayed only to store the hosts.
     pub lingers_since: Option<Time>,
+    /// Since when some of the hosts have not been cleared.
+    pub uncleared_since: Option<Time>,
+    /// What this relay keeps on its disk for want of the catalog.
+    pub kept: Option<Kept>,
+    /// The links whose relays have said that their disks are new, and whether this relay has said so.
+    pub new_disks: BTreeMap<ConnId, RelayId>,
+    pub has_told_new_disk: bool,
+}
+
+impl Hosting {
+    /// That of a router which has only what its disk has.
+    pub fn recalled(hosts: Option<Hosts>) -> Self {
+        let kept = hosts.clone().map(|hosts| Kept { hosts, is_synced: true });
+        Self { hosts: hosts.unwrap_or_default(), kept, ..Self::default() }
+    }
+}
+
+/// Hosts that have been given to the disk.
+pub(super) struct Kept {
+    pub hosts: Hosts,
+    pub is_synced: bool,
 }
 
 /// How the router stands with the catalog.

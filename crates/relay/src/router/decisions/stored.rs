@@ -153,9 +153,9 @@ impl DecisionKeeper {
         self.stored.has_answered == Some(true)
     }
 
-    /// Whether a reply of the catalog is on its way to this router.
+    /// Whether a reply of the catalog is on its way to this router, or its disk has hosts for the catalog.
     pub fn awaits_catalog(&self) -> bool {
-        self.stored.under_way.is_some()
+        self.stored.under_way.is_some() || self.hosting.kept.is_some()
     }
 
     /// Whether it has clients, and no home to brief it.
