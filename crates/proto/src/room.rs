@@ -3,11 +3,14 @@
 //! All of it is soft state. Each shard describes its own viewers, each home merges those parts, and
 //! every relay takes the union of what the two homes say. So no failure of one relay loses anybody.
 
+mod order;
+
 use std::cmp::Reverse;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::order::Order;
 use crate::member::RelayId;
 use crate::sphere::Gaze;
 use crate::unit::TakeId;
@@ -179,51 +182,6 @@ pub struct CallMarks {
     pub interrupted: bool,
 }
 
-/// What the owner of a call may have done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Order {
-    /// Lock it, as a guide does, but for however long it lies idle.
-    Lock,
-    /// Unlock it.
-    Unlock,
-    /// Put out its viewers and its camera, and let none in.
-    End,
-    /// End it, unless it has been opened again since this was asked for.
-    #[serde(skip)]
-    Close {
-        /// Whether the owner acts for a guide, who may then open it.
-        by_guide: bool,
-        /// When it had last been opened.
-        opened_ms: u64,
-    },
-    /// Begin a new run of a call that has been ended.
-    Open,
-    /// Open it, unless it has been ended again since this was asked for.
-    #[serde(skip)]
-    Reopen {
-        /// When it had been ended, or 0 if it had not.
-        ended_ms: u64,
-    },
-    /// Decide something about one participant, as a guide does.
-    Rule(ParticipantId, Ruling),
-}
-
-/// Writes it as the end of a request's path.
-impl std::fmt::Display for Order {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Close { by_guide, opened_ms } => write!(out, "close/{by_guide}/{opened_ms}"),
-            Self::Reopen { ended_ms } => write!(out, "reopen/{ended_ms}"),
-            Self::Rule(seat, ruling) => {
-                write!(out, "seats/{}/", seat.0)?;
-                ruling.serialize(out)
-            }
-            _ => self.serialize(out),
-        }
-    }
-}
-
 /// One seat, as the owner of a call is shown it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Occupant {
@@ -249,6 +207,9 @@ pub struct CallState {
     /// Whether the order was a ruling that the run had no room for.
     #[serde(default, skip_serializing_if = "is_default")]
     pub saturated: bool,
+    /// Whether it was not carried out, since something else has been decided [after](Order::After) it was given.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub overtaken: bool,
 }
 
 /// What one shard, one relay or one home knows of the people in a call.

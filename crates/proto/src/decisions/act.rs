@@ -26,7 +26,7 @@ impl Decision {
         self.subject() == other.subject()
     }
 
-    fn subject(self) -> Subject {
+    pub(super) fn subject(self) -> Subject {
         match self {
             Self::Lock | Self::Unlock => Subject::Lock,
             Self::End => Subject::End,

@@ -166,6 +166,17 @@ impl Decisions {
         Some(self.standing(Subject::End)?.by.at_ms)
     }
 
+    /// When the decision was made that this one would replace, or 0 if none stands.
+    pub fn rival_ms(&self, decision: Decision) -> u64 {
+        self.standing(decision.subject()).map_or(0, |it| it.by.at_ms)
+    }
+
+    /// Whether this decision stands, and is the owner's.
+    pub fn has_owners(&self, decision: Decision) -> bool {
+        let standing = self.standing(decision.subject());
+        standing.is_some_and(|it| (it.decision, it.by.guide) == (decision, ParticipantId::OWNER))
+    }
+
     /// Whether there are [`MAX_RULED`] rulings.
     pub fn is_saturated(&self) -> bool {
         let others = self.acts.keys().take_while(|subject| !subject.is_participant()).count();

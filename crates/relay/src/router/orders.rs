@@ -1,6 +1,6 @@
 //! Where decisions come into a router, and what its other jobs then do about them.
 
-use panorelay_proto::decisions::Decisions;
+use panorelay_proto::decisions::{Decision, Decisions};
 use panorelay_proto::hosts::Hosts;
 use panorelay_proto::room::{CallState, Order};
 use panorelay_store::{Applied, RequestId};
@@ -22,11 +22,21 @@ impl CallRouter {
         self.reconcile(cx);
         self.tend_stored(cx);
         let news = self.keeper.decide(&self.call, order, cx)?;
-        let saturated = matches!(order, Some(Order::Rule(..))) && !news.has_any();
+        let known = &self.keeper.decisions;
+        let (is_late, overtaken) = match order {
+            Some(Order::After { decision, rival_ms }) if known.rival_ms(decision) > rival_ms => {
+                (true, !known.has_owners(decision))
+            }
+            _ => (false, false),
+        };
+        let is_ruling = matches!(order.and_then(Order::decision), Some(Decision::Rule(..)));
+        let saturated = is_ruling && !is_late && !news.has_any();
         self.on_own_decisions(&news, cx);
         self.tend_decisions(cx);
         let (locked, ended) = (self.keeper.decisions.is_locked(), self.keeper.decisions.is_ended());
-        Some(CallState { locked, ended, pending: self.keeper.leaves_owner_waiting(), saturated })
+        // An order that has not been carried out waits for nothing, and a later answer would not say so again.
+        let pending = !saturated && !overtaken && self.keeper.leaves_owner_waiting();
+        Some(CallState { locked, ended, pending, saturated, overtaken })
     }
 
     /// Whether it has heard of a take of the call, even one that is over.

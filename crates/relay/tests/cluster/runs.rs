@@ -39,7 +39,7 @@ pub fn order(world: &mut World, relay: u32, mut order: Option<Order>) -> CallSta
 }
 
 fn state(locked: bool, ended: bool) -> CallState {
-    CallState { locked, ended, pending: false, saturated: false }
+    CallState { locked, ended, pending: false, saturated: false, overtaken: false }
 }
 
 pub fn begin_finishing(world: &mut World) {

@@ -1,6 +1,8 @@
 //! Who asks, about which call, and whether the same has been asked before.
 
+use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequestParts, Path, Request};
 use axum::http::StatusCode;
@@ -12,11 +14,12 @@ use panorelay_node::keys::{Keys, Scope, claimed_call, signed_part};
 use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::{BadCallName, CallName};
 use panorelay_proto::decisions::MAX_RULED;
-use panorelay_proto::room::Order;
+use panorelay_proto::room::{CallState, Order};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::answer::{Answer, Failure, MAX_BODY_BYTES, conflict, invalid, not_found, unauthorized};
+use crate::rooms;
 use crate::site::{OWNER_RIGHTS, Site};
 use panorelay_control::{Call, ClosedBy};
 
@@ -24,6 +27,9 @@ use panorelay_control::{Call, ClosedBy};
 pub const DELETED: &str = "the call has been deleted";
 /// How many of the last requests about a call are recognised when they are sent again.
 const REMEMBERED_REQUESTS: usize = 32;
+
+/// An order that is overtaken this soon is given again. Its asker still waits, so the other was no later order of its.
+const CONCURRENT: Duration = Duration::from_secs(1);
 
 /// The header by which a retry is recognised.
 #[derive(IntoParams)]
@@ -209,10 +215,10 @@ impl Target {
 
     /// Has the relays carry out an order, unless the request is done already.
     pub async fn order(&self, order: Order) -> Answer<()> {
-        if self.is_retry() {
-            return Ok(());
+        let Some(state) = self.order_in_turn(order).await? else { return Ok(()) };
+        if state.overtaken {
+            return Err(conflict("a later decision has overtaken that, and stands"));
         }
-        let state = self.site.cluster.order(&self.name, order).await?;
         if state.saturated {
             return Err(conflict(format!(
                 "a run of a call can have rulings on {MAX_RULED} people"
@@ -221,10 +227,40 @@ impl Target {
         let why = "the camera's relays or the catalog have yet to confirm that, and it may not hold at relays \
                    that are silent: send it again once they are back, or given up with `panorelay catalog remove-relay`";
         if state.pending {
-            return Err(std::io::Error::other(why).into());
+            return Err(io::Error::other(why).into());
         }
         // The record is what outlasts the catalog.
-        crate::rooms::reconcile(&self.site.directory, &self.name).await?;
+        rooms::reconcile(&self.site.directory, &self.name).await?;
         Ok(())
+    }
+
+    /// This node or the relay may stand still at any point, while a retry is carried out and then undone. So an order
+    /// names the decision that it replaces, which is read before it is known that no retry has been carried out.
+    async fn order_in_turn(&self, order: Order) -> io::Result<Option<CallState>> {
+        let (Site { directory, cluster, .. }, name) = (&*self.site, &self.name);
+        if self.is_retry() {
+            return Ok(None);
+        }
+        let Some(decision) = order.decision() else {
+            return cluster.order(name, order).await.map(Some);
+        };
+        let began = Instant::now();
+        loop {
+            let in_turn = match rooms::read(directory, std::slice::from_ref(name)).await {
+                Ok(read) => Order::After { decision, rival_ms: read[0].room.rival_ms(decision) },
+                Err(error) if order.loosens() => return Err(error),
+                Err(_) => order,
+            };
+            if self.request.is_some() && in_turn != order {
+                let call = directory.read(name).await?;
+                if call.is_some_and(|it| self.has_changed(&it)) {
+                    return Ok(None);
+                }
+            }
+            let state = cluster.order(name, in_turn).await?;
+            if !state.overtaken || began.elapsed() > CONCURRENT {
+                return Ok(Some(state));
+            }
+        }
     }
 }

@@ -116,7 +116,7 @@ fn a_call_starts_admits_and_is_locked_while_the_catalog_is_down() {
     let mut viewer = site.watch(&link);
     viewer.sees_more(&Value::Null);
     let state = site.order_as("administer", Some(Order::Lock)).unwrap();
-    assert_eq!(state, CallState { locked: true, ended: false, pending: true, saturated: false });
+    assert_eq!(state, CallState { locked: true, pending: true, ..CallState::default() });
     assert_eq!(site.knock(&link), Err(Reason::Locked));
     site.cluster.start_catalog().unwrap();
     site.order(Order::Lock);

@@ -28,10 +28,9 @@ impl DecisionKeeper {
         let has_asked_all = call.links.have_answered(cx.now, Some(params().briefing_timeout))
             && (self.stored.has_answered.is_some() || call.homes.is_some());
         let now_ms = self.clock.filter(|_| has_asked_all)?.ms(cx.now);
-        let opens = matches!(order, Some(Order::Open | Order::Reopen { .. }));
-        if (opens || matches!(order, Some(Order::Close { .. })))
-            && !self.is_current(call, opens, cx)
-        {
+        let depends =
+            |it: &Order| !matches!(it, Order::Lock | Order::Unlock | Order::End | Order::Rule(..));
+        if order.filter(depends).is_some_and(|it| !self.is_current(call, it, cx)) {
             return None;
         }
         let known = &self.decisions;
@@ -49,24 +48,26 @@ impl DecisionKeeper {
             Some(Order::Open) if known.is_ended() => reopen(),
             Some(Order::Reopen { ended_ms }) if known.ended_ms() == Some(ended_ms) => reopen(),
             Some(Order::Rule(whom, ruling)) => decide(Decision::Rule(whom, ruling)),
+            Some(Order::After { decision, rival_ms }) if known.rival_ms(decision) <= rival_ms => {
+                decide(decision)
+            }
             _ => Decisions::default(),
         })
     }
 
     /// Whether it has heard how the call stands since an order came that depends on that. Written
-    /// regardless, such an order would end a run that is under way.
-    fn is_current(&mut self, call: &Call, opens: bool, cx: &Context<'_>) -> bool {
-        let waiting =
-            self.runs.unanswered.filter(|&(_, last)| cx.now - last < params().briefing_timeout);
-        let since = waiting.map_or(cx.now, |(since, _)| since);
+    /// regardless, such an order would end a run that is under way, or undo a later order.
+    fn is_current(&mut self, call: &Call, order: Order, cx: &Context<'_>) -> bool {
+        self.runs.unanswered.retain(|_, (_, last)| cx.now - *last < params().briefing_timeout);
+        let since = self.runs.unanswered.remove(&order).map_or(cx.now, |(since, _)| since);
         let is_evident = self.decisions.is_ended() || call.advanced > since;
         let has_read = self.stored.answers >= Some(since);
-        let knows = match opens {
+        let knows = match order.loosens() {
             true => has_read && (self.hears_catalog() || is_evident),
             // The picture must stop even if the catalog is silent.
             false => has_read || cx.now - since >= params().briefing_timeout,
         };
-        self.runs.unanswered = (!knows).then_some((since, cx.now));
+        self.runs.unanswered.extend((!knows).then_some((order, (since, cx.now))));
         knows
     }
 

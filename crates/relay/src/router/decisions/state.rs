@@ -7,6 +7,7 @@ use panorelay_proto::decisions::{Decisions, Finish};
 use panorelay_proto::hosts::Hosts;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Order;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use panorelay_store::{RequestId, Revision};
@@ -52,8 +53,8 @@ pub(super) struct Runs {
     pub overtaken: Option<(TakeId, Time)>,
     /// When the owner last asked about the call here.
     pub ordered_at: Option<Time>,
-    /// When an order to open or close, which has yet to be answered, was first and last given.
-    pub unanswered: Option<(Time, Time)>,
+    /// When each order that depends on how the call stands, and has yet to be answered, was first and last given.
+    pub unanswered: BTreeMap<Order, (Time, Time)>,
 }
 
 /// Which relays may be serving the call's latest take.

@@ -46,8 +46,8 @@ impl DecisionKeeper {
             || (!self.decisions.is_empty()
                 && self.is_active(call, newcomers, cx.now)
                 && is_due(self.stored.marked_at, params().save_interval));
-        let is_awaited =
-            self.stored.asked_at < self.runs.unanswered.map(|(since, _)| since).max(untied_since);
+        let unanswered_since = self.runs.unanswered.values().map(|&(since, _)| since).max();
+        let is_awaited = self.stored.asked_at < unanswered_since.max(untied_since);
         let has_news = (marks || changes_hosts) && self.hears_catalog();
         if is_awaited || is_due(self.stored.asked_at, interval) || has_news {
             let writes = self.stored.is_behind.then(|| self.decisions.clone());

@@ -1,0 +1,68 @@
+//! An order that comes late undoes none that was given after it.
+
+use panorelay_proto::access::ViewerId;
+use panorelay_proto::decisions::{Decision, Decisions};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::{Order, Ruling};
+use panorelay_relay::room_key;
+
+use crate::calls::running;
+use crate::runs::order;
+use crate::world::World;
+
+fn stored(world: &World) -> Decisions {
+    let entry = world.catalog.store.entries().find(|it| it.key == room_key("hall"));
+    entry.map(|it| serde_json::from_slice(&it.value).unwrap()).unwrap_or_default()
+}
+
+/// The order that the API would give now.
+fn in_turn(world: &World, decision: Decision) -> Option<Order> {
+    Some(Order::After { decision, rival_ms: stored(world).rival_ms(decision) })
+}
+
+#[test]
+fn a_relay_that_was_paused_with_an_order_in_hand_undoes_no_later_one() {
+    let rule = |ruling| Decision::Rule(ViewerId::named("bob").into(), ruling);
+    let pairs = [[Decision::Unlock, Decision::Lock], [Ruling::Admitted, Ruling::Removed].map(rule)];
+    for [first, second] in pairs.into_iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
+        for has_camera in [false, true] {
+            let mut world = if has_camera { running(4, 1000.0, 0) } else { World::new(4, 1000.0) };
+            let give = |world: &mut World, relay, decision| {
+                let given = in_turn(world, decision);
+                let state = order(world, relay, given);
+                assert!(!state.pending && !state.overtaken && stored(world).has_owners(decision));
+            };
+            give(&mut world, 0, second);
+            let late = in_turn(&world, first);
+            world.pause(RelayId(0));
+            world.run(2000);
+            [first, second].into_iter().for_each(|it| give(&mut world, 1, it));
+            world.run(1000);
+            // It acts on the order before it has read anything that has waited.
+            let mut answers = Vec::new();
+            let call = "hall".parse().unwrap();
+            let router = panorelay_proto::placement::router_shard(&call, &world.members[0]);
+            let mut shards = 0..;
+            world.each_shard(RelayId(0), |now, shard, net| {
+                if shards.next() == Some(router) {
+                    answers.extend(shard.order(now, (&call, late), net));
+                }
+            });
+            world.resume(false);
+            let state = answers.pop().unwrap_or_else(|| order(&mut world, 0, late));
+            world.run(3000);
+            assert!(stored(&world).has_owners(second), "{first:?} has undone {second:?}");
+            assert!(state.overtaken && !state.saturated);
+        }
+    }
+}
+
+#[test]
+fn an_order_that_has_been_carried_out_meanwhile_is_done() {
+    let mut world = World::new(3, 1000.0);
+    let given = in_turn(&world, Decision::Lock);
+    for relay in 0..3 {
+        let state = order(&mut world, relay, given);
+        assert!(state.locked && !state.pending && !state.overtaken);
+    }
+}
