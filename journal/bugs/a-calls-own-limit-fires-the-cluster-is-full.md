@@ -1,13 +1,11 @@
-# The critical alert `ViewersRefused` fires on an idle cluster
+# A call's own limit fired the alert that the cluster is full
 
-**Found by.** an independent test of an integration by the guides (site-4). It is open.
+**Found by.** An independent test of an integration by the guides (site-4).
 
-**How it showed.** The critical alert `ViewersRefused` fires on an idle cluster.
+**How it showed.** One viewer beyond `max_viewers` fired the critical alert `ViewersRefused` on an idle cluster.
 
-**What it takes.** One call reaches its own `max_viewers`.
+**Cause.** The counter had only the reason that viewers are told. A home gave the same answer for a call's limit as for a lack of room.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/relay/src/viewers.rs:214`, `viewers.rs:103`.
+**Fix.** A home answers `at_limit`. That, a viewer's window too many, and a recording or call that cannot be found at the moment are counted under the reason `busy`. Viewers are told the same as before, and the alert's rule is unchanged.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_a_calls_own_limit_fires_the_cluster_is_full`, which is expected to fail.
+**Test.** `relay/tests/cluster/own_limits.rs`.

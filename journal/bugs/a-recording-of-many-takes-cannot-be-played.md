@@ -1,13 +1,15 @@
-# A recording of over about 4,200 takes cannot be played, and nothing says why
+# A recording of over about 4,200 takes could not be played
 
-**Found by.** an independent test of the recording core (takes-6). It is open.
+**Found by.** An independent test of the recording core (takes-6).
 
-**How it showed.** A recording of over about 4,200 takes cannot be played, and nothing says why.
+**How it showed.** The relay hung up on each viewer without a word.
 
-**What it takes.** A camera begins a take every two minutes for six days.
+**Cause.** The outline was one message of about 250 bytes a take, and a message may have 1 MiB. It was sent whole at each change. Every 2 s the shard also compared each take with each other, for each viewer.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/relay/src/replay/mod.rs:330`, `crates/transport/src/websocket/peer.rs:26`, `crates/proto/src/wire/message.rs:651`.
+**Fix.** A viewer that says so gets a long outline in parts of about 64 kB, with about 40 bytes a take, and a change from the first take that differs. It asks for each part, since a WebSocket holds only 1 MiB unsent. Any other viewer is told why it is refused. Takes are found by an index, and viewers share one time line for as long as lookups find no change.
 
-**Fix.** None has been tried.
+Ending a recording at so many takes would have changed what is listed and deleted as one. A shorter form alone would have reached 25,000 takes of the 65,536 that a call may have.
 
-**Test.** `known_issue_a_recording_of_many_takes_cannot_be_played`, which is expected to fail.
+**What is left.** A relay still reads all of a call's records every 2 s for each recording that it plays. It lists the whole call for each stretch that only other relays have.
+
+**Test.** `relay/tests/cluster/long_recordings.rs`, at 6,500 and 65,000 takes.

@@ -1,13 +1,13 @@
-# Each tab of one viewer has the whole budget
+# Each tab of one viewer had the whole budget
 
-**Found by.** an independent test of a whole cluster's record (record-5). It is open.
+**Found by.** An independent test of a whole cluster's record (record-5).
 
-**How it showed.** Each tab of one viewer has the whole budget.
+**How it showed.** A viewer with a budget of 1 Mbit/s and three tabs was sent 2.7.
 
-**What it takes.** It opens several.
+**Cause.** Each connection's feed had the budget to itself.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/relay/src/session/serving.rs:67`.
+**Fix.** Shards report how many of a seat's feeds have a budget. Once several have had it for two seconds, the first home tells each how many they are. A failover's two feeds overlap for less than that. Replays of one named viewer share its budget within a shard.
 
-**Fix.** None has been tried.
+**What is left.** Replays have no home, so those on different shards do not know of each other. Nor do windows on two sides of a partition.
 
-**Test.** `known_issue_each_tab_has_the_whole_budget`, which is expected to fail.
+**Test.** `a_viewers_windows_share_its_budget_and_the_last_has_all_of_it` in `relay/tests/cluster/budgets.rs`.

@@ -1,13 +1,11 @@
-# One named token holds any number of replays and of waiting connections
+# One named token held any number of replays and of waiting connections
 
-**Found by.** an independent test of access (doors-12). It is open.
+**Found by.** An independent test of access (doors-12).
 
-**How it showed.** One named token holds any number of replays and of waiting connections.
+**How it showed.** One token played a recording on 40 connections to one thread, and had 40 waiting for a camera there.
 
-**What it takes.** It is used in many windows.
+**Cause.** The limit of two was checked only for viewers with a ticket.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/relay/src/viewers.rs:97`, `crates/relay/src/replay/mod.rs:55`, `crates/relay/src/newcomers.rs:130`.
+**Fix.** The same function limits a named viewer's replays of a call. Of those that wait or knock in one seat, all but the two oldest are refused, since they send no reports by which a dead one could be told.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_named_token_holds_any_number_of_sessions`, which is expected to fail.
+**Test.** `a_named_token_holds_two_replays_or_waiting_connections_and_a_shared_link_any_number` in `relay/tests/cluster/windows.rs`.

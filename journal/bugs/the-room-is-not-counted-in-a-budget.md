@@ -1,13 +1,11 @@
-# The room's lists and messages come on top of a budget
+# The room's lists and messages came on top of a budget
 
-**Found by.** an independent test of access (doors-14). It is open.
+**Found by.** An independent test of access (doors-14).
 
-**How it showed.** The room's lists and messages come on top of a budget.
+**How it showed.** In a busy call of 39, a viewer with a budget of 0.4 Mbit/s was sent 0.43.
 
-**What it takes.** The call is busy, and the budget is under 1 Mbit/s.
+**Cause.** A budget set aside a fixed 40 kbit/s for all that its feed does not send.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/relay/src/feed/budget.rs:21`, `crates/relay/src/room.rs:509`.
+**Fix.** Lists and messages are measured for a viewer with a budget, and taken out of it. A message counts twice, for the standby's copy. Both are paced by what the budget leaves beside the base.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_the_room_is_not_counted_in_a_budget`, which is expected to fail.
+**Test.** `a_busy_rooms_lists_come_out_of_the_budget` in `relay/tests/cluster/budgets.rs`.

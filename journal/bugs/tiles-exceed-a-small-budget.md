@@ -1,13 +1,13 @@
-# Tiles exceed a budget by up to a half
+# Tiles exceeded a small budget by up to a half
 
-**Found by.** an independent test of access (doors-10). It is open.
+**Found by.** An independent test of access (doors-10).
 
-**How it showed.** Tiles exceed a budget by up to a half.
+**How it showed.** With a fixed camera, budgets of 0.42 to 0.46 Mbit/s gave 0.55 to 0.69, of which the base alone fitted.
 
-**What it takes.** The budget is near the base, and the camera is fixed.
+**Cause.** A budget was raised to what admission reserves, which for large keyframes is well over the base's rate. Tiles of any level then filled it.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/relay/src/session/serving.rs:68`.
+**Fix.** With `--floor base` it is not raised, since a feed sends the base whatever its budget. With `--floor low` it is, and the feed is then given only the low level. A replay, whose base does wait for its budget, then gets no tiles.
 
-**Fix.** None has been tried.
+**Cost.** A budget just under the reservation loses the higher levels, even at moments when they would fit.
 
-**Test.** `known_issue_tiles_exceed_a_small_budget`, which is expected to fail.
+**Test.** `of_all_tiles_only_the_low_ones_of_the_floor_go_beyond_a_budget` in `relay/tests/cluster/budgets.rs`.

@@ -30,7 +30,7 @@ pub enum Subject {
 }
 
 /// A recording's time line.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outline {
     /// Its takes that have saved frames, in order.
     pub takes: Vec<SavedTake>,
@@ -50,6 +50,59 @@ pub struct SavedTake {
     pub saved: FrameSet,
     /// When it began, in milliseconds since 1970.
     pub began_ms: u64,
+}
+
+/// A stretch of a long [`Outline`]. It replaces all takes from `first` on, of those that its connection has brought.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutlinePart {
+    /// How many takes come before it.
+    pub first: usize,
+    /// What the cameras of its takes declared, apart from the takes' numbers.
+    pub kinds: Vec<Take>,
+    /// Each take's number, the index of its kind, its saved frames, and when it began.
+    pub takes: Vec<(TakeId, usize, FrameSet, u64)>,
+    /// Whether another part follows. That is sent once the viewer asks for [more](ReplayMessage::More).
+    pub has_more: bool,
+    /// As in the outline.
+    pub ended: bool,
+    /// Likewise.
+    pub deleted: Vec<TakeId>,
+}
+
+impl OutlinePart {
+    /// About how many bytes of JSON a part has at most. A thin link brings it in a second.
+    const BYTES: usize = 64_000;
+
+    /// The part of an outline that begins with its take `first`.
+    pub fn of(outline: &Outline, first: usize, deleted: Vec<TakeId>) -> Self {
+        let (mut kinds, mut takes, mut bytes) = (Vec::<Take>::new(), Vec::new(), 0);
+        for SavedTake { take, saved, began_ms } in &outline.takes[first..] {
+            let kind = Take { id: TakeId(0), ..take.clone() };
+            if kinds.last() != Some(&kind) {
+                kinds.push(kind);
+                bytes += 300;
+            }
+            takes.push((take.id, kinds.len() - 1, saved.clone(), *began_ms));
+            bytes += 40 + 16 * saved.runs().count();
+            if bytes >= Self::BYTES {
+                break;
+            }
+        }
+        let has_more = first + takes.len() < outline.takes.len();
+        Self { first, kinds, takes, has_more, ended: outline.ended, deleted }
+    }
+
+    /// Puts it into what its connection has brought so far. None if it does not fit there.
+    pub fn apply(self, outline: &mut Outline) -> Option<()> {
+        outline.takes.get(..self.first)?;
+        outline.takes.truncate(self.first);
+        for (id, kind, saved, began_ms) in self.takes {
+            let take = Take { id, ..self.kinds.get(kind)?.clone() };
+            outline.takes.push(SavedTake { take, saved, began_ms });
+        }
+        (outline.ended, outline.deleted) = (self.ended, self.deleted);
+        Some(())
+    }
 }
 
 /// Which recorded take to send, and as what.
@@ -102,6 +155,10 @@ pub struct Missing {
 pub enum ReplayMessage {
     /// To a viewer, after its welcome and at each change.
     Outline(Outline),
+    /// In place of that, if it is long and the viewer has said that it takes parts.
+    OutlinePart(OutlinePart),
+    /// From a viewer: it has had a part, and wants the next.
+    More,
     /// From a viewer, to each of its relays. It replaces the last.
     Cue(Cue),
     /// To a viewer: nothing is sent from these frames on. The relay goes on looking for them.

@@ -295,7 +295,9 @@ impl Context<'_> {
 
     /// Refuses a peer, and leaves its connection open.
     pub fn send_refusal(&mut self, conn: ConnId, refusal: Refusal) {
-        *self.shard.counters.refused.entry(refusal.reason).or_default() += 1;
+        let Counters { refused, refused_busy, .. } = &mut self.shard.counters;
+        *if refusal.is_busy { refused_busy } else { refused.entry(refusal.reason).or_default() } +=
+            1;
         let event = RelayEvent::new(EventKind::Refusal(refusal.reason));
         self.shard.events.push(RelayEvent { detail: refusal.detail.clone(), ..event });
         self.net.send(conn, Message::Refused(refusal));

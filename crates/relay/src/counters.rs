@@ -14,8 +14,11 @@ pub struct Counters {
     pub reports_dropped: u64,
     /// Newcomers admitted.
     pub admitted: u64,
-    /// Refusals sent.
+    /// Refusals sent, apart from those that are [busy](panorelay_proto::wire::Refusal::busy).
     pub refused: BTreeMap<Reason, u64>,
+    /// Those others.
+    #[serde(default)]
+    pub refused_busy: u64,
     /// Times that a viewer on standby here asked for media.
     pub takeovers: u64,
     /// Bytes of media sent to viewers.

@@ -89,6 +89,7 @@ fn identify_viewer(
         subject,
         token: token.clone(),
         is_newcomer,
+        takes_outline_parts: hello.outline_parts,
         budget,
     };
     if let Some(subject @ Subject::Recording(_)) = hello.replay {

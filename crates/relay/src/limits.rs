@@ -1,5 +1,7 @@
 //! A rate limiter, which keeps one peer from using more than its share.
 
+pub(crate) mod windows;
+
 use panorelay_proto::units::{Time, TimeDelta};
 
 /// A token bucket in the form of GCRA, whose costs and burst are durations.

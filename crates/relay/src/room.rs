@@ -58,6 +58,20 @@ pub(super) struct Attendance {
     pub spare: Rate,
     /// What it has left for voices in bundles.
     pub spare_for_bundles: Rate,
+    /// What its budget leaves beside the base, if it has one and takes video here.
+    pub spare_budget: Rate,
+}
+
+impl Attendance {
+    /// What a message takes of its budget. It is measured only if there is one.
+    fn cost_of(&self, message: &Message) -> usize {
+        if self.spare_budget >= Rate::UNLIMITED {
+            return 0;
+        }
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        bytes.len()
+    }
 }
 
 /// A connection whose viewer has sent a [`Presence`].
@@ -76,6 +90,8 @@ struct Attendee {
     told: Option<Told>,
     /// When it was last sent the list of participants, or was not listening.
     listed_at: Time,
+    /// The bytes of lists and posts that have yet to be taken out of its budget.
+    sent_bytes: usize,
 }
 
 impl Attendee {
@@ -193,6 +209,7 @@ impl Room {
         cx: &Context<'_>,
     ) {
         let attendee = self.attendees.entry(conn).or_insert_with(|| Attendee {
+            sent_bytes: 0,
             id: credentials.viewer.into(),
             presence: Presence::default(),
             token_role: credentials.role(),
@@ -315,6 +332,11 @@ impl Room {
             }
             attendee.bundled_until.take_if(|until| cx.now >= *until);
         }
+    }
+
+    /// The bytes of lists and posts that a viewer with a budget has been sent since the last call.
+    pub fn take_sent_bytes(&mut self, conn: ConnId) -> usize {
+        self.attendees.get_mut(&conn).map_or(0, |it| std::mem::take(&mut it.sent_bytes))
     }
 
     /// The bitrate of the signals for one listener with room for them all.
@@ -497,7 +519,8 @@ impl Room {
             };
             let has_list = last.is_some_and(|last| (last.role, last.list) == (role, told.list));
             if !has_list {
-                let interval = list_interval(published.state.participants.len(), viewer.spare);
+                let room = viewer.spare.min(viewer.spare_budget);
+                let interval = list_interval(published.state.participants.len(), room);
                 if cx.now - attendee.listed_at < interval && last.is_none_or(|it| it.role == role) {
                     attendee.told = last;
                     continue;
@@ -520,7 +543,9 @@ impl Room {
                     gazes: published.gazes.clone(),
                     heat: published.state.heat.clone(),
                 };
-                cx.net.send(conn, Message::Room(Box::new(update)));
+                let message = Message::Room(Box::new(update));
+                attendee.sent_bytes += viewer.cost_of(&message);
+                cx.net.send(conn, message);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::unit::Frame;
-use panorelay_proto::wire::{Constraints, Message, Reason, Refusal, misbehaved};
+use panorelay_proto::wire::{Constraints, Message, Refusal, misbehaved};
 
 use super::context::Context;
 use super::credentials::for_now;
@@ -127,7 +127,7 @@ impl ViewerSession {
             }
             Message::Leave => {
                 self.meter.has_left = true;
-                subscribers.leases.give_up(self.credentials.seat());
+                subscribers.leases.leave(cx.now, self.credentials.seat());
             }
             Message::StepOut => {
                 self.meter.has_left = true;
@@ -184,10 +184,7 @@ impl ViewerSession {
                 self.snapshot = snapshots.ask(conn, (request, first), cache.as_ref(), cx);
             }
             _ if self.access.deferred.len() >= MAX_DEFERRED => {
-                return Err(for_now(
-                    Refusal::new(Reason::Full, "the relay cannot find the call"),
-                    cx,
-                ));
+                return Err(for_now(Refusal::busy("the relay cannot find the call"), cx));
             }
             (Some(_), request) | (_, request @ Message::Snapshot(_)) => {
                 self.access.deferred.push(request)

@@ -9,7 +9,7 @@ use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::room::{ParticipantId, Role};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
-    Datagram, IN_USE, Message, Migration, MigrationCause, Reason, Refusal, SeatUse, Verdict,
+    Datagram, Message, Migration, MigrationCause, Refusal, SeatUse, Verdict,
 };
 use rustc_hash::FxHashMap;
 
@@ -22,16 +22,9 @@ use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
 use crate::feed::Feed;
+use crate::limits::windows;
 use crate::params::room::params as room_params;
 
-/// The most sessions that one ticket may hold on a shard, so that sharing a ticket gains next to
-/// nothing. One would be too few: after an outage a viewer redials while its old connection may yet
-/// recover.
-const SESSIONS_PER_TICKET: usize = 2;
-/// A session that has reported within this time gives way to no other of its ticket.
-const STILL_OPEN: TimeDelta = TimeDelta::ms(300);
-/// When a session too many is to be tried again. It is long enough for the viewer to tell its user.
-const IN_USE_RETRY_MS: u32 = 3000;
 /// How many sessions are tried to find a viewer that can migrate. Half of them are standbys.
 const MIGRATION_TRIES: usize = 64;
 
@@ -97,17 +90,10 @@ impl Viewers {
         let same = subscribers
             .conns
             .range((credentials.viewer, ConnId(0))..=(credentials.viewer, ConnId(u64::MAX)));
-        if same.clone().count() >= SESSIONS_PER_TICKET {
-            let heard =
-                |conn: &ConnId| self.sessions.get(conn).map(|session| session.reports.heard);
-            if let Some(quietest) = same.map(|&(_, conn)| conn).min_by_key(heard) {
-                // A window that is still open would dial again, and put out the next.
-                if heard(&quietest).is_some_and(|at| cx.now - at < STILL_OPEN) {
-                    let refusal = Refusal::new(Reason::Full, IN_USE);
-                    return cx.refuse(conn, Refusal { retry_ms: Some(IN_USE_RETRY_MS), ..refusal });
-                }
-                cx.close(quietest);
-            }
+        let heard =
+            |&(_, conn): &(_, ConnId)| Some((self.sessions.get(&conn)?.reports.heard, conn));
+        if let Err(refusal) = windows::make_room(same.filter_map(heard), cx) {
+            return cx.refuse(conn, refusal);
         }
         subscribers.conns.insert((credentials.viewer, conn));
         subscribers.early.extend(credentials.take().is_none().then_some(conn));
@@ -222,7 +208,7 @@ impl Viewers {
             let outcome = if verdict == Verdict::Excess && session.credentials.role() != Role::Guide
             {
                 session.credentials.unseat((call, conn), &subscribers.room.decided.decisions, cx);
-                Err(for_now(Refusal::new(Reason::Full, "the call is full"), cx))
+                Err(for_now(Refusal::busy("the call is full"), cx))
             } else {
                 session.check(conn, Some(verdict == Verdict::Held), subscribers, cx)
             };

@@ -145,9 +145,10 @@ impl Metrics {
         self.counters(("sent_bytes", "to"), "Media sent", sent.map(|(to, n)| (to, n as f64)));
         // A series that appears only with its first refusal would hide that one from `rate`.
         let expected = [Reason::Full, Reason::Denied, Reason::Version].map(|reason| (reason, 0));
-        let refused = counters.flat_map(|it| it.refused.clone()).chain(expected);
+        let refused = counters.clone().flat_map(|it| it.refused.clone()).chain(expected);
         let refused = refused.map(|(reason, count)| (word(reason), count as f64));
-        self.counters(("refused", "reason"), "Refusals sent", refused);
+        let busy = ("busy".to_owned(), sum(|it| it.refused_busy) as f64);
+        self.counters(("refused", "reason"), "Refusals sent", refused.chain([busy]));
     }
 
     fn shards(&mut self, status: &RelayStatus) {

@@ -502,6 +502,12 @@ pub enum Message {
         /// The seat that a newcomer has been given.
         seat: Option<ParticipantId>,
     },
+    /// From a home: the answer to an `Assign` for a call that has as many viewers as its owner allows.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    AtLimit {
+        /// The `request_id` of the `Assign`.
+        request_id: u64,
+    },
     /// From a home: the answer to an `Assign` whose token has been withdrawn.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Withdrawn {
@@ -566,6 +572,10 @@ pub struct Hello {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
     pub replay: Option<Subject>,
+    /// Whether it takes a long recording's time line [in parts](crate::replay::OutlinePart).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
+    pub outline_parts: bool,
     /// A budget that a viewer asks for, in kbit/s. It gets the least of this, its token's and its call's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_kbps: Option<u32>,
@@ -575,8 +585,8 @@ impl Hello {
     /// A hello in this version.
     pub fn new(call: &CallName, token: &str) -> Self {
         let (call, token) = (call.to_string(), token.to_owned());
-        let (secret, newcomer, replay, max_kbps) = Default::default();
-        Self { version: VERSION, call, token, secret, newcomer, replay, max_kbps }
+        let (secret, newcomer, replay, outline_parts, max_kbps) = Default::default();
+        Self { version: VERSION, call, token, secret, newcomer, replay, outline_parts, max_kbps }
     }
 }
 

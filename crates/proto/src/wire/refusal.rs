@@ -24,6 +24,9 @@ pub struct Refusal {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(target_family = "wasm", serde(skip))]
     pub ended_ago_ms: Option<u32>,
+    /// For the relay's own metrics: whether it is [`Reason::Full`] although more relays would not help.
+    #[serde(skip)]
+    pub is_busy: bool,
 }
 
 impl Refusal {
@@ -41,7 +44,13 @@ impl Refusal {
             retry_ms: None,
             idle_take: None,
             ended_ago_ms: None,
+            is_busy: false,
         }
+    }
+
+    /// One for a limit of a call or a viewer, or for a passing fault. Its peer takes it for a lack of room.
+    pub fn busy(detail: impl ToString) -> Self {
+        Self { is_busy: true, ..Self::new(Reason::Full, detail) }
     }
 
     /// What a driver tells a newcomer whose handshake has been refused. No time comes with that, so

@@ -53,6 +53,8 @@ pub enum SeatUse {
     Gone,
     /// The relay has just given it from a [`Block`], and its viewer is on its way.
     Issued,
+    /// No longer, since its viewer has just said that it is leaving. Only a call with a limit is told that.
+    Left,
     /// The home has given it in vain, since its viewer had been answered already.
     Unused,
     /// Its viewer asks to be let into a locked call.
@@ -85,25 +87,42 @@ pub struct SeatChange {
     pub passes_lock: bool,
     /// Whether its viewer is a guide, whom no limit keeps out.
     pub is_guide: bool,
+    /// How many of its feeds there have a budget, up to 31.
+    pub budgeted_feeds: u8,
+    /// The last [`Verdict::Shared`] that the shard has had.
+    pub budget_parts: u8,
     /// The name that its viewer has given.
     pub name: String,
 }
 
-/// The same fields in the same order, with the three flags as bits from the lowest on.
-type PackedChange = (ParticipantId, usize, SeatUse, u8, String);
+/// The same fields in the same order. The three flags and the two counts are one number, from its lowest bit on.
+type PackedChange = (ParticipantId, usize, SeatUse, u16, String);
 
 impl From<SeatChange> for PackedChange {
     fn from(change: SeatChange) -> Self {
-        let SeatChange { seat, shard, usage, has_lease, passes_lock, is_guide, name } = change;
+        let SeatChange { seat, shard, usage, has_lease, passes_lock, is_guide, name, .. } = change;
         let flags = u8::from(has_lease) | u8::from(passes_lock) << 1 | u8::from(is_guide) << 2;
-        (seat, shard, usage, flags, name)
+        let bytes = [flags | change.budgeted_feeds.min(31) << 3, change.budget_parts];
+        (seat, shard, usage, u16::from_le_bytes(bytes), name)
     }
 }
 
 impl From<PackedChange> for SeatChange {
-    fn from((seat, shard, usage, flags, name): PackedChange) -> Self {
+    fn from((seat, shard, usage, bits, name): PackedChange) -> Self {
+        let [flags, budget_parts] = bits.to_le_bytes();
         let [has_lease, passes_lock, is_guide] = [1, 2, 4].map(|bit| flags & bit != 0);
-        Self { seat, shard, usage, has_lease, passes_lock, is_guide, name }
+        let budgeted_feeds = flags >> 3;
+        Self {
+            seat,
+            shard,
+            usage,
+            has_lease,
+            passes_lock,
+            is_guide,
+            budgeted_feeds,
+            budget_parts,
+            name,
+        }
     }
 }
 
@@ -123,6 +142,8 @@ pub enum Verdict {
     Lapsed,
     /// Its place has been given away, in a call that has as many viewers as its owner allows.
     Excess,
+    /// So many feeds share its viewer's budget. It is 0 if one has all.
+    Shared(u8),
 }
 
 /// What a home knows of a call, for a guide's relay.
@@ -187,11 +208,21 @@ mod tests {
 
     #[test]
     fn a_change_keeps_each_of_its_flags_on_the_wire() {
-        for flags in 0..8 {
+        for flags in 0..=u16::MAX {
             let [has_lease, passes_lock, is_guide] = [0, 1, 2].map(|bit| flags >> bit & 1 == 1);
             let (seat, usage, name) = (ParticipantId(7), SeatUse::Fed, "Ann".to_owned());
-            let change =
-                SeatChange { seat, shard: 2, usage, has_lease, passes_lock, is_guide, name };
+            let (budgeted_feeds, budget_parts) = (flags as u8 >> 3, (flags >> 8) as u8);
+            let change = SeatChange {
+                seat,
+                shard: 2,
+                usage,
+                has_lease,
+                passes_lock,
+                is_guide,
+                budgeted_feeds,
+                budget_parts,
+                name,
+            };
             let text = serde_json::to_string(&change).unwrap();
             assert_eq!(text, format!(r#"[7,2,"fed",{flags},"Ann"]"#));
             assert_eq!(serde_json::from_str::<SeatChange>(&text).unwrap(), change);

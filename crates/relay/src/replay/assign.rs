@@ -25,10 +25,10 @@ pub(super) fn assignment(
     };
     let mut fit = Vec::from_iter(members.iter().filter(is_fit));
     shard.random.shuffle(&mut fit);
-    let lacks = |member: &Member| {
-        let on_disks = recording.takes.iter().filter(|it| !it.manifest.is_wholly_archived());
-        on_disks.filter(|it| !it.holders.contains(&member.id)).count()
-    };
+    let on_disks =
+        Vec::from_iter(recording.takes.iter().filter(|it| !it.manifest.is_wholly_archived()));
+    let lacks =
+        |member: &Member| on_disks.iter().filter(|it| !it.holders.contains(&member.id)).count();
     let mut chosen = Vec::from_iter(members.iter().filter(|it| Some(it.id) == constraints.edge));
     let mut endpoints = Vec::new();
     for _ in usize::from(constraints.edge.is_some())..2 {
@@ -43,14 +43,15 @@ pub(super) fn assignment(
         endpoints.push(best.endpoint(shard.random.usize(..)));
     }
     if endpoints.is_empty() && constraints.edge.is_none() {
-        return Err(not_now("live calls leave no room to play a recording"));
+        let full = Refusal::new(Reason::Full, "live calls leave no room to play a recording");
+        return Err(not_now(full));
     }
     // Each relay checks the token itself, so the ticket only says that the viewer has been assigned.
     Ok(Message::Assignment { endpoints, ticket: Ticket(String::new()), take: None, here: None })
 }
 
-/// The refusal of a viewer that should try again.
-pub(super) fn not_now(why: impl ToString) -> Refusal {
+/// Has a viewer try again.
+pub(super) fn not_now(refusal: Refusal) -> Refusal {
     let retry_ms = Some(params().refresh_interval.as_ms() as u32);
-    Refusal { retry_ms, ..Refusal::new(Reason::Full, why) }
+    Refusal { retry_ms, ..refusal }
 }

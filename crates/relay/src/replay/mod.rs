@@ -4,6 +4,7 @@
 //! driver has read. All of them together take only the egress that live calls leave.
 
 mod assign;
+mod outlining;
 mod playhead;
 mod recordings;
 mod segments;
@@ -35,6 +36,7 @@ use crate::context::Context;
 use crate::credentials::denial;
 use crate::egress::Usage;
 use crate::fair_share::water_level;
+use crate::limits::windows;
 use crate::params::session::params;
 use crate::viewers::Viewers;
 
@@ -60,6 +62,17 @@ impl Replays {
             self.recordings
                 .get(cx.now, &RecordingName { call: call.clone(), id: take, is_live: false });
             session.account = Some((call.clone(), take, cx.shard.config.authority.viewer(token)));
+        }
+        if let Some(viewer) = session.named_viewer() {
+            let is_newcomer = session.applicant.is_newcomer;
+            let same = self.sessions.iter().filter(|(_, it)| {
+                it.named_viewer() == Some(viewer) && it.applicant.is_newcomer == is_newcomer
+            });
+            if let Err(refusal) =
+                windows::make_room(same.map(|(&conn, it)| (it.heard_at, conn)), cx)
+            {
+                return cx.refuse(conn, refusal);
+            }
         }
         self.sessions.insert(conn, session);
     }
@@ -117,6 +130,12 @@ impl Replays {
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         let Some(session) = self.sessions.get_mut(&conn) else { return Ok(()) };
+        if session.outlining.awaits_request
+            && matches!(&message, Message::Replay(it) if **it == ReplayMessage::More)
+        {
+            session.outlining.send_part(conn, cx.net);
+            return Ok(());
+        }
         if !session.messages.allows(cx.now, params().message_interval) {
             return Err(misbehaved("too many messages"));
         }
@@ -162,9 +181,21 @@ impl Replays {
         let active = || self.sessions.values().filter(|it| it.is_active(cx.now));
         self.cap = water_level(active().map(|it| (it.rate(), 1)), spare);
         self.share = spare * (1.0 / (active().count() + 1) as f64);
+        self.share_budgets(cx.now);
         self.review_all(viewers, cx);
         self.recordings.tick(cx.now);
         self.segments.tick(cx.now);
+    }
+
+    /// Divides each named viewer's budget among those of its replays that are playing.
+    fn share_budgets(&mut self, now: Time) {
+        let playing = self.sessions.values_mut().filter(|it| it.is_active(now));
+        let mut named = Vec::from_iter(playing.filter(|it| it.named_viewer().is_some()));
+        named.sort_by(|one, other| one.named_viewer().cmp(&other.named_viewer()));
+        for windows in named.chunk_by_mut(|one, other| one.named_viewer() == other.named_viewer()) {
+            let parts = windows.len();
+            windows.iter_mut().for_each(|it| it.budget_parts = parts);
+        }
     }
 
     fn review_all(&mut self, viewers: &Viewers, cx: &mut Context<'_>) {
@@ -298,7 +329,7 @@ fn inform(
     let is_in_call = session.applicant.subject == Subject::Live;
     let recording = match found {
         Err(_) if is_in_call => return Ok(()),
-        found => found.map_err(not_now)?,
+        found => found.map_err(|why| not_now(Refusal::busy(why)))?,
     };
     if session.recording.as_ref().is_some_and(|it| Arc::ptr_eq(it, &recording)) {
         return Ok(());
@@ -314,9 +345,9 @@ fn inform(
     }
     let before = session.recording.replace(recording.clone());
     session.allowed = allowed(conn, session, viewers, cx);
-    let mut outline = recording.outline(&session.allowed);
-    outline.deleted = session.deleted_from(&recording);
-    if outline.takes.is_empty() && ((outline.ended && !is_in_call) || !outline.deleted.is_empty()) {
+    let timeline = recording.timeline(&session.allowed);
+    let (outline, deleted) = (&timeline.outline, session.deleted_from((&recording, &timeline)));
+    if outline.takes.is_empty() && ((outline.ended && !is_in_call) || !deleted.is_empty()) {
         // A newcomer believes one relay alone only if it is told when to ask again.
         let retry_ms = Some(params().idle_timeout.as_ms() as u32);
         let gone = Refusal::new(Reason::Ended, "the recording has been deleted, or never existed");
@@ -326,9 +357,8 @@ fn inform(
         if before.is_none() && !is_in_call {
             cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         }
-        if session.outline.replace(outline.clone()).as_ref() != Some(&outline) {
-            cx.net.send(conn, ReplayMessage::Outline(outline).into());
-        }
+        let viewer = (conn, session.applicant.takes_outline_parts);
+        session.outlining.update(viewer, (timeline, deleted), cx.net)?;
     } else if before.is_none() {
         // A link of twice the base is the least on which a picture is promised.
         let has_room = recording.takes.iter().all(|it| share >= it.manifest.take.base_rate * 2.0);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_proto::replay::{Outline, SavedTake};
@@ -11,19 +11,63 @@ use panorelay_proto::stays::Stays;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::Time;
+use rustc_hash::FxHashMap;
 
 use super::storage::{RecordingName, ReplayRequest, StoredTake};
 use crate::params::replay::params;
 
 /// A recording that has been looked up. One that does not exist has no takes.
-#[derive(Default)]
 pub(super) struct Recording {
     pub takes: Vec<Arc<StoredTake>>,
+    /// What follows from those. It passes to the next lookup if that finds no change, so that the work which grows
+    /// with the number of takes is done neither for each viewer nor for each lookup.
+    derived: Arc<Derived>,
+}
+
+struct Derived {
+    index: Index,
+    /// The time line of all takes, and that of each link's ranks.
+    timelines: Mutex<BTreeMap<Option<(u64, u64)>, Arc<Timeline>>>,
+}
+
+/// Where the first take of each number is in a list.
+type Index = FxHashMap<TakeId, usize>;
+
+fn index(takes: impl DoubleEndedIterator<Item = TakeId> + ExactSizeIterator) -> Index {
+    takes.enumerate().rev().map(|(at, take)| (take, at)).collect()
+}
+
+/// As much of a recording as some viewers may play.
+pub(super) struct Timeline {
+    /// It names no deleted takes, since those differ from viewer to viewer.
+    pub outline: Outline,
+    index: Index,
+}
+
+impl Timeline {
+    pub fn playable(&self, take: TakeId) -> Option<&FrameSet> {
+        Some(&self.outline.takes[*self.index.get(&take)?].saved)
+    }
 }
 
 impl Recording {
+    fn new(takes: Vec<Arc<StoredTake>>, before: Option<&Self>) -> Self {
+        let is_same = |(old, new): (&Arc<StoredTake>, &Arc<StoredTake>)| {
+            let (was, is) = (&old.manifest, &new.manifest);
+            (&was.take, &was.saved, was.rank, was.began_ms, old.is_over)
+                == (&is.take, &is.saved, is.rank, is.began_ms, new.is_over)
+        };
+        let before = before
+            .filter(|it| it.takes.len() == takes.len() && it.takes.iter().zip(&takes).all(is_same));
+        let derive = || {
+            let index = index(takes.iter().map(|it| it.manifest.take.id));
+            Arc::new(Derived { index, timelines: Mutex::default() })
+        };
+        Self { derived: before.map_or_else(derive, |it| it.derived.clone()), takes }
+    }
+
     pub fn take(&self, id: TakeId) -> Option<&Arc<StoredTake>> {
-        self.takes.iter().find(|it| it.manifest.take.id == id)
+        self.takes.get(*self.derived.index.get(&id)?)
     }
 
     /// Its id, if it has any takes. Until the catalog has placed those, that is the `number` that it was found by.
@@ -33,7 +77,18 @@ impl Recording {
     }
 
     /// The time line of as much of it as is `allowed`.
-    pub fn outline(&self, allowed: &Allowed) -> Outline {
+    pub fn timeline(&self, allowed: &Allowed) -> Arc<Timeline> {
+        let ranks = match allowed {
+            Allowed::All => None,
+            Allowed::Ranks(ranks) => Some((*ranks.start(), *ranks.end())),
+            Allowed::Stays(_) => return self.make_timeline(allowed),
+        };
+        let mut timelines = self.derived.timelines.lock().expect("no holder panics");
+        timelines.retain(|key, it| *key == ranks || Arc::strong_count(it) > 1);
+        timelines.entry(ranks).or_insert_with(|| self.make_timeline(allowed)).clone()
+    }
+
+    fn make_timeline(&self, allowed: &Allowed) -> Arc<Timeline> {
         let (mut takes, mut ended) = (Vec::new(), true);
         for StoredTake { manifest, is_over, .. } in self.takes.iter().map(Arc::as_ref) {
             let Some(saved) = allowed.frames_of(manifest) else { continue };
@@ -43,7 +98,8 @@ impl Recording {
                 takes.push(SavedTake { take: manifest.take.clone(), saved, began_ms });
             }
         }
-        Outline { takes, ended, deleted: Vec::new() }
+        let index = index(takes.iter().map(|it| it.take.id));
+        Arc::new(Timeline { outline: Outline { takes, ended, deleted: Vec::new() }, index })
     }
 }
 
@@ -119,7 +175,9 @@ impl Recordings {
         let Some(entry) = self.entries.get_mut(name) else { return };
         entry.found_at = Some(now);
         if takes.is_ok() || !matches!(entry.found, Some(Ok(_))) {
-            entry.found = Some(takes.map(|takes| Arc::new(Recording { takes })));
+            let before = entry.found.take().and_then(Result::ok);
+            entry.found =
+                Some(takes.map(|takes| Arc::new(Recording::new(takes, before.as_deref()))));
         }
     }
 

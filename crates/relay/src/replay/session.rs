@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::replay::{Cue, Outline, ReplayMessage, Subject};
+use panorelay_proto::replay::{Cue, ReplayMessage, Subject};
 use panorelay_proto::stays::Stays;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
@@ -12,8 +12,9 @@ use panorelay_proto::wire::{
     Datagram, Due, Message, RelayHeartbeat, Report, SnapshotRequest, View,
 };
 
+use super::outlining::Outlining;
 use super::playhead::Playhead;
-use super::recordings::{Allowed, Recording};
+use super::recordings::{Allowed, Recording, Timeline};
 use super::segments::Segments;
 use super::still;
 use super::usage::Account;
@@ -25,9 +26,6 @@ use crate::limits::RateLimit;
 use crate::params::session::params;
 use crate::snapshot::{SnapshotQueue, SnapshotSender};
 
-/// An outline names at most so many deleted takes, the latest first.
-const MAX_DELETED: usize = 64;
-
 /// Who asks to play what.
 pub(crate) struct Applicant {
     pub call: CallName,
@@ -35,6 +33,7 @@ pub(crate) struct Applicant {
     pub token: String,
     /// Whether it only asks which relays to play from.
     pub is_newcomer: bool,
+    pub takes_outline_parts: bool,
     /// Its own budget. Its call may have a lower one.
     pub budget: Rate,
 }
@@ -45,9 +44,8 @@ pub(super) struct ReplaySession {
     pub take: Option<TakeId>,
     /// The recording, as the viewer was last told of it.
     pub recording: Option<Arc<Recording>>,
-    /// The part of that which it may play. No other frame can be due, or is sent ahead.
-    pub outline: Option<Outline>,
-    /// What that outline was made by.
+    pub outlining: Outlining,
+    /// How much of that it may play.
     pub allowed: Allowed,
     /// Whether its token let it play the whole of its live call, when it went back in that.
     pub may_play_all: bool,
@@ -69,6 +67,10 @@ pub(super) struct ReplaySession {
     due: Option<Due>,
     /// What the viewer was last told cannot be sent, and under which cue.
     obstacle: Option<(Cue, ReplayMessage)>,
+    /// How many of its viewer's replays on this shard share the budget.
+    pub budget_parts: usize,
+    /// Whether its part is too little for the base alone.
+    is_under_floor: bool,
     sent_at: Time,
     reports: RateLimit,
     bytes: RateLimit,
@@ -80,7 +82,7 @@ impl ReplaySession {
             take: if let Subject::Recording(take) = applicant.subject { Some(take) } else { None },
             applicant,
             recording: None,
-            outline: None,
+            outlining: Outlining::default(),
             allowed: Allowed::Stays(Stays::default()),
             may_play_all: false,
             account: None,
@@ -97,6 +99,8 @@ impl ReplaySession {
             view: View::default(),
             due: None,
             obstacle: None,
+            budget_parts: 1,
+            is_under_floor: false,
             sent_at: now,
             reports: RateLimit::new(now, params().report_burst),
             bytes: RateLimit::new(now, TICK),
@@ -105,18 +109,15 @@ impl ReplaySession {
 
     /// The takes that the viewer knows of, and that a `recording` which has just been looked up lacks. Another
     /// relay may have told it of a new take first, so a cue counts only if it is older than the lookup.
-    pub fn deleted_from(&mut self, recording: &Recording) -> Vec<TakeId> {
+    pub fn deleted_from(&mut self, recording: (&Recording, &Arc<Timeline>)) -> Vec<TakeId> {
         let cued = std::mem::replace(&mut self.cued_before, self.cue.map(|it| it.take));
-        let told = self.outline.iter().flat_map(|outline| {
-            outline.takes.iter().map(|it| it.take.id).chain(outline.deleted.iter().copied())
-        });
-        let mut deleted = Vec::new();
-        for take in cued.into_iter().chain(told).filter(|&it| recording.take(it).is_none()) {
-            if deleted.len() < MAX_DELETED && !deleted.contains(&take) {
-                deleted.push(take);
-            }
-        }
-        deleted
+        self.outlining.deleted_from(recording, cued)
+    }
+
+    /// Its call and its viewer, if its token names one and it is not in the live call.
+    pub fn named_viewer(&self) -> Option<(&CallName, &str)> {
+        let (call, _, viewer) = self.account.as_ref()?;
+        Some((call, viewer.as_deref()?))
     }
 
     /// Whether the viewer wants media from here.
@@ -136,6 +137,9 @@ impl ReplaySession {
     pub fn on_report(&mut self, conn: ConnId, mut report: Report, cx: &mut Context<'_>) {
         if !self.reports.allows(cx.now, params().report_interval) {
             return;
+        }
+        if self.is_under_floor {
+            report.view.limits.decoders = 1;
         }
         (self.heard_at, self.view, self.due) = (cx.now, report.view, report.due);
         if let Some(start) =
@@ -177,8 +181,7 @@ impl ReplaySession {
         let cued = self.cue.zip(self.due).filter(|(cue, due)| is_active && cue.number == due.take);
         let (cue, due) = cued?;
         let stored = self.recording.as_ref()?.take(cue.take)?;
-        let mut outlined = self.outline.as_ref()?.takes.iter();
-        let playable = &outlined.find(|it| it.take.id == cue.take)?.saved;
+        let playable = self.outlining.timeline.as_ref()?.playable(cue.take)?;
         if let Some(next) = playable.next_from(due.frame)
             && next > due.frame
             && stored.manifest.saved.contains(due.frame)
@@ -201,11 +204,18 @@ impl ReplaySession {
             return None;
         }
         let budget = self.applicant.budget.min(cx.shard.budget_of(&self.applicant.call));
+        let budget = if budget < Rate::UNLIMITED {
+            Rate(budget.0 / self.budget_parts as i64)
+        } else {
+            budget
+        };
+        self.is_under_floor = budget < base_reservation(cache);
         self.feed.limit_to(now, budget.max(base_reservation(cache)), cache);
         let mut sent = if due.has_shown {
             self.feed.wake_playing(now, cache, cap, conn, cx.net)
         } else {
-            let wanted = still::wanted(due.frame, &self.view, self.feed.rate().min(cap), cache);
+            let mut wanted = still::wanted(due.frame, &self.view, self.feed.rate().min(cap), cache);
+            wanted.retain(|it| it.track.is_essential() || !self.is_under_floor);
             self.feed.wake_still(now, (cache, &wanted), cap, conn, cx.net)
         };
         if let Some((_, next)) = self.snapshots.next(Some(cache), cx) {

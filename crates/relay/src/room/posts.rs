@@ -92,6 +92,7 @@ impl Room {
         let noted = board.posts().filter_map(|it| it.noted_take()).max();
         let member = &cx.shard.config.member;
         let egress = member.capacity * (params().egress_share / member.ports.len().max(1) as f64);
+        let mut costs = Vec::new();
         for (&conn, attendee) in self.attendees.range(*next..).chain(self.attendees.range(..*next))
         {
             if readers.get(&conn).is_some_and(|it| !it.cursor.is_behind(board) && it.take >= noted)
@@ -108,18 +109,24 @@ impl Room {
             let may_read = |post: &Encoded| viewer.window.may_read(reader, decisions.run(), post);
             let most =
                 if attendee.listens(viewer) { params().most_pace } else { params().least_pace };
-            let pace = viewer.spare.min(most).max(params().least_pace);
+            let pace = viewer.spare.min(viewer.spare_budget).min(most).max(params().least_pace);
             while now >= budget.free_at()
                 && let Some(sent) = cursor.next(now, (board, pace), may_read)
             {
                 budget.spend(now, egress.time_for(sent.bytes()).max(params().send_cost));
                 let Post { from, turn, .. } = sent.post;
-                cx.net.send(conn, Message::Heard { from, turn, post: sent.json.clone() });
+                let message = Message::Heard { from, turn, post: sent.json.clone() };
+                costs.extend(Some((conn, viewer.cost_of(&message))).filter(|it| it.1 > 0));
+                cx.net.send(conn, message);
             }
             if now < budget.free_at() {
                 *next = ConnId(conn.0 + 1);
                 break;
             }
+        }
+        for (conn, bytes) in costs {
+            // Its standby sends it a copy.
+            self.attendees.entry(conn).and_modify(|it| it.sent_bytes += 2 * bytes);
         }
     }
 }

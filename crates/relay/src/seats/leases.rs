@@ -2,11 +2,14 @@
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::ParticipantId;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Newcomer, SeatChange, SeatUse, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::params::session::params;
+
+/// A seat is reported as [`SeatUse::Left`] for so long, since a large call's changes may wait for their turn.
+const LEFT_TIME: TimeDelta = TimeDelta::ms(2000);
 
 #[derive(Default)]
 struct LocalSeat {
@@ -19,10 +22,16 @@ struct LocalSeat {
     reserved_until: Option<Time>,
     /// The connection on which its viewer has stepped out, and when its room is given up.
     leaving: Option<(ConnId, Time)>,
+    /// When its viewer left with a farewell.
+    left_at: Option<Time>,
     /// The greatest use of its connections that have been counted in this tick.
     counted: SeatUse,
+    /// Those that are fed under a budget.
+    budgeted: Vec<ConnId>,
+    /// The last [`Verdict::Shared`].
+    budget_parts: u8,
     /// What the router was last told, unless its name has changed since.
-    told: Option<(SeatUse, bool, bool)>,
+    told: Option<(SeatUse, bool, bool, [u8; 2])>,
     passes_lock: bool,
     is_guide: bool,
     name: String,
@@ -37,6 +46,11 @@ impl LocalSeat {
         (self.has_lease, self.feed, self.reserved_until) = (false, None, None);
         // Another session of the seat is then news, however soon it comes.
         self.told = None;
+    }
+
+    fn leave(&mut self, now: Time) {
+        self.give_up();
+        self.left_at = Some(now);
     }
 
     fn end_lease(&mut self, now: Time) {
@@ -71,9 +85,14 @@ impl Leases {
         self.0.entry(id).and_modify(|seat| seat.end_lease(now));
     }
 
-    /// Frees the room of a viewer that has left for good.
+    /// Frees the room of a viewer that has been put out.
     pub fn give_up(&mut self, id: ParticipantId) {
         self.0.entry(id).and_modify(LocalSeat::give_up);
+    }
+
+    /// The same for one that says that it is leaving for good.
+    pub fn leave(&mut self, now: Time, id: ParticipantId) {
+        self.0.entry(id).and_modify(|seat| seat.leave(now));
     }
 
     /// The same for one that has left by `conn`, unless it is soon fed on another.
@@ -87,6 +106,7 @@ impl Leases {
             Verdict::Lease => seat.offer_lease(now),
             Verdict::NoLease => seat.end_lease(now),
             Verdict::Moved => seat.reserved_until = None,
+            Verdict::Shared(parts) => seat.budget_parts = parts,
             Verdict::Held | Verdict::Lapsed | Verdict::Excess => {}
         }
     }
@@ -103,8 +123,18 @@ impl Leases {
         let seat = self.0.entry(viewer.seat).or_default();
         (seat.passes_lock, seat.is_guide) = (viewer.passes_lock, viewer.is_guide);
         seat.counted = seat.counted.max(usage);
+        seat.budgeted.retain(|&it| it != conn || usage == SeatUse::Fed);
         seat.feed.take_if(|feed| *feed == conn && usage != SeatUse::Fed);
         seat.leaving.take_if(|(left, _)| *left != conn && usage == SeatUse::Fed);
+    }
+
+    /// Notes that the feed on `conn` has a budget. Returns how many feeds share that, here and elsewhere.
+    pub fn share_budget(&mut self, id: ParticipantId, conn: ConnId) -> u8 {
+        let Some(seat) = self.0.get_mut(&id) else { return 1 };
+        if !seat.budgeted.contains(&conn) {
+            seat.budgeted.push(conn);
+        }
+        seat.budget_parts.max(1)
     }
 
     /// Ends the tick of a `shard`. Returns what has changed, and for how many absent viewers room is kept.
@@ -114,7 +144,7 @@ impl Leases {
         self.0.retain(|&id, seat| {
             let mut usage = std::mem::take(&mut seat.counted);
             if seat.leaving.take_if(|(_, at)| *at <= now).is_some() {
-                seat.give_up();
+                seat.leave(now);
             }
             if seat.feed.is_some() {
                 seat.reserved_until = Some(now + params().seat_time);
@@ -126,9 +156,14 @@ impl Leases {
                 };
                 absent += 1;
             }
-            let LocalSeat { has_lease, passes_lock, .. } = *seat;
+            let has_just_left = seat.left_at.is_some_and(|at| now - at < LEFT_TIME);
+            if usage == SeatUse::Gone && has_limit && has_just_left {
+                usage = SeatUse::Left;
+            }
+            let LocalSeat { has_lease, passes_lock, budget_parts, .. } = *seat;
+            let budgeted_feeds = seat.budgeted.len() as u8;
             let is_guide = seat.is_guide && has_limit;
-            let state = (usage, has_lease, is_guide);
+            let state = (usage, has_lease, is_guide, [budgeted_feeds, budget_parts]);
             if seat.told.replace(state) != Some(state) {
                 let name = seat.name.clone();
                 changes.push(SeatChange {
@@ -138,6 +173,8 @@ impl Leases {
                     has_lease,
                     passes_lock,
                     is_guide,
+                    budgeted_feeds,
+                    budget_parts,
                     name,
                 });
             }

@@ -2,6 +2,7 @@
 //! sent media.
 
 mod access;
+mod budget;
 mod pacing;
 mod placement;
 mod reporting;
@@ -18,6 +19,7 @@ use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Constraints, Message, Refusal, SeatUse, misbehaved};
 
 use self::access::Access;
+use self::budget::BudgetShare;
 use self::pacing::Pacing;
 use self::placement::Placement;
 use self::reports::Reports;
@@ -44,6 +46,7 @@ pub(super) struct ViewerSession {
     pub placement: Placement,
     pub reports: Reports,
     pub pacing: Pacing,
+    pub budget: BudgetShare,
     /// What sends the viewer media. None until it first asks for any, which most standbys never do.
     pub feed: Option<Box<Feed>>,
     /// When its feed was last given room to start. None while it is held back for lack of that.
@@ -65,6 +68,7 @@ impl ViewerSession {
             placement: Placement::new(now, is_referred),
             reports: Reports::new(now),
             pacing: Pacing::new(now),
+            budget: BudgetShare::new(),
             feed: None,
             started: None,
             snapshot: None,
@@ -113,6 +117,7 @@ impl ViewerSession {
             is_present: self.is_present(now),
             spare,
             spare_for_bundles: feed.map_or(spare, |feed| feed.spare_for_bundles(now)),
+            spare_budget: feed.map_or(Rate::UNLIMITED, |_| self.budget.spare),
         })
     }
 

@@ -69,7 +69,7 @@ impl ViewerSession {
         }
         self.answer(conn, report, subscribers, cx);
         if let Some(feed) = &mut self.feed {
-            feed.on_report(cx.now, report);
+            feed.on_report(cx.now, &self.budget.restrict(report));
             if cx.shard.stall > TimeDelta::ZERO || cx.shard.peers.overload.holds(cx.now) {
                 feed.on_late_read();
             }

@@ -73,7 +73,13 @@ impl ViewerSession {
         feed.space_bursts(gap.max(cx.shard.stall));
         feed.expect_signals(subscribers.room.signal_rate(cx.now));
         let budget = self.credentials.budget.min(subscribers.budget);
-        feed.limit_to(cx.now, budget.max(cx.shard.config.floor.reservation(cache)), cache);
+        let mut parts = 1;
+        if budget < Rate::UNLIMITED {
+            feed.spend_budget(subscribers.room.take_sent_bytes(conn));
+            parts = subscribers.leases.share_budget(self.credentials.seat(), conn);
+        }
+        let limit = self.budget.limit((budget, parts), cx.shard.config.floor, cache);
+        feed.limit_to(cx.now, limit, cache);
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
         let mut sent = cache.starting_at(first, |cache| {
             feed.wake(cx.now, cache, cap, conn, cx.net)

@@ -137,6 +137,51 @@ fn known_issue_a_viewer_who_vanishes_during_a_cut_keeps_its_place() {
     assert!(is_place_given_again(0, None), "the empty call is full");
 }
 
+/// A viewer has an edge and a standby, of which one dies. Returns whether its place is free 8 s after it has gone.
+fn is_place_free_after_a_death(edge_dies: bool, farewell: Option<Message>) -> bool {
+    let (mut world, [first, _, edge, standby]) = capped(1);
+    let mut inside = Vec::new();
+    assert!(enter(&mut world, edge, &mut inside));
+    let ticket = inside[0].ticket(&world);
+    let spare = show(&mut world, standby.0, ticket);
+    stay(&mut world, &inside, 1000);
+    world.kill(if edge_dies { edge } else { standby });
+    let last = if edge_dies { spare } else { inside[0] };
+    stay(&mut world, &[last], 4000);
+    farewell.into_iter().for_each(|it| world.wires.send(last.conn, it));
+    world.run(20);
+    world.wires.close(last.conn);
+    world.run(8000);
+    enter(&mut world, first, &mut Vec::new())
+}
+
+#[test]
+fn a_farewell_frees_a_place_whatever_a_dead_relay_last_said_of_it() {
+    for edge_dies in [true, false] {
+        assert!(is_place_free_after_a_death(edge_dies, Some(Message::Leave)));
+        assert!(is_place_free_after_a_death(edge_dies, Some(Message::StepOut)));
+        assert!(!is_place_free_after_a_death(edge_dies, None));
+    }
+}
+
+#[test]
+fn a_second_window_keeps_the_place_when_the_first_leaves_and_its_relay_is_then_cut_off() {
+    let (mut world, [first, _, near, far]) = capped(1);
+    let mut inside = Vec::new();
+    assert!(enter(&mut world, near, &mut inside));
+    let ticket = inside[0].ticket(&world);
+    inside.push(show(&mut world, far.0, ticket));
+    stay(&mut world, &inside, 1000);
+    let conn = inside.remove(0).conn;
+    world.wires.send(conn, Message::Leave);
+    world.run(20);
+    world.wires.close(conn);
+    stay(&mut world, &inside, 4000);
+    world.is_cut = Box::new(move |from, to| [from, to].contains(&far));
+    stay(&mut world, &inside, 10_000);
+    assert!(!enter(&mut world, first, &mut inside));
+}
+
 #[test]
 fn a_crowd_gets_every_place_at_once_while_the_homes_hear_each_other() {
     for entry in 0..3 {

@@ -52,6 +52,7 @@ pub fn hello(call: &str) -> Hello {
         secret: None,
         newcomer: None,
         replay: None,
+        outline_parts: false,
         max_kbps: None,
     }
 }

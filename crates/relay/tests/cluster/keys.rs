@@ -10,6 +10,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Role;
+use panorelay_proto::units::Rate;
 use panorelay_proto::wall_clock::WallTime;
 
 use crate::world::TOKEN;
@@ -36,6 +37,7 @@ pub struct Keys {
     pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
     pub deleted: AtomicBool,
     pub max_viewers: Mutex<Option<u32>>,
+    pub budget: Mutex<Option<Rate>>,
     /// What the relays' copies of the calls say, unless they have lost those.
     pub kept: Mutex<Decisions>,
     pub has_lost_copies: AtomicBool,
@@ -72,6 +74,9 @@ impl Authority for KeysOf {
     }
     fn max_viewers(&self, _: &CallName) -> Option<u32> {
         *self.1.max_viewers.lock().unwrap()
+    }
+    fn budget_of_call(&self, _: &CallName) -> Option<Rate> {
+        *self.1.budget.lock().unwrap()
     }
     fn generation(&self) -> u64 {
         self.1.generation() ^ u64::from(self.is_behind())

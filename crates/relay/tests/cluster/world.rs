@@ -17,7 +17,7 @@ use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::RoomView;
 use panorelay_proto::sphere::{Gaze, Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Signal};
 use panorelay_relay as relay;
@@ -75,6 +75,8 @@ pub struct Watched {
     pub last_picture: Option<(Time, TakeId)>,
     pub sounds: Vec<Unit>,
     pub soft_pictures: usize,
+    /// The highest level of any tile of its last picture.
+    pub level: Option<Level>,
     pub is_sharp: bool,
     pub uplink: Option<UplinkSummary>,
     /// All that it has been told of the room, and what else other participants did and when.
@@ -119,6 +121,8 @@ pub struct Wires {
     egress: BTreeMap<usize, (EgressBucket, u64)>,
     /// By node, how many messages it has sent and been sent.
     pub messages: BTreeMap<usize, usize>,
+    /// By node, the bytes of all that it has been sent, and those of its longest message.
+    pub bytes: BTreeMap<usize, (usize, usize)>,
     /// The size of the longest list of places that one home has sent the other.
     pub longest_places: usize,
     /// By puppet, the signals that it got, and when.
@@ -140,6 +144,11 @@ impl Wires {
     pub fn conns_of(&self, node: usize) -> Vec<ConnId> {
         let ends = (0..).map(ConnId).zip(&self.owners);
         ends.filter(|(_, owner)| **owner == Some(node)).map(|(conn, _)| conn).collect()
+    }
+
+    /// The counts of the node at the other end, if the test has asked for them.
+    fn bytes_to(&mut self, from: ConnId) -> Option<&mut (usize, usize)> {
+        self.bytes.get_mut(&self.owners[from.0 as usize ^ 1]?)
     }
 
     fn post(&mut self, from: ConnId, packet: Packet) {
@@ -195,6 +204,11 @@ impl Net for Wires {
         for node in [conn.0, conn.0 ^ 1].into_iter().filter_map(|end| self.owners[end as usize]) {
             *self.messages.entry(node).or_default() += 1;
         }
+        let mut bytes = Vec::new();
+        if let Some((total, longest)) = self.bytes_to(conn) {
+            message.encode(&mut bytes);
+            (*total, *longest) = (*total + bytes.len(), bytes.len().max(*longest));
+        }
         if let Message::Places { seats, .. } = &message {
             self.longest_places = self.longest_places.max(String::from(seats.clone()).len());
         }
@@ -206,6 +220,7 @@ impl Net for Wires {
         if let Some((_, sent_bytes)) = self.egress.get_mut(&self.sender) {
             *sent_bytes += bytes.len() as u64;
         }
+        self.bytes_to(conn).into_iter().for_each(|(total, _)| *total += bytes.len());
         self.post(conn, Packet::Datagram(bytes));
     }
     fn max_datagram(&self, _: ConnId) -> usize {
@@ -693,6 +708,7 @@ impl Watched {
                 let last = self.last_picture.replace((now, picture.take));
                 self.longest_gap =
                     self.longest_gap.max(last.map_or(TimeDelta::ZERO, |(at, _)| now - at));
+                self.level = picture.levels.iter().copied().flatten().max();
                 self.is_sharp = picture.levels[2].is_some();
                 self.soft_pictures += usize::from(!self.is_sharp);
             }

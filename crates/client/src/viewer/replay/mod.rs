@@ -30,6 +30,8 @@ pub(super) struct Replay {
     player: Player,
     /// The connections that have been sent the present cue.
     cued: Vec<ConnId>,
+    /// The time line as each connection has brought it in parts.
+    outlines: Vec<(ConnId, Outline)>,
     /// What the program was last told.
     position: Option<Position>,
     is_served: bool,

@@ -1,7 +1,7 @@
 //! What a viewer does for its player: it cues the relays, and shows the frames that are due.
 
-use panorelay_proto::machine::Net;
-use panorelay_proto::replay::{self, ReplayMessage, Subject};
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::replay::{self, Outline, ReplayMessage, Subject};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::clock::Clock;
@@ -18,7 +18,7 @@ impl Viewer {
     /// Has a viewer that has not yet been woken play a recording of its call.
     pub fn play_recording(&mut self, subject: Subject) {
         (self.signaling.hello.replay, self.replay) = (Some(subject), Some(Box::default()));
-        self.pool.link.can_wait = true;
+        (self.signaling.hello.outline_parts, self.pool.link.can_wait) = (true, true);
     }
 
     /// Carries out what the user does to the replay. A seek needs the [`ReplayEvent::Outline`].
@@ -33,17 +33,32 @@ impl Viewer {
         replay::IS_BUILT && self.replay.is_some()
     }
 
-    pub(in crate::viewer) fn on_replay_message(&mut self, message: ReplayMessage) {
-        let Some(Replay { player, .. }) = self.replay.as_deref_mut() else { return };
-        match message {
-            ReplayMessage::Outline(outline) => {
-                let news = player.on_outline(outline).map(ReplayEvent::Outline);
-                self.outputs.extend(news.map(Output::Replay));
+    pub(in crate::viewer) fn on_replay_message(
+        &mut self,
+        conn: ConnId,
+        message: ReplayMessage,
+        net: &mut dyn Net,
+    ) {
+        let Some(Replay { player, outlines, .. }) = self.replay.as_deref_mut() else { return };
+        let whole = match message {
+            ReplayMessage::Outline(outline) => outline,
+            ReplayMessage::OutlinePart(part) => {
+                outlines.retain(|&(it, _)| self.pool.index_of(it).is_some());
+                let known = outlines.extract_if(.., |it| it.0 == conn).next();
+                let (mut outline, has_more) =
+                    (known.map_or_else(Outline::default, |it| it.1), part.has_more);
+                let Some(()) = part.apply(&mut outline) else { return };
+                let whole = (!has_more).then(|| outline.clone());
+                outlines.push((conn, outline));
+                let Some(whole) = whole else { return net.send(conn, ReplayMessage::More.into()) };
+                whole
             }
-            ReplayMessage::Missing(missing) => player.missing = Some(missing),
-            ReplayMessage::Withheld(take, frames) => player.withheld = Some((take, frames)),
-            ReplayMessage::Cue(_) => {}
-        }
+            ReplayMessage::Missing(missing) => return player.missing = Some(missing),
+            ReplayMessage::Withheld(take, frames) => return player.withheld = Some((take, frames)),
+            ReplayMessage::Cue(_) | ReplayMessage::More => return,
+        };
+        let news = player.on_outline(whole).map(ReplayEvent::Outline);
+        self.outputs.extend(news.map(Output::Replay));
     }
 
     /// Shows what is due, and tells the relays what is next. Returns when that is.

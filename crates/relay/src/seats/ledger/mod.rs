@@ -18,7 +18,7 @@ use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{SeatChange, SeatUse, Verdict};
 
-use self::record::{Holder, PRESENT, Record, verdicts};
+use self::record::{Holder, PRESENT, Record, shares, verdicts};
 pub(crate) use self::record::{Reporter, Setting};
 pub(crate) use self::search::Search;
 use crate::admission::params::params as admission_params;
@@ -104,8 +104,20 @@ impl Ledger {
         } else if record.holders.is_empty() {
             record.held_until = now;
         }
+        if usage == SeatUse::Left {
+            record.holders.iter_mut().for_each(|it| it.outlived_at = Some(now));
+        }
         if usage > SeatUse::Unused {
-            record.holders.push(Holder { reporter, shard, usage, has_lease });
+            let SeatChange { budgeted_feeds, budget_parts, .. } = *change;
+            record.holders.push(Holder {
+                reporter,
+                shard,
+                usage,
+                has_lease,
+                budgeted_feeds,
+                budget_parts,
+                outlived_at: None,
+            });
             (record.passes_lock, record.is_guide) = (passes_lock, change.is_guide);
             if usage >= SeatUse::Connected && shard < Member::MAX_SHARDS {
                 (record.is_admitted, record.arrives_until) = (true, now);
@@ -191,18 +203,31 @@ impl Ledger {
             self.due.insert((at, id));
             at
         };
+        // An edge that its viewer has left counts the feed for one more timeout, and a dead relay is missed as soon.
+        let overlap = params().report_timeout * 2.0;
+        for holder in record.holders.iter_mut().filter(|it| is_heard(it.reporter)) {
+            holder.outlived_at.take_if(|at| now - *at >= overlap);
+        }
+        if record.holders.iter().any(|it| it.outlived_at.is_some()) {
+            review_at(now + overlap);
+        }
         let mut renew = |until: Time, goes_on: bool, rest| match until {
             _ if goes_on => Time::NEVER,
             Time::NEVER => review_at(now + rest),
             until => until,
         };
-        let is_counted =
-            record.holders.iter().any(|it| it.has_lease && it.usage >= SeatUse::Absent);
-        record.hold(now, renew(record.held_until, record.is_present(), params().seat_time));
+        let has_room = |it: &Holder| it.has_lease && it.usage >= SeatUse::Absent;
+        let is_counted = record.holders.iter().any(|it| has_room(it) && it.counts(setting));
+        let is_present = record.is_present(setting);
+        record.hold(now, renew(record.held_until, is_present, params().seat_time));
         record.leased_until =
             renew(record.leased_until, is_counted, admission_params().assignment_timeout);
-        // An edge that its viewer has left counts the feed for one more timeout.
-        let overlap = params().report_timeout * 2.0;
+        let heard = record.holders.iter().filter(|it| is_heard(it.reporter));
+        let budgeted = heard.map(|it| it.budgeted_feeds).fold(0, u8::saturating_add);
+        let since = || record.shared_since.unwrap_or_else(|| review_at(now + overlap) - overlap);
+        record.shared_since = (budgeted > 1).then(since);
+        let is_shared = record.shared_since.is_some_and(|at| now - at >= overlap);
+        let shares_of = if is_shared { budgeted } else { 0 };
         let feeds =
             record.holders.iter().filter(|it| it.usage == SeatUse::Fed && is_heard(it.reporter));
         let since = || record.doubled_since.unwrap_or_else(|| review_at(now + overlap) - overlap);
@@ -210,7 +235,7 @@ impl Ledger {
         let has_lease =
             now < record.leased_until && record.doubled_since.is_none_or(|at| now - at < overlap);
         let kept_until = record.leased_until.max(record.vouched_until);
-        let needs_place = now < kept_until || (record.is_admitted && record.is_present());
+        let needs_place = now < kept_until || (record.is_admitted && is_present);
         // A guide comes on top of the limit, so its place is not one that an absent viewer has left.
         let taken = self.places.len() - self.guides.len();
         if !needs_place {
@@ -223,7 +248,8 @@ impl Ledger {
         let is_excess = needs_place && !self.places.contains(&id);
         let excess = record.holders.iter().filter(|it| is_excess && PRESENT.contains(&it.usage));
         let excess = excess.map(|&holder| (holder, Verdict::Excess));
-        for (holder, verdict) in verdicts(record, has_lease, setting).chain(excess) {
+        let all = verdicts(record, has_lease, setting).chain(excess);
+        for (holder, verdict) in all.chain(shares(record, shares_of)) {
             self.verdicts.entry(holder.reporter).or_default().push((holder.shard, id, verdict));
         }
         self.held.set(id, now < record.held_until && !record.passes_lock);

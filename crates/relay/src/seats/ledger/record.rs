@@ -2,6 +2,7 @@
 
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::Member;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{SeatUse, Verdict};
 use smallvec::SmallVec;
@@ -19,6 +20,17 @@ pub(super) struct Holder {
     pub shard: usize,
     pub usage: SeatUse,
     pub has_lease: bool,
+    pub budgeted_feeds: u8,
+    pub budget_parts: u8,
+    /// When the seat's viewer said elsewhere that it was leaving, unless this shard has been heard since.
+    pub outlived_at: Option<Time>,
+}
+
+impl Holder {
+    /// Whether its word stands. A farewell is later news than what a relay said before it fell silent.
+    pub fn counts(&self, setting: &Setting<'_>) -> bool {
+        self.outlived_at.is_none() || (setting.is_heard)(self.reporter)
+    }
 }
 
 pub(super) struct Record {
@@ -38,6 +50,8 @@ pub(super) struct Record {
     pub has_left: bool,
     /// Since when two shards that are heard have both been feeding it.
     pub doubled_since: Option<Time>,
+    /// Since when several feeds have had its budget.
+    pub shared_since: Option<Time>,
     pub passes_lock: bool,
     /// Whether its viewer has been let in, and does not just wait for the camera.
     pub is_admitted: bool,
@@ -59,6 +73,7 @@ impl Record {
             fed_until: None,
             has_left: false,
             doubled_since: None,
+            shared_since: None,
             passes_lock: false,
             is_admitted: false,
             is_guide: false,
@@ -77,8 +92,8 @@ impl Record {
         self.holders.iter().any(|holder| usages.contains(&holder.usage))
     }
 
-    pub fn is_present(&self) -> bool {
-        self.has(&PRESENT)
+    pub fn is_present(&self, setting: &Setting<'_>) -> bool {
+        self.holders.iter().any(|it| PRESENT.contains(&it.usage) && it.counts(setting))
     }
 
     /// Whether a relay that is heard has its viewer.
@@ -106,7 +121,7 @@ pub(super) fn verdicts(
     let is_held = setting.now < record.held_until;
     record.holders.iter().filter_map(move |&holder| {
         let verdict = match holder.usage {
-            SeatUse::Gone | SeatUse::Unused | SeatUse::Knocking => return None,
+            SeatUse::Gone | SeatUse::Left | SeatUse::Unused | SeatUse::Knocking => return None,
             SeatUse::Asking if is_held => Verdict::Held,
             SeatUse::Asking => Verdict::Lapsed,
             SeatUse::Absent | SeatUse::Paused if edge != Some((holder.reporter, holder.shard)) => {
@@ -118,4 +133,10 @@ pub(super) fn verdicts(
         };
         Some((holder, verdict))
     })
+}
+
+/// What tells the shards that so many feeds share a seat's budget. A standby is told too, so that it is ready.
+pub(super) fn shares(record: &Record, parts: u8) -> impl Iterator<Item = (Holder, Verdict)> {
+    let is_behind = move |it: &&Holder| it.budget_parts != parts && it.shard < Member::MAX_SHARDS;
+    record.holders.iter().filter(is_behind).map(move |&it| (it, Verdict::Shared(parts)))
 }
