@@ -1,13 +1,13 @@
-# Expiry and deletion take hours, since each take lists the whole call
+# Expiry listed the whole call for each take
 
-**Found by.** an independent test of the recording core (takes-7). It is open.
+**Found by.** An independent test of the recording core (takes-7).
 
-**How it showed.** Expiry and deletion take hours, since each take lists the whole call.
+**How it showed.** Erasing 20 of a call's 3,000 takes read as much as 21 listings of all of them.
 
-**What it takes.** A call has had thousands of takes.
+**Cause.** Each take had a request of its own, since each names how many frames the expiry knew of. A request lists its whole call.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/server/src/recordings.rs:134`, `crates/reader/src/lookup.rs:186`.
+**Fix.** One request names all of a call's expired takes, each with its count. It goes on after a take that cannot be deleted, and fails at its end. Retention no longer copies a recording's description for each of its takes.
 
-**Fix.** None has been tried.
+**What is left.** Takes are erased one after another, so the API's `DELETE` of thousands takes minutes. Its first tombstone covers them all.
 
-**Test.** `known_issue_expiry_lists_the_whole_call_for_each_take`, which is expected to fail.
+**Test.** `recorder/tests/recording/housekeeping/long_calls.rs`, which counts what is listed and read at 40 and 400 takes.

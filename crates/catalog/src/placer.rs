@@ -3,7 +3,7 @@
 //! A new take's first commit waits for that, and so does the [deletion](crate::deletion) of a visit. Other calls have their turn in the background: those with
 //! takes of an earlier release or from during a rebuild, and those of which a visit has been deleted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{Extent, Key, Manifest};
@@ -19,12 +19,15 @@ use crate::lookup::{Lookup, MAX_PAGE, Page};
 use crate::params::params;
 use crate::placing::{Circumstances, Whole, place};
 use crate::rebuild::Epoch;
+use crate::record::is_guarded;
 use crate::results::Results;
 use crate::terms::Terms;
 use crate::{adoption, cluster_id};
 
 /// How many calls are read at once in the background.
 const AT_ONCE: usize = 4;
+/// How many deleted visits are remembered. To forget one costs only a survey.
+const REMEMBERED_DELETIONS: usize = 1024;
 
 /// The reading of one call.
 #[derive(Clone, Debug)]
@@ -83,6 +86,8 @@ pub struct Placer {
     began: BTreeMap<Key, Time>,
     /// The versions that are being written into a note which has others.
     joining: BTreeSet<Key>,
+    /// The visits whose deletion has had its survey.
+    spread: VecDeque<(CallName, Whole)>,
     /// Whether disks forget archived takes, so that a rebuilt catalog lacks those at first.
     pub relies_on_archive: bool,
     /// Until then, a store that was lost may still be getting the calls' records back.
@@ -120,6 +125,18 @@ impl Placer {
         self.waiting.insert(call.clone());
     }
 
+    /// The same for a tombstone that covers its visit, unless another of that visit has had that done. One survey
+    /// gives all its takes their tombstones, and a take that comes later sees them.
+    pub fn spread_deletion(&mut self, tombstone: &Manifest) {
+        let whole = Whole::of(tombstone).filter(|_| is_guarded(&tombstone.key()));
+        let visit = whole.map(|whole| (tombstone.call.clone(), whole));
+        if visit.as_ref().is_none_or(|it| !self.spread.contains(it)) {
+            self.review(&tombstone.call);
+            self.spread.truncate(REMEMBERED_DELETIONS);
+            visit.into_iter().for_each(|it| self.spread.push_front(it));
+        }
+    }
+
     /// The same for each call of which a listing shows a take that lacks its place or its tombstone.
     pub fn review_listed<'a>(
         &mut self,
@@ -151,6 +168,7 @@ impl Placer {
 
     /// Notes that the store has been lost or restored.
     pub fn note_loss(&mut self, now: Time) {
+        self.spread.clear();
         self.lacks_calls_until = now + params().relay_timeout * 2.0;
     }
 

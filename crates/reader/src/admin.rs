@@ -53,6 +53,8 @@ pub struct AdminClient {
     findings: VecDeque<Result<Finding, AdminError>>,
     /// An error that need not stop the deletion of other takes, and so comes last.
     last_word: Option<AdminError>,
+    /// Why each take that an expiry has passed over is left.
+    not_expired: Vec<AdminError>,
     plan: Plan,
     /// When a deletion first found a take that is being recorded.
     running_since: Option<Time>,
@@ -75,6 +77,7 @@ impl AdminClient {
             arrivals,
             findings,
             last_word,
+            not_expired: Vec::new(),
             plan: Plan::default(),
             running_since: None,
             next_tick: now,
@@ -127,6 +130,11 @@ impl AdminClient {
             Stage::Deleting(deletion) => {
                 match deletion.poll(now, &self.listing, &mut self.links, net)? {
                     Ok(deleted) => self.findings.push_back(Ok(deleted)),
+                    Err(error) if !self.request.expiring.is_empty() => {
+                        self.not_expired.push(error);
+                        // A relay that was silent for one take may be needed for the next.
+                        self.links.retry(now, |_| true);
+                    }
                     Err(
                         error @ (AdminError::ArchivedElsewhere(_)
                         | AdminError::ArchiveNotErased(_)
@@ -188,7 +196,8 @@ impl AdminClient {
         let Some(key) = self.queue.pop_front() else {
             self.request.after = self.listing.next.take();
             if self.request.after.is_none() || self.request.is_one_page {
-                let error = self.last_word.take();
+                let left = Some(std::mem::take(&mut self.not_expired)).filter(|it| !it.is_empty());
+                let error = self.last_word.take().or(left.map(AdminError::NotExpired));
                 return self.finish(error, net);
             }
             let lookup = Lookup::new(now, self.request.clone(), &mut self.links);

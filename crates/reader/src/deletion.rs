@@ -67,7 +67,7 @@ impl Plan {
 
     /// The message that deletes the next take. It shows the catalog all listed takes that may be of its visit.
     pub fn next(&mut self, own: &Copies, request: &Request, listing: &Listing) -> RecorderMessage {
-        let (key, extent) = (own.manifest.key(), request.extent());
+        let (key, extent) = (own.manifest.key(), request.extent_of(&own.manifest.key()));
         let shown = (extent == Extent::Visit && request.must_spare_cameras()).then(|| {
             let visit = own.visit_in_catalog;
             let is_first = visit.is_none_or(|id| self.deleted.insert((key.call.clone(), id)));

@@ -1,6 +1,6 @@
 //! What an operator asks of the cluster's recordings, and what comes of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -74,6 +74,9 @@ pub struct Request {
     pub camera: Option<CameraId>,
     /// Only these takes, unless it is empty. A deletion is refused unless all of them can be deleted.
     pub named: BTreeSet<TakeName>,
+    /// Only these takes, unless it is empty, each with what its deletion covers. An expiry deletes them so: it passes
+    /// over those that are not listed, and goes on after those that cannot be deleted.
+    pub expiring: BTreeMap<TakeName, Extent>,
     /// The frames of each that a read is for.
     pub frames: Range<Frame>,
     /// What to do with them.
@@ -100,12 +103,23 @@ impl Request {
             take: None,
             camera: None,
             named: BTreeSet::new(),
+            expiring: BTreeMap::new(),
             frames: 0..Frame::MAX,
             task,
         }
     }
 
-    /// What each of its deletions covers.
+    /// What the deletion of a take covers.
+    pub(crate) fn extent_of(&self, key: &Key) -> Extent {
+        self.expiry_of(key).unwrap_or(self.extent())
+    }
+
+    fn expiry_of(&self, key: &Key) -> Option<Extent> {
+        let names = [TakeName::of(key), TakeName::number(key.take)];
+        names.iter().find_map(|it| self.expiring.get(it)).copied()
+    }
+
+    /// What each of its deletions covers, unless it is an expiry.
     pub fn extent(&self) -> Extent {
         let is_narrow = self.take.is_some() || self.camera.is_some() || !self.named.is_empty();
         self.extent.unwrap_or(if is_narrow { Extent::Take } else { Extent::Visit })
@@ -114,6 +128,7 @@ impl Request {
     /// Whether it deletes something that a camera may be saving to. An expiry has its own rules, and a note no camera.
     pub(crate) fn must_spare_cameras(&self) -> bool {
         self.task == Task::Delete
+            && self.expiring.is_empty()
             && !matches!(self.extent(), Extent::Known { .. })
             && !self.call.as_ref().is_some_and(CallName::is_notebook)
     }
@@ -124,6 +139,7 @@ impl Request {
         self.take.is_none_or(|take| take == key.take)
             && self.camera.is_none_or(|camera| camera == key.camera.unwrap_or_default())
             && (self.named.is_empty() || names.iter().any(|it| self.named.contains(it)))
+            && (self.expiring.is_empty() || self.expiry_of(key).is_some())
     }
 
     /// The key after which its first page begins.
@@ -151,7 +167,8 @@ impl Listing {
         // Where a damaged take's path names no camera, it may be any.
         let cameras = |key: &Key| {
             let (take, own) = (key.take, key.camera);
-            let named = request.named.iter().filter(move |it| it.take == take).map(|it| it.camera);
+            let named = request.named.iter().chain(request.expiring.keys());
+            let named = named.filter(move |it| it.take == take).map(|it| it.camera);
             named.chain([request.camera]).map(move |camera| own.or(camera))
         };
         self.damaged
@@ -236,6 +253,15 @@ pub enum AdminError {
          one has lost them: if there is another, erase them there, with `recording delete --archive`"
     )]
     ArchivedElsewhere(Key),
+    /// An expiry has failed for each of these takes.
+    #[error("{}", summary(.0))]
+    NotExpired(Vec<AdminError>),
+}
+
+fn summary(errors: &[AdminError]) -> String {
+    let (first, rest) = errors.split_at(errors.len().min(10));
+    let rest = (!rest.is_empty()).then(|| format!("likewise {} more takes", rest.len()));
+    Vec::from_iter(first.iter().map(ToString::to_string).chain(rest)).join("; ")
 }
 
 impl AdminError {

@@ -1,5 +1,6 @@
 //! Deletes recordings and MP4s when their time is up.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -76,9 +77,13 @@ async fn expire(site: &Site, lease: &mut Revision) -> io::Result<()> {
             None => site.keep_recordings,
         }
     };
+    let mut without_export = BTreeSet::new();
     let on_deleted = |visit: &Visit, TakeId(take)| {
         tracing::info!(call = %visit.call, id = visit.id, take, "recording expired");
-        Recording::of(visit.clone()).inspect(|recording| site.exports.remove(recording));
+        let is_last = visit.parts.last().is_some_and(|it| it.name.take.0 == take);
+        if without_export.insert((visit.call.clone(), visit.id)) || is_last {
+            Recording::of(visit.clone()).inspect(|recording| site.exports.remove(recording));
+        }
     };
     block_in_place(|| site.recordings().expire(false, keep, on_deleted))
 }

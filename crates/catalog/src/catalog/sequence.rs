@@ -310,9 +310,10 @@ impl Catalog {
         // A take of an earlier release waits until it is listed, so that a scan stays cheap.
         let lacks_place =
             record.belonging.span_ms.is_some() && record.rank.and(record.belonging.visit).is_none();
-        if is_deletion && record.belonging.extent == Some(Extent::Visit)
-            || lacks_place && is_overdue(&record.manifest(key))
-        {
+        if is_deletion && record.belonging.extent == Some(Extent::Visit) {
+            self.placer.spread_deletion(&record.manifest(key));
+        }
+        if lacks_place && is_overdue(&record.manifest(key)) {
             self.placer.review(&key.call);
         }
         if demands.placed.is_some() && !lacks_place {

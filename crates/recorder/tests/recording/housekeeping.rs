@@ -1,5 +1,7 @@
 //! However much a disk has to erase, a live frame waits for no more syncs.
 
+mod long_calls;
+
 use std::collections::VecDeque;
 
 use panorelay_proto::unit::TakeId;

@@ -5,10 +5,11 @@ use std::io;
 use std::time::Duration;
 
 use panorelay_node::keys::claimed_call;
+use panorelay_node::recording::operate;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::Extent;
 use panorelay_proto::unit::TakeId;
-use panorelay_reader::{Listing, Request, TakeName, Task, Visit};
+use panorelay_reader::{Finding, Listing, Request, TakeName, Task, Visit};
 
 use super::Recordings;
 
@@ -63,11 +64,10 @@ impl Recordings {
                         Some(maker) => *foreign.entry(maker).or_insert(0) += 1,
                     }
                 }
-                let delete = |call: &CallName, deletion| self.delete_take(call, deletion);
-                for visit in &visits {
-                    let left = keep(visit).map(|keep| expire(visit, keep, delete, &mut on_deleted));
-                    problems.extend(left.into_iter().flatten());
-                }
+                let delete = |expiring, on_deleted: &mut dyn FnMut(TakeName)| {
+                    self.delete_expired(&old.call, expiring, on_deleted)
+                };
+                problems.extend(expire(&visits, keep, delete, &mut on_deleted));
             }
         }
         problems.extend(foreign.iter().map(|(id, count)| {
@@ -84,6 +84,22 @@ impl Recordings {
         }));
         problems.extend(doubt.map(|why| format!("old recordings may be left: {why}")));
         if problems.is_empty() { Ok(()) } else { Err(io::Error::other(problems.join("; "))) }
+    }
+
+    /// Erases takes of one call. It lists the call only once, since that costs as much as the call has takes.
+    fn delete_expired(
+        &self,
+        call: &CallName,
+        expiring: BTreeMap<TakeName, Extent>,
+        on_deleted: &mut dyn FnMut(TakeName),
+    ) -> io::Result<()> {
+        let request = Request { expiring, ..self.request(Some(call), Task::Delete) };
+        for finding in operate(request, self.trust.clone())? {
+            if let Finding::Deleted { key, .. } = finding? {
+                on_deleted(TakeName::of(&key));
+            }
+        }
+        Ok(())
     }
 
     /// One call's visits as they stand now, with what ingests have of them, and why old ones may not show.
@@ -106,26 +122,33 @@ fn take_doubt(listing: &mut Listing) -> Option<String> {
     doubt
 }
 
-/// Erases each take of a visit, if that has expired. Returns why any that is so old is left.
+/// Erases each take of those of one call's visits that have expired. Returns why any that is so old is left.
 pub(super) fn expire(
-    visit: &Visit,
-    keep: Duration,
-    delete: impl Fn(&CallName, (TakeName, Extent)) -> io::Result<()>,
+    visits: &[Visit],
+    keep: impl Fn(&Visit) -> Option<Duration>,
+    delete: impl FnOnce(BTreeMap<TakeName, Extent>, &mut dyn FnMut(TakeName)) -> io::Result<()>,
     mut on_deleted: impl FnMut(&Visit, TakeId),
 ) -> Vec<String> {
-    let call = &visit.call;
-    let stuck = visit.parts.iter().filter(|it| it.age.is_stuck && visit.quiet() > keep);
-    let mut problems = Vec::from_iter(stuck.map(|it| it.name.take.0).map(|take| {
-        format!(
-            "the visit of {call} take {take} is kept, since nothing says when that take ended: \
-             if its camera is gone, erase it with `recording delete {call} --take {take}`"
-        )
-    }));
-    for deletion @ (TakeName { take, .. }, _) in visit.expiry(keep) {
-        match delete(call, deletion) {
-            Ok(()) => on_deleted(visit, take),
-            Err(error) => problems.push(format!("{call} take {}: {error}", take.0)),
+    let (mut problems, mut expiring, mut visit_of) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for (visit, keep) in visits.iter().filter_map(|it| Some((it, keep(it)?))) {
+        let (call, is_old) = (&visit.call, visit.quiet() > keep);
+        let stuck = visit.parts.iter().filter(|it| it.age.is_stuck && is_old);
+        problems.extend(stuck.map(|it| it.name.take.0).map(|take| {
+            format!(
+                "the visit of {call} take {take} is kept, since nothing says when that take ended: \
+                 if its camera is gone, erase it with `recording delete {call} --take {take}`"
+            )
+        }));
+        for (name, extent) in visit.expiry(keep) {
+            expiring.insert(name, extent);
+            visit_of.insert(name, visit);
         }
+    }
+    if !expiring.is_empty() {
+        let mut tell =
+            |name| visit_of.get(&name).into_iter().for_each(|it| on_deleted(it, name.take));
+        let failure = delete(expiring, &mut tell).err();
+        problems.extend(failure.map(|error| format!("{}: {error}", visits[0].call)));
     }
     problems
 }

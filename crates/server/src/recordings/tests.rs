@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use panorelay_ingest::Spool;
@@ -56,21 +57,20 @@ fn spool(store: &StoreClient, time_ms: u64) -> Spooled {
 
 /// The takes that are said to be deleted a minute later if take 2 cannot be, and the problems.
 fn expired(manifests: &[Manifest], keep_s: u64) -> (Vec<u64>, Vec<String>) {
-    let delete = |_: &CallName, (name, _): (TakeName, _)| match name.take.0 {
-        2 => Err(io::Error::other("no")),
-        _ => Ok(()),
+    let delete = |expiring: BTreeMap<TakeName, _>, tell: &mut dyn FnMut(TakeName)| {
+        expiring.keys().filter(|it| it.take.0 != 2).for_each(|&it| tell(it));
+        let is_refused = expiring.keys().any(|it| it.take.0 == 2);
+        if is_refused { Err(io::Error::other("take 2: no")) } else { Ok(()) }
     };
-    let (mut deleted, mut problems, keep) = (Vec::new(), Vec::new(), Duration::from_secs(keep_s));
-    for visit in visits(manifests, 60) {
-        problems.extend(expire(&visit, keep, delete, |_, take| deleted.push(take.0)));
-    }
+    let (mut deleted, keep) = (Vec::new(), |_: &Visit| Some(Duration::from_secs(keep_s)));
+    let problems = expire(&visits(manifests, 60), keep, delete, |_, take| deleted.push(take.0));
     (deleted, problems)
 }
 
 #[test]
 fn expiry_goes_on_after_an_error_and_names_all_that_it_has_deleted() {
     let takes = [take(1, 1, true), take(2, 1, true), take(3, 3, true)];
-    assert_eq!(expired(&takes, 10), (vec![1, 3], vec!["hall take 2: no".into()]));
+    assert_eq!(expired(&takes, 10), (vec![1, 3], vec!["hall: take 2: no".into()]));
 }
 
 #[test]

@@ -98,6 +98,8 @@ pub struct Site {
     pub received_by_first: usize,
     /// How many takes relays have told the operator of.
     pub found_by_operator: usize,
+    /// The bytes that relays have read of the store, in listing the records of the call `hall`.
+    pub catalog_bytes_read: usize,
     /// How often one relay has asked another what it holds of a take.
     pub comparisons: usize,
     pub archive: MemoryArchive,
@@ -227,6 +229,7 @@ impl Site {
             camera: None,
             received_by_first: 0,
             found_by_operator: 0,
+            catalog_bytes_read: 0,
             archive: MemoryArchive::default(),
             archive_down: false,
             uploaded_frames: 0,

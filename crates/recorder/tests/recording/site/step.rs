@@ -6,12 +6,22 @@ use panorelay_proto::unit::{Header, Unit};
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Message;
 use panorelay_recorder::{ArchiveRequest, DiskRequest, MemoryArchive};
-use panorelay_store::{Reply, StoreError};
+use panorelay_store::{Op, Outcome, Reply, StoreError};
 use std::sync::Arc;
 
 use super::{CAMERA, OPERATOR, Site, take, unit};
 
 const STEP: TimeDelta = TimeDelta::ms(10);
+
+fn bytes(outcomes: &[Outcome]) -> usize {
+    let of = |outcome: &Outcome| match outcome {
+        Outcome::Got(entry) => entry.iter().map(|it| it.value.len()).sum(),
+        Outcome::Listed(page) => page.entries.iter().map(|it| it.value.len()).sum(),
+        Outcome::Then(outcomes) | Outcome::Otherwise(outcomes) => bytes(outcomes),
+        Outcome::Written => 0,
+    };
+    outcomes.iter().map(of).sum()
+}
 
 impl Site {
     pub(super) fn step(&mut self) {
@@ -91,6 +101,11 @@ impl Site {
                 },
                 false => self.store.answer(&request),
             };
+            let lists_call = |op: &Op| matches!(op, Op::List(it) if it.prefix == "takes/hall,");
+            if request.ops.iter().any(lists_call) {
+                self.catalog_bytes_read +=
+                    reply.result.as_ref().map_or(0, |it| bytes(&it.outcomes));
+            }
             recorder.on_store(now, reply, net);
         }
         if recorder.deadline() <= now {
