@@ -27,8 +27,11 @@ pub(super) struct Recording {
 struct Derived {
     index: Index,
     /// The time line of all takes, and that of each link's ranks.
-    timelines: Mutex<BTreeMap<Option<(u64, u64)>, Arc<Timeline>>>,
+    timelines: Mutex<BTreeMap<Ranks, Arc<Timeline>>>,
 }
+
+/// The first and the last that a link plays. None for all.
+type Ranks = Option<(u64, u64)>;
 
 /// Where the first take of each number is in a list.
 type Index = FxHashMap<TakeId, usize>;
