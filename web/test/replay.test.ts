@@ -69,3 +69,21 @@ test("what two takes have both recorded of a voice is played once", () => {
   // The speaker later opens the page anew, and counts from the start.
   expect(played(1, [21, 22, 23, 24, 20])).toEqual([23, 24, 20]);
 });
+
+test("frames after a camera's absence are as late as they were filmed, and the place is known", () => {
+  const stalls_ms = [
+    [20, 60_000],
+    [40, 70_000],
+    [90, 99_000],
+  ] as const;
+  const first = { take: { id: 7, fps: 10 }, saved: [[0, 50]], began_ms: 1000, stalls_ms } as const;
+  const next = { take: { id: 9, fps: 10 }, saved: [[0, 10]], began_ms: 200_000 } as const;
+  const stalled = new Timeline({ takes: [first, next], ended: true });
+  const dates = [19, 20, 45].map((frame) => stalled.filmedMs({ take: 7, frame }));
+  expect(dates).toEqual([2900, 63_000, 75_500]);
+  expect(stalled.restarts).toEqual([
+    { atS: 2, filmedMs: 63_000 },
+    { atS: 4, filmedMs: 75_000 },
+    { atS: 5, filmedMs: 200_000 },
+  ]);
+});

@@ -101,6 +101,8 @@ pub enum Placement {
 pub struct Attachment {
     /// The holders that the record listed.
     pub holders: BTreeSet<Holder>,
+    /// The revision of its stalls.
+    pub stalls: u32,
     pub written_at: Time,
 }
 
@@ -121,13 +123,14 @@ pub struct Job {
 
 impl Job {
     /// Whether the waiting commit can go through the progress key. A take's first and last cannot, nor
-    /// the first to a new disk, which has to be indexed.
+    /// the first to a new disk, which has to be indexed, nor the first after a stall, which dates its frames.
     pub fn has_fast_commit(&self) -> bool {
         let Some((commit, attachment)) = self.demands.commit.as_ref().zip(self.attachment.as_ref())
         else {
             return false;
         };
         !commit.manifest.is_closed()
+            && commit.manifest.stalls.revision() <= attachment.stalls
             && commit.progress.copies.iter().all(|(holder, _)| attachment.holders.contains(&holder))
     }
 

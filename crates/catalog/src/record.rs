@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    Archived, DiskId, Extent, Found, FrameSet, Holding, Import, Key, Manifest, Mirrored, StreamId,
-    VisitTag,
+    Archived, DiskId, Extent, Found, FrameSet, Holding, Import, Key, Manifest, Mirrored, Stalls,
+    StreamId, VisitTag,
 };
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
@@ -65,6 +65,8 @@ pub struct Record {
     pub deleted_ms: Option<u64>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     source_visit: Option<StreamId>,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub stalls: Stalls,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -142,6 +144,7 @@ impl Record {
             stream_leap: None,
             deleted_ms: None,
             source_visit: None,
+            stalls: Stalls::default(),
             is_retired: false,
         }
     }
@@ -209,6 +212,7 @@ impl Record {
             stream: self.stream,
             stream_ms: self.stream_ms,
             stream_leap: self.stream_leap,
+            stalls: self.stalls.clone(),
             continues,
             first_of_stream: self.first_of_stream,
             follows,
@@ -270,6 +274,7 @@ impl Record {
         self.stream = merged.stream;
         self.stream_ms = merged.stream_ms;
         self.stream_leap = merged.stream_leap;
+        self.stalls = merged.stalls.clone();
         self.source_visit = merged.source_visit;
         self.deleted_ms = merged.deleted_ms;
         self.imports.extend(&manifest.imports);

@@ -421,6 +421,7 @@ impl Writer {
             ));
             job.attachment = as_writer.map(|record| Attachment {
                 holders: record.progress.copies.iter().map(|(holder, _)| holder).collect(),
+                stalls: record.stalls.revision(),
                 written_at: now,
             });
         }

@@ -42,6 +42,11 @@ impl Jump {
         if let Reading::Damage(pictures) = self.reading { pictures } else { 0 }
     }
 
+    /// How much of the pictures' time it leaves out. The camera may have been away for that long.
+    pub(crate) fn skipped_s(&self) -> f64 {
+        if self.reading == Reading::Undone && !self.is_sound { self.size_s.max(0.0) } else { 0.0 }
+    }
+
     /// Which of three things it is about: the pictures' timestamps, the sound's, or damage.
     fn subject(&self) -> usize {
         if self.damaged_pictures() > 0 { 2 } else { usize::from(self.is_sound) }

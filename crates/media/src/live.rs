@@ -90,6 +90,8 @@ pub struct Ingredients {
     pub voice_lag: TimeDelta,
     /// Its [time in its stream](Source::stream_time_s), if it has one of its own.
     pub stream_time_s: Option<f64>,
+    /// How far the pictures' timestamps have skipped ahead just before it, without a gap in that time.
+    pub skipped_s: f64,
     /// Its unit of the camera's own stream, which viewers may take in place of tiles.
     pub original: Option<Unit>,
 }
@@ -388,7 +390,10 @@ impl LiveEncoder {
         self.encoder.submit(&*self.source, captured, Content::Picture)?;
         self.captured = captured;
         let stream_time_s = self.source.stream_time_s();
-        let ingredients = Ingredients { claim: self.claim(), stream_time_s, ..Default::default() };
+        let jumps = self.source.origin().into_iter().flat_map(|origin| &origin.jumps);
+        let skipped_s = jumps.map(Jump::skipped_s).sum();
+        let ingredients =
+            Ingredients { claim: self.claim(), stream_time_s, skipped_s, ..Default::default() };
         self.pending.push_back((ingredients, self.original(), self.narrowing()));
         // A backlog keeps its size, however long it takes.
         if !self.is_overtaken {

@@ -131,6 +131,7 @@ fn begin(
         began_ms: Some(began_ms),
         stream_ms: source.stream_ms,
         stream_leap: source.stream_leap,
+        stalls: source.stalls.clone(),
         continues: before.filter(|it| is_same_recording(it, source)).map(|it| it.take.id),
         follows: before.map(|it| it.take.id),
         span_ms: Some(source.length_ms()),

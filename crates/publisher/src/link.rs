@@ -79,12 +79,19 @@ impl Inlet {
     pub fn push(&self, units: Vec<Unit>, mut ingredients: Ingredients) -> Result<(), Stopped> {
         _ = self.news.send(News::pushed(&units));
         let (claims, original) = (self.claims.clone(), ingredients.original.take());
+        let news = self.news.clone();
         self.camera.act(move |now, camera, _| {
-            if let Some((unit, time_s)) = units.first().zip(ingredients.stream_time_s) {
-                camera.note_stream_time(unit.header.take, TimeDelta::secs(time_s));
+            let Some(take) = units.first().map(|it| it.header.take) else { return };
+            if let Some(time_s) = ingredients.stream_time_s {
+                camera.note_stream_time(take, TimeDelta::secs(time_s));
+                camera.note_skipped_time(take, TimeDelta::secs(ingredients.skipped_s));
             }
+            let had_enough = camera.has_enough_stalls(take);
             claims.lock().add_frame(&units, ingredients);
             camera.push(now, units.into_iter().chain(original).map(Arc::new));
+            if !had_enough && camera.has_enough_stalls(take) {
+                _ = news.send(News::Spent(take));
+            }
         })
     }
 }

@@ -64,6 +64,8 @@ pub(crate) enum News {
     },
     /// The camera has been given a take that an earlier publisher left in the spool.
     Resumed(TakeId),
+    /// A take has stalled so often that a new one should follow it.
+    Spent(TakeId),
     Report(Report),
 }
 

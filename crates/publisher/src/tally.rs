@@ -53,7 +53,7 @@ pub(crate) struct Tally {
     pub refused: Option<Refused>,
     /// The streams that have been deleted.
     pub deleted_streams: BTreeSet<StreamId>,
-    /// The takes that cannot go on, since these were last taken. Each has been deleted alone, or has too many gaps.
+    /// The takes that cannot go on, since these were last taken. Each has been deleted alone, or has too many gaps or stalls.
     pub spent_takes: Vec<TakeId>,
     /// The frames that each take has given up.
     gaps: BTreeMap<TakeId, FrameSet>,
@@ -107,6 +107,7 @@ impl Tally {
                 self.resumed.insert(take);
                 self.notice(format!("Found take {} in the spool", take.0));
             }
+            News::Spent(take) => self.spent_takes.push(take),
             News::Report(report) => self.reports.push(report),
         }
     }

@@ -96,17 +96,17 @@ function bindTimeLine(player: HTMLElement, replay: Replay): void {
     replay.currentTime = slider.valueAsNumber;
   };
   const show = () => {
-    const { duration, gaps, takes } = replay;
+    const { duration, gaps, restarts } = replay;
     slider.max = String(duration);
     if (!isDragged) slider.valueAsNumber = replay.currentTime;
     slider.ariaValueText = clock(slider.valueAsNumber);
     setText(player, ".clock", `${clock(slider.valueAsNumber)} / ${clock(duration)}`);
-    const state = [duration, gaps.length, Object.values(gaps.at(-1) ?? {})].join();
+    const state = [duration, restarts.length, gaps.length, Object.values(gaps.at(-1) ?? {})].join();
     if (state === marked) return;
     marked = state;
     find(player, ".marks").replaceChildren(
       ...gaps.map((it) => mark(it.cause, it.startS / duration, it.endS / duration)),
-      ...takes.slice(1).map((it) => mark("take", it.startS / duration, it.startS / duration)),
+      ...restarts.map(({ atS }) => mark("take", atS / duration, atS / duration)),
     );
   };
   replay.on("time", show);
@@ -239,7 +239,8 @@ function announceBreaks(replay: Replay, toast: Toast): void {
     const gap = replay.gaps.find((it) => it.cause === "unsaved" && isPassed(it.startS, it.endS));
     const cause = replay.isInCall ? "You were away, or the camera" : "The camera";
     if (gap) toast(`${cause} did not save ${span(gap.endS - gap.startS)} here.`);
-    const take = replay.takes.find((it) => isPassed(it.startS, it.startS));
-    if (take) toast(`The camera started again, at ${new Date(take.beganMs).toLocaleTimeString()}.`);
+    const again = replay.restarts.find((it) => isPassed(it.atS, it.atS));
+    if (again)
+      toast(`The camera started again, at ${new Date(again.filmedMs).toLocaleTimeString()}.`);
   });
 }

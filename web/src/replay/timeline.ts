@@ -18,6 +18,12 @@ export interface TakeSpan {
   readonly beganMs: number;
 }
 
+/** A moment of the time line before which the camera was away. */
+export interface Restart {
+  readonly atS: number;
+  readonly filmedMs: number;
+}
+
 type Entry = TakeSpan & Outline["takes"][number];
 
 /** A time in a link has three decimals, and must still name its own frame. */
@@ -35,6 +41,25 @@ export class Timeline {
       return { ...it, startS, endS, beganMs: it.began_ms };
     });
     this.durationS = endS;
+  }
+
+  /** Where a take begins after another, or goes on after its camera was away. */
+  get restarts(): Restart[] {
+    return this.takes.flatMap(({ take, saved, stalls_ms = [] }, nth) => {
+      const [first, end] = [saved[0]?.[0] ?? 0, saved.at(-1)?.[1] ?? 0];
+      const frames = stalls_ms.map(([frame]) => frame).filter((it) => first < it && it < end);
+      return (nth > 0 ? [0, ...frames] : frames).map((frame) => {
+        const place = { take: take.id, frame };
+        return { atS: this.timeOf(place), filmedMs: this.filmedMs(place) ?? 0 };
+      });
+    });
+  }
+
+  /** When a frame was filmed, in milliseconds since 1970. */
+  filmedMs({ take, frame }: Place): number | undefined {
+    const entry = this.takes.find((it) => it.take.id === take);
+    const delayMs = entry?.stalls_ms?.findLast(([first]) => first <= frame)?.[1] ?? 0;
+    return entry && entry.beganMs + (1000 * frame) / entry.take.fps + delayMs;
   }
 
   /** What the camera never saved. */

@@ -10,6 +10,8 @@ export interface Outline {
     /** Each run of saved frames, as its first and one past its last. */
     readonly saved: readonly (readonly [number, number])[];
     readonly began_ms: number;
+    /** The first frame after each absence of the camera, and how late the frames from there on were filmed. */
+    readonly stalls_ms?: readonly (readonly [number, number])[];
   }[];
   readonly ended: boolean;
 }

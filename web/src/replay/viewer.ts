@@ -8,7 +8,7 @@ import type { Status } from "../status";
 import { Viewer } from "../viewer";
 import { Soundtrack } from "./sound";
 import { Repeats, voicesOf } from "./speech";
-import { type Gap, type TakeSpan, Timeline } from "./timeline";
+import { type Gap, type Restart, type TakeSpan, Timeline } from "./timeline";
 import type { Outline, Place, Position, ReplayCommand } from "./types";
 import { clock } from "./words";
 import decodeScript from "./worker?script";
@@ -102,8 +102,12 @@ export class Replay extends Viewer {
 
   /** @internal */
   override get filmedMs(): number {
-    const entry = this.timeline.takes.find((it) => it.take.id === this.place?.take);
-    return entry ? entry.beganMs + 1000 * this.moment.atS : super.filmedMs;
+    return (this.place && this.timeline.filmedMs(this.place)) ?? super.filmedMs;
+  }
+
+  /** @internal */
+  get restarts(): Restart[] {
+    return this.timeline.restarts;
   }
 
   get paused(): boolean {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Archived, CameraId, Extent, FrameSet, Import, Key, StreamId, VisitTag};
+use super::{Archived, CameraId, Extent, FrameSet, Import, Key, Stalls, StreamId, VisitTag};
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::sphere::{Layout, Projection};
@@ -72,6 +72,9 @@ pub struct Manifest {
     /// The last frame at which that time has leapt, as when the camera connected anew, and that frame's time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream_leap: Option<(Frame, u64)>,
+    /// Where its camera was away. Earlier releases did not say.
+    #[serde(default, skip_serializing_if = "Stalls::is_unset")]
+    pub stalls: Stalls,
     /// The take before it in that stream, if its camera knows of one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continues: Option<TakeId>,
@@ -191,6 +194,7 @@ impl Manifest {
             stream: None,
             stream_ms: None,
             stream_leap: None,
+            stalls: Stalls::default(),
             continues: None,
             first_of_stream: None,
             follows: None,
@@ -221,7 +225,10 @@ impl Manifest {
 
     /// Whether it is within every limit. Checked wherever one arrives from the network or a disk.
     pub fn is_valid(&self) -> bool {
-        self.take.is_valid() && self.pair.relays.len() <= 2 && self.holders.len() <= MAX_HOLDERS
+        self.take.is_valid()
+            && self.stalls.is_valid()
+            && self.pair.relays.len() <= 2
+            && self.holders.len() <= MAX_HOLDERS
     }
 
     /// The tombstone of a take of which only the name is known.
@@ -311,6 +318,13 @@ impl Manifest {
         start..start.saturating_add(self.length_ms()).min(latest).max(start)
     }
 
+    /// When the frame that plays so many seconds into the take was filmed, by the same clocks.
+    pub fn filmed_ms(&self, at_s: f64) -> u64 {
+        // A moment is given to the millisecond, and must still name its own frame.
+        let delay_ms = self.stalls.delay_ms(((at_s + 0.001) * self.take.fps) as Frame);
+        self.captured_ms().start.saturating_add(delay_ms).saturating_add((at_s * 1000.0) as u64)
+    }
+
     /// Whether `saved` is final. A camera that comes back after its take was ended for it opens
     /// the take again, by settling or saving frames beyond the end.
     pub fn is_closed(&self) -> bool {
@@ -371,6 +385,9 @@ impl Manifest {
         self.stream = self.stream.max(other.stream);
         self.stream_ms = self.stream_ms.max(other.stream_ms);
         self.stream_leap = self.stream_leap.max(other.stream_leap);
+        if other.stalls > self.stalls {
+            self.stalls = other.stalls.clone();
+        }
         self.continues = self.continues.max(other.continues);
         self.first_of_stream = self.first_of_stream.max(other.first_of_stream);
         self.follows = self.follows.max(other.follows);

@@ -14,6 +14,7 @@ mod receipt;
 mod roots;
 mod set;
 mod shown;
+mod stalls;
 mod stream;
 mod visit;
 
@@ -30,6 +31,7 @@ pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use roots::Roots;
 pub use set::FrameSet;
 pub use shown::Shown;
+pub use stalls::Stalls;
 pub use stream::StreamId;
 pub use visit::{Extent, Import, PendingInput, SpooledInput, VisitTag};
 

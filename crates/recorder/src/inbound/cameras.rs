@@ -55,6 +55,7 @@ impl Camera<'_> {
             stream: said.stream,
             stream_ms: said.stream_ms,
             stream_leap: said.stream_leap,
+            stalls: said.stalls.clone(),
             continues: said.continues,
             first_of_stream: said.first_of_stream,
             follows: said.follows,

@@ -1,4 +1,4 @@
-//! When a take's frames were filmed, so that a deletion can spare those that came after it.
+//! When a take's frames were filmed, so that readers can date them, and a deletion can spare those that came after it.
 
 use panorelay_proto::unit::Frame;
 use serde::{Deserialize, Serialize};
@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 const LEAST_STALL_MS: i64 = 500;
 /// Later stalls than so many are left out, which only makes frames seem older.
 const MAX_STALLS: usize = 256;
+/// Readers are told of stalls that add up to this much. A take's date is no more exact.
+const LEAST_TOLD_MS: i64 = 1000;
+/// They are told in steps of this, since each change is written to the catalog.
+const TOLD_STEP_MS: i64 = 200;
 
 /// The earliest time at which each frame can have been filmed, counted from the start of its take.
 ///
@@ -42,6 +46,19 @@ impl Filming {
         self.delays.iter_mut().for_each(|it| it.1 -= by_ms);
     }
 
+    /// Its [stalls](panorelay_proto::recording::Stalls::delays_ms).
+    pub fn stalls_ms(&self) -> Vec<(Frame, u64)> {
+        let mut told_ms = self.delays.first().map_or(0, |it| it.1.max(0));
+        let mut stalls = Vec::new();
+        for &(first, delay_ms) in &self.delays {
+            if delay_ms - told_ms >= LEAST_TOLD_MS {
+                told_ms = delay_ms;
+                stalls.push((first, (delay_ms - delay_ms % TOLD_STEP_MS) as u64));
+            }
+        }
+        stalls
+    }
+
     /// The first frame that was surely filmed no earlier than so long after the take's start.
     pub fn first_after(&self, fps: f64, time_ms: i64) -> Option<Frame> {
         let first_of = |&(first, delay_ms): &(Frame, i64)| {
@@ -66,12 +83,14 @@ mod tests {
         let filming = filmed(|frame| 100 * frame + if frame < 100 { 0 } else { 60_000 });
         let first = [5000, 30_000, 75_000].map(|time_ms| filming.first_after(10.0, time_ms));
         assert_eq!(first, [50, 100, 150].map(Some));
+        assert_eq!(filming.stalls_ms(), [(100, 60_000)]);
     }
 
     #[test]
     fn frames_that_were_held_back_are_as_early_as_they_play() {
         let filming = filmed(|frame| 100 * if (100..200).contains(&frame) { 200 } else { frame });
         assert_eq!(filming.first_after(10.0, 15_000), Some(150));
+        assert_eq!(filming.stalls_ms(), []);
         assert_eq!(filmed(|_| 0).first_after(10.0, 0), Some(299));
     }
 }

@@ -96,6 +96,7 @@ impl Uploader {
             stream,
             stream_ms,
             stream_leap,
+            stalls,
             span_ms,
             renewals,
             pair,
@@ -103,8 +104,17 @@ impl Uploader {
         } = self.manifest.clone();
         let renewals = renewals.saturating_add(1);
         let fresh = Manifest::new(call, take);
-        self.manifest =
-            Manifest { camera, stream, stream_ms, stream_leap, span_ms, renewals, pair, ..fresh };
+        self.manifest = Manifest {
+            camera,
+            stream,
+            stream_ms,
+            stream_leap,
+            stalls,
+            span_ms,
+            renewals,
+            pair,
+            ..fresh
+        };
         (self.receipts, self.confirmations, self.is_end_saved) = Default::default();
         self.is_dormant = true;
         self.replicas.iter_mut().for_each(|replica| replica.disconnect(net));
@@ -120,6 +130,7 @@ impl Uploader {
                 now - self.lag(now) - self.manifest.take.frame_interval() * f64::from(first);
             if let Some(former) = self.began.filter(|&it| it < began) {
                 self.filming.postpone_start((began - former).as_ms() as i64);
+                self.manifest.stalls.revise(self.filming.stalls_ms());
                 self.began = Some(began);
             }
             self.is_dormant = false;

@@ -6,6 +6,7 @@ mod blame;
 mod buffer;
 mod cluster;
 mod confirm;
+mod dating;
 mod deletion;
 mod holdup;
 mod protocol;
@@ -22,7 +23,8 @@ use panorelay_proto::access::{Right, Ticket};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::recording::{
-    CameraId, FrameSet, Key, Manifest, Pair, RecorderHello, RecorderMessage, StreamId, TakeSecret,
+    CameraId, FrameSet, Key, Manifest, Pair, RecorderHello, RecorderMessage, Stalls, StreamId,
+    TakeSecret,
 };
 use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -46,6 +48,8 @@ const MAX_REFUSALS: usize = 8;
 const ROUND_BYTES: usize = 1500;
 /// A frame that is farther than this from where its number puts it in its stream has its time told.
 const LEAST_LEAP_S: f64 = 0.2;
+/// A take with so many stalls should be followed by a new one, while its manifest still has room.
+const ENOUGH_STALLS: usize = Stalls::MAX * 3 / 4;
 
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
@@ -136,7 +140,16 @@ impl Uploader {
         if let Some(began) = self.began {
             let filmed = self.stream_clock.filmed(captured);
             self.filming.note(frame, self.manifest.take.fps, (filmed - began).as_ms() as i64);
+            let stalls = &mut self.manifest.stalls;
+            let count = stalls.delays_ms().len();
+            stalls.revise(self.filming.stalls_ms());
+            self.is_news_untold |= stalls.delays_ms().len() != count;
         }
+    }
+
+    /// Whether its take should be followed by a new one, since later frames might not be dated.
+    pub fn has_enough_stalls(&self) -> bool {
+        self.manifest.stalls.delays_ms().len() >= ENOUGH_STALLS
     }
 
     /// Notes the take just before its own in their stream. A stream without a name is known only by that.

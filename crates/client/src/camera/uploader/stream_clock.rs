@@ -22,6 +22,12 @@ impl StreamClock {
         }
     }
 
+    /// Notes a gap before that frame which the stream's times leave out. It counts only as far as frames do come later,
+    /// since the camera's clock may merely have jumped.
+    pub fn skip(&mut self, gap: TimeDelta) {
+        self.origin = self.origin.map(|it| it + gap);
+    }
+
     /// When that frame was filmed. One without a time of its own only repeats the last, unless none has a time.
     pub fn filmed(&mut self, captured: Time) -> Time {
         let Some(time) = self.time else { return captured };
@@ -44,6 +50,19 @@ mod tests {
         for (time, captured, filmed) in [&held_back[..], &reconnected, &begun_again].concat() {
             clock.note(TimeDelta::ms(1000 * time));
             assert_eq!(clock.filmed(Time(captured * 1_000_000)), Time(filmed * 1_000_000));
+        }
+    }
+
+    #[test]
+    fn a_gap_in_the_timestamps_counts_as_far_as_time_has_passed() {
+        // The stream's second second is captured at 130 s, after timestamps that skip so many seconds.
+        for (skipped, filmed) in [(0, 101), (20, 121), (3600, 130)] {
+            let mut clock = StreamClock::default();
+            clock.note(TimeDelta::ZERO);
+            clock.filmed(Time(100_000_000));
+            clock.note(TimeDelta::ms(1000));
+            clock.skip(TimeDelta::ms(1000 * skipped));
+            assert_eq!(clock.filmed(Time(130_000_000)), Time(filmed * 1_000_000));
         }
     }
 }

@@ -70,9 +70,11 @@ impl Shown {
     /// It as anyone may see it.
     pub fn public(book: &Notebook, Found { id, version, note }: &Found) -> Self {
         let (take, recorded) = (version.key.take.0, book.takes.get(&version.key.take));
-        let began_ms = recorded.map_or(take, |it| it.manifest.captured_ms().start);
-        // Only a camera's clock has dated a take that is not recorded.
-        let moment_ms = note.moment_ms.filter(|_| recorded.is_none());
+        let time_ms = match recorded {
+            Some(it) => it.manifest.filmed_ms(note.at_s),
+            // Only a camera's clock has dated a take that is not recorded.
+            None => note.moment_ms.unwrap_or(take.saturating_add((note.at_s * 1000.0) as u64)),
+        };
         Self {
             id: id.to_string(),
             version: version.number,
@@ -83,7 +85,7 @@ impl Shown {
             recording: recorded.map(|it| it.recording),
             take,
             at_s: note.at_s,
-            time_ms: moment_ms.unwrap_or(began_ms.saturating_add((note.at_s * 1000.0) as u64)),
+            time_ms,
             yaw_deg: note.yaw_deg,
             pitch_deg: note.pitch_deg,
             made_ms: note.made_ms,
