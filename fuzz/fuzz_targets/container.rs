@@ -19,6 +19,8 @@ mod position;
 mod scratch;
 #[path = "../../crates/media/src/input/stream_log/segments.rs"]
 mod segments;
+#[path = "../../crates/media/src/input/push/sorter.rs"]
+mod sorter;
 #[path = "../../crates/media/src/input/push/timed.rs"]
 mod timed;
 #[path = "../../crates/media/src/input/push/window.rs"]

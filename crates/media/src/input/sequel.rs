@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::account::Account;
+use super::decode::remux::Remuxed;
 use super::demux::Container;
 use super::ledger::{Ledger, ROUNDING_S};
 use super::local::{Local, Supply};
@@ -49,16 +50,20 @@ impl Sequel {
 
     /// The same for an input that ffmpeg puts in MPEG-TS. It has a pace of its own if it `is_live`.
     pub(super) fn of_remuxed(
-        bytes: Box<dyn Read + Send>,
+        Remuxed { bytes, sorting }: Remuxed,
         is_live: bool,
         log: Option<Arc<StreamLog>>,
     ) -> Self {
         let (container, began) = (Container::MpegTs, Instant::now());
         if is_live {
-            return Self::of_stream(container, bytes, move || Some(began.elapsed()), log);
+            let pieces =
+                TimedPieces::new(container, bytes, Box::new(move || Some(began.elapsed())));
+            return Self::of_pieces(container, pieces.sorting(sorting), log);
         }
         // Its gaps and its first sound are kept, as they would be without a log.
-        let pieces = TimedPieces::new(container, bytes, Box::new(|| None)).keeping_gaps(f64::MAX);
+        let pieces = TimedPieces::new(container, bytes, Box::new(|| None))
+            .keeping_gaps(f64::MAX)
+            .sorting(sorting);
         log.iter().for_each(|log| log.note_piped());
         let mut whole = Self::of_pieces(container, pieces, log);
         whole.remainder.window.owed = Some(i64::MIN);

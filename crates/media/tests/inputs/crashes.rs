@@ -138,6 +138,15 @@ impl Process {
         is_read.recv_timeout(TIMEOUT).map(|()| (process, stream)).unwrap()
     }
 
+    /// One whose folder has what this one's has at present.
+    fn copy(&self) -> Self {
+        let copy = Self::new();
+        for file in std::fs::read_dir(self.folder.path()).unwrap().flatten() {
+            _ = std::fs::copy(file.path(), copy.folder.path().join(file.file_name()));
+        }
+        copy
+    }
+
     /// The takes that the next process makes.
     pub fn crash(self) -> Recording {
         self.crash_and(|| ())
@@ -240,11 +249,18 @@ struct OpenPipe {
     _sender: (std::fs::File, TempDir),
 }
 
+fn clip_of(encoding: &str, pictures: usize) -> Vec<u8> {
+    let sources = "-v error -f lavfi -i testsrc2=s=384x192:r=10 -f lavfi -i sine=r=48000";
+    let arguments = format!("{sources} -t {} {encoding} -", pictures as f64 / 10.0);
+    Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout
+}
+
 impl OpenPipe {
     fn new(encoding: &str, pictures: usize) -> Self {
-        let sources = "-v error -f lavfi -i testsrc2=s=384x192:r=10 -f lavfi -i sine=r=48000";
-        let arguments = format!("{sources} -t {} {encoding} -", pictures as f64 / 10.0);
-        let clip = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout;
+        Self::of(clip_of(encoding, pictures))
+    }
+
+    fn of(clip: Vec<u8>) -> Self {
         let folder = TempDir::new().unwrap();
         let name = folder.path().join("pipe").display().to_string();
         assert!(Command::new("mkfifo").arg(&name).status().unwrap().success());
@@ -283,18 +299,37 @@ fn a_crash_loses_nothing_of_a_pipe_that_is_still_being_studied() {
         ("-c:v mpeg2video -an -f vob", 30),
         ("-c:v mpeg2video -an -f mpegts", 10),
     ] {
-        let (pipe, live, crashed) =
-            (OpenPipe::new(encoding, pictures), Process::new(), Process::new());
+        let (pipe, live) = (OpenPipe::new(encoding, pictures), Process::new());
         let (name, log) = (pipe.name.clone(), live.log.clone());
         std::thread::spawn(move || open(&name, &log, 9 * TIMEOUT).map(drop));
         eventually(|| {
             std::fs::read(live.folder.path().join("opening")).is_ok_and(|it| it == pipe.clip)
         });
-        for file in std::fs::read_dir(live.folder.path()).unwrap().flatten() {
-            _ = std::fs::copy(file.path(), crashed.folder.path().join(file.file_name()));
-        }
-        assert_eq!(frames(&crashed.crash()), pictures, "{encoding}");
+        assert_eq!(frames(&live.copy().crash()), pictures, "{encoding}");
     }
+}
+
+#[test]
+fn a_crash_keeps_the_pictures_of_a_fragment_whose_sound_has_yet_to_come() {
+    let encoding =
+        "-c:v libx264 -bf 0 -g 40 -c:a aac -f mp4 -movflags frag_keyframe+empty_moov+separate_moof";
+    let mut clip = clip_of(encoding, 160);
+    let (mut at, mut ends) = (0, Vec::new());
+    while let Some((&len, rest)) = clip[at..].split_first_chunk() {
+        at += u32::from_be_bytes(len) as usize;
+        ends.extend(rest.starts_with(b"mdat").then_some(at));
+    }
+    // Pictures and sound take turns, and these are the pictures of the third fragment.
+    clip.truncate(ends[4]);
+    let (pipe, live) = (OpenPipe::of(clip), Process::new());
+    let _input = open(&pipe.name, &live.log, 9 * TIMEOUT).unwrap();
+    eventually(|| {
+        let crashed = live.copy();
+        // A log keeps a pipe's own bytes only until its first take.
+        _ = std::fs::remove_file(crashed.folder.path().join("opening.json"));
+        // ffmpeg keeps its newest packet until another comes.
+        (119..=120).contains(&frames(&crashed.crash()))
+    });
 }
 
 #[test]

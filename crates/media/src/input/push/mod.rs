@@ -6,6 +6,7 @@
 mod books;
 mod holdback;
 mod pump;
+mod sorter;
 mod study;
 mod tally;
 mod thinning;
@@ -16,6 +17,7 @@ mod window;
 pub use self::books::{Balance, Books, Fate};
 pub use self::holdback::MAX_LAG;
 pub use self::pump::{Pump, Remainder};
+pub use self::sorter::Held;
 pub use self::study::Study;
 pub use self::thinning::Thinning;
 pub use self::timed::{Continuation, MAX_BYTES, MAX_SKEW, Timed, TimedPieces, ticks};

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
 use std::time::Duration;
 
+use super::sorter::{Held, Sorter};
 use crate::Jump;
 use crate::input::clock::{Clock, MAX_GAP_S, MAX_SKEW_S, Packet, Setting, Timer, TrueTimes};
 use crate::input::demux::{Container, Demuxer, Kind, Piece, SECOND};
@@ -30,6 +31,9 @@ pub struct Timed {
 /// Is given each piece that has to wait for later ones, with its number and the camera's own timestamp.
 pub type OnWaiting = Box<dyn Fn(u64, &Piece) + Send>;
 
+/// Is told of the pieces that wait to be sorted.
+pub type OnHeld = Box<dyn Fn(Held) + Send>;
+
 /// Reads a stream.
 pub struct TimedPieces {
     container: Container,
@@ -41,6 +45,8 @@ pub struct TimedPieces {
     /// What has been read of a tag or packet that is not yet whole.
     partial: Vec<u8>,
     demuxer: Box<dyn Demuxer>,
+    sorter: Option<Sorter>,
+    pub held_log: Option<OnHeld>,
     clock: Box<dyn Timer>,
     /// Pieces that wait for the clock, each with whether the clock has been told of it.
     waiting: VecDeque<(Piece, bool)>,
@@ -66,6 +72,8 @@ impl TimedPieces {
             failure: None,
             partial: Vec::new(),
             demuxer: container.demuxer(),
+            sorter: None,
+            held_log: None,
             clock: Box::<Clock>::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
@@ -82,6 +90,13 @@ impl TimedPieces {
     pub fn keeping_gaps(self, longest_s: f64) -> Self {
         let setting = Setting { longest_gap_s: Some(longest_s), ..Setting::default() };
         Self { clock: Box::new(Clock::new(setting)), ..self }
+    }
+
+    /// Has each piece wait for the other track, for up to so much of its own.
+    pub fn sorting(self, patience: Duration) -> Self {
+        let sorter =
+            (!patience.is_zero()).then(|| Sorter::new(ticks(patience.as_secs_f64()), MAX_BYTES));
+        Self { sorter, ..self }
     }
 
     /// One that is [given](Self::push) its bytes.
@@ -119,9 +134,27 @@ impl TimedPieces {
             self.clock = Box::<TrueTimes>::default();
         }
         let arrived_s = (self.arrivals)().map(|it| it.as_secs_f64());
-        for piece in pieces {
+        for piece in self.sort(pieces) {
             self.enqueue(piece, arrived_s);
         }
+    }
+
+    /// Takes new pieces, and returns those that are to be timed next.
+    fn sort(&mut self, pieces: Vec<Piece>) -> Vec<Piece> {
+        let Some(sorter) = &mut self.sorter else { return pieces };
+        pieces.into_iter().for_each(|piece| sorter.push(piece));
+        let (may_wait, mut sorted) =
+            (!self.has_ended && self.demuxer.announces_sound(), Vec::new());
+        while let Some((piece, index)) = sorter.pop(may_wait) {
+            if let Some((log, index)) = self.held_log.as_ref().zip(index) {
+                log(Held::Gone {
+                    index,
+                    number: self.timed + (self.waiting.len() + sorted.len()) as u64,
+                });
+            }
+            sorted.push(piece);
+        }
+        sorted
     }
 
     fn enqueue(&mut self, piece: Piece, arrived_s: Option<f64>) {
@@ -142,6 +175,9 @@ impl TimedPieces {
             log(number, piece);
         }
         self.logged_waiting = self.waiting.len();
+        if let Some((sorter, log)) = self.sorter.as_mut().zip(self.held_log.as_ref()) {
+            sorter.log_waiting(log);
+        }
     }
 
     /// The next piece, unless it must wait for more.

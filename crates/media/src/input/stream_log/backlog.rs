@@ -12,6 +12,7 @@ use panorelay_proto::units::TimeDelta;
 
 use super::coverage::{Coverage, Gap, least_sound_s};
 use super::files::{self, Label, LogSetup, MARGIN_S, SEGMENT, Stretch};
+use super::held::{self, HELD};
 use super::holes::Holes;
 use crate::Jump;
 use crate::input::demux::{Container, Kind, Piece};
@@ -191,11 +192,16 @@ impl Backlog {
         let later = self.segments.range(first.unwrap_or(&i64::MIN)..);
         let needed = later.take_while(|it| decoded_s(*it.0) - MARGIN_S < end_s);
         let paths = Vec::from_iter(needed.map(|(_, path)| path.clone()));
+        let has_end = |last: &&PathBuf| paths.last() == Some(last);
+        let mut held =
+            self.segments.values().next_back().filter(has_end).map(|it| it.with_file_name(HELD));
+        let mut last_number = None;
         let mut records = paths.into_iter().flat_map(|path| read_segment(&path));
         let (mut untimed, mut rest) = (BTreeMap::new(), Continuation::new(self.container));
         let mut holes = Holes::default();
         std::iter::from_fn(move || {
             for record in &mut records {
+                last_number = last_number.max(record.as_ref().ok().map(|it| it.0.number));
                 match record {
                     Ok((label @ Label { number, is_timed: true }, mut timed)) => {
                         let hole = holes.see(label, &timed);
@@ -211,6 +217,10 @@ impl Backlog {
                 }
             }
             std::mem::take(&mut untimed).into_values().for_each(|piece| rest.push(piece));
+            match held.take().map(|path| held::read_after(&path, last_number)).transpose() {
+                Ok(pieces) => pieces.into_iter().flatten().for_each(|piece| rest.push(piece)),
+                Err(error) => return Some(Err(error)),
+            }
             rest.pop().map(Ok)
         })
     }

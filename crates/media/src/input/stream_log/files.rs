@@ -89,7 +89,7 @@ pub fn list(folder: &Path, extension: &str) -> io::Result<BTreeMap<i64, PathBuf>
 }
 
 /// A head and some bytes, after the length and the checksum of both.
-fn encode(head: &impl Serialize, bytes: &[u8]) -> Vec<u8> {
+pub fn encode(head: &impl Serialize, bytes: &[u8]) -> Vec<u8> {
     let mut record = postcard::to_extend(head, vec![0; 8]).expect("a vector has room");
     record.extend(bytes);
     let words = [record.len() as u32 - 8, checksum(&record[8..])];
@@ -98,7 +98,7 @@ fn encode(head: &impl Serialize, bytes: &[u8]) -> Vec<u8> {
 }
 
 /// Takes the next record of a file. None at its end, or where it is torn.
-fn decode<'a, Head: Deserialize<'a>>(file: &mut &'a [u8]) -> Option<(Head, &'a [u8])> {
+pub fn decode<'a, Head: Deserialize<'a>>(file: &mut &'a [u8]) -> Option<(Head, &'a [u8])> {
     let (len, sum) = (file.try_get_u32().ok()?, file.try_get_u32().ok()?);
     postcard::take_from_bytes(file.split_off(..len as usize).filter(|it| checksum(it) == sum)?).ok()
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use super::cursor::Cursor;
 use super::files::{self, Label};
+use super::held::HeldRecord;
 use super::log::{Shared, StreamLog};
 use super::scratch::Scratch;
 use super::segments::Place;
@@ -17,7 +18,7 @@ use super::share::{Record, Share};
 use super::state::Room;
 use super::writer::Entry;
 use crate::input::demux::{Container, Piece};
-use crate::input::push::{MAX_BYTES, Timed, TimedPieces, undecoded};
+use crate::input::push::{Held, MAX_BYTES, Timed, TimedPieces, undecoded};
 
 impl StreamLog {
     /// Starts to take a camera's bytes apart. They are reserved for a [live tiler](Self::lend_live).
@@ -52,6 +53,9 @@ impl StreamLog {
             log.lock().write(Entry::Piece(Label { number, is_timed: false }, timed.into()));
         };
         pieces.log = self.is_recorded().then(|| Box::new(write) as _);
+        let log = self.0.clone();
+        let hold = move |held: Held| log.lock().write(Entry::Held(HeldRecord::new(&held)));
+        pieces.held_log = self.is_recorded().then(|| Box::new(hold) as _);
         self.spawn(move |intake| {
             while let Some(timed) = pieces.next() {
                 intake.add(timed, pieces.announces_sound())?;

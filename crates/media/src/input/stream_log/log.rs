@@ -60,7 +60,7 @@ pub(super) struct Inner {
 impl Inner {
     /// Queues an entry for the writer. A piece is left out if that is far behind.
     pub fn write(&mut self, entry: Entry) {
-        if self.queued_bytes >= MAX_BYTES && matches!(entry, Entry::Piece(..)) {
+        if self.queued_bytes >= MAX_BYTES && entry.has_piece() {
             self.hole = Some((SLOW_DISK.into(), self.state.newest_s()));
             if !std::mem::replace(&mut self.is_skipping, true) {
                 self.write(Entry::Skipped);

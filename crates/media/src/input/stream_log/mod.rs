@@ -18,6 +18,7 @@ mod claim;
 mod coverage;
 mod cursor;
 mod files;
+mod held;
 mod holes;
 mod intake;
 mod loan;

@@ -10,6 +10,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use super::files::{self, LogSetup, OPENING, OPENING_BYTES, SEGMENT, STRETCH};
+use super::held;
 use crate::input::decode::Pipe;
 
 /// How a pipe is opened.
@@ -38,6 +39,7 @@ impl Opening {
 
     /// Removes the pieces that have been made of it so far.
     pub(in crate::input) fn remove_pieces(folder: &Path) -> io::Result<()> {
+        held::remove(folder);
         files::list(folder, SEGMENT)?.values().try_for_each(fs::remove_file)
     }
 

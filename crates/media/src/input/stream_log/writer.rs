@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::files::{
     self, Label, LogSetup, OPENING, OPENING_BYTES, SETTLED, SETUP, STRETCH, Stretch, VOICES,
 };
+use super::held::{HELD, HeldFile, HeldRecord};
 use super::opening::Opening;
 use super::syncer::Syncer;
 use crate::input::demux::Container;
@@ -49,6 +50,8 @@ pub enum Entry {
     /// The segment with this name begins.
     Segment(i64),
     Piece(Label, Arc<Timed>),
+    /// A piece waits to be sorted, or has gone on.
+    Held(HeldRecord),
     /// A piece has been left out, since the disk does not keep up.
     Skipped,
     /// The segment with this name is no longer needed.
@@ -64,10 +67,17 @@ pub enum Entry {
 }
 
 impl Entry {
+    /// Whether it holds a piece of the stream.
+    pub fn has_piece(&self) -> bool {
+        matches!(self, Self::Piece(..))
+            || matches!(self, Self::Held(it) if it.piece_bytes().is_some())
+    }
+
     /// The bytes of the stream, or of a voice, that it holds.
     pub fn len(&self) -> usize {
         match self {
             Self::Piece(_, timed) => timed.piece.weight(),
+            Self::Held(record) => record.piece_bytes().unwrap_or(0),
             Self::Voice(record) => record.len(),
             _ => 0,
         }
@@ -92,6 +102,7 @@ pub struct Writer {
     next_timed: u64,
     /// The records of the pieces that wait for the clock. Each segment begins with them.
     untimed: VecDeque<(u64, Vec<u8>)>,
+    held: HeldFile,
     /// Each take's file, and the numbers that this says to be skipped.
     stretches: BTreeMap<TakeId, (File, u64)>,
     /// How many of the voices that it was given no kept frame carries.
@@ -121,6 +132,7 @@ impl Writer {
             whole: None,
             next_timed: 0,
             untimed: VecDeque::new(),
+            held: HeldFile::default(),
             stretches: BTreeMap::new(),
             voices: 0,
         })
@@ -148,6 +160,11 @@ impl Writer {
                 self.begin_segment(name)
             }
             Entry::Piece(label, timed) => self.add_piece(label, &timed),
+            Entry::Held(record) => {
+                let folder = self.folder.path();
+                self.syncer.add(&folder.join(HELD));
+                self.held.write(folder, record, self.open.is_some())
+            }
             Entry::Skipped => {
                 self.open = None;
                 Ok(())

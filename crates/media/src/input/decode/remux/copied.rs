@@ -3,7 +3,6 @@
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
 
 use super::super::command::{self, SHORT_SOUND, TIME_OFFSET_S};
 use super::super::length::PacketReach;
@@ -26,12 +25,7 @@ pub struct Copied {
 
 impl Copied {
     /// Starts to copy the chosen tracks. The container `is_untimed` if it does not say when pictures are shown.
-    pub fn start(
-        input: &Named,
-        choice: Choice,
-        is_untimed: bool,
-        sorting: Duration,
-    ) -> Result<Self, Error> {
+    pub fn start(input: &Named, choice: Choice, is_untimed: bool) -> Result<Self, Error> {
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(input.timeout))?;
         let name = if input.pipe.is_some() { "pipe:0" } else { input.name };
@@ -39,7 +33,7 @@ impl Copied {
         command::add_tracks(&mut command, choice, SHORT_SOUND);
         command.args(["-c:v", "copy"]).args(TIMING.iter().filter(|_| is_untimed));
         command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string()]);
-        add_output(&mut command, sorting);
+        add_output(&mut command);
         command.stdout(OwnedFd::from(theirs));
         let process = Process::of_named(command, name, input.pipe.as_ref(), input.options, |_| ())?;
         Ok(Self { process, socket, reach: PacketReach::new(Container::MpegTs) })

@@ -58,7 +58,7 @@ impl Read for Encoded {
 
 /// Encodes all that a decoder gives.
 fn encode(mut decoder: Decoder, output: &UnixStream, sorting: Duration) -> Result<(), Error> {
-    let mut encoder = Encoder::start(decoder.streams, output, sorting)?;
+    let mut encoder = Encoder::start(decoder.streams, output)?;
     let (mut spare, mut sound_end_s) = (None, None);
     let ending = loop {
         let written = match decoder.next(|| spare.take()) {
@@ -66,7 +66,7 @@ fn encode(mut decoder: Decoder, output: &UnixStream, sorting: Duration) -> Resul
                 if picture.size() != encoder.size {
                     encoder.finish()?;
                     let streams = Streams { size: picture.size(), ..decoder.streams };
-                    encoder = Encoder::start(streams, output, sorting)?;
+                    encoder = Encoder::start(streams, output)?;
                     // ffmpeg writes nothing until it has had some sound.
                     let stopped_s = time_s - STOPPED_S - sorting.as_secs_f64();
                     if let Some(end_s) = sound_end_s.filter(|&it| it < stopped_s) {
@@ -96,7 +96,7 @@ struct Encoder {
 }
 
 impl Encoder {
-    fn start(streams: Streams, output: &UnixStream, sorting: Duration) -> Result<Self, Error> {
+    fn start(streams: Streams, output: &UnixStream) -> Result<Self, Error> {
         let Streams { size, fps, has_sound, .. } = streams;
         let mut command = Ffmpeg::command();
         command.args(INPUT.split_whitespace()).args(ENCODING.split_whitespace());
@@ -104,7 +104,7 @@ impl Encoder {
             // H.264 has odd sizes only where each pixel has a colour of its own.
             command.args(["-pix_fmt", "yuv444p"]);
         }
-        add_output(&mut command, sorting);
+        add_output(&mut command);
         command.stdin(Stdio::piped()).stdout(OwnedFd::from(output.try_clone()?));
         let mut ffmpeg = Ffmpeg::spawn(&mut command)?;
         let mut input = ffmpeg.take_stdin().expect("it is piped");

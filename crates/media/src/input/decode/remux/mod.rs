@@ -29,23 +29,31 @@ const UNTIMED: [&str; 3] = ["h264", "hevc", "avi"];
 /// Those of the containers that have seconds of one track, and then the same seconds of the other.
 const COARSELY_INTERLEAVED: [&str; 2] = ["mov", "ogg"];
 
+/// An input as MPEG-TS.
+pub struct Remuxed {
+    pub bytes: Box<dyn Read + Send>,
+    /// How long a packet should wait for the other track, which may be so far behind.
+    pub sorting: Duration,
+}
+
 impl Named<'_> {
     /// All of it as MPEG-TS, given that it has been `opened`.
-    pub fn remux(&self, opened: (Process, Decoder)) -> Result<Box<dyn Read + Send>, Error> {
+    pub fn remux(&self, opened: (Process, Decoder)) -> Result<Remuxed, Error> {
         let decoder = &opened.1;
         let is_coarse = decoder.tracks.is_container_among(&COARSELY_INTERLEAVED);
         // Sound that has stopped is awaited too, which must not be taken for a stall.
         let sorting = if is_coarse { self.timeout / 2 } else { Duration::ZERO };
+        let remuxed = |bytes: Box<dyn Read + Send>| Remuxed { bytes, sorting };
         let Some(picture) = self.copyable_picture(decoder) else {
-            return Ok(Box::new(Encoded::start(opened, sorting)?));
+            return Ok(remuxed(Box::new(Encoded::start(opened, sorting)?)));
         };
         let (choice, optics) = (decoder.choice, decoder.converter.optics);
         let is_untimed = decoder.tracks.is_container_among(&UNTIMED);
         drop(opened);
         if !has_plain_colours(&picture) && !self.states_its_colours(&picture)? {
-            return Ok(Box::new(Encoded::start(self.decode(optics)?, sorting)?));
+            return Ok(remuxed(Box::new(Encoded::start(self.decode(optics)?, sorting)?)));
         }
-        Ok(Box::new(Copied::start(self, choice, is_untimed, sorting)?))
+        Ok(remuxed(Box::new(Copied::start(self, choice, is_untimed)?)))
     }
 
     /// What is said of its first picture. None if it cannot be copied, whatever its colours are.

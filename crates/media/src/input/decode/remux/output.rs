@@ -1,7 +1,6 @@
 //! The MPEG-TS that ffmpeg writes, whether it copies or encodes.
 
 use std::process::Command;
-use std::time::Duration;
 
 use crate::ffmpeg::Ffmpeg;
 
@@ -11,11 +10,10 @@ const SOUND: &str = "-c:a s302m -strict:a -2 -sample_fmt s16 -ac 2 -ar 48000";
 const MUXING: &str = "-muxdelay 0 -flush_packets 1 -pes_payload_size 0 \
     -mpegts_flags initial_discontinuity -f mpegts pipe:1";
 
-/// Has ffmpeg write MPEG-TS, in which a packet waits for the other track for up to the time of `sorting`.
-pub fn add_output(command: &mut Command, sorting: Duration) {
+/// Has ffmpeg write MPEG-TS, in which no packet waits for the other track.
+pub fn add_output(command: &mut Command) {
     command.args([Ffmpeg::fps_mode(), "passthrough"]).args(SOUND.split_whitespace());
     // ffmpeg would take 0 for no limit.
-    let sorting_us = sorting.as_micros().clamp(1, i32::MAX as u128);
-    command.args(["-max_interleave_delta", &sorting_us.to_string()]);
+    command.args(["-max_interleave_delta", "1"]);
     command.args(MUXING.split_whitespace());
 }

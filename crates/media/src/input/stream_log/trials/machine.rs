@@ -141,6 +141,7 @@ impl Machine {
                 Entry::Opening(_)
                 | Entry::OpeningBytes(_)
                 | Entry::Opened
+                | Entry::Held(_)
                 | Entry::Skipped
                 | Entry::Voice(_)
                 | Entry::VoiceKept => unreachable!(),
