@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
+use panorelay_proto::note::FRAMES;
 use panorelay_proto::recording::{FrameSet, Key, Manifest};
 use serde::Serialize;
 
@@ -118,6 +119,33 @@ impl Listing {
     fn knows_end(&self, Copies { manifest, is_in_catalog, .. }: &Copies) -> bool {
         let is_retired = self.has_read_catalog && manifest.rank.is_some();
         let is_final = manifest.is_closed() && (!manifest.is_end_presumed() || is_retired);
-        (*is_in_catalog || is_final) && !manifest.is_end_doubted()
+        // A version of a note has no more frames than these, whether or not its writer has lived to end it.
+        let is_whole_note =
+            manifest.call.is_notebook() && manifest.saved.covers(&(0..FRAMES).into());
+        is_whole_note || (*is_in_catalog || is_final) && !manifest.is_end_doubted()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::note::note_take;
+    use panorelay_proto::unit::TakeId;
+
+    use super::*;
+
+    #[test]
+    fn a_note_is_whole_without_the_catalog_although_its_writer_has_not_ended_it() {
+        let is_whole = |call: &str, frames| {
+            let saved = FrameSet::from(0..frames);
+            let take = Manifest::new(call.parse().unwrap(), note_take(TakeId(5)));
+            let mut listing = Listing::default();
+            listing
+                .add_from_archive([Manifest { saved: saved.clone(), ..take }], Default::default());
+            listing
+                .account(listing.takes.values().next().unwrap(), saved.clone(), &saved)
+                .is_whole()
+        };
+        assert!(is_whole("hall@notes", FRAMES));
+        assert!(!is_whole("hall@notes", FRAMES - 1) && !is_whole("hall", FRAMES));
     }
 }
