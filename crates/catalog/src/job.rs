@@ -130,6 +130,7 @@ impl Job {
             return false;
         };
         !commit.manifest.is_closed()
+            && !commit.progress.saved.is_empty()
             && commit.manifest.stalls.revision() <= attachment.stalls
             && commit.progress.copies.iter().all(|(holder, _)| attachment.holders.contains(&holder))
     }

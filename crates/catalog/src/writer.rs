@@ -429,7 +429,9 @@ impl Writer {
             && !record.deleted
         {
             let ended = commit.manifest.ended.filter(|_| record.has_end_of(&commit.manifest));
-            let frames = commit.progress.saved.clone();
+            // A camera that can prove nothing is told what the record has.
+            let is_empty = commit.progress.saved.is_empty();
+            let frames = if is_empty { &record.progress } else { &commit.progress }.saved.clone();
             out.events.push(Event::Saved { key: key.clone(), frames, ended });
         }
         self.settle(now, settled, out);

@@ -114,7 +114,15 @@ impl Camera<'_> {
         if held.len() > HeldTwice::MAX_PER_COMMIT {
             return Err(misbehaved("that commit has too many parts"));
         }
-        held.iter_mut().for_each(|part| part.frames = part.proven(keys, &self.key));
+        let mut unproven = FrameSet::default();
+        for part in &mut held {
+            let proven = part.proven(keys, &self.key);
+            unproven.add(&part.frames.without(&proven));
+            part.frames = proven;
+        }
+        if let Some(session) = self.session() {
+            session.confirmation.unproven = unproven.first();
+        }
         self.confirm(held);
         Ok(())
     }

@@ -10,6 +10,8 @@ use crate::params::params;
 pub(crate) struct Confirmation {
     /// The frames that the camera waits for, as far as their receipts prove them.
     pub held: Vec<HeldTwice>,
+    /// The first that they do not prove, as after a change of the cluster's key. The catalog may have it already.
+    pub unproven: Option<Frame>,
     /// Whether the camera waits for the take's end to be entered.
     pub awaits_end: bool,
     /// The end that the camera will give the take once its frames are confirmed.
@@ -38,7 +40,7 @@ impl Confirmation {
     /// Call it whenever the camera has asked.
     pub fn is_due(&mut self, now: Time, is_ingest: bool) -> bool {
         let first = self.held.iter().filter_map(|part| part.frames.first()).min();
-        let first = first.or(self.awaits_end.then_some(Frame::MAX));
+        let first = first.or(self.unproven).or(self.awaits_end.then_some(Frame::MAX));
         self.oldest =
             first.map(|first| self.oldest.filter(|it| it.0 == first).unwrap_or((first, now)));
         self.oldest.is_some_and(|(_, since)| !is_ingest || now - since >= params().commit_takeover)
@@ -46,6 +48,7 @@ impl Confirmation {
 
     pub fn on_saved(&mut self, frames: &FrameSet) {
         self.has_record = true;
+        self.unproven.take_if(|first| frames.contains(*first));
         self.held.retain(|part| !frames.covers(&part.frames));
     }
 }
