@@ -21,7 +21,7 @@ pub use self::import::{SpooledTake, date_fetched, spool_fetched};
 pub use self::notes::{FetchedNote, spool_note};
 pub use self::publisher::{Publisher, RENUMBER_STEP};
 pub use self::report::{Progress, Report};
-pub use self::spool::{Destination, Spool, encode_backlogs};
+pub use self::spool::{Destination, Scratch, Spool, encode_backlogs};
 pub use self::tally::Refused;
 
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.

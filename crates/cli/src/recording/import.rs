@@ -10,8 +10,8 @@ use panorelay_proto::recording::{CameraId, Manifest, RecordMode};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{
-    Config, Publisher, Report, Saving, Spool, SpooledTake, Unfinished, date_fetched, new_stream_id,
-    spool_fetched,
+    Config, Publisher, Report, Saving, Scratch, Spool, SpooledTake, Unfinished, date_fetched,
+    new_stream_id, spool_fetched,
 };
 use panorelay_reader::{Chains, Finding, Request, Task};
 
@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Outcome {
     let blame = |error| bad_input(format!("{}: {error}", args.file.display()));
     let records = records_by_rank(&args.file).map_err(blame)?;
     let mut records = records.map(|it| it.map_err(blame)).peekable();
-    let scratch = tempfile::Builder::new().prefix("panorelay-import-").tempdir()?;
+    let scratch = Scratch::create()?;
     let folder = scratch.path().to_owned();
     Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
 

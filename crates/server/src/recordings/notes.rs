@@ -10,7 +10,7 @@ use panorelay_proto::note::{Note, NoteId, NotePart};
 use panorelay_proto::recording::{Extent, Key, Manifest, RecordMode, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::TimeDelta;
-use panorelay_publisher::{Config, Publisher, Saving, Spool, spool_note};
+use panorelay_publisher::{Config, Publisher, Saving, Scratch, Spool, spool_note};
 use panorelay_reader::{Finding, Notebook, Request, TakeName, Task};
 
 use super::Recordings;
@@ -94,7 +94,7 @@ impl Recordings {
         manifest: Manifest,
         frames: Vec<RecordedFrame>,
     ) -> io::Result<()> {
-        let scratch = tempfile::Builder::new().prefix("panorelay-note-").tempdir()?;
+        let scratch = Scratch::create()?;
         let spool = Spool::open(scratch.path().into(), u64::MAX).map_err(io::Error::other)?;
         let config = Config {
             entries: self.entries.clone().into(),
