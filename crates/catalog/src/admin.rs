@@ -10,16 +10,18 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_store::{Applied, List, Op, Revision};
+use panorelay_proto::recording::Key;
+use panorelay_store::{Applied, Entry, List, Op, Revision};
 
 pub use self::founding::{Claim, Occupied, Unfit, list_heartbeats, memory_for_another_relay};
 pub use crate::choice::Standing;
 use crate::choice::{self, Choice};
 use crate::doubt;
 pub use crate::doubt::Loss;
-use crate::encoding::encode;
+use crate::encoding::{decode, encode};
 use crate::interface::{CatalogError, Scope};
 use crate::rebuild::Epoch;
+use crate::record::Record;
 use crate::results::Results;
 pub use crate::results::took_effect;
 use crate::roster::{DiskState, Roster};
@@ -145,4 +147,14 @@ impl Overview {
 pub fn any_take(call: &CallName) -> Vec<Op> {
     let scope = Scope::Call(call.clone());
     [keys::TAKES, keys::RETIRED].map(|it| Op::List(List::under(keys::scope(it, &scope), 1))).into()
+}
+
+/// The keys of which one has a take's record.
+pub fn record_keys(take: &Key) -> Vec<String> {
+    [keys::TAKES, keys::RETIRED].map(|prefix| keys::take(prefix, take)).into()
+}
+
+/// The region in which the take with this record began.
+pub fn region_of(record: &Entry) -> Option<String> {
+    decode::<Record>(&record.value).map(|it| it.region)
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
+use crate::member::RelayId;
 use crate::recording::{Manifest, RecordedFrame, StreamId};
 use crate::sphere::{Layout, Projection};
 use crate::take::Take;
@@ -77,6 +78,21 @@ pub struct Author {
     pub viewer: Option<String>,
     /// A hash of what proves that someone is this author. Without it, only the call's owner may change the note.
     pub key: Option<String>,
+}
+
+/// How far a relay knows a call's take to have come. A note on the present moment is pinned there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Present {
+    /// The take.
+    pub take: TakeId,
+    /// Whether it is recorded, and its camera has not finished it.
+    pub is_being_recorded: bool,
+    /// The relays that its camera sends to.
+    pub homes: Vec<RelayId>,
+    /// If this is one of them: the newest frame, in seconds from the take's start.
+    pub at_s: Option<f64>,
+    /// Whether frames are arriving.
+    pub is_live: bool,
 }
 
 /// What every version declares, if it is pinned to the take of this number.

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use panorelay_proto::cache::Cache;
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::note::Present;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::Rate;
+use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
@@ -76,6 +78,21 @@ impl Shard {
             draining: self.state.is_draining(),
             counters: self.state.counters.clone(),
         }
+    }
+
+    /// What a call's router on this shard knows of its take. It does not look for the call.
+    pub fn present(&self, now: Time, call: &CallName) -> Option<Present> {
+        let call = &self.calls.routers.get(call)?.call;
+        let homes = call.homes.as_ref()?;
+        let is_current = |it: &&Cache| call.home_since.is_some() && it.take().id == homes.take.id;
+        let newest = call.cache.as_ref().filter(is_current).and_then(Cache::newest);
+        Some(Present {
+            take: homes.take.id,
+            is_being_recorded: homes.record.is_on() && !homes.ended,
+            homes: homes.relays().collect(),
+            at_s: newest.map(|frame| f64::from(frame) / homes.take.fps),
+            is_live: call.is_live(now),
+        })
     }
 
     fn call_status(&self, call: &CallName) -> CallStatus {

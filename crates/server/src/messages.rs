@@ -63,7 +63,7 @@ pub async fn gather(cluster: &Cluster, call: &CallName) -> Gathered {
 
 /// The relays by which the call is found in each region, as if none were down. They would know of homes that no other
 /// relay has met.
-fn directory(call: &CallName, members: &[Member]) -> BTreeSet<RelayId> {
+pub fn directory(call: &CallName, members: &[Member]) -> BTreeSet<RelayId> {
     let usual = members.iter().map(|it| it.capacity).fold(Rate::ZERO, Rate::max);
     let working = |it: &Member| {
         let capacity = if it.is_gone() { usual } else { it.capacity };

@@ -2,6 +2,7 @@
 
 mod imports;
 mod links;
+mod moments;
 mod restores;
 mod seats;
 

@@ -11,9 +11,11 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
+use panorelay_proto::placement::router_shard;
 use panorelay_proto::post::{OwnerAnswer, PostRefusal};
 use panorelay_proto::room::{Order, ParticipantId, Ruling};
 use serde::Deserialize;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::operator::Stopping;
@@ -42,6 +44,7 @@ pub(super) fn routes() -> Router<Arc<Control>> {
     Router::new()
         .route("/calls/{call}", get(obey))
         .route("/calls/{call}/has-camera", get(has_camera))
+        .route("/calls/{call}/present", get(present))
         .route("/calls/{call}/posts", post(pass_post))
         .route("/calls/{call}/seats", get(list_seats))
         .route("/calls/{call}/seats/{seat}/{ruling}", post(rule))
@@ -83,6 +86,21 @@ async fn has_camera(
         sleep(ASK_EVERY).await;
     }
     Ok(Json(relay.knows_take(&call).await?).into_response())
+}
+
+/// How far the call's take has come, or null.
+async fn present(
+    State(relay): State<Arc<Control>>,
+    Path(call): Path<CallName>,
+    headers: HeaderMap,
+) -> Result<Response, Stopping> {
+    if let Some(refusal) = refusal(&relay, &call, &headers) {
+        return Ok(refusal);
+    }
+    let (answer, answered) = oneshot::channel();
+    relay.shards[router_shard(&call, &relay.member())]
+        .act(move |now, shard, _| _ = answer.send(shard.present(now, &call)))?;
+    Ok(Json(answered.await.map_err(|_| panorelay_transport::runner::Stopped)?).into_response())
 }
 
 /// Sends the post in the body, or gives all posts if that is null.

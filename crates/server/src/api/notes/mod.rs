@@ -4,6 +4,8 @@ mod asker;
 mod claim;
 mod links;
 mod news;
+mod present;
+mod region;
 mod shown;
 mod table;
 mod writing;

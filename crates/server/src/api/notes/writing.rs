@@ -22,8 +22,10 @@ use super::asker::{Asker, AskerHeaders};
 use super::claim::{Claim, overtaken};
 use super::news::{announce, announce_deletion};
 use super::shown::{Found, Shown, place_of};
+use super::{present, region};
 use crate::api::answer::{Answer, Failure, check_range, conflict, forbidden, invalid, not_found};
 use crate::api::owner::{IdempotencyKey, Named};
+use crate::recordings::Recordings;
 
 /// The most notes that a call has at a time. Each request lists them all.
 const MAX_NOTES: usize = 2000;
@@ -135,7 +137,7 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
     let made_ms = asker.site.keys.now().ms();
     let (take, at_s) = match (take, at_s) {
         (Some(take), Some(at_s)) => (TakeId(take), at_s),
-        (None, None) => present(&asker, &book, made_ms)?,
+        (None, None) => present::moment(&asker, &book, made_ms).await?,
         _ => return Err(invalid("give both take and at_s, or neither")),
     };
     let ago_ms = (ago_s.unwrap_or(0.0) * 1000.0) as u64;
@@ -166,23 +168,9 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
         return Err(conflict(format!("a call can have {MAX_NOTES} notes: delete some")));
     }
     check_pace(&book, made_ms)?;
-    save(&asker, (id, 1, take), note, pictures).await?;
+    let saver = region::saver(&asker, &book, take).await?;
+    save(&asker, saver, (id, 1, take), note, pictures).await?;
     Ok((StatusCode::CREATED, Json(confirm(&asker, id).await?)))
-}
-
-/// The live take, and how far it has come: to its last saved frame, or else by its number, which is a date.
-fn present(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)> {
-    let open = book.takes.iter().filter(|(_, it)| !it.manifest.is_closed());
-    let take = match &asker.rights.seat {
-        Some(seat) => Some(seat.take),
-        None => open.max_by_key(|(_, it)| it.rank).map(|(&take, _)| take),
-    };
-    let take = take.ok_or(conflict("nothing is being recorded: give take and at_s"))?;
-    let at_s = match book.takes.get(&take).map(|it| &it.manifest) {
-        Some(it) => f64::from(it.saved.end().saturating_sub(1)) / it.take.fps,
-        None => now_ms.saturating_sub(take.0) as f64 / 1000.0,
-    };
-    Ok((take, at_s))
 }
 
 /// Changes a note's text or its photograph.
@@ -277,9 +265,10 @@ impl CheckedChange {
         check_pace(book, changed_ms)?;
         let note = Note { changed_ms, has_photo: photo.is_some(), ..note };
         let pictures = [asker.picture(&found, NotePart::Snapshot).await?, photo];
-        reserve(asker, (found.id, number, take), note.clone()).await?;
+        let saver = region::saver(asker, book, take).await?;
+        reserve(asker, saver.clone(), (found.id, number, take), note.clone()).await?;
         claim.renew().await?;
-        save(asker, (found.id, number, take), note, pictures).await?;
+        save(asker, saver, (found.id, number, take), note, pictures).await?;
         let shown = confirm(asker, found.id).await?;
         if (shown.version, shown.changed_ms) != (number, changed_ms) {
             return Err(overtaken().into());
@@ -322,10 +311,11 @@ fn check_pace(book: &Notebook, now_ms: u64) -> Answer<()> {
 /// Saves a reservation of a version's number, and fails if another change has come as far.
 async fn reserve(
     asker: &Asker,
+    recordings: Recordings,
     (id, number, take): (NoteId, u64, TakeId),
     note: Note,
 ) -> Answer<()> {
-    let (recordings, call) = (asker.site.cluster.as_camera(), asker.call.clone());
+    let call = asker.call.clone();
     asker
         .site
         .notes
@@ -336,11 +326,12 @@ async fn reserve(
 
 async fn save(
     asker: &Asker,
+    recordings: Recordings,
     (id, version, take): (NoteId, u64, TakeId),
     note: Note,
     pictures: [Option<Bytes>; 2],
 ) -> Answer<()> {
-    let (recordings, call) = (asker.site.cluster.as_camera(), asker.call.clone());
+    let call = asker.call.clone();
     let save = move || recordings.save_note((&call, take), (id, version), (&note, pictures));
     Ok(asker.site.notes.run(save).await?)
 }
