@@ -1,6 +1,6 @@
 # A new key strands a saved take in the spool
 
-**Found by.** an independent test of the operator's tools (admin-8). It is open.
+**Found by.** an independent test of the operator's tools (admin-8).
 
 **Hang, and a wrong answer. One ordinary fault, and then the guide's procedure. P200, and publishing.md on exit 3: "Nothing needs doing".**
 
@@ -12,6 +12,6 @@ It repeated in 4 runs of 4, one of them with the guide's three steps (`--steps`)
 **Cause.** The spool keeps only receipts for those frames, and they are sealed by the old key (`proto/src/recording/receipt.rs:109`). They are renewed only by the same disk, while it holds the frames (`client/src/camera/uploader/receipts.rs:58`, `recorder/src/inbound/reports.rs:59`).
 By the code it is the same without an archive, if the camera's next homes are other relays.
 
-**An untried fix.** Have a home tell a camera which frames the catalog already has, whatever its receipts.
+**Fix.** A home commits even if the receipts prove nothing, and the camera is then told which frames the take's record has. Frames that the catalog lacks stay unconfirmed, as they must.
 
-**Test.** `known_issue_a_new_key_strands_a_saved_take_in_the_spool`, which is expected to fail.
+**Test.** `a_camera_whose_receipts_have_lapsed_hears_what_the_catalog_has`.

@@ -1,6 +1,6 @@
 # A note is kept in another region than its recording
 
-**Found by.** an independent test of far regions and power cuts (regions-6). It is open.
+**Found by.** an independent test of far regions and power cuts (regions-6).
 
 **Data leaves its region in plain use. With one fault, reads fail aloud.** P168, P302, P84.
 
@@ -10,6 +10,8 @@ It repeated 2 times of 2. In the control both notes were posted in the call's re
 
 **Cause.** `crates/server/src/cluster.rs:66` and `:188`: a note is published through the first three members of the relay that took the request, whatever region the recording's record names.
 
-**An untried fix.** Enter by the relays of the take's region.
+**Fix.** A note enters by the relays of the region that its take's record names. For a take that is not recorded, that is the region of its other notes, or else of the call's homes. If that region has no relay left, the note is saved where it was posted.
 
-**Test.** `known_issue_a_note_is_kept_in_another_region_than_its_recording`, which is expected to fail.
+**Cost.** In a cluster of several regions a note takes one more read of the catalog, and is refused with 503 while its region is cut off and not yet known to be down.
+
+**Test.** `a_note_is_saved_in_the_region_of_its_recording`.

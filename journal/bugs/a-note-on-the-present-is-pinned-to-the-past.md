@@ -1,6 +1,6 @@
 # A note "on the present moment" is pinned far in the past
 
-**Found by.** an independent test of far regions and power cuts (regions-3). It is open.
+**Found by.** an independent test of far regions and power cuts (regions-3).
 
 **A confirmed wrong answer, for good. Plain use** (`--thin`), **or one fault** (the camera's region is cut off from etcd). P317, P304.
 
@@ -10,6 +10,8 @@ It repeated 2 times of 2 with the cut, and in all 7 runs with `--thin` that coul
 
 **Cause.** `crates/server/src/api/notes/writing.rs:183` takes the last *confirmed* frame for the present.
 
-**An untried fix.** Ask the call's home for its newest frame, or go by the clock as the next line does whenever that is well ahead.
+**Fix.** The API asks the call's homes for their newest frame. Going by the clock would pin a note beyond the last frame while the camera is away, and so on a picture that is filmed later.
 
-**Test.** `known_issue_a_note_on_the_present_is_pinned_to_the_past`, which is expected to fail.
+**Cost.** Such a note takes a request to a few relays. It is refused with 503 if none has frames and two are silent.
+
+**Test.** `a_note_on_the_present_is_pinned_to_the_newest_frame_however_little_is_saved`.

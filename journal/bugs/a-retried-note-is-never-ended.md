@@ -1,13 +1,13 @@
 # A finished recording can never be read from the archive alone
 
-**Found by.** an independent test of a whole cluster's record (record-8). It is open.
+**Found by.** an independent test of a whole cluster's record (record-8).
 
 **How it showed.** A finished recording can never be read from the archive alone.
 
 **What it takes.** A relay was killed under a note, which was then sent again.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/server/src/api/notes/writing.rs:133`, `crates/cli/src/recording/notes.rs:42`.
+**Cause.** A retry confirms any version whose three frames are saved, although its writer has died before ending the take. Without the catalog, a take that its camera has not ended may have more frames, so the read failed.
 
-**Fix.** None has been tried.
+**Fix.** A version has no more than three frames, so it is whole once those are saved. That also mends the notes that are stored so already.
 
-**Test.** `known_issue_a_retried_note_is_never_ended`, which is expected to fail.
+**Test.** `a_note_is_whole_without_the_catalog_although_its_writer_has_not_ended_it`.
