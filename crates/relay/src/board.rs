@@ -142,6 +142,10 @@ impl Board {
         self.last.retain(|_, (_, at_ms)| *at_ms >= long_ago_ms);
     }
 
+    pub fn forget_notes(&mut self) {
+        self.keep_only(|it| it.note_id().is_none());
+    }
+
     fn keep_only(&mut self, is_kept: impl Fn(&Encoded) -> bool) {
         self.posts.retain(|(_, it)| is_kept(it));
         self.bytes = self.posts().map(|it| it.bytes()).sum();

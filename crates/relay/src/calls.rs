@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::context::Context;
 use super::meter::{CameraReading, Pauses};
 use crate::params::room::params;
-use crate::router::{CallRouter, Memory};
+use crate::router::{CallRouter, Memory, Shelf};
 use crate::timers::Timers;
 
 pub(super) struct Calls {
@@ -27,6 +27,7 @@ pub(super) struct Calls {
     pub timers: Timers<CallName>,
     /// A camera that restarts in an empty call must find it as it was.
     remembered: FxHashMap<CallName, Remembered>,
+    pub shelf: Shelf,
     authority: Arc<dyn Authority>,
 }
 
@@ -78,8 +79,17 @@ fn camera_reading(
 
 impl Calls {
     pub fn new(authority: Arc<dyn Authority>) -> Self {
-        let (routers, calls, remembered, pauses) = Default::default();
-        Self { routers, calls, dropped: None, timers: Timers::new(), remembered, pauses, authority }
+        let (routers, calls, remembered, pauses, shelf) = Default::default();
+        Self {
+            routers,
+            calls,
+            dropped: None,
+            timers: Timers::new(),
+            remembered,
+            pauses,
+            shelf,
+            authority,
+        }
     }
 
     /// Acts on a call's router, making one if need be.
@@ -92,7 +102,7 @@ impl Calls {
         let router = self.routers.entry(call.clone()).or_insert_with(|| {
             let (remembered, date) = (self.remembered.remove(call), self.authority.now());
             let memory = remembered.and_then(|mut it| it.age(now, Some(date)).then_some(it.memory));
-            CallRouter::new(now, call.clone(), memory.unwrap_or_default())
+            self.shelf.furnish(CallRouter::new(now, call.clone(), memory.unwrap_or_default()))
         });
         let outcome = act(router);
         let deadline = router.deadline();
@@ -169,7 +179,9 @@ impl Calls {
         });
         with_hosts.iter().for_each(|call| self.with(now, call, |_| {}));
         let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
-        for (call, router) in idle {
+        self.shelf.forget_old(now);
+        for (call, mut router) in idle {
+            self.shelf.put(&mut router);
             if let Some(dropped) = &mut self.dropped {
                 dropped.extend(camera_reading(&call, &router, |_| false));
             }

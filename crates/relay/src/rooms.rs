@@ -100,7 +100,8 @@ impl Shard {
 
     /// The messages that a call's router on this shard has. It does not look for the call.
     pub fn kept_messages(&self, call: &CallName) -> KeptMessages {
-        self.calls.routers.get(call).map(|router| router.kept_messages()).unwrap_or_default()
+        let kept = self.calls.routers.get(call).map(|router| router.kept_messages());
+        kept.or_else(|| self.calls.shelf.kept_messages(call)).unwrap_or_default()
     }
 
     /// Whether a call's router on this shard has heard of a camera. It looks for one after an [order](Self::order).

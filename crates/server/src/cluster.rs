@@ -98,15 +98,22 @@ impl Cluster {
     pub(crate) async fn post(
         &self,
         name: &CallName,
-        written: Option<(Option<&str>, Content)>,
+        written: Option<(&str, Content)>,
     ) -> io::Result<Result<Vec<Post>, PostRefusal>> {
-        let unnamed = || fastrand::u128(..).to_string();
-        let mut written = written.map(|(request, content)| {
-            (turn_of(&request.map_or_else(unnamed, Into::into)), content)
-        });
+        self.post_through(&self.entries(), name, written).await
+    }
+
+    /// The same, for which it first asks these relays.
+    pub(crate) async fn post_through(
+        &self,
+        entries: &[Member],
+        name: &CallName,
+        written: Option<(&str, Content)>,
+    ) -> io::Result<Result<Vec<Post>, PostRefusal>> {
+        let mut written = written.map(|(request, content)| (turn_of(request), content));
         let deadline = Instant::now() + ORDER_TIMEOUT;
         loop {
-            match self.try_post(name, &mut written).await {
+            match self.try_post(entries, name, &mut written).await {
                 Err(_) if Instant::now() < deadline => tokio::time::sleep(POST_PAUSE).await,
                 answer => return answer,
             }
@@ -115,11 +122,12 @@ impl Cluster {
 
     async fn try_post(
         &self,
+        entries: &[Member],
         name: &CallName,
         written: &mut Option<(Turn, Content)>,
     ) -> io::Result<Result<Vec<Post>, PostRefusal>> {
         let (client, path) = (self.client(ORDER_TIMEOUT), format!("/calls/{name}/posts"));
-        let (mut errors, mut relays) = (Vec::new(), VecDeque::from(self.entries()));
+        let (mut errors, mut relays) = (Vec::new(), VecDeque::from(entries.to_vec()));
         for _ in 0..2 * ENTRIES {
             let Some(member) = relays.pop_front() else { break };
             let body = serde_json::to_string(&written)?;

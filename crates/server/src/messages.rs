@@ -1,16 +1,17 @@
-//! Gathers a call's messages from all relays.
+//! Gathers a call's messages from all relays, and asks those before it calls a call not live.
 //!
 //! A message is confirmed once any two relays have it. After a partition or a move of the call, those need not include
 //! its first home. One of the two is a home or a forwarder, which other relays have met. So a list is whole if at most one
 //! relay is silent, or if none that is has had a part in the call.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use futures_util::{StreamExt, stream};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement::rank_from;
-use panorelay_proto::post::{KeptMessages, Post};
+use panorelay_proto::post::{Content, KeptMessages, Post, PostRefusal};
 use panorelay_proto::units::Rate;
 
 use crate::cluster::Cluster;
@@ -27,23 +28,71 @@ pub struct Gathered {
     pub may_be_short: bool,
 }
 
+/// What all relays say of a call.
+struct Survey {
+    /// Those that answer, by the digests of their messages.
+    kinds: BTreeMap<u64, Vec<Member>>,
+    /// Those of them that have had a part in it, by their own word and another's.
+    involved: Vec<Member>,
+    /// Whether silent relays could hide a message, or both homes.
+    may_hide: bool,
+}
+
+async fn survey(cluster: &Cluster, call: &CallName) -> Survey {
+    let path = &format!("/calls/{call}/messages/digest");
+    let mut members = (cluster.members)();
+    members.retain(|it| !it.has_drained);
+    let directory = directory(call, &members);
+    let ask = |member: Member| async move {
+        (cluster.get::<(u64, BTreeSet<RelayId>)>(&member, path).await.ok(), member)
+    };
+    let answers: Vec<_> = stream::iter(members).map(ask).buffered(AT_ONCE).collect().await;
+    let (mut kinds, mut met) = (BTreeMap::<_, Vec<Member>>::new(), BTreeSet::new());
+    let (mut involved, mut silent) = (Vec::new(), Vec::new());
+    for (answer, member) in answers {
+        let Some((digest, others)) = answer else {
+            silent.push(member.id);
+            continue;
+        };
+        involved.extend((!others.is_empty()).then(|| member.clone()));
+        met.extend(others);
+        kinds.entry(digest).or_default().push(member);
+    }
+    involved.retain(|it| met.contains(&it.id));
+    let had_part = |relay| met.contains(relay) || directory.contains(relay);
+    let may_hide =
+        !(cluster.knows_members)() || silent.len() >= HOLDERS && silent.iter().any(had_part);
+    Survey { kinds, involved, may_hide }
+}
+
+/// As [`Cluster::post`]. A relay that cannot find a call's homes takes it for not live, so others must agree with that.
+pub async fn post(
+    cluster: &Cluster,
+    call: &CallName,
+    written: Option<(&str, Content)>,
+) -> io::Result<Result<Vec<Post>, PostRefusal>> {
+    let is_not_live = |answer: &Result<_, _>| matches!(answer, Err(PostRefusal::NotLive));
+    let answer = cluster.post(call, written.clone()).await?;
+    if !is_not_live(&answer) {
+        return Ok(answer);
+    }
+    let Survey { involved, may_hide, .. } = survey(cluster, call).await;
+    for relay in involved.chunks(1).take(DIRECTORY_WIDTH) {
+        let answer = cluster.post_through(relay, call, written.clone()).await?;
+        if !is_not_live(&answer) {
+            return Ok(answer);
+        }
+    }
+    if may_hide {
+        return Err(io::Error::other("relays that do not answer may have the call"));
+    }
+    Ok(answer)
+}
+
 /// Most relays have the same messages or none, so only one of each kind is asked for them.
 pub async fn gather(cluster: &Cluster, call: &CallName) -> Gathered {
     let path = &format!("/calls/{call}/messages");
-    let mut members = (cluster.members)();
-    members.retain(|it| !it.has_drained);
-    let mut involved = directory(call, &members);
-    let ask = |member: Member| async move {
-        let path = format!("{path}/digest");
-        (cluster.get::<(u64, BTreeSet<RelayId>)>(&member, &path).await.ok().unzip(), member)
-    };
-    let digests: Vec<_> = stream::iter(members).map(ask).buffered(AT_ONCE).collect().await;
-    let mut kinds = BTreeMap::<_, Vec<Member>>::new();
-    for ((digest, met), member) in digests {
-        involved.extend(met.into_iter().flatten());
-        kinds.entry(digest).or_default().push(member);
-    }
-    let silent = kinds.remove(&None).unwrap_or_default();
+    let Survey { kinds, may_hide, .. } = survey(cluster, call).await;
     let read = |relays: Vec<Member>| async move {
         for relay in relays.iter().take(HOLDERS) {
             if let Ok(kept) = cluster.get::<KeptMessages>(relay, path).await {
@@ -54,9 +103,7 @@ pub async fn gather(cluster: &Cluster, call: &CallName) -> Gathered {
     };
     let answers: Vec<_> =
         stream::iter(kinds.into_values()).map(read).buffered(AT_ONCE).collect().await;
-    let may_be_short = !(cluster.knows_members)()
-        || answers.iter().any(Result::is_err)
-        || silent.len() >= HOLDERS && silent.iter().any(|it| involved.contains(&it.id));
+    let may_be_short = may_hide || answers.iter().any(Result::is_err);
     let messages = merge(answers.into_iter().flatten().collect());
     Gathered { messages, may_be_short }
 }
@@ -103,7 +150,7 @@ mod tests {
     use panorelay_node::keys::Keys;
     use panorelay_node::tls::{Identity, Trust};
     use panorelay_proto::member::Web;
-    use panorelay_proto::post::{Content, Draft, Readers};
+    use panorelay_proto::post::{Draft, OwnerAnswer, Readers};
     use panorelay_proto::room::{ParticipantId, Turn};
 
     use super::*;
@@ -124,6 +171,14 @@ mod tests {
 
     /// A relay that has these, or one whose answers are errors.
     async fn relay(id: u32, kept: Option<KeptMessages>) -> Member {
+        relay_that_answers(id, kept, OwnerAnswer::Refused(PostRefusal::NotLive)).await
+    }
+
+    async fn relay_that_answers(
+        id: u32,
+        kept: Option<KeptMessages>,
+        to_posts: OwnerAnswer,
+    ) -> Member {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, mut private) = (listener.local_addr().unwrap(), Router::new());
         if let Some(kept) = kept {
@@ -132,7 +187,8 @@ mod tests {
                     "/calls/hall/messages/digest",
                     get(Json((kept.messages.len(), kept.met.clone()))),
                 )
-                .route("/calls/hall/messages", get(Json(kept)));
+                .route("/calls/hall/messages", get(Json(kept)))
+                .route("/calls/hall/posts", axum::routing::post(Json(to_posts)));
         }
         let (routers, patience) =
             (Routers { private, exposed: Router::new() }, Duration::from_secs(60));
@@ -141,15 +197,35 @@ mod tests {
         Member { web, ..Member::new(RelayId(id), address.ip(), vec![1], Rate::mbps(1.0)) }
     }
 
-    async fn gather_from(members: Vec<Member>) -> Gathered {
-        let cluster = Cluster {
+    fn cluster_of(members: Vec<Member>) -> Cluster {
+        Cluster {
             members: Arc::new(move || members.clone()),
             knows_members: Arc::new(|| true),
             trust: Trust::loopback(),
             trust_flags: Vec::new(),
             keys: Keys::parse(&Keys::generate()).unwrap().into(),
-        };
-        gather(&cluster, &"hall".parse().unwrap()).await
+        }
+    }
+
+    async fn gather_from(members: Vec<Member>) -> Gathered {
+        gather(&cluster_of(members), &"hall".parse().unwrap()).await
+    }
+
+    #[tokio::test]
+    async fn one_relay_that_cannot_find_a_call_does_not_decide_that_it_is_not_live() {
+        let empty = || Some(kept(0, &[]));
+        let of_home = Some(KeptMessages { met: [RelayId(3)].into(), ..kept(0, &[]) });
+        let home = relay_that_answers(3, of_home, OwnerAnswer::Posts(Vec::new())).await;
+        let cases = [
+            ([relay(2, None).await, home], Some(Ok(Vec::new()))),
+            ([relay(2, None).await, relay(3, empty()).await], Some(Err(PostRefusal::NotLive))),
+            ([relay(2, None).await, relay(3, None).await], None),
+        ];
+        for (others, answer) in cases {
+            let members = [[relay(0, empty()).await, relay(1, empty()).await], others].concat();
+            let found = post(&cluster_of(members), &"hall".parse().unwrap(), None).await;
+            assert_eq!(found.ok(), answer);
+        }
     }
 
     #[tokio::test]

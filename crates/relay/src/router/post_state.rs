@@ -9,6 +9,7 @@ use panorelay_proto::room::{ParticipantId, Turn};
 use panorelay_proto::units::Time;
 
 use crate::board::{Board, Cursor, Encoded};
+use crate::clock::CallClock;
 use crate::limits::RateLimit;
 use crate::params::posts::params;
 
@@ -20,6 +21,8 @@ pub(super) struct Unconfirmed {
 
 pub(super) struct Posts {
     pub board: Board,
+    /// The clock that has dated them. It outlasts the router's own.
+    pub clock: Option<CallClock>,
     pub cursors: BTreeMap<ConnId, Cursor>,
     pub unconfirmed: BTreeMap<(ParticipantId, Turn), Unconfirmed>,
     /// What viewers have posted at all relays, and what guides and the owner have.
@@ -38,6 +41,7 @@ impl Posts {
         let (board, cursors, unconfirmed, seats) = Default::default();
         Self {
             board,
+            clock: None,
             cursors,
             unconfirmed,
             limits: [limit; 2],

@@ -193,6 +193,7 @@ impl CallRouter {
     }
 
     pub(super) fn tend_posts(&mut self, cx: &mut Context<'_>) {
+        self.posts.clock = self.keeper.clock.or(self.posts.clock);
         if self.posts.board.posts().next().is_some() {
             self.flood_posts(cx);
         }
@@ -212,6 +213,7 @@ impl CallRouter {
     }
 
     fn kept_since_ms(&self, cx: &Context<'_>) -> Option<u64> {
-        Some(kept_since_ms(self.keeper.clock?.ms(cx.now), self.keeper.decisions.run()))
+        let clock = self.keeper.clock.or(self.posts.clock)?;
+        Some(kept_since_ms(clock.ms(cx.now), self.keeper.decisions.run()))
     }
 }

@@ -11,9 +11,10 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 
 use crate::calls::{ingest, running};
+use crate::decisions::stop_camera;
 use crate::locks::not_homes;
 use crate::room::{act, join, room, watched};
-use crate::world::World;
+use crate::world::{World, take};
 
 fn draft(text: &str, to: Readers) -> Draft {
     Draft { text: text.into(), to, asker: None }
@@ -157,20 +158,52 @@ fn the_owner_writes_and_reads_at_the_ingest_and_a_repeat_is_read_once() {
     assert_eq!(read(&world, lea), ["hi", "why?"]);
 }
 
+fn write(world: &mut World, home: RelayId, nth: u32) {
+    let draft = draft(&nth.to_string(), Readers::Everyone);
+    let content = Content::Message { name: "Site".into(), leads: true, draft };
+    let is_confirmed = (0..20).any(|_| {
+        world.run(100);
+        let answer = ask_as_owner(world, home, Some((Turn(nth, 1), content.clone())));
+        matches!(answer, OwnerAnswer::Posts(_))
+    });
+    assert!(is_confirmed, "message {nth}");
+}
+
+#[test]
+fn messages_last_their_ten_minutes_in_a_call_that_is_empty_meanwhile() {
+    let holders = |world: &mut World| {
+        let mut count = 0;
+        for relay in (0..4).map(RelayId) {
+            world.each_shard(relay, |_, shard, _| {
+                count += shard.kept_messages(&"hall".parse().unwrap()).messages.len();
+            });
+        }
+        count
+    };
+    for returns in [true, false] {
+        let mut world = running(4, 1000.0, 0);
+        let home = ingest(&world);
+        write(&mut world, home, 1);
+        stop_camera(&mut world);
+        world.run(300_000);
+        world.keys.date_s.fetch_add(300, std::sync::atomic::Ordering::Relaxed);
+        assert!(holders(&mut world) >= 2, "the message is gone");
+        if returns {
+            world.add_camera(0, take(2));
+            let lea = join(&mut world, "listener", "lea");
+            world.run(5000);
+            assert_eq!(read(&world, lea), ["1"]);
+            stop_camera(&mut world);
+        }
+        world.run(305_000);
+        assert_eq!(holders(&mut world), 0);
+    }
+}
+
 /// The owner writes three messages, and a fourth once a partition has moved the camera to relays that lack those.
 /// Returns the new first home, and a viewer who has come since.
 fn write_across_a_partition() -> (World, RelayId, usize) {
     let mut world = running(4, 1000.0, 0);
-    let write = |world: &mut World, home, nth: u32| {
-        let draft = draft(&nth.to_string(), Readers::Everyone);
-        let content = Content::Message { name: "Site".into(), leads: true, draft };
-        let is_confirmed = (0..20).any(|_| {
-            world.run(100);
-            let answer = ask_as_owner(world, home, Some((Turn(nth, 1), content.clone())));
-            matches!(answer, OwnerAnswer::Posts(_))
-        });
-        assert!(is_confirmed, "message {nth}");
-    };
     let (old, others) = (ingest(&world), not_homes(&world));
     let stays = world.add_viewer(old.0 as usize);
     world.run(2500);

@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure, conflict, invalid};
 use super::owner::{IdempotencyKey, Named, Target};
-use crate::messages::{Gathered, gather};
+use crate::messages::{Gathered, gather, post};
 use crate::site::Site;
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
@@ -115,8 +115,9 @@ async fn send_message(
     let to = if matches!(to, Some(To::Guide)) { Readers::Guide } else { Readers::Everyone };
     let draft = Draft { text, to, asker }.tidy()?;
     let name = plain_name(&name.unwrap_or_default());
-    let written = Some((target.request(), Content::Message { name, leads: true, draft }));
-    let mut sent = target.site.cluster.post(&target.name, written).await??;
+    let request = target.request().map_or_else(|| fastrand::u128(..).to_string(), Into::into);
+    let written = Some((&*request, Content::Message { name, leads: true, draft }));
+    let mut sent = post(&target.site.cluster, &target.name, written).await??;
     let message = sent.pop().and_then(Message::of).ok_or(conflict("it is no message"))?;
     Ok((StatusCode::CREATED, Json(message)))
 }
@@ -136,7 +137,7 @@ async fn list_messages(
     }
     if messages.is_empty() {
         // That fails if the call is not live.
-        site.cluster.post(&name, None).await??;
+        post(&site.cluster, &name, None).await??;
     }
     let recent = messages.into_iter().filter(|it| Some(it.at_ms) >= from_ms);
     Ok(Json(MessageList { messages: recent.filter_map(Message::of).collect() }))

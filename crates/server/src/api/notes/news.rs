@@ -62,6 +62,6 @@ pub fn announce_deletion(asker: &Asker, id: NoteId, take: TakeId) {
 
 /// Whether the call has heard, or is not live with that take.
 async fn tell(site: &Site, call: &CallName, request: &str, news: Content) -> bool {
-    let outcome = site.cluster.post(call, Some((Some(request), news))).await;
+    let outcome = site.cluster.post(call, Some((request, news))).await;
     !matches!(outcome, Err(_) | Ok(Err(PostRefusal::Busy)))
 }
