@@ -74,7 +74,17 @@ fn camera_reading(
     let ended = homes.ended || router.keeper.decisions.is_ended();
     let is_heard = router.call.camera_heard_at().is_some_and(is_recent);
     let uplink = cache.and_then(|it| it.catalog().summary());
-    Some(CameraReading { call: call.clone(), homes, frame, captured, ended, is_heard, uplink })
+    let finished = router.call.finished;
+    Some(CameraReading {
+        call: call.clone(),
+        homes,
+        frame,
+        captured,
+        ended,
+        finished,
+        is_heard,
+        uplink,
+    })
 }
 
 impl Calls {

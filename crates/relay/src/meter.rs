@@ -8,7 +8,7 @@ pub use panorelay_control::usage::{Counts, MAX_CAMERA_WAIT_MS};
 use panorelay_proto::call::CallName;
 use panorelay_proto::call::Homes;
 use panorelay_proto::catalog::UplinkSummary;
-use panorelay_proto::unit::{Frame, Level, Track};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track};
 use panorelay_proto::units::{Time, TimeDelta};
 
 /// A turn that is sharp this soon is in time.
@@ -33,6 +33,8 @@ pub struct CameraReading {
     pub captured: Option<Time>,
     /// Whether the camera has finished, or the call has been ended.
     pub ended: bool,
+    /// The last take whose camera has finished, which may be an earlier one.
+    pub finished: Option<TakeId>,
     /// Whether the camera itself has just been heard here.
     pub is_heard: bool,
     /// How much of the sphere its uplink carries, once that has been measured.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Reason, Refusal};
 
@@ -26,6 +27,8 @@ pub(crate) struct Call {
     pub advanced: Time,
     /// Since when this relay has been a home, if it is one.
     pub home_since: Option<Time>,
+    /// The last take whose camera was seen to finish. The next can follow before anyone has looked.
+    pub finished: Option<TakeId>,
     /// Whether the take may be [served](super::decisions). Until then its units reach no shard.
     pub is_cleared: bool,
     pub(super) sources: BTreeMap<ConnId, Source>,
@@ -45,6 +48,7 @@ impl Call {
             cache,
             advanced: now,
             home_since,
+            finished: None,
             is_cleared: false,
             sources,
             dismissed,

@@ -355,6 +355,7 @@ impl CallRouter {
         }
         self.call.home_since =
             homes.include(cx.shard.id()).then(|| self.call.home_since.unwrap_or(cx.now));
+        self.call.finished = homes.ended.then_some(homes.take.id).or(self.call.finished);
         let homes = self.call.homes.insert(Arc::new(homes)).clone();
         self.call.post(|name| ShardMessage::Homes(name, homes.clone()), cx);
         self.keeper.share_finish(&mut self.call, cx);

@@ -196,7 +196,19 @@ struct Camera {
 impl Cameras {
     fn review(&mut self, readings: Vec<CameraReading>) -> Vec<(CallName, Row)> {
         let (mut earlier, mut rows) = (std::mem::take(&mut self.calls), Vec::new());
-        for CameraReading { call: name, homes, frame, captured, ended, is_heard, .. } in readings {
+        for CameraReading {
+            call: name, homes, frame, captured, ended, finished, is_heard, ..
+        } in readings
+        {
+            // The next camera can begin between two looks.
+            if let Some(take) = finished.filter(|it| *it != homes.take.id)
+                && let Some(before) = earlier.get_mut(&name)
+                && before.newest.unzip().0 == Some(take)
+                && !before.has_ended
+            {
+                rows.push((name.clone(), Row::Ended(take)));
+                *before = Camera::default();
+            }
             let (take, record, Some(frame)) = (homes.take.id, homes.record.is_on(), frame) else {
                 continue;
             };
@@ -269,6 +281,7 @@ mod tests {
             frame: Some(frame),
             captured: Some(Time(frame.into())),
             ended: false,
+            finished: None,
             is_heard: true,
             uplink: None,
         }]
@@ -280,6 +293,20 @@ mod tests {
         [900, 930, 930].into_iter().for_each(|frame| drop(cameras.review(reading(frame))));
         let stills = CameraReading { frame: Some(932), ended: true, ..reading(930).remove(0) };
         assert!(matches!(cameras.review(vec![stills])[..], [(_, Row::Ended(_))]));
+    }
+
+    #[test]
+    fn an_end_is_told_although_the_next_take_has_begun_by_the_next_look() {
+        for frame in [None, Some(3)] {
+            let (mut cameras, mut next) = (Cameras::default(), reading(3).remove(0));
+            cameras.review(reading(20));
+            let (first, mut homes) = (next.homes.take.id, Homes::clone(&next.homes));
+            homes.take.id.0 += 1;
+            (next.homes, next.frame, next.finished) = (homes.into(), frame, Some(first));
+            let rows = [cameras.review(vec![next.clone()]), cameras.review(vec![next])].concat();
+            assert!(matches!(rows[0].1, Row::Ended(take) if take == first), "{frame:?}");
+            assert_eq!(rows.iter().filter(|it| matches!(it.1, Row::Ended(_))).count(), 1);
+        }
     }
 
     #[test]
