@@ -54,7 +54,9 @@ impl Shard {
                 || conn.is_some_and(|conn| self.replays.is_playing(now, conn));
             let is_present = !is_last && pauses.is_recent(now, session.reports.heard);
             let is_here = conn.is_some() && session.access.is_in() && is_present && is_edge;
-            let has_call = session.meter.has_call(now, subscribers.is_some_and(|it| it.is_live()));
+            let has_call = session
+                .meter
+                .has_call(now, subscribers.is_some_and(|it| it.is_live() && !it.is_stale()));
             let has_ended =
                 subscribers.is_some_and(|it| session.meter.has_seen_end(it.ends) || it.has_ended());
             let is_over = has_call == Some(false) || has_ended;

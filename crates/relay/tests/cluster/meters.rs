@@ -163,3 +163,15 @@ fn a_wait_for_the_next_take_is_one_freeze_of_its_whole_length_unless_the_visit_i
         assert_eq!((freezes, frozen_ms), expected, "{away_ms} ms, finishes {finishes}");
     }
 }
+
+#[test]
+fn the_old_frames_of_a_camera_that_has_gone_begin_no_stay() {
+    let mut world = running(1, 1000.0, 0);
+    stop_camera(&mut world);
+    world.run(5000);
+    world.add_viewer(0);
+    for _ in 0..100 {
+        world.run(50);
+        assert_eq!(read(&mut world, false), []);
+    }
+}
