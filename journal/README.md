@@ -252,3 +252,4 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 - [Checks of the work on speed, and of the fixes beside it](checks-of-the-work-on-speed.md)
 - [Where the time goes with 3,000 viewers of the hall](three-thousand-viewers.md)
 - [Where the time went, before homes deferred requests](where-the-time-went-before-deferral.md)
+- [Dating frames across a camera's absence](dating-frames.md)

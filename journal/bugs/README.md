@@ -746,7 +746,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A fetch of a take dropped a note in silence](a-fetch-of-a-take-dropped-a-note.md): admin-4
 - [An old backup taints the bills](an-old-backup-taints-the-bills.md): admin-6 (open)
 - [A new note hid the loss of an old one](a-new-note-hid-a-loss-in-the-archive.md): admin-7
-- [A new key strands a saved take in the spool](a-new-key-strands-a-saved-take-in-the-spool.md): admin-8 (open)
+- [A new key strands a saved take in the spool](a-new-key-strands-a-saved-take-in-the-spool.md): admin-8
 - [One call's revocations broke the API and the ingest for other calls](one-calls-revocations-broke-other-calls.md): bills-1
 - [A paused relay made a call twice](a-paused-relay-made-a-call-twice.md): bills-2
 - [The links of a deleted recording used up a call's shares](the-links-of-a-deleted-recording-used-up-shares.md): bills-5
@@ -820,10 +820,10 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [No event was made while etcd was far](no-event-was-made-while-etcd-was-far.md): record-7
 - [A power cut left a log that nothing could read or remove](a-power-cut-left-a-log-that-nothing-removed.md): regions-1
 - [A power cut tore a hole in a backlog that was safe in the spool](a-power-cut-tore-a-hole-in-a-backlog.md): regions-2
-- [A note "on the present moment" is pinned far in the past](a-note-on-the-present-is-pinned-to-the-past.md): regions-3 (open)
+- [A note "on the present moment" is pinned far in the past](a-note-on-the-present-is-pinned-to-the-past.md): regions-3
 - [The participants of a far region were never listed](participants-of-a-far-region-were-never-listed.md): regions-4
 - [A relay that was far from etcd never listed the events](a-far-relay-never-listed-the-events.md): regions-5
-- [A note is kept in another region than its recording](a-note-is-kept-in-another-region-than-its-recording.md): regions-6 (open)
+- [A note is kept in another region than its recording](a-note-is-kept-in-another-region-than-its-recording.md): regions-6
 - [A voice was recorded on a page that showed no mark](a-voice-was-recorded-without-the-mark.md): screens-1
 - [A revoked replay kept its notes](a-revoked-replay-kept-its-notes.md): screens-3
 - [A search ended the owner's broadcast](a-search-ended-the-owners-broadcast.md): screens-4
@@ -860,9 +860,9 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A call is billed a tenth of its time](a-slow-camera-is-not-billed.md): bills-6
 - [A recorded visit says `record` false](a-recorded-visit-is-called-unrecorded.md): bills-7
 - [A lock makes no `participants.refused`](a-lock-tells-no-refusal.md): bills-8
-- [A visit's page blames a viewer's link for the camera's stalls](a-cameras-stall-is-blamed-on-viewers.md): bills-9 (open)
+- [A visit's page blamed a viewer's link for the camera's stalls](a-cameras-stall-is-blamed-on-viewers.md): bills-9
 - [New calls have no visits and no list of their own events](new-calls-have-no-pages-while-the-archive-is-down.md): bills-10
-- [A visit's page blames 50 single links for a freeze of everyone](a-crowds-freeze-is-blamed-on-single-links.md): bills-11 (open)
+- [A visit's page blamed 50 single links for a freeze of everyone](a-crowds-freeze-is-blamed-on-single-links.md): bills-11
 - [A visit has no page](a-long-visit-loses-its-page.md): bills-12
 - [Tiles exceed a budget by up to a half](tiles-exceed-a-small-budget.md): doors-10 (open)
 - [One named token holds any number of replays and of waiting connections](named-token-holds-any-number-of-sessions.md): doors-12 (open)
@@ -880,8 +880,8 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [The player and the report never get a call's notes](archived-notes-cannot-be-listed.md): notes-10
 - [An import stops for good at a take that has a gap](an-import-stops-at-a-gap.md): ops-14
 - [Each tab of one viewer has the whole budget](each-tab-has-the-whole-budget.md): record-5 (open)
-- [The camera's connection is blamed for a missing standby](a-missing-standby-is-blamed-on-the-camera.md): record-6 (open)
-- [A finished recording can never be read from the archive alone](a-retried-note-is-never-ended.md): record-8 (open)
+- [The camera's connection was blamed for a missing standby](a-missing-standby-is-blamed-on-the-camera.md): record-6
+- [A finished recording can never be read from the archive alone](a-retried-note-is-never-ended.md): record-8
 - [`note.deleted` never comes](a-lost-catalog-loses-note-deleted.md): record-9
 - [A keyframe is larger than its level of H.264 allows, which a hardware decoder may refuse](keyframes-exceed-their-level.md): review-1 (open)
 - [Macroblocks have more bits than H.264 allows](macroblocks-exceed-3200-bits.md): review-2 (open)
@@ -907,3 +907,17 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Backups of every folder bill a call again](backups-of-every-folder-bill-a-call-again.md): moves-3 (open)
 - [One relay on the wrong catalog stopped the cluster](one-relay-on-the-wrong-catalog-stopped-the-cluster.md): moves-1
 - [Tests that failed now and then](tests-that-raced-with-their-relays.md)
+- [A call's end and a viewer's departure waited without limit for a silent relay](a-calls-end-waited-without-limit.md): K44
+- [A killed import left its take in the temporary folder](a-killed-import-left-its-take-in-tmp.md)
+- [A live call refused a message as not live](a-live-call-refused-a-message-as-not-live.md): audit-1
+- [The API refused a message while the camera changed homes](a-message-was-refused-at-a-change-of-homes.md)
+- [A paused relay undid a lock with an old order](a-paused-relay-repeated-an-old-order.md): audit-3
+- [A reconnection misdated all later frames of its take](a-reconnection-misdated-later-frames.md)
+- [A camera that was stopped normally was a visit's finding](a-stopped-camera-was-a-finding.md): screens-16
+- [A visit's events were out of order](a-visits-events-were-out-of-order.md): screens-20
+- [A visit's page had a number for a viewer who was still watching](a-visits-page-lacked-a-typed-name.md): screens-18
+- [A call's end was missed if the next camera began within a second](an-end-between-two-looks-was-missed.md)
+- [An order overlooked a take whose witnesses had restarted](an-order-overlooked-a-take-after-its-witnesses-restarted.md)
+- [Messages were lost when a call was empty for a while](messages-went-when-a-call-was-empty.md): audit-2
+- [The wait for a camera after an opening was billed](the-wait-after-an-opening-was-billed.md): audit-4
+- [The wait for a call that was opened again was blamed on its viewers](the-wait-for-a-reopened-call-was-blamed-on-viewers.md): screens-17
