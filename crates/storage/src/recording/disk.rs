@@ -21,6 +21,8 @@ use panorelay_transport::clock;
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// How fast: 4 TB a day, and a small part of any disk that can record.
 const SCRUB_RATE: Rate = Rate::mbps(400.0);
+/// The least time from one frame to the next. At that rate, small frames would take a whole core.
+const SCRUB_INTERVAL: TimeDelta = TimeDelta::ms(1);
 /// The check's pause after a failed read, so that a passing error touches few frames.
 const SCRUB_PAUSE: Duration = Duration::from_secs(1);
 /// The first and the longest wait before logs that could not be read are tried again. The wait
@@ -222,7 +224,7 @@ fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
         last = index.next(last.as_ref());
         rest = match last.clone().map(|(key, frame)| index.read(key, frame)) {
             None => SCRUB_EVERY,
-            Some(DiskEvent::Read(_, frame)) => clock::duration(SCRUB_RATE.time_for(frame.bytes())),
+            Some(DiskEvent::Read(_, frame)) => clock::duration(rest_after(frame.bytes())),
             Some(outcome) if index.was_dropped(&outcome) => Duration::ZERO,
             Some(trouble) => {
                 let has_failed = matches!(trouble, DiskEvent::Unreadable(..));
@@ -233,12 +235,22 @@ fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
     }
 }
 
+/// How long the check rests after a frame of so many bytes.
+fn rest_after(bytes: usize) -> TimeDelta {
+    SCRUB_RATE.time_for(bytes).max(SCRUB_INTERVAL)
+}
+
 #[cfg(test)]
 mod tests {
     use panorelay_proto::unit::TakeId;
 
     use super::super::store::StoreConfig;
     use super::*;
+
+    #[test]
+    fn the_check_reads_at_most_a_thousand_frames_a_second_however_small() {
+        assert_eq!([2_500, 250_000].map(rest_after), [1, 5].map(TimeDelta::ms));
+    }
 
     #[test]
     fn a_thread_that_has_died_is_noticed() {
