@@ -16,6 +16,7 @@ cluster's status in --out. Every machine leaves its logs there, and what it used
 Gather those folders, and `scripts/phases.py` says where the time went.
 
 To lose unsynced writes too, cut a machine's power during its fault, and give it the command again.
+Its log of syncs is not synced itself, so give --sync-logs a folder that the cut spares.
 """
 
 import argparse
@@ -32,6 +33,7 @@ import sys
 import threading
 import time
 import tomllib
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -43,6 +45,7 @@ UDP_PORT, HTTP_PORT, LEAD_PORT, ETCD_PORT, ETCD_PEER_PORT = 4433, 8080, 7000, 23
 WITNESS_PORT = 4533
 SERVER_NAME = "relay.test"
 STATUS_INTERVAL_S = 2
+LEAD_AHEAD_S = 8
 DRIVER_LOG = (
     "panorelay=info,panorelay_lab::bench=debug,panorelay_lab::judge=trace,"
     "panorelay_lab::actor::camera=debug"
@@ -147,7 +150,27 @@ def run_etcd(run: Run, index: int) -> int:
     command += ["--listen-client-urls", client, "--advertise-client-urls", client]
     command += ["--listen-peer-urls", peers[index], "--initial-advertise-peer-urls", peers[index]]
     command += ["--heartbeat-interval", 40, "--election-timeout", 400]  # As in deploy/etcd.env.
+    struck = [it["at_s"] for it in run.events if it["fault"].get("relay") in run.places(index)]
+    if struck and run.now_s() < struck[0]:
+        threading.Thread(target=take_lead, args=[run, index, struck[0]], daemon=True).start()
     return run.serve(name, command, [*run.places(index)])
+
+
+def take_lead(run: Run, index: int, struck_at_s: float) -> None:
+    """Makes a member of etcd the leader shortly before it is struck, which is the harder case."""
+    members = addresses(run.args.etcd, ETCD_PORT, "http://")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def ask(member: str, verb: str, **body: str) -> Any:
+        url = f"{member}/v3/maintenance/{verb}"
+        return json.load(opener.open(url, json.dumps(body).encode(), timeout=2))
+
+    if run.wait_until(struck_at_s - LEAD_AHEAD_S):
+        own = ask(members[index], "status")["header"]["member_id"]
+        for member in members:
+            with contextlib.suppress(OSError):  # Only the leader agrees.
+                ask(member, "transfer-leadership", targetID=own)
+        print(f"etcd{index} leads:", ask(members[index], "status")["leader"] == own, flush=True)
 
 
 def run_relay(run: Run, index: int) -> int:
@@ -156,7 +179,7 @@ def run_relay(run: Run, index: int) -> int:
     command += ["--listen", socket.gethostbyname(args.relays[index])]
     command += ["--keys", args.secrets / "keys", "--certificate", args.secrets / "certificate.pem"]
     command += ["--certificate-key", args.secrets / "key.pem"]
-    command += ["--sync-log", args.data / f"{name}.syncs"]
+    command += ["--sync-log", (args.sync_logs or args.data) / f"{name}.syncs"]
     alone = list(command)
     command += ["--region", region.replace(":", ""), "--zone", zone.replace(":", "")]
     command += ["--etcd", ",".join(addresses(args.etcd, ETCD_PORT, "http://"))]
@@ -305,6 +328,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--start-at", required=True, type=int, help="the Unix time of the scenario's second 0")
     add("--out", required=True, type=Path, help="a folder for logs and results")
     add("--data", required=True, type=Path, help="a new folder for disks and the history")
+    add("--sync-logs", type=Path, help="a folder for the judge's evidence, in place of --data")
     add("--traces", help="as for `panorelay bench`")
     add("--footage", help="likewise")
     add("--set", action="append", default=[], help="as for `panorelay`")
