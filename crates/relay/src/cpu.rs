@@ -5,6 +5,9 @@
 //! are, and so learns how many nominal cores it has, however slow or shared its own may be. Against
 //! that it counts the work that cannot be shed, from the moment that it has agreed to it.
 
+mod estimator;
+mod process;
+
 use std::collections::BTreeMap;
 
 use panorelay_proto::load::CpuRoom;
@@ -12,18 +15,18 @@ use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::Redundancy;
 
+use self::estimator::{Estimator, capacity_at, speed_for};
+use self::process::Process;
+pub use self::process::ProcessLoad;
 use super::config::TICK;
 use super::counters::Counters;
 use super::lag::{LagWatch, Standing};
 use crate::admission::surviving_share;
 use crate::params::cpu::params;
-use crate::params::egress::params as egress_params;
 
 /// What a new take is counted for until it has declared its bitrates, and the most that it is
 /// counted for on its word alone: all levels of 8K.
 pub(super) const USUAL_TAKE_RATE: Rate = Rate::mbps(100.0);
-/// A thread with little to do is woken for each packet, which then costs so many times as much.
-const UNBATCHED_COST: f64 = 3.0;
 
 /// How hard a shard's thread and the recorder's have lately worked. Shares are from 0 to 1.
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,6 +74,8 @@ pub(super) struct CpuUsage {
     pub handovers: BTreeMap<RelayId, f64>,
     /// The recorder's work for its cameras.
     pub recordings: f64,
+    /// The relays that are the other homes of its cameras, with the CPU that each has to spare.
+    pub other_homes: BTreeMap<RelayId, f64>,
     /// How the relays that it hears stand.
     pub standings: Vec<(RelayId, Standing)>,
 }
@@ -103,71 +108,6 @@ impl CpuMeter {
     }
 }
 
-/// Learns what one kind of thread carries, from moving averages of its load and its work.
-#[derive(Debug)]
-struct Estimator {
-    busy: f64,
-    runnable: f64,
-    nominal: f64,
-    handshakes: f64,
-    /// How many nominal cores the thread's share of a core is worth.
-    speed: f64,
-}
-
-impl Estimator {
-    const NEW: Self = Self { busy: 0.0, runnable: 0.0, nominal: 0.0, handshakes: 0.0, speed: 1.0 };
-
-    /// Takes one thread's load and nominal work over a `span`.
-    fn update(&mut self, span: TimeDelta, [busy, runnable]: [f64; 2], work: f64, handshakes: f64) {
-        let nominal = (work + params().wakeups).min(work * UNBATCHED_COST);
-        let weight = (span / params().memory).min(1.0);
-        self.busy += weight * (busy - self.busy);
-        self.runnable += weight * (runnable - self.runnable);
-        self.nominal += weight * (nominal - self.nominal);
-        self.handshakes += weight * (handshakes - self.handshakes);
-        // In a rush, handshakes take whatever time is left of a shared core, and make each thread wait
-        // for it. So the wait is not held against the core, until nearly no time is left.
-        let is_blurred = self.is_rushed() && self.runnable < egress_params().widen_above_cpu;
-        let load = if is_blurred { self.busy } else { self.runnable };
-        // Whoever is let in at a lucky moment stays. So the speed falls at once, but rises slowly, and
-        // never on the strength of handshakes. A rush will not wait, and says more than an idle thread did.
-        let weight = if self.is_rushed() { 1.0 } else { weight };
-        let risen = self.speed + weight * (self.proven_speed() - self.speed).max(0.0);
-        self.speed = risen.min(self.speed_by(load, self.handshakes));
-    }
-
-    /// The speed if its work and these `handshakes` take a `load`. An idle thread counts as a nominal one.
-    fn speed_by(&self, load: f64, handshakes: f64) -> f64 {
-        let prior = params().wakeups / 12.0;
-        (self.nominal + handshakes + prior) / (load + prior)
-    }
-
-    /// The speed that it has lately had even if handshakes cost nothing.
-    fn proven_speed(&self) -> f64 {
-        self.speed_by(self.runnable, 0.0)
-    }
-
-    /// The speed if all its waiting is held against the core.
-    fn wary_speed(&self) -> f64 {
-        self.speed.min(self.speed_by(self.runnable, self.handshakes))
-    }
-
-    /// The speed that it is rising toward.
-    fn hoped_speed(&self) -> f64 {
-        self.wary_speed().max(self.proven_speed())
-    }
-
-    fn is_rushed(&self) -> bool {
-        self.handshakes > self.nominal * params().rush_share
-    }
-}
-
-/// The work that would take this `share` of the time that a thread of this `speed` may use.
-fn capacity_at(speed: f64, share: f64) -> f64 {
-    let usable = speed * params().usable_share * share;
-    (usable - params().wakeups).max(usable / UNBATCHED_COST)
-}
-
 /// The whole relay's CPU.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CpuSummary {
@@ -181,6 +121,9 @@ pub(super) struct CpuSummary {
     pub is_too_slow: bool,
 }
 
+/// One of the speeds that an estimator gives.
+type Speed = fn(&Estimator) -> f64;
+
 /// Room for cameras, as a number of them.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CameraRoom {
@@ -190,10 +133,10 @@ pub(super) struct CameraRoom {
 }
 
 impl CameraRoom {
-    /// For threads that have this `room` at a given speed, and cameras that `each` take so much of it.
-    fn of(threads: &Estimator, room: impl Fn(f64) -> f64, each: f64) -> Self {
+    /// For threads that have this `room` by a given speed of theirs, and cameras that `each` take so much of it.
+    fn of(room: impl Fn(Speed) -> f64, each: f64) -> Self {
         let [certain, hoped] =
-            [threads.wary_speed(), threads.hoped_speed()].map(|it| room(it) / each);
+            [Estimator::wary_speed, Estimator::hoped_speed].map(|it| room(it) / each);
         Self { certain, hoped }
     }
 }
@@ -229,11 +172,21 @@ impl Shares {
     }
 }
 
+/// Whether a new call's second home would be beyond its CPU, judging by these `other_homes` of the present
+/// calls. A take that has one home is never refused a second. So without this, a zone that has come back
+/// empty would fill itself with calls, and overload the other zones with their second homes.
+fn are_overfull(other_homes: BTreeMap<&RelayId, &f64>) -> bool {
+    other_homes.into_values().sum::<f64>() < 0.0
+}
+
 /// The first shard's account of the relay's CPU.
 #[derive(Debug)]
 pub(super) struct CpuAccount {
     shards: Estimator,
     recorder: Estimator,
+    /// None while nobody measures the process.
+    process: Option<Process>,
+    process_load: Option<ProcessLoad>,
     lag: LagWatch,
     /// Whether the cores are to be given no new work, whatever room they have.
     pub is_short_of_memory: bool,
@@ -245,6 +198,8 @@ impl CpuAccount {
         Self {
             shards: Estimator::NEW,
             recorder: Estimator::NEW,
+            process: None,
+            process_load: None,
             lag: LagWatch::default(),
             is_short_of_memory: false,
             settled_at: now,
@@ -265,18 +220,32 @@ impl CpuAccount {
         let count = shards.len() as f64;
         let busy = sum(|it| it.load.unwrap_or_default().busy);
         let runnable = sum(|it| it.load.unwrap_or_default().runnable);
-        let done = sum(|it| it.peers + it.waiting + it.bytes);
-        self.shards.update(
-            span,
-            [busy / count, runnable / count],
-            done / count,
-            sum(|it| it.handshakes) / count,
-        );
-        let [capacity, admissible] =
-            [1.0, shares.shards].map(|it| count * capacity_at(self.shards.speed, it));
+        let work = [sum(|it| it.peers + it.waiting + it.bytes), sum(|it| it.handshakes)];
+        let work @ [done, handshakes] = work.map(|it| it / count);
+        self.shards.update(span, [busy / count, runnable / count], done, handshakes);
+        if let Some(load) = self.process_load {
+            let process = self.process.get_or_insert_with(|| Process::new(load));
+            process.update(span, (load, count), work);
+        }
+        // The most that the shards may commit so as to carry the worst failure, and what they would then carry.
+        let limits = |speed: Speed| {
+            let shared = self.process.as_ref().map_or(f64::INFINITY, |process| {
+                speed(&process.shards) * process.left_to_shards(shares.recorder) / count
+            });
+            [shares.shards, 1.0].map(|it| count * capacity_at(speed(&self.shards).min(shared), it))
+        };
+        let [admissible, capacity] = limits(|it| it.speed);
         let committed = sum(|it| it.peers + it.firm_bytes);
         let exposed = committed + handover;
         let spare = (admissible - committed).min(capacity - exposed);
+        let alone = |share| count * capacity_at(self.shards.speed, share);
+        let fullness = |work: f64, share| {
+            let speed = count * speed_for(work / count, share);
+            let shared = self.process.as_ref().map(|it| it.fullness(speed, shares.recorder));
+            shared.unwrap_or(0.0).max(work / alone(share))
+        };
+        // Repair takes much of the process for a few seconds, which is no reason to send viewers away.
+        let unused = alone(1.0) - committed;
 
         let recordings = sum(|it| it.recordings);
         self.recorder.update(span, [recorder_load; 2], recordings, 0.0);
@@ -287,21 +256,26 @@ impl CpuAccount {
         }
         let standings = shards.clone().flat_map(|it| it.standings.iter().copied());
 
-        let assured = params().assured - sum(|it| it.peers);
+        let least = params().assured * self.process.as_ref().map_or(1.0, Process::share_of_a_core);
+        let assured = least - sum(|it| it.peers);
         let at_least = |room: f64, least: f64| if least > 0.0 { room.max(least) } else { room };
         // The calls that are taken should have room for their viewers.
         let kept = committed + sum(|it| it.peers) * params().call_growth;
+        let lacks_second = are_overfull(shards.clone().flat_map(|it| &it.other_homes).collect());
         let for_calls = |speed| {
-            let [all, own] = [1.0, shares.shards].map(|it| count * capacity_at(speed, it));
-            at_least(own.min(all - handover) - kept, params().assured - committed)
+            let [own, all] = limits(speed);
+            let room = at_least(own.min(all - handover) - kept, least - committed);
+            if lacks_second { room.min(0.0) } else { room }
         };
-        let for_recordings = |speed| at_least(recordable(speed) - recordings, assured - recordings);
+        let for_recordings = |speed: Speed| {
+            at_least(recordable(speed(&self.recorder)) - recordings, assured - recordings)
+        };
         let recording = params().recording + sending_cost(USUAL_TAKE_RATE);
         let summary = CpuSummary {
             room: CpuRoom {
                 spare: at_least(spare, assured),
-                unused: at_least(capacity - committed, assured),
-                seeks_calls: for_calls(self.shards.hoped_speed())
+                unused: at_least(unused, assured),
+                seeks_calls: for_calls(Estimator::hoped_speed)
                     > sum(|it| it.waiting) * params().waiting_weight,
                 is_rushed: self.shards.is_rushed(),
                 is_busy: self.shards.runnable > params().busy_share,
@@ -309,10 +283,10 @@ impl CpuAccount {
             },
             is_too_slow: self.lag.should_make_way(standings),
             cameras: [
-                CameraRoom::of(&self.shards, for_calls, ingesting_cost(USUAL_TAKE_RATE)),
-                CameraRoom::of(&self.recorder, for_recordings, recording),
+                CameraRoom::of(for_calls, ingesting_cost(USUAL_TAKE_RATE)),
+                CameraRoom::of(for_recordings, recording),
             ],
-            fullness: (committed / admissible).max(exposed / capacity),
+            fullness: fullness(committed, shares.shards).max(fullness(exposed, 1.0)),
             recorder_fullness: recordings / recordable(self.recorder.speed),
         };
         Some(if self.is_short_of_memory { summary.without_room() } else { summary })
@@ -354,16 +328,6 @@ mod tests {
         for handshakes in [0.1, 0.3] {
             assert!((spare(0.42 + handshakes, handshakes) - spare(0.42, 0.0)).abs() < 0.01);
         }
-    }
-
-    #[test]
-    fn a_rush_shows_a_slow_core_at_once_and_a_shared_one_when_it_leaves_nearly_no_time() {
-        let speed = |load| {
-            let mut estimator = Estimator::NEW;
-            (0..50).for_each(|_| estimator.update(TICK, load, 0.08, 0.1));
-            estimator.speed
-        };
-        assert!(speed([0.7, 0.7]) < 0.5 && speed([0.3, 0.7]) > 0.9 && speed([0.3, 0.95]) < 0.4);
     }
 
     #[test]
@@ -410,6 +374,50 @@ mod tests {
             (45..56).contains(&takes_until_a_refusal(0.8, 4)),
             "a failure would add to its takes"
         );
+    }
+
+    /// Relays of one shard in three zones carry so many light recorded calls each, with their viewers.
+    /// Each call takes 1% of a core in the shard and as much in other threads, and nobody waits for a core.
+    fn with_calls(calls: f64, allowed: f64, other_homes_spare: f64) -> CpuSummary {
+        let ran = 0.01 * calls;
+        let usage = CpuUsage {
+            load: Some(CpuLoad { busy: ran, runnable: ran, recorder: ran / 2.0, lag: None }),
+            peers: 0.005 * calls,
+            recordings: 0.004 * calls,
+            other_homes: [(RelayId(1), other_homes_spare)].into(),
+            ..CpuUsage::default()
+        };
+        let mut account = CpuAccount::new(Time(0));
+        account.process_load = Some(ProcessLoad { shards: ran, rest: ran, allowed });
+        let shares = Shares { shards: 2.0 / 3.0, recorder: 2.0 / 3.0 };
+        let settle = |tick| account.settle(Time(tick * TICK.0), [&usage].into_iter(), shares, 0.0);
+        (1..100).filter_map(settle).last().unwrap()
+    }
+
+    #[test]
+    fn a_relay_is_full_when_all_its_threads_take_three_fifths_of_its_cores_or_its_quota() {
+        for allowed in [0.25, 0.4, 1.0] {
+            let has_room = |busy: f64| {
+                let summary = with_calls(busy * allowed / 0.02, allowed, 1.0);
+                [
+                    summary.room.spare > 0.0,
+                    summary.cameras(true).hoped > 0.0,
+                    summary.fullness < 1.0,
+                ]
+            };
+            assert_eq!([0.45, 0.65].map(has_room), [[true; 3], [false; 3]], "{allowed}");
+        }
+    }
+
+    #[test]
+    fn the_other_threads_take_nothing_from_a_shard_while_they_have_cores_of_their_own() {
+        assert!(with_calls(35.0, 4.0, 1.0).room.spare > 0.1);
+    }
+
+    #[test]
+    fn an_empty_relay_takes_no_cameras_whose_second_homes_would_be_overfull() {
+        let takes = |spare| with_calls(2.0, 1.0, spare).cameras(true).hoped > 0.0;
+        assert_eq!([0.1, -0.01].map(takes), [true, false]);
     }
 
     #[test]

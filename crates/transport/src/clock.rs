@@ -21,9 +21,22 @@ pub fn wall_time() -> WallTime {
 
 /// How long the machine has been suspended since it booted. [`now`] stands still meanwhile.
 pub fn suspended() -> TimeDelta {
-    let micros = |it: Timespec| it.tv_sec * 1_000_000 + it.tv_nsec / 1000;
-    let since_boot = micros(clock_gettime(ClockId::Boottime));
-    TimeDelta(since_boot - micros(clock_gettime(ClockId::Monotonic)))
+    read(ClockId::Boottime) - read(ClockId::Monotonic)
+}
+
+/// How long all threads of this process have run, in the kernel too.
+pub fn process_ran() -> TimeDelta {
+    read(ClockId::ProcessCPUTime)
+}
+
+/// The same for this thread.
+pub(crate) fn thread_ran() -> TimeDelta {
+    read(ClockId::ThreadCPUTime)
+}
+
+fn read(clock: ClockId) -> TimeDelta {
+    let Timespec { tv_sec, tv_nsec } = clock_gettime(clock);
+    TimeDelta(tv_sec * 1_000_000 + tv_nsec / 1000)
 }
 
 /// A span as the standard library's `Duration`; zero if it is negative.

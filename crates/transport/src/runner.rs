@@ -3,7 +3,7 @@
 use std::io;
 use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 use std::thread::JoinHandle;
 
 use crossbeam_channel::{Receiver, Sender};
@@ -49,6 +49,8 @@ const MAX_BACKDATING: TimeDelta = TimeDelta::ms(5);
 const LOADED_SHARE: f64 = 0.15;
 /// Even so, ticks are no further apart than this: a report waits for half of it on average.
 const MAX_TICK: TimeDelta = TimeDelta::ms(4);
+/// The longest that a thread gives way at a time, so that it still answers well within its peers' timeouts.
+const MAX_GIVING_WAY: TimeDelta = TimeDelta::ms(40);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
 const MAX_SLEEP: TimeDelta = TimeDelta::ms(100);
 
@@ -71,6 +73,8 @@ pub struct Handle<M> {
 struct Waker {
     asleep: AtomicBool,
     stop: AtomicBool,
+    /// The bits of the factor of [`Handle::give_way`].
+    gives_way: AtomicU64,
     notify: UnixDatagram,
 }
 
@@ -123,6 +127,12 @@ impl<M: Machine> Handle<M> {
     /// Whether the thread has ended, or is stuck.
     pub fn has_stopped(&self, now: Time) -> bool {
         self.waker.stop.load(Ordering::SeqCst) || now - self.stats.worked_until() > MAX_STALL
+    }
+
+    /// From now on the thread follows each tick with a pause of so many `times` its length, and so leaves
+    /// its core to other threads. The pause counts as waiting for a core.
+    pub fn give_way(&self, times: f64) {
+        self.waker.gives_way.store(times.to_bits(), Ordering::Relaxed);
     }
 
     /// How hard the thread is working.
@@ -188,7 +198,12 @@ impl<M: Machine + Send + 'static> Runner<M> {
         let (notify, notified) = UnixDatagram::pair()?;
         notify.set_nonblocking(true)?;
         notified.set_nonblocking(true)?;
-        let waker = Arc::new(Waker { asleep: false.into(), stop: false.into(), notify });
+        let waker = Arc::new(Waker {
+            asleep: false.into(),
+            stop: false.into(),
+            gives_way: 0.into(),
+            notify,
+        });
         let (sender, commands) = crossbeam_channel::unbounded();
         let handle = Handle { commands: sender, waker, stats: Arc::default() };
         let websockets = WebSockets::new()?;
@@ -248,6 +263,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, sink, |machine, net| observe(now, machine, net));
             self.websockets.send(now, self.host.tunnels());
+            self.give_way(clock::now() - started);
             self.handle.stats.worked(started, clock::now());
             meter.measure(self.now, &self.handle.stats);
             if !flooded && has_caught_up && has_accepted_all {
@@ -329,6 +345,14 @@ impl<M: Machine + Send + 'static> Runner<M> {
         }
         self.handle.stats.accepted(self.now - started);
         has_accepted_all
+    }
+
+    /// Pauses after a tick that `took` so long, if it has been asked to.
+    fn give_way(&mut self, took: TimeDelta) {
+        let times = f64::from_bits(self.handle.waker.gives_way.load(Ordering::Relaxed));
+        if times > 0.0 {
+            std::thread::sleep(clock::duration((took * times).min(MAX_GIVING_WAY)));
+        }
     }
 
     /// Waits until there is work, and at least until `next_turn`.
@@ -456,6 +480,21 @@ mod tests {
             move |_, _: &mut Idle, _: &mut dyn Net| _ = counted.fetch_add(1, Ordering::SeqCst);
         let running = runner.spawn("test", count).unwrap();
         assert!(running.ask(move |_, _, _| ticks.load(Ordering::SeqCst)).unwrap() >= 3);
+    }
+
+    #[test]
+    fn a_thread_that_gives_way_pauses_for_a_multiple_of_its_work() {
+        let (runner, (ends, ended)) = (idle_runner(), crossbeam_channel::unbounded());
+        runner.handle().give_way(2.0);
+        let work = move |_, _: &mut Idle, _: &mut dyn Net| {
+            let began = clock::now();
+            std::thread::sleep(clock::duration(TimeDelta::ms(15)));
+            ends.send((began, clock::now())).ok();
+        };
+        let running = runner.spawn("test", work).unwrap();
+        let (_, first_end) = ended.recv().unwrap();
+        running.act(|_, _, _| ()).unwrap();
+        assert!(ended.recv().unwrap().0 - first_end >= TimeDelta::ms(30));
     }
 
     #[test]

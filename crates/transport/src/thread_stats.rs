@@ -24,6 +24,10 @@ pub struct ThreadLoad {
     /// Running or waiting for a core, likewise. Accepting takes whatever time is left, so it says
     /// nothing of how full the thread is.
     pub runnable: f64,
+    /// Running, in the kernel too, and at whatever work.
+    pub ran: f64,
+    /// Accepting connections.
+    pub accepting: f64,
     /// How long packets waited for it on average. None if it had none.
     pub lag: Option<TimeDelta>,
 }
@@ -32,8 +36,8 @@ pub struct ThreadLoad {
 pub struct ThreadStats {
     busy_us: AtomicU64,
     accepting_us: AtomicU64,
-    /// The bits of the two shares of a [`ThreadLoad`].
-    load: [AtomicU64; 2],
+    /// The bits of the shares of a [`ThreadLoad`].
+    load: [AtomicU64; 4],
     /// Its lag, or less than zero for none.
     lag_us: AtomicI64,
     /// The packets since its load was last measured, and the sum of their waits.
@@ -80,9 +84,10 @@ impl ThreadStats {
 
     /// How hard the thread has worked lately.
     pub fn load(&self) -> ThreadLoad {
-        let [busy, runnable] = self.load.each_ref().map(|it| f64::from_bits(it.load(Relaxed)));
+        let [busy, runnable, ran, accepting] =
+            self.load.each_ref().map(|it| f64::from_bits(it.load(Relaxed)));
         let lag = Some(TimeDelta(self.lag_us.load(Relaxed))).filter(|&it| it >= TimeDelta::ZERO);
-        ThreadLoad { busy, runnable, lag }
+        ThreadLoad { busy, runnable, ran, accepting, lag }
     }
 
     pub(crate) fn accepted(&self, span: TimeDelta) {
@@ -112,12 +117,12 @@ impl ThreadStats {
 
 /// Keeps a thread's [`ThreadLoad`] up to date.
 pub(crate) struct LoadMeter {
-    /// Linux's count of how long the thread has run, and waited to. Without it, the wait between
+    /// Linux's count of how long the thread has waited to run. Without it, the wait between
     /// being woken and getting a core goes unseen.
     schedstat: Option<File>,
     window_start: Time,
-    /// How long the thread had been busy, accepting and runnable by then.
-    totals: [TimeDelta; 3],
+    /// How long the thread had been busy, accepting, running and waiting to run by then.
+    totals: [TimeDelta; 4],
 }
 
 impl LoadMeter {
@@ -132,22 +137,24 @@ impl LoadMeter {
             return;
         }
         let accepting = TimeDelta(stats.accepting_us.load(Relaxed) as i64);
-        let totals = [stats.busy(), accepting, self.runnable().unwrap_or_default()];
-        let [busy, accepting, runnable] = [0, 1, 2].map(|it| (totals[it] - self.totals[it]) / span);
-        for (kept, share) in stats.load.iter().zip([busy, runnable.max(busy)]) {
-            kept.store((share - accepting).clamp(0.0, 1.0).to_bits(), Relaxed);
+        let ran = clock::thread_ran();
+        let totals = [stats.busy(), accepting, ran, self.waited_to_run().unwrap_or_default()];
+        let [busy, accepting, ran, waited] =
+            [0, 1, 2, 3].map(|it| (totals[it] - self.totals[it]) / span);
+        let shares = [busy - accepting, (ran + waited).max(busy) - accepting, ran, accepting];
+        for (kept, share) in stats.load.iter().zip(shares) {
+            kept.store(share.clamp(0.0, 1.0).to_bits(), Relaxed);
         }
         let [waited_us, packets] = [&stats.waited_us, &stats.packets].map(|it| it.swap(0, Relaxed));
         stats.lag_us.store(waited_us.checked_div(packets).map_or(-1, |us| us as i64), Relaxed);
         (self.window_start, self.totals) = (now, totals);
     }
 
-    fn runnable(&self) -> Option<TimeDelta> {
+    fn waited_to_run(&self) -> Option<TimeDelta> {
         let mut line = [0; 64];
         let length = self.schedstat.as_ref()?.read_at(&mut line, 0).ok()?;
-        let fields = str::from_utf8(&line[..length]).ok()?.split(' ').take(2);
-        let ns: Option<i64> = fields.map(|field| field.parse::<i64>().ok()).sum();
-        Some(TimeDelta(ns? / 1000))
+        let ns: i64 = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some(TimeDelta(ns / 1000))
     }
 }
 
@@ -163,8 +170,9 @@ mod tests {
     #[test]
     fn a_thread_that_gives_its_idle_time_to_a_crowds_dials_does_not_seem_full() {
         let stats = ThreadStats::default();
-        let mut meter =
-            LoadMeter { schedstat: None, window_start: Time(0), totals: Default::default() };
+        // The time that the test's own thread has run must not show.
+        let totals = [0, 0, i64::MAX / 2, 0].map(TimeDelta);
+        let mut meter = LoadMeter { schedstat: None, window_start: Time(0), totals };
         stats.worked(Time(0), Time(0) + LOAD_WINDOW);
         stats.accepted(LOAD_WINDOW * 0.75);
         meter.measure(Time(0) + LOAD_WINDOW, &stats);

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod control;
+mod cores;
 mod decisions;
 mod event_log;
 mod memory;
@@ -192,6 +193,7 @@ impl Relay {
         vital::task("wall clock", control.keep_time());
         vital::task("roster", roster::follow(Arc::downgrade(&control)));
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
+        vital::task("cores", cores::watch(Arc::downgrade(&control)));
         drop(entered);
         Ok(Self { control, threads, recorder, runtime, _event_log })
     }

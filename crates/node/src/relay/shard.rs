@@ -223,7 +223,7 @@ impl AfterPoll {
             self.suspended += span;
             shard.note_suspension(span);
         }
-        let ThreadLoad { busy, runnable, lag } = self.shards[self.index].stats().load();
+        let ThreadLoad { busy, runnable, lag, .. } = self.shards[self.index].stats().load();
         let recorder = self.outputs.recorder.stats().load().runnable;
         shard.set_cpu_load(CpuLoad { busy, runnable, recorder, lag });
         if now - self.window_start >= LOAD_WINDOW {

@@ -66,6 +66,11 @@ impl LoadTable {
         self.relays.values_mut().for_each(|relay| relay.expire(now));
     }
 
+    /// The CPU that a relay last said it had for newcomers, which is negative if it has taken too many.
+    pub fn spare_cpu_of(&self, relay: RelayId) -> Option<f64> {
+        Some(self.relays.get(&relay)?.load.cpu?.spare)
+    }
+
     /// How many relays it could assign viewers on.
     pub fn choices(&self) -> usize {
         self.relays.len()

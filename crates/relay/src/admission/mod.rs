@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use stock::Stock;
 
 use crate::admission::params::params;
+pub use crate::cpu::ProcessLoad;
 use crate::params::room::params as room_params;
 
 /// Each frame takes a packet however small it is, which matters where the base is thin.

@@ -49,6 +49,11 @@ impl CallRouter {
         if homes.ended {
             return;
         }
+        if homes.include(cx.shard.id()) {
+            let others = homes.relays().filter(|&it| it != cx.shard.id());
+            let table = &self.admissions.load_table;
+            usage.other_homes.extend(others.filter_map(|it| Some((it, table.spare_cpu_of(it)?))));
+        }
         let is_new = self.call.home_since.is_some_and(|at| cx.now - at < cpu_params().memory);
         let declared = if is_new { cpu::USUAL_TAKE_RATE } else { Rate::ZERO };
         let rate_of =
