@@ -73,7 +73,8 @@ fn a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call() {
 
     let first = camera(&keys, &entries(&cluster));
     let guide = lock(&cluster.members()[0], hello(&keys, "guide"));
-    let is_saved = |relay| cluster.plan().recordings(relay).join("decisions.json").exists();
+    let file = |relay| cluster.plan().recordings(relay).join("decisions.json");
+    let is_saved = |it| fs::read_to_string(file(it)).is_ok_and(|it| it.contains("decisions"));
     eventually("both relays have saved the lock", || (0..2).all(is_saved));
 
     drop((guide, first));
@@ -105,6 +106,7 @@ fn a_relay_without_recordings_keeps_the_lock_too_and_no_other_cluster_of_its_use
     let is_decisions = |path: PathBuf| {
         path.extension().is_some_and(|it| it == "json")
             && path.to_string_lossy().contains("/decisions-")
+            && fs::read_to_string(path).is_ok_and(|it| it.contains("decisions"))
     };
     let is_saved = || files().any(|it| is_decisions(it.path()));
     eventually("the relay has saved the lock", is_saved);

@@ -191,7 +191,7 @@ impl Relay {
         routes::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("wall clock", control.keep_time());
-        vital::task("roster", roster::follow(Arc::downgrade(&control)));
+        vital::task("roster", roster::follow(Arc::downgrade(&control), outputs.decisions));
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
         vital::task("cores", cores::watch(Arc::downgrade(&control)));
         drop(entered);

@@ -77,6 +77,10 @@ pub(super) fn spawn_all(
         let mut shard = Shard::new(clock::now(), config);
         shard.await_members();
         outputs.decisions.iter().for_each(|file| file.recall(clock::now(), &mut shard));
+        if outputs.catalog.is_some() {
+            outputs.decisions.iter().for_each(|file| file.recall_hosts(clock::now(), &mut shard));
+            shard.set_new_disk(outputs.decisions.as_ref().is_none_or(DecisionFile::is_new));
+        }
         let mut host = Host::tagged(transport, tag, shard);
         host.set_referrer(referrer);
         Runner::new(socket, host, TICK)
@@ -90,6 +94,7 @@ pub(super) fn spawn_all(
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             after_poll.forward_messages(shard);
             after_poll.ask_catalog(shard);
+            after_poll.save_hosts(shard);
             after_poll.report_load(now, clock::suspended(), shard);
             after_poll.report_events(now, shard);
             after_poll.outputs.tap.serve(shard);
@@ -200,6 +205,20 @@ impl AfterPoll {
             let asker = self.shards[self.index].clone();
             catalog.ask(request, move |reply| {
                 asker.act(|now, shard, net| shard.on_store(now, reply, net)).ok();
+            });
+        }
+    }
+
+    fn save_hosts(&self, shard: &mut Shard) {
+        let Some(file) = &self.outputs.decisions else { return };
+        for (call, hosts) in shard.take_hosts() {
+            let Some(hosts) = hosts else {
+                file.erase_hosts(&call);
+                continue;
+            };
+            let asker = self.shards[self.index].clone();
+            file.save_hosts((call.clone(), hosts.clone()), move || {
+                asker.act(move |now, it, net| it.on_hosts_synced(now, (&call, &hosts), net)).ok();
             });
         }
     }
