@@ -7,6 +7,7 @@
 
 mod estimator;
 mod process;
+mod shard;
 
 use std::collections::BTreeMap;
 

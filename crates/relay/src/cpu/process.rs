@@ -6,7 +6,6 @@
 use panorelay_proto::units::TimeDelta;
 
 use super::estimator::Estimator;
-use crate::Shard;
 use crate::params::cpu::params;
 
 /// How the process has lately used its cores. All are in real cores, and include the time in the kernel.
@@ -18,13 +17,6 @@ pub struct ProcessLoad {
     pub rest: f64,
     /// The most that all together could have.
     pub allowed: f64,
-}
-
-impl Shard {
-    /// Tells the first shard what the whole process uses. Until then, each thread is taken to have a core.
-    pub fn set_process_load(&mut self, load: ProcessLoad) {
-        self.accounts.iter_mut().for_each(|(_, cpu)| cpu.process_load = Some(load));
-    }
 }
 
 /// Learns what the process's cores carry.
