@@ -53,6 +53,9 @@ pub(super) struct Claims {
     /// The token that it is derived from, and is withdrawn with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub derived_from: Option<Origin>,
+    /// Whether it is a share, which its call's record lists. Release 0.5 did not say that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub share: bool,
     /// Only tells a token from another with the same claims (RFC 7519, 4.1.7).
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     pub jti: Option<String>,
@@ -77,6 +80,13 @@ impl Claims {
         Ok(self)
     }
 
+    /// Whether release 0.5 may have made it for a listing before the time `by_ms`. Those lasted a day, named no origin,
+    /// and look like its shares.
+    pub fn may_be_of_old_listing(&self, by_ms: u64) -> bool {
+        let is_short = self.exp.as_u64().is_some_and(|exp| exp <= by_ms / 1000 + 86_400);
+        self.ranks.is_some() && self.derived_from.is_none() && !self.share && is_short
+    }
+
     pub fn of_link(call: &CallName, right: Right, expires_s: u64) -> Self {
         let (call, jti) = (call.as_str().into(), Some(new_jti()));
         let (right, exp) = (Rights::One(right), expires_s.into());
@@ -90,6 +100,7 @@ impl Claims {
             ranks: None,
             max_mbps: None,
             derived_from: None,
+            share: false,
             jti,
         }
     }

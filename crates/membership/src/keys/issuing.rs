@@ -68,6 +68,7 @@ impl Keys {
             ranks: None,
             max_mbps,
             derived_from: None,
+            share: false,
             jti,
         };
         self.sign(&claims, signed_as)
@@ -89,8 +90,12 @@ impl Keys {
         writes_notes: bool,
     ) -> String {
         let (recording, ranks) = (Some(recording), Some(ranks.into_inner()));
-        let mut claims =
-            Claims { recording, ranks, ..Claims::of_link(call, Right::Replay, expires_s) };
+        let mut claims = Claims {
+            recording,
+            ranks,
+            share: true,
+            ..Claims::of_link(call, Right::Replay, expires_s)
+        };
         if writes_notes {
             claims.right = Rights::Several(vec![Right::Replay, Right::Note]);
         }

@@ -171,7 +171,13 @@ impl Keys {
         let (record, origin) =
             (self.calls.get(&call.without_notebook()), claims.derived_from.as_ref());
         let rules = record.as_ref().map(|it| &it.rules);
+        // The series is the date of the last revocation of the links that listings make.
+        let is_of_old_listing = record.as_ref().is_some_and(|call| {
+            claims.may_be_of_old_listing(call.rules.derived.series)
+                && !call.shares.iter().any(|it| it.token == signed_part(token))
+        });
         let all = [
+            is_of_old_listing.then_some(Withdrawal::Revoked),
             rules.and_then(|it| it.withdrawal(signed_part(token), claims.viewer.as_ref(), right)),
             rules.zip(origin).and_then(|(rules, origin)| rules.withdrawal_of(origin)),
             origin.and_then(|it| self.file().withdrawal_of(it)),

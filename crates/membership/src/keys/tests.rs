@@ -278,3 +278,38 @@ fn a_share_link_never_was_a_viewers() {
     assert!(keys.has_signed(&keys.issue_link(&hall(), Right::Speak, 9)));
     assert!(!keys.has_signed(&keys.issue_share((&hall(), TakeId(1)), 1..=1, 9, true)));
 }
+
+#[test]
+fn revoking_the_links_of_listings_ends_those_of_release_0_5_and_no_share() {
+    let keys = Keys::parse(KEY).unwrap();
+    let (now_ms, expires_s) = (keys.now().ms(), keys.now().secs() + 3600);
+    let [of_listing, old_share] = ["a", "b"].map(|jti| {
+        let claims = serde_json::json!({
+            "call": "hall", "right": "replay", "exp": expires_s, "recording": 5, "ranks": [5, 9], "jti": jti
+        });
+        signed(Algorithm::HS256, claims)
+    });
+    // This relay's copy of the record lacks it so far.
+    let new_share = keys.issue_share((&hall(), TakeId(5)), 5..=9, expires_s, false);
+    let play = || {
+        [&of_listing, &old_share, &new_share]
+            .map(|it| keys.check_replay(it, &hall(), TakeId(5)).is_ok())
+    };
+    let (id, token, ranks) = ("b".into(), signed_part(&old_share).into(), Some(5..=9));
+    let (old, mut call) = <(panorelay_control::Call, panorelay_control::Call)>::default();
+    call.shares.push(panorelay_control::Share {
+        id,
+        recording: TakeId(5),
+        ranks,
+        token,
+        expires_s,
+    });
+    call.mark_changes(&old, 1);
+    keys.calls().absorb(&hall(), call.clone().into());
+    assert_eq!(play(), [true; 3]);
+    let old = call.clone();
+    call.rules.derived.revoke(now_ms);
+    call.mark_changes(&old, 2);
+    keys.calls().absorb(&hall(), call.into());
+    assert_eq!(play(), [false, true, true]);
+}
