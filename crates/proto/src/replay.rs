@@ -50,7 +50,13 @@ pub struct SavedTake {
     pub saved: FrameSet,
     /// When it began, in milliseconds since 1970.
     pub began_ms: u64,
+    /// Where its camera [was away](crate::recording::Stalls::delays_ms).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stalls_ms: Vec<(Frame, u64)>,
 }
+
+/// A [`SavedTake`]'s number, the index of its kind, and its other fields in their order.
+type PackedTake = (TakeId, usize, FrameSet, u64, Vec<(Frame, u64)>);
 
 /// A stretch of a long [`Outline`]. It replaces all takes from `first` on, of those that its connection has brought.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,8 +65,8 @@ pub struct OutlinePart {
     pub first: usize,
     /// What the cameras of its takes declared, apart from the takes' numbers.
     pub kinds: Vec<Take>,
-    /// Each take's number, the index of its kind, its saved frames, and when it began.
-    pub takes: Vec<(TakeId, usize, FrameSet, u64)>,
+    /// Each take's number, the index of its kind, its saved frames, when it began, and its stalls.
+    pub takes: Vec<PackedTake>,
     /// Whether another part follows. That is sent once the viewer asks for [more](ReplayMessage::More).
     pub has_more: bool,
     /// As in the outline.
@@ -76,14 +82,14 @@ impl OutlinePart {
     /// The part of an outline that begins with its take `first`.
     pub fn of(outline: &Outline, first: usize, deleted: Vec<TakeId>) -> Self {
         let (mut kinds, mut takes, mut bytes) = (Vec::<Take>::new(), Vec::new(), 0);
-        for SavedTake { take, saved, began_ms } in &outline.takes[first..] {
+        for SavedTake { take, saved, began_ms, stalls_ms } in &outline.takes[first..] {
             let kind = Take { id: TakeId(0), ..take.clone() };
             if kinds.last() != Some(&kind) {
                 kinds.push(kind);
                 bytes += 300;
             }
-            takes.push((take.id, kinds.len() - 1, saved.clone(), *began_ms));
-            bytes += 40 + 16 * saved.runs().count();
+            takes.push((take.id, kinds.len() - 1, saved.clone(), *began_ms, stalls_ms.clone()));
+            bytes += 40 + 16 * (saved.runs().count() + stalls_ms.len());
             if bytes >= Self::BYTES {
                 break;
             }
@@ -96,9 +102,9 @@ impl OutlinePart {
     pub fn apply(self, outline: &mut Outline) -> Option<()> {
         outline.takes.get(..self.first)?;
         outline.takes.truncate(self.first);
-        for (id, kind, saved, began_ms) in self.takes {
+        for (id, kind, saved, began_ms, stalls_ms) in self.takes {
             let take = Take { id, ..self.kinds.get(kind)?.clone() };
-            outline.takes.push(SavedTake { take, saved, began_ms });
+            outline.takes.push(SavedTake { take, saved, began_ms, stalls_ms });
         }
         (outline.ended, outline.deleted) = (self.ended, self.deleted);
         Some(())

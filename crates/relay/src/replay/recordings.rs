@@ -57,8 +57,8 @@ impl Recording {
     fn new(takes: Vec<Arc<StoredTake>>, before: Option<&Self>) -> Self {
         let is_same = |(old, new): (&Arc<StoredTake>, &Arc<StoredTake>)| {
             let (was, is) = (&old.manifest, &new.manifest);
-            (&was.take, &was.saved, was.rank, was.began_ms, old.is_over)
-                == (&is.take, &is.saved, is.rank, is.began_ms, new.is_over)
+            (&was.take, &was.saved, &was.stalls, was.rank, was.began_ms, old.is_over)
+                == (&is.take, &is.saved, &is.stalls, is.rank, is.began_ms, new.is_over)
         };
         let before = before
             .filter(|it| it.takes.len() == takes.len() && it.takes.iter().zip(&takes).all(is_same));
@@ -98,7 +98,8 @@ impl Recording {
             ended &= is_over;
             if !saved.is_empty() {
                 let began_ms = manifest.began_ms.unwrap_or(manifest.take.id.0);
-                takes.push(SavedTake { take: manifest.take.clone(), saved, began_ms });
+                let stalls_ms = manifest.stalls.delays_ms().into();
+                takes.push(SavedTake { take: manifest.take.clone(), saved, began_ms, stalls_ms });
             }
         }
         let index = index(takes.iter().map(|it| it.take.id));

@@ -56,10 +56,11 @@ fn outlines(world: &World) -> impl Iterator<Item = &Outline> {
 }
 
 fn is_of(outline: &Outline, takes: &[Arc<StoredTake>]) -> bool {
-    let saved = |Manifest { take, saved, .. }: &Manifest| SavedTake {
+    let saved = |Manifest { take, saved, stalls, .. }: &Manifest| SavedTake {
         take: take.clone(),
         saved: saved.clone(),
         began_ms: take.id.0,
+        stalls_ms: stalls.delays_ms().into(),
     };
     outline.takes.iter().cloned().eq(takes.iter().map(|it| saved(&it.manifest)))
 }

@@ -293,6 +293,7 @@ mod tests {
             take: Take { id: TakeId(id), ..sample::take() },
             saved: (0..90).into(),
             began_ms: 0,
+            stalls_ms: Vec::new(),
         };
         Outline { takes: takes.iter().map(saved).collect(), ended: true, deleted }
     }
