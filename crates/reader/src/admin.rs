@@ -14,7 +14,7 @@ use crate::links::{Links, TICK};
 use crate::listing::{ArchiveAnswer, Copies, Listing};
 use crate::lookup::Lookup;
 use crate::reading::{Progress, Reading};
-use crate::request::{AdminError, Finding, Request, Task};
+use crate::request::{AdminError, Finding, Request, Task, Turns};
 
 /// How long a deletion waits for a camera to end its take, or for relays to find that it has gone. A writer
 /// leaves a record three seconds after its last commit.
@@ -46,6 +46,7 @@ pub struct AdminClient {
     /// The present page, and those of its takes that have not been begun.
     listing: Listing,
     queue: VecDeque<Key>,
+    turns: Turns,
     /// The readings of the first of those.
     ahead: VecDeque<Reading>,
     /// The frame that each connection is in the middle of.
@@ -73,6 +74,7 @@ impl AdminClient {
             stage,
             listing,
             queue,
+            turns: Turns::default(),
             ahead: VecDeque::new(),
             arrivals,
             findings,
@@ -183,6 +185,9 @@ impl AdminClient {
                 return self.finish(Some(AdminError::Unlisted(unlisted)), net);
             }
             (self.queue, self.plan) = (Plan::order(&listing), Plan::default());
+        } else if task.reads() && !self.request.in_turn.is_empty() {
+            self.turns = Turns::new(&self.request, listing);
+            return self.begin_next(now, net);
         } else if task.reads() {
             self.queue = listing.kept().map(|copies| copies.manifest.key()).collect();
         }
@@ -193,6 +198,13 @@ impl AdminClient {
 
     /// Goes on to the next take, or else to the next page.
     fn begin_next(&mut self, now: Time, net: &mut dyn Net) {
+        while self.queue.is_empty()
+            && let Some(listing) = self.turns.next(&self.request)
+        {
+            self.queue = listing.kept().map(|copies| copies.manifest.key()).collect();
+            self.findings.push_back(Ok(Finding::Listed(listing.clone())));
+            self.listing = listing;
+        }
         let Some(key) = self.queue.pop_front() else {
             self.request.after = self.listing.next.take();
             if self.request.after.is_none() || self.request.is_one_page {

@@ -1,6 +1,6 @@
 //! What an operator asks of the cluster's recordings, and what comes of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -74,6 +74,8 @@ pub struct Request {
     pub camera: Option<CameraId>,
     /// Only these takes, unless it is empty. A deletion is refused unless all of them can be deleted.
     pub named: BTreeSet<TakeName>,
+    /// The order in which a read takes those names, if it matters. Each then has a [`Finding::Listed`] of its own.
+    pub in_turn: Vec<TakeName>,
     /// Only these takes, unless it is empty, each with what its deletion covers. An expiry deletes them so: it passes
     /// over those that are not listed, and goes on after those that cannot be deleted.
     pub expiring: BTreeMap<TakeName, Extent>,
@@ -103,6 +105,7 @@ impl Request {
             take: None,
             camera: None,
             named: BTreeSet::new(),
+            in_turn: Vec::new(),
             expiring: BTreeMap::new(),
             frames: 0..Frame::MAX,
             task,
@@ -151,6 +154,32 @@ impl Request {
     fn names_one_take(&self) -> bool {
         let is_of_notes = self.call.as_ref().is_some_and(CallName::is_notebook);
         self.take.is_some() && (!is_of_notes || self.camera.is_some() || !self.named.is_empty())
+    }
+}
+
+/// The takes that a read has yet to come to, all from one listing, since that costs as much as their call has takes.
+#[derive(Default)]
+pub(crate) struct Turns {
+    names: VecDeque<TakeName>,
+    takes: BTreeMap<Key, Copies>,
+    /// All else that the listing says.
+    rest: Listing,
+}
+
+impl Turns {
+    pub fn new(request: &Request, mut rest: Listing) -> Self {
+        Self { names: request.in_turn.clone().into(), takes: std::mem::take(&mut rest.takes), rest }
+    }
+
+    /// The listing that a request about the next name alone would have had.
+    pub fn next(&mut self, request: &Request) -> Option<Listing> {
+        let (TakeName { take, camera }, call) = (self.names.pop_front()?, request.call.as_ref()?);
+        let of_number = self.takes.range(Key::of_number(call, take));
+        let mut listing = self.rest.clone();
+        listing.takes = of_number.map(|(key, it)| (key.clone(), it.clone())).collect();
+        let all = Request::new(Vec::new(), String::new(), Some(call.clone()), request.task);
+        listing.narrow(&Request { take: Some(take), camera, ..all });
+        Some(listing)
     }
 }
 

@@ -183,7 +183,7 @@ impl Exports {
             .map(|((call, _), _)| call.clone())
             .collect();
         for call in calls {
-            let deleted = self.cluster.recordings().deleted(&call)?;
+            let deleted = BTreeSet::from_iter(self.cluster.recordings().deleted(&call)?);
             self.jobs.lock().retain(|((of, _), job)| {
                 *of != call || !job.takes.iter().any(|take| deleted.contains(take))
             });

@@ -42,13 +42,18 @@ impl Target {
     /// Starts a task, and yields its findings for each take in turn, or for the whole call.
     pub(super) fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
         let mut seen = BTreeSet::new();
-        let takes = self.take.iter().filter(move |&&take| seen.insert(take));
-        takes.map(Some).chain(self.take.is_empty().then_some(None)).flat_map(move |name| {
-            let request = Request {
-                take: name.map(|name| name.take),
-                camera: name.and_then(|name| name.camera).or(self.camera),
-                ..self.source.request(Some(self.call.clone()), task)
-            };
+        let names = Vec::from_iter(self.names().filter(|&name| seen.insert(name)));
+        let all = self.source.request(Some(self.call.clone()), task);
+        let of_one =
+            |&TakeName { take, camera }| Request { take: Some(take), camera, ..all.clone() };
+        let requests = match names.len() {
+            0 => vec![Request { camera: self.camera, ..all }],
+            2.. if self.source.archive.is_none() => {
+                vec![Request { named: seen, in_turn: names, ..all }]
+            }
+            _ => names.iter().map(of_one).collect(),
+        };
+        requests.into_iter().flat_map(move |request| {
             let (findings, error) = match self.source.start(request) {
                 Ok(findings) => (Some(findings), None),
                 Err(error) => (None, Some(Err(error))),

@@ -65,3 +65,31 @@ fn an_expiry_keeps_a_take_that_has_grown_and_one_that_it_does_not_name_and_goes_
     assert!(matches!(&errors[..], [AdminError::NotDeleted(key, _)] if key.take == names[1].take));
     assert_eq!(kept(&mut site), [1001, 1003]);
 }
+
+#[test]
+fn a_read_of_ten_times_the_named_takes_lists_no_more_for_each_and_keeps_their_order() {
+    assert_does_not_grow(SIZES.map(|takes| {
+        let (mut site, due) = recorded(takes);
+        let mut in_turn = Vec::from_iter(due.into_keys().rev());
+        in_turn.insert(3, TakeName::number(TakeId(999)));
+        (site.found_by_operator, site.catalog_bytes_read) = (0, 0);
+        let named = |it| Request {
+            named: in_turn.iter().copied().collect(),
+            in_turn: in_turn.clone(),
+            ..it
+        };
+        let (mut listed, mut read) = (Vec::new(), Vec::new());
+        for finding in site.operate_with(Task::Fetch, named).unwrap() {
+            match finding {
+                Finding::Listed(listing) => listed.push(listing.takes.len()),
+                Finding::Read(it) if it.is_whole() => {
+                    read.push((listed.len(), TakeName::of(&it.manifest.key())))
+                }
+                _ => {}
+            }
+        }
+        assert_eq!((listed.remove(3), listed), (0, vec![1; takes]));
+        assert!(read.into_iter().eq((1..).zip(in_turn).filter(|it| it.0 != 4)));
+        [site.found_by_operator, site.catalog_bytes_read].map(|it| it / takes)
+    }));
+}
