@@ -71,7 +71,7 @@ impl Authority for Keys {
     }
 
     fn kept_decisions(&self, call: &CallName) -> Option<Decisions> {
-        let room = self.calls.get(call).filter(|it| it.room.has_any()).map(|it| it.room.clone());
+        let room = self.calls.get(call).map(|it| it.room.clone());
         self.calls.is_whole().then(|| room.unwrap_or_default())
     }
 

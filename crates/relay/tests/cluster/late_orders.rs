@@ -1,4 +1,4 @@
-//! An order that comes late undoes none that was given after it.
+//! An order that comes late, or that a relay remembers, undoes none that was given after it.
 
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::decisions::{Decision, Decisions};
@@ -8,7 +8,8 @@ use panorelay_relay::room_key;
 
 use crate::calls::running;
 use crate::runs::order;
-use crate::world::World;
+use crate::tickets::publish_at;
+use crate::world::{TOKEN, World};
 
 fn stored(world: &World) -> Decisions {
     let entry = world.catalog.store.entries().find(|it| it.key == room_key("hall"));
@@ -64,5 +65,24 @@ fn an_order_that_has_been_carried_out_meanwhile_is_done() {
     for relay in 0..3 {
         let state = order(&mut world, relay, given);
         assert!(state.locked && !state.pending && !state.overtaken);
+    }
+}
+
+#[test]
+fn relays_that_remember_an_end_refuse_no_camera_once_their_copies_have_the_opening() {
+    // Relay 2 has forgotten the end, and hears of it from the others before the catalog answers.
+    for entry in [0, 2] {
+        let mut world = World::new(4, 1000.0);
+        assert!(!order(&mut world, 0, Some(Order::End)).pending);
+        world.run(10_000);
+        world.island = vec![RelayId(3)];
+        world.catalog.cut_off = (0..3).map(RelayId).collect();
+        assert!(!order(&mut world, 3, Some(Order::Open)).ended);
+        world.run(10_000);
+        *world.keys.kept.lock().unwrap() = stored(&world).lasting();
+        crate::decisions::restart(&mut world, &[2]);
+        let camera = publish_at(&mut world, entry, TOKEN, None, 3_600_000);
+        world.run(2000);
+        assert_eq!(camera.refusal(&world), None, "at relay {entry}");
     }
 }

@@ -30,6 +30,9 @@ impl DecisionKeeper {
         decisions: &Decisions,
         cx: &mut Context<'_>,
     ) {
+        if decisions.is_ended() {
+            self.recall_opening(call, cx);
+        }
         if !self.disputes(call, decisions, cx.now) {
             self.adopt(call, from, decisions, cx);
         }

@@ -127,6 +127,9 @@ impl DecisionKeeper {
 
     /// Goes by this node's copy of the calls, unless the catalog answers soon. The copy may lag behind an opening.
     pub fn recall_kept(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        if self.decisions.is_ended() {
+            self.recall_opening(call, cx);
+        }
         if self.stored.is_informed || self.stored.doubted_until > Some(cx.now) {
             return;
         }
@@ -138,6 +141,15 @@ impl DecisionKeeper {
             self.on_decisions(call, None, &kept, cx);
         }
         self.stored.is_informed = true;
+    }
+
+    /// Takes in a later opening from that copy. No link may bring one to a relay that remembers the end before it.
+    pub(super) fn recall_opening(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        let kept = cx.shard.config.authority.kept_decisions(&call.name);
+        let opened_ms = self.decisions.run().opened_ms();
+        if let Some(kept) = kept.filter(|it| it.run().opened_ms() > opened_ms) {
+            self.adopt(call, None, &kept, cx);
+        }
     }
 
     /// Whether a newcomer must wait, because all running relays may have forgotten what keeps it out.
