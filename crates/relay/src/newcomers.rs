@@ -106,7 +106,8 @@ impl Viewers {
         }
         let key = (call.clone(), credentials.viewer);
         if self.last_join.contains_key(&key) {
-            return cx.refuse(conn, brief("this viewer has only just been let in"));
+            let refusal = brief("this viewer has only just been let in");
+            return cx.refuse(conn, Refusal { is_busy: true, ..refusal });
         }
         self.last_join.insert(key, cx.now);
         let mut session = ViewerSession::new(cx.now, call, credentials, false);
@@ -219,6 +220,9 @@ impl ViewerSession {
             AssignOutcome::Assigned(_, None) => {
                 cx.shard.refused_at = Some(cx.now);
                 return Err(full("the call is full", cx));
+            }
+            AssignOutcome::AtLimit => {
+                return Err(Refusal { is_busy: true, ..full("the call is full", cx) });
             }
             AssignOutcome::Withdrawn(how) => return Err(denial(how)),
             AssignOutcome::Barred(entry)

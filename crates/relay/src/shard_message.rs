@@ -131,6 +131,8 @@ pub(super) enum AssignOutcome {
     Assigned(Vec<Endpoint>, Option<ParticipantId>),
     /// The same for a guide, although no home has answered.
     Early(Vec<Endpoint>, ParticipantId),
+    /// The call has as many viewers as its owner allows.
+    AtLimit,
     /// The decisions keep a newcomer out.
     Barred(Entry),
     /// A home knows that a newcomer's token has been withdrawn.

@@ -2,12 +2,12 @@
 //! feeds are held within the relay's capacity, and all that they take is counted.
 
 use panorelay_cc::filter::Selection;
-use panorelay_proto::access::Right;
+use panorelay_proto::access::{Right, ViewerId};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::prefetch::{ahead, prefetch};
 use panorelay_proto::room::Role;
-use panorelay_proto::units::Rate;
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Constraints;
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,7 @@ use super::viewers::{Viewers, tell};
 use crate::admission::base_reservation;
 use crate::admission::params::params;
 use crate::feed::Feed;
+use crate::limits::windows::{SESSIONS_PER_TICKET, in_use};
 use crate::params::cpu::params as cpu_params;
 
 /// What has been counted so far in one tick.
@@ -142,7 +143,16 @@ impl Viewers {
             let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
             count.usage.calls.entry(call.clone()).or_default().stake = stake;
         }
+        let mut waiting = Vec::new();
         for (&conn, session) in prefetched(&mut self.sessions) {
+            let waits = !session.access.has_ticket && !session.access.is_assigned;
+            if waits && session.credentials.has_seat() {
+                waiting.push((
+                    (session.credentials.viewer, session.call.clone()),
+                    session.since,
+                    conn,
+                ));
+            }
             let subscribers =
                 self.by_call.get_mut(&session.call).filter(|_| session.access.has_ticket);
             if session.is_gone(cx.now) {
@@ -159,6 +169,7 @@ impl Viewers {
                 }
             }
         }
+        refuse_excess_waiting(waiting, cx);
         // One failure seldom brings a shard more than half of its standbys.
         count.usage.work = count.usage.viewers + count.standbys / 2;
         count
@@ -313,5 +324,20 @@ fn settle_seats(
         let kept = cx.shard.config.floor.reservation(cache) * absent.into();
         usage.dormant += kept;
         usage.leases += kept;
+    }
+}
+
+/// Refuses all but each viewer's oldest connections, of those that wait for a camera or knock. They send no
+/// reports, so none is known to be the quietest.
+fn refuse_excess_waiting(
+    mut waiting: Vec<((ViewerId, CallName), Time, ConnId)>,
+    cx: &mut Context<'_>,
+) {
+    waiting.sort_unstable();
+    for of_viewer in waiting.chunk_by(|one, other| one.0 == other.0) {
+        of_viewer
+            .iter()
+            .skip(SESSIONS_PER_TICKET)
+            .for_each(|&(.., conn)| cx.refuse(conn, in_use()));
     }
 }

@@ -8,6 +8,7 @@ use panorelay_proto::wire::{Message, Refusal, misbehaved};
 use super::CallRouter;
 use crate::context::Context;
 use crate::excess::{Stake, base_stake};
+use crate::shard_message::AssignOutcome;
 
 impl CallRouter {
     /// Does admission's slow, regular work.
@@ -51,7 +52,12 @@ impl CallRouter {
                     cx,
                 )
             }
-            Message::Withdrawn { request_id, how } => self.on_withdrawn(request_id, how, cx),
+            Message::Withdrawn { request_id, how } => {
+                self.on_refused(request_id, AssignOutcome::Withdrawn(how), cx)
+            }
+            Message::AtLimit { request_id } => {
+                self.on_refused(request_id, AssignOutcome::AtLimit, cx)
+            }
             Message::Assigned { request_id, endpoints, seat } => {
                 self.on_assigned((conn, request_id), endpoints, seat, cx)
             }

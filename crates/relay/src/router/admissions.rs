@@ -67,10 +67,11 @@ impl CallRouter {
         }
     }
 
-    /// Takes a home's word that a newcomer's token has been withdrawn.
-    pub(super) fn on_withdrawn(&mut self, request_id: u64, how: Withdrawal, cx: &mut Context<'_>) {
+    /// Takes a home's word that a newcomer's token has been withdrawn, or that the call is at its limit.
+    pub(super) fn on_refused(&mut self, request_id: u64, why: AssignOutcome, cx: &mut Context<'_>) {
         if let Some(request) = self.admissions.take(request_id) {
-            self.answer(&request, AssignOutcome::Withdrawn(how), cx);
+            let bar = self.bar(&request).filter(|_| matches!(why, AssignOutcome::AtLimit));
+            self.answer(&request, bar.unwrap_or(why), cx);
         }
     }
 
@@ -156,6 +157,9 @@ impl CallRouter {
             if request.applicant.constraints.only_near.is_some() {
                 let endpoints = Vec::from_iter(self.choose_better(&request, cx));
                 return self.answer(&request, AssignOutcome::Assigned(endpoints, None), cx);
+            }
+            if self.is_over_cap(&request, cx) {
+                return self.answer(&request, AssignOutcome::AtLimit, cx);
             }
             if let Some(mut endpoints) = self.choose(&request, cx) {
                 let constraints = &request.applicant.constraints;
@@ -268,7 +272,7 @@ impl CallRouter {
 
     /// Assignments from the load table, unless it is worth waiting for the load table to grow.
     fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Endpoint>> {
-        let Some(homes) = self.call.homes.clone().filter(|_| !self.is_over_cap(request, cx)) else {
+        let Some(homes) = self.call.homes.clone() else {
             return Some(Vec::new());
         };
         if self.awaits_other_home(request, cx) {
@@ -465,6 +469,9 @@ impl CallRouter {
                     AssignOutcome::Barred(_) => (Vec::new(), None),
                     AssignOutcome::Withdrawn(how) => {
                         return cx.net.send(conn, Message::Withdrawn { request_id, how });
+                    }
+                    AssignOutcome::AtLimit => {
+                        return cx.net.send(conn, Message::AtLimit { request_id });
                     }
                     AssignOutcome::Early(..) | AssignOutcome::Nobody(_) => return,
                 };
