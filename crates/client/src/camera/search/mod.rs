@@ -170,9 +170,13 @@ impl Search {
             && let (Reason::Full, Some(ms)) = (refusal.reason, refusal.retry_ms)
         {
             self.full.insert(attempt.endpoint.relay, now + TimeDelta::ms(ms.into()));
-            return 2 * self.full.len() > self.candidates.len();
+            return self.are_most_full();
         }
         self.dialer.peer(conn).is_some_and(|peer| self.dialer.on_refused(now, peer, refusal))
+    }
+
+    fn are_most_full(&self) -> bool {
+        2 * self.full.len() > self.candidates.len()
     }
 
     /// Takes the refusal on which no other relay has had its say in time.
@@ -242,6 +246,10 @@ impl Search {
             } else {
                 let is_far = !self.zones.is_near(attempt.endpoint.relay);
                 self.is_uplink_out |= is_cut_off && is_far && !attempt.is_open;
+                // All refused cameras would otherwise reach a relay in the moment that it comes back.
+                if !attempt.is_open && !self.is_running && self.are_most_full() {
+                    self.full.insert(attempt.endpoint.relay, now + params().attempt_memory);
+                }
                 net.close(attempt.conn);
             }
         }
