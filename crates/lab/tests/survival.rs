@@ -263,27 +263,28 @@ fn a_crowd_of_many_times_what_the_cores_carry_freezes_nobody() {
 
 #[test]
 fn the_first_overloads_break_no_promise() {
-    let sweep = Sweep::run(FIRST_OVERLOAD_SEED..FIRST_OVERLOAD_SEED + 8, None, || {});
+    let sweep = Sweep::run(FIRST_OVERLOAD_SEED..FIRST_OVERLOAD_SEED + 12, None, || {});
     assert!(sweep.failures.is_empty() && sweep.admitted > 2000, "{sweep:#?}");
 }
 
-#[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_a_few_viewers_freeze_when_a_failure_follows_a_flood_of_cameras() {
-    for seed in (FIRST_OVERLOAD_SEED + 12..).step_by(3).take(200) {
-        let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
-        assert!(!wrong.iter().any(|it| it.starts_with("freeze")), "viewers froze in {seed}");
-    }
+#[track_caller]
+fn assert_overloads_pass(seeds: &[u64]) {
+    let wrong = |&seed: &u64| Trial::new(FIRST_OVERLOAD_SEED + seed, None).run(None).unwrap().wrong;
+    let failed: Vec<_> =
+        seeds.par_iter().map(|seed| (seed, wrong(seed))).filter(|it| !it.1.is_empty()).collect();
+    assert!(failed.is_empty(), "{failed:?}");
 }
 
-/// In the first, the cores have had no time for the handshakes of all standbys.
+/// In each, idle relays would take more cameras than their cores carry, before any load has shown.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_some_viewers_freeze_when_a_failure_follows_a_rush_on_slow_cores() {
-    for seed in [13, 100_016].into_iter().chain(0..40).map(|it| FIRST_OVERLOAD_SEED + it) {
-        let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
-        assert!(!wrong.iter().any(|it| it.starts_with("freeze")), "viewers froze in {seed}");
-    }
+fn nobody_freezes_when_a_failure_follows_a_flood_of_cameras() {
+    assert_overloads_pass(&[18, 30, 45, 84, 77_310_012]);
+}
+
+/// In each, idle relays would let a crowd in at once, and then have no time for its standbys' handshakes.
+#[test]
+fn nobody_freezes_when_a_failure_follows_a_rush_on_slow_cores() {
+    assert_overloads_pass(&[13, 25, 34, 44, 59, 100_016, 77_310_010]);
 }
 
 #[test]

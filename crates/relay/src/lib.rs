@@ -10,6 +10,7 @@ mod board;
 mod bucket;
 mod bundle;
 mod calls;
+mod camera_intake;
 mod clock;
 mod config;
 mod context;
@@ -78,6 +79,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::bucket::{EgressBucket, SocketGate};
 use self::calls::Calls;
+use self::camera_intake::CameraIntake;
 pub use self::config::Config;
 use self::config::TICK;
 use self::context::{Context, ShardState};
@@ -117,6 +119,7 @@ pub struct Shard {
     /// Connections that have yet to say who they are, and since when.
     unauthenticated: FxHashMap<ConnId, Time>,
     cpu: CpuMeter,
+    camera_intake: CameraIntake,
     /// Only the first shard keeps these.
     accounts: Option<(Accounts, CpuAccount)>,
     /// Likewise, and only with a catalog.
@@ -139,6 +142,7 @@ impl Shard {
             calls: Calls::new(config.authority.clone()),
             unauthenticated: FxHashMap::default(),
             cpu: CpuMeter::new(now),
+            camera_intake: CameraIntake::default(),
             accounts: (config.shard == 0)
                 .then(|| (Accounts::new(now, config.member.ports.len()), CpuAccount::new(now))),
             sweepers: if config.shard == 0 { Sweeper::both(now) } else { Vec::new() },
@@ -335,12 +339,20 @@ impl Shard {
                 cx.net.send(conn, router::candidates(&call, &[], cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
                 let is_new = !insist && !is_known;
-                let must_wait = is_new && has_room && cx.shard.has_too_many_new_cameras(records);
+                let cameras = self.calls.routers.values().filter(|it| it.call.has_camera());
+                let mut is_ahead_of_load = || {
+                    cx.shard.summary.cpu.is_some()
+                        && !self.camera_intake.is_open(now, cameras.clone().count())
+                };
+                let must_wait = is_new
+                    && has_room
+                    && (cx.shard.has_too_many_new_cameras(records) || is_ahead_of_load());
                 if !cx.shard.routers(&call) || cx.shard.is_draining() || must_wait {
                     cx.net.send(conn, Message::Leave);
                     self.unauthenticated.insert(conn, now);
                 } else if has_room || !is_new {
                     cx.shard.new_cameras[0] += 1;
+                    self.camera_intake.count(now);
                     self.calls.with(now, &call, |router| {
                         router.add_camera(conn, credentials, camera, cx)
                     });
@@ -437,6 +449,7 @@ impl Shard {
                 let call = self.calls.calls.remove(&conn);
                 if let Some(router) = call.and_then(|call| self.calls.routers.get_mut(&call)) {
                     router.forget(conn);
+                    self.state.peers.on_closed(conn);
                 }
             }
             let Some(message) = self.state.inbox.pop_front() else { return };

@@ -85,10 +85,10 @@ impl Peers {
         self.relays.get(&relay).is_some_and(|peer| peer.loss.is_lossy(now) == Some(true))
     }
 
-    /// Whether one more call may dial a relay now.
-    pub fn may_dial(&self, now: Time, relay: RelayId) -> bool {
+    /// Whether one more call may dial a relay now. One that `is_starved` has no other way to get its base.
+    pub fn may_dial(&self, now: Time, relay: RelayId, is_starved: bool) -> bool {
         let Some(peer) = self.relays.get(&relay) else { return true };
-        if self.is_heard(now, relay) && self.has_spent_dial_budget(now) {
+        if !is_starved && self.is_heard(now, relay) && self.has_spent_dial_budget(now) {
             return false;
         }
         let is_well = self.patience(now, relay) == TimeDelta::ZERO
@@ -106,6 +106,11 @@ impl Peers {
 
     pub fn on_dial(&mut self, now: Time, relay: RelayId, conn: ConnId) {
         self.relays.entry(relay).or_default().dials.push((conn, now));
+    }
+
+    /// Forgets a dial that has been given up, and so will never be answered.
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.relays.values_mut().for_each(|peer| peer.dials.retain(|&(it, _)| it != conn));
     }
 
     /// Takes the shard's own load and its number of calls, gives up the dials that have had their time, and forgets relays that are long gone.
@@ -173,7 +178,7 @@ mod tests {
     fn dials(peers: &mut Peers, now: Time) -> usize {
         peers.tick(now, CpuLoad::default(), 0);
         let mut count = 0;
-        while count < 100 && peers.may_dial(now, PEER) {
+        while count < 100 && peers.may_dial(now, PEER, false) {
             peers.on_dial(now, PEER, ConnId(count as u64));
             count += 1;
         }
@@ -201,11 +206,21 @@ mod tests {
         let (peers, now) = (&mut heard_for_long(false), at(3000));
         peers.tick(now, CpuLoad { runnable: 1.0, ..CpuLoad::default() }, 100);
         let dial = |&conn: &u64| {
-            let may_dial = peers.may_dial(now, PEER);
+            let may_dial = peers.may_dial(now, PEER, false);
             peers.on_dial(now, PEER, ConnId(conn));
             may_dial
         };
         assert_eq!((0..100).take_while(dial).count(), 1 + 100 / params().calls_for_a_dial);
+    }
+
+    #[test]
+    fn a_dial_that_was_given_up_holds_up_no_other() {
+        let (peers, now) = (&mut heard_for_long(false), at(3000));
+        peers.tick(now, CpuLoad { runnable: 1.0, ..CpuLoad::default() }, 0);
+        peers.on_dial(now, PEER, ConnId(0));
+        assert!(!peers.may_dial(now, PEER, false));
+        peers.on_closed(ConnId(0));
+        assert!(peers.may_dial(now, PEER, false));
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use panorelay_node::transport::params::params;
-use panorelay_proto::backlog::Backlog;
+use panorelay_proto::backlog::{Backlog, Intake};
 use panorelay_proto::machine::Machine;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::CpuLoad;
@@ -59,6 +59,7 @@ pub(super) struct Core {
     sending: TimeDelta,
     /// When no newcomer was last waiting.
     emptied_at: Time,
+    intake: Intake,
     window: Window,
 }
 
@@ -89,6 +90,7 @@ impl Core {
             deferred,
             sending,
             emptied_at: Time(0),
+            intake: Intake::default(),
             window,
         }
     }
@@ -151,11 +153,15 @@ impl Core {
 
         let until = self.free_at + ACCEPT_BUDGET;
         let handshake = self.time_for(HANDSHAKE_NS);
-        for queue in [&mut self.unaccepted, &mut self.newcomers] {
+        for (queue, is_paced) in [(&mut self.unaccepted, false), (&mut self.newcomers, true)] {
             while queue.pop_front_if(|it| now - it.at > ACCEPT_WAIT).is_some() {}
             while self.free_at < until
+                && (!is_paced || self.intake.is_open(now))
                 && let Some(packet) = queue.pop_back()
             {
+                if is_paced {
+                    self.intake.count(now, handshake);
+                }
                 self.free_at += handshake;
                 self.used += handshake;
                 packets.push(packet);

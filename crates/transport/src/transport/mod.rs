@@ -37,6 +37,7 @@ use connection::Connection;
 use endpoint::Endpoint;
 pub use handshake_limiter::network;
 pub use ids::{tag_for, tag_of};
+use panorelay_proto::backlog::Intake;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
@@ -55,6 +56,9 @@ pub struct Host<M> {
     unaccepted: AcceptQueue,
     /// Those who say that they have yet to be admitted wait apart, behind all others.
     newcomers: AcceptQueue,
+    intake: Intake,
+    /// When it began a newcomer's handshake, until the time that this took is known.
+    newcomer_at: Option<Time>,
     referrer: Option<Box<Referrer>>,
 }
 
@@ -66,8 +70,9 @@ impl<M: Machine> Host<M> {
 
     /// A host that shares its socket or its port: [`tag_of`] gives `tag` for every packet meant for it.
     pub fn tagged(config: &Config, tag: u32, machine: M) -> Self {
-        let (unaccepted, newcomers, referrer) = Default::default();
-        Self { machine, endpoint: Endpoint::new(config, tag), unaccepted, newcomers, referrer }
+        let (unaccepted, newcomers, intake, newcomer_at, referrer) = Default::default();
+        let endpoint = Endpoint::new(config, tag);
+        Self { machine, endpoint, unaccepted, newcomers, intake, newcomer_at, referrer }
     }
 
     /// The machine.
@@ -174,9 +179,20 @@ impl<M: Machine> Host<M> {
         dial.is_some() || turn.is_some()
     }
 
-    /// Takes in the newest packet that waits to begin a client's connection. Returns whether there was one.
+    /// Takes in the newest packet that waits to begin a client's connection. While newcomers are ahead of their
+    /// [pace](Intake), it does as [`Self::refuse_newcomer`] with those. Returns whether there was anything to do.
+    ///
+    /// A handshake is taken to last until the next call of either method, which should follow it at once.
     pub fn accept(&mut self, now: Time, sink: Sink<'_>) -> bool {
-        let next = self.unaccepted.pop(now).or_else(|| self.newcomers.pop(now));
+        self.time_newcomer(now);
+        let mut next = self.unaccepted.pop(now);
+        if next.is_none() {
+            if !self.intake.is_open(now) {
+                return self.refuse_newcomer(now, sink);
+            }
+            next = self.newcomers.pop(now);
+            self.newcomer_at = next.is_some().then_some(now);
+        }
         let Some((origin, bytes)) = next else { return false };
         self.receive(now, Packet { bytes: &bytes, ..origin }, sink);
         true
@@ -185,10 +201,15 @@ impl<M: Machine> Host<M> {
     /// Refuses a newcomer without a handshake, if more wait than the machine has room or time for.
     /// Returns whether it did.
     pub fn refuse_newcomer(&mut self, now: Time, sink: Sink<'_>) -> bool {
+        self.time_newcomer(now);
         let next = self.newcomers.pop_excess(now, &self.machine);
         let Some((origin, bytes)) = next else { return false };
         self.endpoint.refuse(now, Packet { bytes: &bytes, ..origin }, sink);
         true
+    }
+
+    fn time_newcomer(&mut self, now: Time) {
+        self.newcomer_at.take().into_iter().for_each(|at| self.intake.count(at, now - at));
     }
 
     /// Asks the processor for what taking in these packets needs. It changes nothing.

@@ -130,6 +130,22 @@ fn newcomers_wait_behind_other_clients() {
 }
 
 #[test]
+fn newcomers_get_a_third_of_an_idle_host_and_other_clients_all_of_it() {
+    let taken = |are_newcomers: bool| {
+        let (mut world, ..) = World::connected(PATH);
+        world.accepts = 0;
+        for _ in 0..100 {
+            _ = if are_newcomers { world.dial_as_newcomer() } else { world.dial(Trust::loopback()).0 };
+        }
+        world.run(ONE_WAY * 1.5);
+        // Each handshake takes 2 ms.
+        let (start, host) = (world.now, &mut world.peers[SERVER].host);
+        (0..100).filter(|step| host.accept(start + TimeDelta::ms(2 * step), &mut |_| {})).count()
+    };
+    assert_eq!([false, true].map(taken), [100, (200 + 50_usize).div_ceil(3 * 2)]);
+}
+
+#[test]
 fn a_full_host_refuses_the_newcomers_that_it_has_no_time_for_without_a_handshake() {
     let (mut world, ..) = World::connected(PATH);
     (world.accepts, world.peers[SERVER].host.machine_mut().is_full) = (0, true);
