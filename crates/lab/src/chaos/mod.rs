@@ -138,7 +138,10 @@ impl Trial {
         let mut violations = report.violations;
         let is_disaster = (FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED).contains(&seed);
         let allowed_gap = is_disaster.then(|| disasters::allowed_gap(seed));
-        if seed >= FIRST_RECOVERY_SEED
+        // These count for themselves the freezes that a promise covers.
+        let is_starved =
+            seed >= FIRST_DEATH_SEED || (is_recovery && !recoveries::loses_a_zone(seed));
+        if is_starved
             || allowed_gap.flatten().is_some_and(|it| report.longest_freeze_ms as f64 <= it.as_ms())
         {
             violations.freeze = 0;

@@ -1,7 +1,8 @@
 //! Many small calls on busy relays, a trigger of a few seconds, and whether the cluster then recovers.
 //!
-//! Viewers may freeze while the trigger lasts. Ten seconds after its end they must have their earlier
-//! service again, and so must the recordings.
+//! Nobody may freeze before the trigger, nor at any time if that is the loss of one zone. No promise covers
+//! the loss of all relays or of their cores, until ten seconds after its end. Viewers must then have their
+//! earlier service again, and so must the recordings.
 
 use std::ops::Range as Span;
 
@@ -42,11 +43,11 @@ pub fn draw(seed: u64) -> (Population, Options) {
     };
     let mut events = Vec::new();
     match seed % 3 {
+        _ if loses_a_zone(seed) => events.push(kill(Target::Zone(dice.0.usize(..3)))),
         0 => {
             let (share, span) = (dice.between(0.03, 0.4), TimeDelta::secs(for_s));
             injected_faults.push((moment(TRIGGER_S), InjectedFault::Hog { share, span }));
         }
-        1 => events.push(kill(Target::Zone(dice.0.usize(..3)))),
         _ => events.push(kill(Target::Region(0))),
     }
     let scenario = Scenario {
@@ -61,6 +62,11 @@ pub fn draw(seed: u64) -> (Population, Options) {
     let lease = dice.chance(0.5).then(|| dice.span(2.0, 6.0));
     let options = Options { lease, injected_faults, ..Options::default() };
     (Population::new(scenario, None).expect("every draw is a valid scenario"), options)
+}
+
+/// Whether a seed's trigger is the outage of one zone.
+pub fn loses_a_zone(seed: u64) -> bool {
+    seed % 3 == 1
 }
 
 /// A few relays in three zones, whose work takes time.
@@ -98,9 +104,9 @@ impl Dice {
     }
 }
 
-/// What is still wrong when the recovery should be over, each with its name: how many viewers freeze, how
-/// many recordings pause, and by how many percent the viewers' bytes are short.
-pub fn counts(population: &Population, history: &History) -> [(&'static str, u64); 3] {
+/// How many viewers froze before the trigger, and what is still wrong when the recovery should be over, each with
+/// its name: how many viewers freeze, how many recordings pause, and by how many percent the viewers' bytes are short.
+pub fn counts(population: &Population, history: &History) -> [(&'static str, u64); 4] {
     let end = population.scenario.end();
     let [before, after] = [moment(TRIGGER_S), end].map(|until| until - MEASURED..until);
     let admitted = history.viewers.iter().filter(|log| log.admitted().is_some());
@@ -118,10 +124,21 @@ pub fn counts(population: &Population, history: &History) -> [(&'static str, u64
     };
     let share = bytes(&after) / bytes(&before);
     [
+        (
+            "froze_before",
+            viewers.iter().filter(|it| froze_before(it, moment(TRIGGER_S))).count() as u64,
+        ),
         ("still_frozen", viewers.iter().filter(freezes).count() as u64),
         ("still_unsaved", history.run.cameras.iter().filter(pauses).count() as u64),
         ("still_short", if share < LEAST_SHARE { (100.0 * (1.0 - share)) as u64 } else { 0 }),
     ]
+}
+
+/// Whether a viewer froze between its first picture and a moment, or had none by then.
+pub fn froze_before(viewer: &ViewerHistory, until: Time) -> bool {
+    let mut shown = viewer.shown.iter().map(|it| it.at);
+    let first = shown.next().filter(|&at| at < until);
+    first.is_none_or(|first| longest_gap(shown, &(first..until)) > LONGEST_GAP)
 }
 
 /// The longest part of a period that has none of these moments, which are in order.
