@@ -244,13 +244,24 @@ fn known_issue_a_camera_whose_uplink_delivers_in_batches_floods_it_at_the_start(
     assert_nobody_freezes(faultless(50..5000, (4, 4, "'fit'", 10), camera));
 }
 
+/// Its jitter is as long as its buffer.
+const JITTERY: &str = "top_mbps = 60
+    motion = 'still'
+    uplink = { mbps = 20, rtt_ms = 90, buffer_ms = 60, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.1 }";
+
+/// Pictures stall for about 230 ms a minute, and for 450 if the two trunks overflow the buffer at each keyframe.
+#[test]
+fn a_camera_keeps_to_what_passes_a_buffer_that_jitter_hides() {
+    let runs = faultless(1..151, (20, 4, "false", 10), JITTERY);
+    let stall = runs.map(|(_, report)| report.eye.stall_ms_per_min).sum::<f64>() / 150.0;
+    assert!(stall < 340.0, "pictures stall for {stall} ms a minute");
+}
+
+/// About one seed in 250 has a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_viewers_now_and_then_freeze_when_a_cameras_uplink_jitters_and_reorders() {
-    let camera = "top_mbps = 60
-        motion = 'still'
-        uplink = { mbps = 20, rtt_ms = 90, buffer_ms = 60, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.1 }";
-    assert_nobody_freezes(faultless(30..2000, (20, 4, "false", 10), camera));
+    assert_nobody_freezes(faultless(30..4000, (20, 4, "false", 10), JITTERY));
 }
 
 #[test]
@@ -263,13 +274,27 @@ fn known_issue_viewers_freeze_when_a_far_cameras_uplink_loses_many_packets_in_bu
 }
 
 /// Every level fits, with nothing to spare for what the policer has dropped.
+const POLICED: &str = "top_mbps = 4
+    motion = 'still'
+    uplink = { mbps = 8, rtt_ms = 140, buffer_ms = 200, loss = 0, policed = true }";
+
+/// The latest frame of a run is saved after about 5 s, and after 9 if no whole level makes room for the backlog.
+#[test]
+fn saving_catches_up_behind_a_policer_that_the_live_tracks_just_fill() {
+    let longest_lag = |(camera, _): (CameraLog, _)| {
+        let captured = &camera.takes[0].captured;
+        let lags = camera.saved.iter().map(|it| it.at - captured[it.frames.start as usize]);
+        lags.max().unwrap().as_secs()
+    };
+    let lag = faultless(1..31, (20, 3, "'fit'", 3), POLICED).map(longest_lag).sum::<f64>() / 30.0;
+    assert!(lag < 7.0, "frames waited for {lag} s");
+}
+
+/// About one seed in a hundred has such a pause.
 #[test]
 #[should_panic(expected = "saving paused")]
 fn known_issue_saving_pauses_behind_a_policer_that_the_live_tracks_just_fill() {
-    let camera = "top_mbps = 4
-        motion = 'still'
-        uplink = { mbps = 8, rtt_ms = 140, buffer_ms = 200, loss = 0, policed = true }";
-    for (camera, _) in faultless(140..440, (20, 3, "'fit'", 3), camera) {
+    for (camera, _) in faultless(1..2000, (20, 3, "'fit'", 3), POLICED) {
         let pairs = camera.saved.windows(2).filter(|pair| pair[1].at < moment(19.0));
         let pause = pairs.map(|pair| pair[1].at - pair[0].at).max().unwrap();
         assert!(pause <= TimeDelta::secs(2.0), "saving paused for {pause:?}");

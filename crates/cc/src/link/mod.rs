@@ -39,6 +39,9 @@ const MIN_BURST_SPACING: TimeDelta = TimeDelta::ms(10);
 const BUFFER_FADING: f64 = 0.004;
 /// A packet that met under this share of the longest recent queue did not find the buffer full.
 const NEARLY_FULL: f64 = 0.6;
+/// A trunk keeps to what passes a full buffer, if that is under this share of its rate. Where jitter is as long
+/// as the buffer, the queue never closes its window, and the gaps that drops leave make the link seem faster.
+const OVERFLOWING: f64 = 0.9;
 
 /// What one packet met at the bottleneck.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +66,7 @@ pub(crate) struct LinkModel {
     pub receive_queue: ReceiveQueueDetector,
     jitter: JitterEstimator,
     pub wander: WanderEstimator,
-    policer: Policer,
+    pub policer: Policer,
     /// When the newest packet to arrive would have left the bottleneck, by the capacity alone.
     expected_to_leave: Time,
     /// Whether the sender has given up part of the link to other flows.
@@ -156,8 +159,8 @@ impl LinkModel {
         self.trains.on_untimed(packet.sent, packet.bytes.into());
     }
 
-    /// Takes in a loss, of a sender that may use `rate`.
-    pub fn on_lost(&mut self, packet: &SentPacket, rate: Rate) {
+    /// Takes in a loss, of a sender that may use `rate`. One that `is_trunk` heeds no overloads.
+    pub fn on_lost(&mut self, packet: &SentPacket, rate: Rate, is_trunk: bool) {
         self.receive_queue.on_packet(packet, true);
         self.trains.on_lost();
         self.lost_bytes += usize::from(packet.bytes);
@@ -178,6 +181,7 @@ impl LinkModel {
         let has_short_bursts = self.buffer.is_some_and(|it| it < shortest * 1.5);
         let most = match queue > params().overload_loss_queue {
             true if tail.is_flood => rate * 0.5,
+            true if is_trunk => rate * OVERFLOWING,
             true => Rate::ZERO,
             false => self.capacity.rate() * if has_short_bursts { 0.8 } else { 0.5 },
         };

@@ -24,7 +24,7 @@ struct Limit {
     first: (Time, Rate),
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Policer(Option<Limit>);
 
 impl Policer {

@@ -15,7 +15,7 @@ fn model_after(extra: impl Fn(i64) -> Option<TimeDelta>) -> LinkModel {
         let packet = SentPacket { sent, bytes: 1250, runs: 1, is_tail, is_expected: true, role };
         model.delays.on_delays(sent, TimeDelta::ZERO, TimeDelta::ZERO);
         let Some(extra) = extra(number) else {
-            model.on_lost(&packet, Rate::mbps(10.0));
+            model.on_lost(&packet, Rate::mbps(10.0), false);
             continue;
         };
         arrived = arrived.max(sent + SERVICE * (number % 10 + 1) as f64 + extra);

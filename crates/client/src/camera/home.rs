@@ -232,7 +232,8 @@ impl Home {
         let queue = |home: &Self| home.peak_queue.get().map_or(TimeDelta::ZERO, |it| it.0);
         let loss = |home: &Self| home.peak_loss.get().map_or(0.0, |it| f64::from(it.0) / 100.0);
         let is_queued = queue(self) > queue(other).max(params().yield_queue) * 2.0;
-        let is_lossy = loss(self) > params().starved_loss * 1.5;
+        // A policer on the uplink drops most of one burst, and nothing once the trunk has backed off.
+        let is_lossy = loss(self) > params().starved_loss * 1.5 && !self.is_sound();
         let is_witness =
             now - other.started > params().congestion_memory && other.is_answering(now);
         is_witness

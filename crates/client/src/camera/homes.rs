@@ -179,6 +179,10 @@ impl Camera {
         if second.outranks(now, ingest, &self.cache) {
             let (is_thin, trunk) = (ingest.is_thin(self.cache.take()), &ingest.filter.trunk);
             let uplink = if is_thin { trunk.capacity() } else { trunk.rate() };
+            if !ingest.is_silent(now) {
+                // The policer may be that relay's own, which is then why it is left.
+                second.filter.trunk.share_policer(now, None);
+            }
             if ingest.is_starved || ingest.is_congested_alone(now, second) {
                 second.restore_rate();
             } else {

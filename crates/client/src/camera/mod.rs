@@ -12,6 +12,7 @@ mod audience;
 mod audition;
 mod burst;
 mod catalog;
+mod catch_up;
 mod demand;
 mod earlier;
 mod home;

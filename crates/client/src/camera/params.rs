@@ -115,6 +115,8 @@ panorelay_proto::params! {
         backlog_grace: TimeDelta = TimeDelta::ms(300),
         /// A recording's backlog goes ahead of the tiles once nothing has been saved for this long.
         urgent_pause: TimeDelta = TimeDelta::ms(500),
+        /// Whole levels make way too for a backlog that stands still, once saving is this far behind.
+        behind_after: TimeDelta = TimeDelta::ms(2000),
         /// The share of the uplink that a level which is not whole leaves to a recording's backlog.
         backlog_share: f64 = 0.2,
         /// The share of the uplink that a level which is not whole leaves to a recording without a

@@ -1,15 +1,18 @@
 //! How a recording shares the camera's uplink: the level of each frame, and what is sent again.
 
+use std::collections::BTreeSet;
+
 use panorelay_cc::trunk::{Priority, TrunkSender};
 use panorelay_proto::backoff::Backoff;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Level, Track, Tracks};
+use panorelay_proto::unit::{Header, Level, Track, Tracks};
 use panorelay_proto::units::{Rate, Time};
 
 use super::audition::Audition;
+use super::catch_up::CatchUp;
 use super::home::Home;
 use super::params::params;
 use super::selector::{Backpressure, TrackSelector};
@@ -22,6 +25,7 @@ pub(super) struct Recording {
     backlog_since: Option<Time>,
     /// Whether tiles are making way for saved frames that are short of replicas.
     is_rescuing: bool,
+    catch_up: CatchUp,
     audition: Audition,
     /// A home whose path alone is congested, and since when.
     suspect: Option<(RelayId, Time)>,
@@ -44,6 +48,7 @@ impl Recording {
             mode,
             backlog_since: None,
             is_rescuing: false,
+            catch_up: CatchUp::default(),
             audition: Audition::new(),
             suspect: None,
             moves: Backoff::new(params().congestion_memory, params().max_move_backoff),
@@ -70,6 +75,7 @@ impl Recording {
                 catalog.level(*level).all(|info| info.is_sent() && info.frames.start <= frame)
             };
             let best = Level::ALL.into_iter().rfind(is_whole);
+            self.catch_up.on_level(best);
             let is_recorded = |track: Track| track.tile().is_none_or(|it| Some(it.1) == best);
             let is_delivered = ingest.is_some_and(|trunk| {
                 trunk.oldest_undelivered(is_recorded).is_none_or(|oldest| oldest > frame)
@@ -171,7 +177,7 @@ impl Recording {
     }
 
     /// Tiles that are not `watched` pause while saved frames that are short of replicas would take
-    /// long to send in the `idle` bandwidth.
+    /// long to send in the `idle` bandwidth, or while saving catches up.
     pub fn backpressure(
         &mut self,
         now: Time,
@@ -182,8 +188,9 @@ impl Recording {
         let bearable = if self.is_rescuing { 0 } else { idle.bytes_in(params().rescue_within) };
         self.is_rescuing = self.uploader.rescue_bytes() > bearable;
         let is_late = self.uploader.is_rescue_late();
+        self.catch_up.update(now, self.uploader.lag(now), self.backlog_since);
         let levels: &[Level] = match self.mode {
-            _ if !self.is_rescuing && !is_late => &[],
+            _ if !self.is_rescuing && !is_late => self.catch_up.levels(self.mode),
             RecordMode::Fit => &[Level::Middle, Level::Top],
             _ if is_late => &Level::ALL,
             _ if take.records(Some(Level::Top), Level::Low) => &[Level::Middle],
@@ -213,7 +220,14 @@ pub(super) fn queue_backlog(now: Time, uploader: &mut Uploader, homes: &mut [Hom
     for (index, home) in homes.iter_mut().enumerate() {
         let trunk = &mut home.filter.trunk;
         let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
-        for unit in uploader.backlog(now, index, rtt, room) {
+        let mut units = uploader.backlog(now, index, rtt, room);
+        if !units.is_empty() {
+            // The trunk retransmits what it loses, so a second copy would only be in the way of the first.
+            let name = |it: &Header| (it.take, it.track, it.frame);
+            let under_way: BTreeSet<_> = trunk.under_way().map(name).collect();
+            units.retain(|unit| !under_way.contains(&name(&unit.header)));
+        }
+        for unit in units {
             trunk.push(now, unit, Priority::Backlog);
             has_queued = true;
         }

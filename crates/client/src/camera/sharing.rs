@@ -41,6 +41,8 @@ pub(super) fn divide(now: Time, ingest: &mut Home, second: Option<&mut Home>, ta
         trunk.assume(least..=Rate::UNLIMITED);
     } else {
         trunk.set_min_rate(take.base_rate * bases[1]);
+        // By itself it would take the little that it sends for a policer's rate, and keep to that as the ingest.
+        trunk.share_policer(now, Some(&ingest.filter.trunk));
         // The tracks are chosen by the ingest's rate, so a trunk that carries them all needs as much.
         let share = if has_all_tracks { 1.0 } else { params().second_share };
         trunk.assume(uplink * share..=uplink);
@@ -113,9 +115,14 @@ pub(super) fn send(
         let bytes_with_tiles =
             if must_wait || is_taken || gives_way || makes_way { 0 } else { burst };
         if trunk.deadline() <= now
-            && trunk.wake_within(now, Limits { bytes, bytes_with_tiles }, home.conn, net) > 0
+            && let sent @ 1.. =
+                trunk.wake_within(now, Limits { bytes, bytes_with_tiles }, home.conn, net)
         {
             home.sent_at = now;
+            // Both have a keyframe at the same moment, and the ingest would hear of this one an RTT too late.
+            if index > 0 && !is_thin {
+                homes[0].filter.trunk.queue_behind(now, sent);
+            }
         }
     }
 }

@@ -193,7 +193,11 @@ impl Storage {
         for frame in frames {
             let Some(body) = self.bodies.get_mut(&frame) else { continue };
             let begun = unfinished.iter().find(|begun| begun.frame == frame);
-            for (unit, sent) in body.whole.units.iter().zip(&mut body.sent) {
+            // A home tells of a track only once that has its own unit and all that it carries. If every track's
+            // ancestors went first, they would be due again before any track was whole.
+            let mut units_by_track = Vec::from_iter(body.whole.units.iter().zip(&mut body.sent));
+            units_by_track.sort_by_key(|(unit, _)| unit.header.track);
+            for (unit, sent) in units_by_track {
                 if *room_bytes == 0 {
                     return units;
                 }
@@ -219,5 +223,27 @@ impl Storage {
         if !self.spooled.contains(frame) {
             self.entries.remove(&frame);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::LevelRun;
+    use panorelay_proto::sample;
+    use panorelay_proto::unit::Track;
+
+    use super::*;
+
+    #[test]
+    fn a_frame_that_carries_ancestors_is_sent_again_one_whole_track_at_a_time() {
+        let ids = [(2, 0), (5, 0), (0, 4), (2, 4), (5, 4)];
+        let units = ids.map(|(track, frame)| Arc::new(sample::unit(Track(track), frame)));
+        let whole = RecordedFrame { frame: 4, units: units.into() };
+        let info = FrameInfo::of(&whole, LevelRun { start: 4, level: None }, None);
+        let (mut storage, mut room_bytes) = (Storage::default(), usize::MAX);
+        storage.insert(Time(0), info, whole);
+        let sent = storage.resend(Time(1), (4..5, &[]), Time(0), &mut room_bytes);
+        let sent = Vec::from_iter(sent.iter().map(|it| (it.header.track.0, it.header.frame)));
+        assert_eq!(sent, [(0, 4), (2, 0), (2, 4), (5, 0), (5, 4)]);
     }
 }
