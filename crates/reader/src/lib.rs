@@ -29,7 +29,7 @@ pub use archive_alone::read_archive_alone;
 pub use chains::Chains;
 pub use listing::{ArchiveAnswer, Copies, Listing};
 pub use members::MemberQuery;
-pub use notebook::{Arrival, Notebook, Pinnable, Version};
+pub use notebook::{Arrival, Collection, Notebook, Pinnable, Version};
 pub use request::{AdminError, Finding, Request, Task};
 pub use take_name::TakeName;
 pub use visit::{Part, State, Visit, expect_spooled};

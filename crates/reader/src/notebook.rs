@@ -8,14 +8,19 @@ use panorelay_proto::note::{FRAMES, NoteId, note_take};
 use panorelay_proto::recording::{CameraId, Extent, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 
-use crate::listing::Listing;
+use crate::listing::{Copies, Listing};
 use crate::take_name::TakeName;
 
 mod arrival;
+mod collection;
 #[cfg(test)]
 mod tests;
 
 pub use self::arrival::Arrival;
+pub use self::collection::Collection;
+
+/// How often a notebook is listed again for a note that changes during each listing.
+const MAX_LISTINGS: usize = 4;
 
 /// One version of a note.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +87,9 @@ pub struct Notebook {
     pub writes_ms: Vec<u64>,
     /// Why notes, changes or deletions may be missing.
     pub doubt: Option<String>,
+    /// The last version that a change has erased of each note that has no whole one. A listing is not of one moment, so it
+    /// may have missed the successor, which the next listing then has.
+    torn: BTreeMap<Key, NoteId>,
     /// Each version and each take of the call that it was judged by.
     stages: BTreeMap<Key, Stage>,
     /// The numbers of each note's versions and reservations, in order, be they deleted or unfinished.
@@ -94,14 +102,36 @@ impl Notebook {
         call: &CallName,
         mut list: impl FnMut(&CallName) -> Result<Listing, E>,
     ) -> Result<Self, E> {
-        let (mut notebook, mut takes) = (list(&call.notebook())?, list(call)?);
+        let mut notebook = list(&call.notebook())?;
+        let (mut torn, mut tries) = (Self::torn_in(&notebook), 0);
+        let mut doubt = None;
+        while !torn.is_empty() && doubt.is_none() {
+            let mut later = list(&call.notebook())?;
+            later.has_other_archives = false;
+            let ids = BTreeSet::from_iter(torn.values().copied());
+            let is_torn = |it: &Copies| it.manifest.stream.is_some_and(|id| ids.contains(&id));
+            tries += 1;
+            doubt = later
+                .doubt(None)
+                .or((tries > MAX_LISTINGS).then(|| "one keeps being changed".into()));
+            notebook.takes.extend(later.takes.into_iter().filter(|it| is_torn(&it.1)));
+            let earlier = std::mem::replace(&mut torn, Self::torn_in(&notebook));
+            torn.retain(|key, id| ids.contains(id) && !earlier.contains_key(key));
+        }
+        let mut takes = list(call)?;
         // No take is retired to an archive that is one relay's alone.
         (notebook.has_other_archives, takes.has_other_archives) = (false, false);
         // A take that cannot be read hides no note.
         takes.damaged.clear();
-        let doubt = notebook.doubt(None).or(takes.doubt(None));
+        let doubt = doubt.or(notebook.doubt(None)).or(takes.doubt(None));
         let doubt = doubt.map(|why| format!("notes may be missing: {why}"));
         Ok(Self { doubt, ..Self::of(&notebook, &takes) })
+    }
+
+    fn torn_in(notebook: &Listing) -> BTreeMap<Key, NoteId> {
+        let mut book = Self::default();
+        book.add(notebook.takes.values().map(|it| &it.manifest));
+        book.torn
     }
 
     /// Judges the listing of a notebook. That of its `call` must be no older, so that it shows every deletion.
@@ -199,11 +229,12 @@ impl Notebook {
             let is_deleted = versions.iter().any(|(_, manifest)| {
                 manifest.extent == Some(Extent::Visit) || self.is_on_deleted_take(manifest)
             });
-            match versions
-                .iter()
-                .rposition(|it| Stage::of(it.1) == Stage::Whole)
-                .filter(|_| !is_deleted)
-            {
+            let whole = versions.iter().rposition(|it| Stage::of(it.1) == Stage::Whole);
+            let erased =
+                versions.iter().rfind(|it| it.1.deleted).filter(|_| whole.is_none() && !is_deleted);
+            let replaced = erased.filter(|it| it.1.extent == Some(Extent::Take));
+            self.torn.extend(replaced.map(|it| (it.0.key.clone(), id)));
+            match whole.filter(|_| !is_deleted) {
                 Some(stands) => {
                     let earlier = versions[..stands].iter().filter(|it| !it.1.deleted);
                     self.replaced.extend(earlier.map(|it| (id, it.0.key.clone())));

@@ -5,12 +5,15 @@ use std::collections::BTreeSet;
 use anyhow::ensure;
 use panorelay_node::recording::Record;
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Extent, Key};
-use panorelay_reader::{Finding, Listing, Notebook, Request, Task};
+use panorelay_proto::recording::Extent;
+use panorelay_reader::{Collection, Finding, Listing, Notebook, Request, Task};
 
 use super::read::{self, Reading};
 use super::target::{Source, Target};
 use crate::output::{answer, complain};
+
+/// How often notes are sought that are being changed meanwhile.
+const PASSES: usize = 3;
 
 /// Gives `keep` the version that stands of each note on the takes that have been read. Returns how many of those
 /// have only one good copy.
@@ -26,31 +29,32 @@ pub fn read(
     let takes = BTreeSet::from_iter(reading.accounts.iter().map(|it| it.manifest.take.id));
     let take = takes.first().copied().filter(|_| takes.len() == 1);
     let request = Request { take, ..target.source.request(Some(target.call.notebook()), task) };
-    let (mut wanted, mut records) = (BTreeSet::<Key>::new(), Vec::new());
-    let (mut count, mut single, mut lacking) = (0, 0, 0);
-    let (mut doubt, mut is_damaged) = (None, false);
-    for finding in target.source.start(request)? {
-        match finding? {
-            Finding::Listed(listing) => {
-                doubt = read::hidden_takes(&listing);
-                is_damaged = listing.damaged.iter().any(|it| takes.contains(&it.take));
-                let standing = Notebook::of(&listing, &reading.listing).notes.into_values();
-                wanted.extend(standing.map(|it| it.key).filter(|it| takes.contains(&it.take)));
-            }
-            Finding::Take(manifest) => records = vec![Record::Manifest(Box::new(manifest))],
-            Finding::Frame { frame, .. } => records.push(Record::Frame(frame)),
-            Finding::Read(account) if wanted.contains(&account.manifest.key()) => {
-                if account.is_whole() {
-                    records.drain(..).try_for_each(&mut keep)?;
-                    count += 1;
-                    single += usize::from(!account.single.is_empty());
-                } else {
-                    lacking += 1;
+    let (mut notes, mut records) = (Collection::new(takes.clone()), Vec::new());
+    let (mut single, mut doubt, mut is_damaged) = (0, None, false);
+    for _ in 0..PASSES {
+        for finding in target.source.start(request.clone())? {
+            match finding? {
+                Finding::Listed(listing) => {
+                    doubt = read::hidden_takes(&listing);
+                    is_damaged = listing.damaged.iter().any(|it| takes.contains(&it.take));
+                    notes.begin_pass(&listing, &reading.listing);
                 }
+                Finding::Take(manifest) => records = vec![Record::Manifest(Box::new(manifest))],
+                Finding::Frame { frame, .. } => records.push(Record::Frame(frame)),
+                Finding::Read(account)
+                    if account.is_whole() && notes.add(&account.manifest.key()) =>
+                {
+                    records.drain(..).try_for_each(&mut keep)?;
+                    single += usize::from(!account.single.is_empty());
+                }
+                Finding::Read(_) | Finding::Deleted { .. } => {}
             }
-            Finding::Read(_) | Finding::Deleted { .. } => {}
+        }
+        if notes.lacking() == 0 {
+            break;
         }
     }
+    let (count, lacking) = (notes.count(), notes.lacking());
     if count > 0 {
         answer!("{}: {count} note{}", target.call, if count == 1 { "" } else { "s" });
     }

@@ -114,3 +114,47 @@ fn a_change_that_is_made_while_an_import_catches_up_stands() {
     after.add([&first, &reservation, &change, &imported].into_iter());
     assert_eq!(after.notes[&NoteId::new(b"a")].key, change.key());
 }
+
+#[test]
+fn a_note_that_is_changed_while_it_is_read_is_sought_again_and_kept_once() {
+    let erased = |number| {
+        let mut erased = version("a", number, 3);
+        erased.delete(Extent::Take);
+        erased
+    };
+    let (mut notes, other) = (Collection::new([TakeId(5)].into()), version("b", 1, 3));
+    let mut pass = |listed: &[Manifest], read: &[Manifest]| {
+        let mut listing = Listing::default();
+        listing.add_from_archive(listed.iter().chain([&other]).cloned(), Default::default());
+        notes.begin_pass(&listing, &Listing::default());
+        (read.iter().chain([&other]).filter(|it| notes.add(&it.key())).count(), notes.lacking())
+    };
+    // It is erased after its listing, then during it, and at last it stands still.
+    assert_eq!(pass(&[version("a", 1, 3)], &[]), (1, 1));
+    assert_eq!(pass(&[erased(1), erased(2)], &[]), (0, 1));
+    assert_eq!(pass(&[erased(1), erased(2)], &[]), (0, 0));
+    assert_eq!(pass(&[erased(2), version("a", 3, 3)], &[version("a", 3, 3)]), (1, 0));
+}
+
+#[test]
+fn a_listing_that_has_missed_a_change_is_mended_by_the_next_or_is_in_doubt() {
+    // Each listing has these versions of one note, of which all are erased but a last whole one.
+    let list = |listings: &dyn Fn(u64) -> (u64, bool)| {
+        let mut count = 0;
+        let book = Notebook::list(&"hall".parse().unwrap(), |call| {
+            let mut listing = Listing::default();
+            if call.is_notebook() {
+                let (last, is_whole) = listings(count);
+                count += 1;
+                let mut all = Vec::from_iter((1..=last).map(|number| version("a", number, 3)));
+                all.iter_mut().rev().skip(is_whole.into()).for_each(|it| it.delete(Extent::Take));
+                listing.add_from_archive(all, Default::default());
+            }
+            Ok::<_, ()>(listing)
+        });
+        book.map(|it| (standing(&it), it.doubt.is_some())).unwrap()
+    };
+    assert_eq!(list(&|nth| (nth + 1, nth == 2)), (vec![3], false));
+    assert_eq!(list(&|_| (2, false)), (vec![], false));
+    assert_eq!(list(&|nth| (nth + 1, false)), (vec![], true));
+}
