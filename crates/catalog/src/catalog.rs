@@ -247,6 +247,11 @@ impl Catalog {
         self.schedule.is_reachable
     }
 
+    /// Whether it answers, and is not being rebuilt.
+    pub fn is_ready(&self) -> bool {
+        self.is_reachable() && self.view.is_ready()
+    }
+
     /// The [`Config::seed`] of a relay's present run, if the store has answered lately and has that relay
     /// as running. It may have died in the last few seconds.
     pub fn presence(&self, now: Time, relay: RelayId) -> Option<u64> {

@@ -67,6 +67,8 @@ pub struct Record {
     source_visit: Option<StreamId>,
     #[serde(deserialize_with = "crate::encoding::or_default")]
     pub stalls: Stalls,
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    next_upload: Option<TakeId>,
     /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
     #[serde(skip)]
     pub is_retired: bool,
@@ -145,6 +147,7 @@ impl Record {
             deleted_ms: None,
             source_visit: None,
             stalls: Stalls::default(),
+            next_upload: None,
             is_retired: false,
         }
     }
@@ -232,6 +235,7 @@ impl Record {
             deleted: self.deleted,
             deleted_ms: self.deleted_ms,
             source_visit: self.source_visit,
+            next_upload: self.next_upload,
             ..Manifest::new(key.call.clone(), self.take.clone())
         };
         self.relays().into_iter().for_each(|relay| manifest.add_holder(relay));
@@ -276,6 +280,7 @@ impl Record {
         self.stream_leap = merged.stream_leap;
         self.stalls = merged.stalls.clone();
         self.source_visit = merged.source_visit;
+        self.next_upload = merged.next_upload;
         self.deleted_ms = merged.deleted_ms;
         self.imports.extend(&manifest.imports);
         if self.progress.saved.covers(&manifest.saved) {

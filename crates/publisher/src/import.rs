@@ -7,6 +7,7 @@ use panorelay_client::camera::{FrameInfo, SpoolRequest, TakeState};
 use panorelay_proto::recording::{
     CameraId, FrameSet, LevelRun, Manifest, RecordedFrame, Roots, StreamId, TakeSecret,
 };
+use panorelay_proto::unit::TakeId;
 
 use crate::config::Config;
 use crate::spool::{CallSpool, Destination};
@@ -15,7 +16,7 @@ use crate::spool::{CallSpool, Destination};
 pub struct SpooledTake {
     /// The camera as which it will be saved; none if it has no frames.
     pub camera: Option<CameraId>,
-    /// The frames that its manifest calls saved, and that the file lacks or cannot decode.
+    /// The frames that its manifest calls saved, and that the file lacks or that follow too closely on a gap.
     pub lacking: FrameSet,
 }
 
@@ -31,10 +32,28 @@ pub fn date_fetched(source: &Manifest, before: Option<&(Manifest, u64)>) -> u64 
 }
 
 fn is_same_recording(one: &Manifest, other: &Manifest) -> bool {
-    one.visit_id().is_some() && one.visit_id() == other.visit_id()
+    one.call == other.call && one.visit_id().is_some() && one.visit_id() == other.visit_id()
 }
 
-/// Puts one fetched take into the spool of a call. `before` is as for [`date_fetched`].
+/// What a fetched take is imported beside.
+pub struct Surroundings<'a> {
+    /// As for [`date_fetched`].
+    pub before: Option<&'a (Manifest, u64)>,
+    /// Gives the take that follows it in the file, once all of its frames have been read.
+    pub next: &'a dyn Fn() -> Option<Manifest>,
+    /// The takes that the call has already.
+    pub present: &'a [Manifest],
+}
+
+/// Whether the call has some of a source's recording from a release that dated an import by its day. The rest must then be
+/// imported likewise, or that would suddenly be old.
+fn is_undated(source: &Manifest, before: Option<&Manifest>, present: &[Manifest]) -> bool {
+    let before = before.filter(|it| is_same_recording(it, source)).map(|it| it.take.id);
+    let is_own = |it: &&Manifest| it.take.id == source.take.id || Some(it.take.id) == before;
+    present.iter().filter(is_own).any(|it| it.source_visit.is_none())
+}
+
+/// Puts one fetched take into the spool of a call.
 ///
 /// Each frame comes with whether it can be decoded. One that cannot is saved only if the chains of others need it.
 ///
@@ -42,17 +61,18 @@ fn is_same_recording(one: &Manifest, other: &Manifest) -> bool {
 pub fn spool_fetched(
     config: &Config,
     source: &Manifest,
-    before: Option<&(Manifest, u64)>,
+    around: &Surroundings,
     frames: impl Iterator<Item = anyhow::Result<(RecordedFrame, bool)>>,
 ) -> anyhow::Result<SpooledTake> {
-    spool(config, source, |first| begin(config, source, before, first), frames)
+    let next = || (around.next)().filter(|it| is_same_recording(it, source)).map(|it| it.take.id);
+    spool(config, source, (|first: &_| begin(config, source, around, first), next), frames)
 }
 
-/// Writes a whole take. `begin` gives its state, from its first frame.
+/// Writes a whole take. `begin` gives its state, from its first frame, and `next` then the next take of its recording.
 pub(crate) fn spool(
     config: &Config,
     source: &Manifest,
-    begin: impl Fn(&RecordedFrame) -> Box<TakeState>,
+    (begin, next): (impl Fn(&RecordedFrame) -> Box<TakeState>, impl Fn() -> Option<TakeId>),
     frames: impl Iterator<Item = anyhow::Result<(RecordedFrame, bool)>>,
 ) -> anyhow::Result<SpooledTake> {
     let folder = config.saving.spool.clone().context("an import needs a spool")?;
@@ -81,10 +101,12 @@ pub(crate) fn spool(
         let next = LevelRun { start, level: whole.level() };
         let run = run.insert(run.filter(|it| it.level == next.level).unwrap_or(next));
         let info = FrameInfo::of(&whole, *run, roots.add(&whole, *run));
+        // Relays save a frame only with all others since its chains began, even those that these step over.
+        let is_savable = is_decodable && present.covers(&(info.needs_from..frame).into());
         spool.serve(&state.manifest.key(), SpoolRequest::Write(info, whole));
         ensure!(spool.problems.is_empty(), spool.problems.join("; "));
         present.insert(frame);
-        if is_decodable {
+        if is_savable {
             decodable.insert(frame);
         }
     }
@@ -93,6 +115,7 @@ pub(crate) fn spool(
     }
     if let Some(state) = &mut state {
         (state.end, state.unsaved) = (present.end(), decodable.clone());
+        state.manifest.next_upload = next();
         if state.manifest.is_upload && !source.is_ended_by_camera() {
             state.manifest.presumed_end = Some(state.end);
         }
@@ -112,7 +135,7 @@ fn checkpoint(spool: &mut CallSpool, state: &TakeState, needed: &FrameSet) {
 fn begin(
     config: &Config,
     source: &Manifest,
-    before: Option<&(Manifest, u64)>,
+    &Surroundings { before, present, .. }: &Surroundings,
     first: &RecordedFrame,
 ) -> Box<TakeState> {
     // Only those who have the file know a frame's digest, so no other camera can add to the take.
@@ -120,6 +143,8 @@ fn begin(
     let secret = TakeSecret::new(name.as_bytes());
     let stream = source.stream.map_or_else(|| source.key().to_string(), |it| it.to_string());
     let visit = source.visit.map(|it| format!(" of {} {} {:?}", source.call, it.id, it.cluster));
+    let is_dated = !is_undated(source, before.map(|it| &it.0), present);
+    let visit = visit.filter(|_| is_dated);
     let (began_ms, before) = (date_fetched(source, before), before.map(|it| &it.0));
     let name_of = |what: String| StreamId::new(format!("import of {what}").as_bytes());
     let manifest = Manifest {
@@ -128,7 +153,7 @@ fn begin(
         // The source's stream may have been deleted in this very cluster.
         stream: Some(name_of(format!("{stream}{}", visit.as_deref().unwrap_or_default()))),
         source_visit: visit.map(name_of),
-        began_ms: Some(began_ms),
+        began_ms: is_dated.then_some(began_ms),
         stream_ms: source.stream_ms,
         stream_leap: source.stream_leap,
         stalls: source.stalls.clone(),

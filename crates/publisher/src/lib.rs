@@ -17,7 +17,7 @@ use panorelay_proto::unit::TakeId;
 
 pub use self::config::{Config, Saving};
 pub use self::ending::{StreamDeleted, Unfinished, combine, is_lossy};
-pub use self::import::{SpooledTake, date_fetched, spool_fetched};
+pub use self::import::{SpooledTake, Surroundings, date_fetched, spool_fetched};
 pub use self::notes::{FetchedNote, spool_note};
 pub use self::publisher::{Publisher, RENUMBER_STEP};
 pub use self::report::{Progress, Report};

@@ -23,7 +23,8 @@ fn spool_under(
     frames: Vec<RecordedFrame>,
 ) -> anyhow::Result<()> {
     let begin = |_: &RecordedFrame| new_state(manifest.clone(), secret);
-    spool(config, &manifest, begin, frames.into_iter().map(|it| Ok((it, true)))).map(drop)
+    spool(config, &manifest, (begin, || None), frames.into_iter().map(|it| Ok((it, true))))
+        .map(drop)
 }
 
 /// One version as a fetched file has it.

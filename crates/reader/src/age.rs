@@ -43,11 +43,15 @@ impl Listing {
         let now_ms = self.date_ms.unwrap_or(0).min(own_ms);
         let Range { start: began_ms, end: end_ms } = manifest.captured_ms();
         let heard_ms = manifest.heard_ms.unwrap_or(u64::MAX);
+        // A recording is as old as its end, which is not known while an import has more of it.
+        let is_missing =
+            |next| self.takes.range(Key::of_number(&manifest.call, next)).next().is_none();
+        let is_imported = manifest.is_closed() && !manifest.next_upload.is_some_and(is_missing);
         // A take that names no camera was dated when a relay was upgraded, perhaps by that one alone.
         let gone_ms = match manifest.camera {
             None => heard_ms.max(end_ms),
             // What relays have heard of an upload is its importer, and not its camera.
-            Some(_) if manifest.source_visit.is_some() && manifest.is_closed() => end_ms,
+            Some(_) if manifest.source_visit.is_some() && is_imported => end_ms,
             Some(_) => heard_ms,
         };
         let quiet = Duration::from_millis(now_ms.saturating_sub(gone_ms));

@@ -1,17 +1,18 @@
 //! `panorelay recording import`: uploads a fetched recording, as a camera would.
 
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail};
 use panorelay_node::recording::{Record, operate};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{CameraId, Manifest, RecordMode};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::recording::{CameraId, Key, Manifest, RecordMode};
 use panorelay_proto::units::TimeDelta;
 use panorelay_publisher::{
-    Config, Publisher, Report, Saving, Scratch, Spool, SpooledTake, Unfinished, date_fetched,
-    new_stream_id, spool_fetched,
+    Config, Publisher, Report, Saving, Scratch, Spool, SpooledTake, Surroundings, Unfinished,
+    date_fetched, new_stream_id, spool_fetched,
 };
 use panorelay_reader::{Chains, Finding, Request, Task};
 
@@ -53,12 +54,17 @@ pub fn run(args: Args) -> Outcome {
     Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
 
     let mut before: Option<(Manifest, u64)> = None;
+    let mut imported = Vec::new();
     let mut notes = NoteImport::new(&args.cluster);
     while let Some(record) = records.next() {
         let Record::Manifest(source) = record? else {
             return Err(bad_input(format!("{} is not a recording", args.file.display())));
         };
+        let next = Cell::new(None);
         let frames = std::iter::from_fn(|| {
+            if let Some(Ok(Record::Manifest(manifest))) = records.peek() {
+                next.set(Some(Manifest::clone(manifest)));
+            }
             match records.next_if(|it| !matches!(it, Ok(Record::Manifest(_))))? {
                 Ok(Record::Frame(frame)) => Some(Ok(frame)),
                 other => other.err().map(Err),
@@ -78,8 +84,9 @@ pub fn run(args: Args) -> Outcome {
                 (frame, is_decodable)
             })
         });
-        let SpooledTake { camera, lacking } =
-            spool_fetched(&config, &source, before.as_ref(), frames)?;
+        let present = &args.takes_of(&call)?;
+        let around = Surroundings { before: before.as_ref(), next: &|| next.take(), present };
+        let SpooledTake { camera, lacking } = spool_fetched(&config, &source, &around, frames)?;
         if !lacking.is_empty() {
             let gap = format!("the file lacks saved frames {lacking} of take {take}");
             if !args.partial {
@@ -89,10 +96,12 @@ pub fn run(args: Args) -> Outcome {
         }
         let Some(camera) = camera else { continue };
         // The catalog refuses the take too, but only once frames have been sent.
-        let list = || {
-            args.cameras_of(&call, source.take.id).with_context(|| format!("cannot list {call}"))
+        let cameras_in = |takes: &[Manifest]| {
+            Vec::from_iter(
+                takes.iter().filter(|it| it.take.id == source.take.id).map(|it| it.camera),
+            )
         };
-        check_number(&call, take, camera, &list()?)?;
+        check_number(&call, take, camera, &cameras_in(present))?;
         Publisher::save_spool(config).map_err(|error| match error.downcast_ref() {
             // That error would name the temporary spool, which is about to go.
             Some(Unfinished::Spooled { frames, .. }) => {
@@ -100,13 +109,24 @@ pub fn run(args: Args) -> Outcome {
             }
             _ => error.context(format!("take {take} is not wholly imported")),
         })?;
-        let cameras = list()?;
+        let present = args.takes_of(&call)?;
+        let cameras = cameras_in(&present);
         if !cameras.contains(&Some(camera)) {
             check_number(&call, take, camera, &cameras)?;
             bail!(
                 "take {take} has been imported into {call} before, and deleted there: give another --call"
             );
         }
+        let kept = BTreeSet::from_iter(present.iter().map(Manifest::key));
+        if let Some(Key { take, .. }) =
+            imported.iter().find(|it: &&Key| it.call == call && !kept.contains(it))
+        {
+            bail!(
+                "take {} has expired or been deleted during this import: give another --call",
+                take.0
+            );
+        }
+        imported.push(Key { call: call.clone(), take: source.take.id, camera: Some(camera) });
         say!("Imported take {take} into {call}");
         let date_ms = date_fetched(&source, before.as_ref());
         before = Some((*source, date_ms));
@@ -133,20 +153,23 @@ fn check_number(
 }
 
 impl Args {
-    /// The cameras of a call's takes of one number, but for deleted ones.
-    fn cameras_of(&self, call: &CallName, take: TakeId) -> anyhow::Result<Vec<Option<CameraId>>> {
+    /// A call's takes, but for deleted ones.
+    fn takes_of(&self, call: &CallName) -> anyhow::Result<Vec<Manifest>> {
+        self.list(call).with_context(|| format!("cannot list {call}"))
+    }
+
+    fn list(&self, call: &CallName) -> anyhow::Result<Vec<Manifest>> {
         let (entries, token) = (self.cluster.addresses()?, self.cluster.token.clone());
         let request = Request::new(entries, token, Some(call.clone()), Task::List);
-        let mut cameras = Vec::new();
+        let mut takes = Vec::new();
         for finding in operate(request, self.cluster.trust()?)? {
             let Finding::Listed(listing) = finding? else { continue };
             if let Some(doubt) = hidden_takes(&listing) {
                 bail!(doubt);
             }
-            let kept = listing.kept().map(|copies| &copies.manifest);
-            cameras.extend(kept.filter(|it| it.take.id == take).map(|it| it.camera));
+            takes.extend(listing.kept().map(|copies| copies.manifest.clone()));
         }
-        Ok(cameras)
+        Ok(takes)
     }
 
     fn config(&self, source: &Manifest, scratch: &Path) -> anyhow::Result<Config> {

@@ -63,6 +63,9 @@ pub struct Manifest {
     /// Of an upload: a name for the visit that it was fetched from. It joins the uploads with that name, and no others.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_visit: Option<StreamId>,
+    /// Of an upload: the take of that visit that is uploaded after it, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_upload: Option<TakeId>,
     /// The stream that it was made of. Earlier releases named none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<StreamId>,
@@ -191,6 +194,7 @@ impl Manifest {
             imports: BTreeSet::new(),
             is_upload: false,
             source_visit: None,
+            next_upload: None,
             stream: None,
             stream_ms: None,
             stream_leap: None,
@@ -382,6 +386,7 @@ impl Manifest {
         self.imports.extend(&other.imports);
         self.is_upload |= other.is_upload;
         self.source_visit = self.source_visit.max(other.source_visit);
+        self.next_upload = self.next_upload.max(other.next_upload);
         self.stream = self.stream.max(other.stream);
         self.stream_ms = self.stream_ms.max(other.stream_ms);
         self.stream_leap = self.stream_leap.max(other.stream_leap);

@@ -52,6 +52,7 @@ impl Camera<'_> {
             renewals: said.renewals,
             is_upload: said.is_upload,
             source_visit: said.source_visit,
+            next_upload: said.next_upload,
             stream: said.stream,
             stream_ms: said.stream_ms,
             stream_leap: said.stream_leap,

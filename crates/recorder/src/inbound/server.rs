@@ -228,6 +228,11 @@ impl Server<'_> {
         let is_only_take = connection.follows.iter().all(|followed| *followed == key);
         ensure(is_only_take && !said.deleted, "a camera saves one take, and deletes none")?;
         if self.takes.get(&key).is_none() {
+            // A rebuild keeps whatever the disks have, even two uploads of one number.
+            if said.is_upload && !self.catalog.get().is_some_and(|it| it.is_ready()) {
+                let why = "an import waits while the catalog is out of reach or being rebuilt";
+                return Err(Refusal::new(Reason::Full, why));
+            }
             self.inbound.quotas.allow_take(self.now, self.takes, &key.call)?;
         }
         connection.follows.insert(key);

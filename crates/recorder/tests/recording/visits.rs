@@ -345,8 +345,7 @@ fn an_unended_take_does_not_expire_while_its_camera_may_have_moved_to_two_silent
 }
 
 #[test]
-#[should_panic(expected = "the take is kept")]
-fn known_issue_an_unended_take_does_not_expire_after_two_of_its_holders_have_drained() {
+fn an_unended_take_expires_after_two_of_its_holders_have_drained() {
     let mut calendar = Calendar::new(Site::new(5));
     calendar.begin(0);
     calendar.site.run(2.0);
@@ -358,4 +357,31 @@ fn known_issue_an_unended_take_does_not_expire_after_two_of_its_holders_have_dra
     }
     calendar.expire(60_000);
     assert!(calendar.visits().is_empty(), "the take is kept");
+}
+
+#[test]
+fn no_disk_takes_an_import_that_begins_during_a_rebuild() {
+    let mut calendar = Calendar::new(Site::new(4));
+    calendar.site.run(2.0);
+    (2..4).for_each(|relay| calendar.site.kill(relay));
+    calendar.site.lose_catalog();
+    calendar.site.run(3.0);
+    calendar.try_import(1000, "tour", None);
+    assert!((0..2).all(|relay| calendar.site.on_disk(relay).is_empty()));
+    (2..4).for_each(|relay| calendar.site.start(relay));
+    calendar.site.run(10.0);
+    calendar.import(1000, "tour");
+}
+
+#[test]
+fn an_old_import_does_not_expire_while_its_next_take_is_awaited() {
+    let mut calendar = Calendar::new(Site::new(3));
+    let [first, last] = [300_000, 200_000].map(|ago_ms| calendar.now_ms() - ago_ms);
+    calendar.try_import(first, "tour", Some(last));
+    calendar.site.kill_camera();
+    calendar.expire(100_000);
+    assert_eq!(calendar.visits().len(), 1);
+    calendar.import(last, "tour");
+    calendar.expire(100_000);
+    assert!(calendar.visits().is_empty());
 }

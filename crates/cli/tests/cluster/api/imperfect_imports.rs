@@ -126,3 +126,35 @@ fn an_import_whose_first_part_has_expired_leaves_no_remainder() {
     assert!(!service.imports(&takes[..1], "--call yard"));
     assert!(service.listed("yard", "id").is_empty());
 }
+
+#[test]
+fn an_import_keeps_the_day_by_which_an_earlier_one_of_the_same_file_is_dated() {
+    let (service, mut takes) = filmed();
+    takes.truncate(1);
+    // A file without its recording's id is imported as release 0.5 imported any.
+    let mut earlier = takes.clone();
+    earlier[0].0.visit = None;
+    for file in [earlier, takes] {
+        assert!(service.imports(&file, "--call yard"));
+        let (manifest, _) = service.fetched("yard").remove(0);
+        assert_eq!((manifest.source_visit, manifest.began_ms), (None, None));
+    }
+}
+
+#[test]
+fn each_imported_take_names_the_next_of_its_recording() {
+    let (service, takes) = filmed();
+    assert!(service.imports(&takes, "--call yard"));
+    let named = Vec::from_iter(service.fetched("yard").iter().map(|it| it.0.next_upload));
+    assert_eq!(named, [Some(takes[1].0.take.id), None]);
+}
+
+#[test]
+fn an_import_goes_on_past_a_missing_frame_that_no_other_depends_on() {
+    let (service, mut takes) = filmed();
+    takes[0].1.remove(9);
+    assert!(service.imports(&takes, "--call yard --partial"));
+    let imported = service.fetched("yard");
+    assert!(imported[0].0.saved.covers(&(0..9).into()) && !imported[0].0.saved.contains(9));
+    assert_eq!(imported[1].0.saved, takes[1].0.saved);
+}

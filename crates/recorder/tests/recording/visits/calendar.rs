@@ -45,6 +45,13 @@ impl Calendar {
 
     /// Uploads a take of one second from a visit of another cluster, as an import does.
     pub fn import(&mut self, number: u64, source_visit: &str) {
+        self.try_import(number, source_visit, None);
+        assert_eq!(self.site.saved(), (0..FPS as u32).into());
+        self.site.kill_camera();
+    }
+
+    /// Gives that three seconds. The visit may have a `next` take.
+    pub fn try_import(&mut self, number: u64, source_visit: &str, next: Option<u64>) {
         let (take, end) = (Take { id: TakeId(number), ..take() }, FPS as u32);
         let whole = |frame| {
             let header = |track| Header { take: take.id, ..unit(track, frame).header };
@@ -61,6 +68,7 @@ impl Calendar {
             is_upload: true,
             stream: Some(StreamId::new(&number.to_be_bytes())),
             source_visit: Some(StreamId::new(source_visit.as_bytes())),
+            next_upload: next.map(TakeId),
             began_ms: Some(number),
             span_ms: Some(1000),
             ..Manifest::new(self.site.key.call.clone(), take.clone())
@@ -88,8 +96,6 @@ impl Calendar {
                 }
             }
         }
-        assert_eq!(self.site.saved(), (0..end).into());
-        self.site.kill_camera();
     }
 
     /// Stores the call's record, as the API does.
