@@ -202,6 +202,14 @@ impl StreamLog {
         inner.hole.as_ref().map(|(why, _)| why.clone()).or(is_slow.then(|| SLOW_DISK.into()))
     }
 
+    /// Waits until what its folder says of takes and their numbers would outlast a power cut, but not for a disk that
+    /// has failed.
+    pub fn sync_notes(&self) {
+        let (pending, done) = mpsc::channel();
+        self.0.lock().write(Entry::SyncNotes(pending));
+        _ = done.recv_timeout(DISK_TIMEOUT);
+    }
+
     /// Has all that no take has kept be recorded as after a crash, however little that is.
     pub fn leave_rest(&self) {
         self.0.lock().is_left = true;
@@ -289,7 +297,7 @@ impl StreamLog {
 
 /// Tells how far a log is recorded, while this process has it.
 #[derive(Debug)]
-pub struct LogMarker(Weak<Shared>);
+pub struct LogMarker(pub(super) Weak<Shared>);
 
 impl LogMarker {
     /// Whether this process has let go of the log.

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 
 use panorelay_proto::unit::TakeId;
 use serde::Serialize;
@@ -64,6 +65,8 @@ pub enum Entry {
     VoiceKept,
     /// The takes and the voices so far have been deleted.
     Erase,
+    /// The setup and the takes' files are to be synced, before this sender is dropped.
+    SyncNotes(Sender<()>),
 }
 
 impl Entry {
@@ -197,6 +200,12 @@ impl Writer {
                 self.voices_file()?.set_len(0)?;
                 self.stretches.clear();
                 files::list(self.folder.path(), STRETCH)?.values().try_for_each(fs::remove_file)
+            }
+            Entry::SyncNotes(_pending) => {
+                let folder = self.folder.path();
+                let takes = files::list(folder, STRETCH)?.into_values();
+                let mut notes = takes.chain([folder.join(SETUP), folder.into()]);
+                notes.try_for_each(|it| self.folder.sync(&it))
             }
         }
     }

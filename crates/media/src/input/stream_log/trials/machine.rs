@@ -143,6 +143,7 @@ impl Machine {
                 | Entry::Opened
                 | Entry::Held(_)
                 | Entry::Skipped
+                | Entry::SyncNotes(_)
                 | Entry::Voice(_)
                 | Entry::VoiceKept => unreachable!(),
             }
