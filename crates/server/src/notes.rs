@@ -1,5 +1,7 @@
 //! Reads notes for the API, so that many who ask at once cost the relays little.
 
+mod writers;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Arc, Weak};
@@ -17,6 +19,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
+use self::writers::Writers;
+pub use self::writers::Writing;
 use crate::recordings::Recordings;
 use crate::shared_reads::SharedReads;
 use crate::stored;
@@ -30,6 +34,7 @@ const MAX_COMPLETE: usize = 100_000;
 
 pub struct Notes {
     turns: Semaphore,
+    pub writers: Writers,
     listings: SharedReads<Notebook>,
     complete: Arc<Mutex<Complete>>,
     /// What viewers' rights are judged by.
@@ -83,7 +88,15 @@ impl Cache {
 impl Default for Notes {
     fn default() -> Self {
         let (listings, complete, live_calls, cache, readers) = Default::default();
-        Self { turns: Semaphore::new(AT_ONCE), listings, complete, live_calls, cache, readers }
+        Self {
+            turns: Semaphore::new(AT_ONCE),
+            writers: Writers::default(),
+            listings,
+            complete,
+            live_calls,
+            cache,
+            readers,
+        }
     }
 }
 

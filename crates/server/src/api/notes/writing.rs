@@ -25,6 +25,7 @@ use super::shown::{Found, Shown, place_of};
 use super::{present, region};
 use crate::api::answer::{Answer, Failure, check_range, conflict, forbidden, invalid, not_found};
 use crate::api::owner::{IdempotencyKey, Named};
+use crate::notes::Writing;
 use crate::recordings::Recordings;
 
 /// The most notes that a call has at a time. Each request lists them all.
@@ -167,7 +168,7 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
     if book.notes.len() >= MAX_NOTES {
         return Err(conflict(format!("a call can have {MAX_NOTES} notes: delete some")));
     }
-    check_pace(&book, made_ms)?;
+    let _turn = take_turn(&asker, &book, made_ms).await?;
     let saver = region::saver(&asker, &book, take).await?;
     save(&asker, saver, (id, 1, take), note, pictures).await?;
     Ok((StatusCode::CREATED, Json(confirm(&asker, id).await?)))
@@ -262,7 +263,7 @@ impl CheckedChange {
             return confirm(asker, found.id).await;
         }
         let changed_ms = asker.site.keys.now().ms();
-        check_pace(book, changed_ms)?;
+        let _turn = take_turn(asker, book, changed_ms).await?;
         let note = Note { changed_ms, has_photo: photo.is_some(), ..note };
         let pictures = [asker.picture(&found, NotePart::Snapshot).await?, photo];
         let saver = region::saver(asker, book, take).await?;
@@ -299,13 +300,15 @@ pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
     if stands { Ok(StatusCode::NO_CONTENT) } else { Err(missing()) }
 }
 
-fn check_pace(book: &Notebook, now_ms: u64) -> Answer<()> {
+/// Waits until one more note or change may be saved, unless the call has had too many.
+async fn take_turn(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<Writing> {
     let last_minute = now_ms.saturating_sub(60_000)..=now_ms;
-    if book.writes_ms.iter().filter(|it| last_minute.contains(it)).count() >= MAX_WRITES {
+    let listed = book.writes_ms.iter().filter(|it| last_minute.contains(it)).count();
+    let turn = asker.site.notes.writers.admit(&asker.call, MAX_WRITES.saturating_sub(listed));
+    turn.await.ok_or_else(|| {
         let why = format!("a call takes {MAX_WRITES} notes and changes a minute: try again later");
-        return Err(Failure(StatusCode::TOO_MANY_REQUESTS, why));
-    }
-    Ok(())
+        Failure(StatusCode::TOO_MANY_REQUESTS, why)
+    })
 }
 
 /// Saves a reservation of a version's number, and fails if another change has come as far.
