@@ -306,7 +306,9 @@ impl RoomState {
         let is_bare = |it: &Participant| it.name.is_empty() && it.role < Role::Guide;
         all.sort_by_key(|it| (it.id, is_bare(it), it.gaze.is_none()));
         all.dedup_by_key(|it| it.id);
-        let rank = |it: &Participant| Reverse((it.role, it.microphone, it.hand));
+        // Those who have once been let speak may be many, and must not hide who asks to now.
+        let rank =
+            |it: &Participant| Reverse((it.role == Role::Guide, it.microphone, it.hand, it.role));
         if all.len() > MAX_LISTED {
             // Idle connections must not crowd out those who watch a small call.
             all.sort_by_key(|it| (it.role < Role::Guide, it.gaze.is_none(), rank(it)));
@@ -429,5 +431,15 @@ mod tests {
         assert_eq!(home, part(1, Some([30, 0])));
         home.union(&home.clone());
         assert_eq!(home, part(1, Some([30, 0])));
+    }
+
+    #[test]
+    fn a_raised_hand_is_listed_before_those_who_may_speak_and_are_silent() {
+        let mut room = RoomState::default();
+        (0..MAX_LISTED as u64).for_each(|id| room.add(&part(id, None)));
+        let silent = part(100, None).participants.remove(0);
+        let asker = Participant { role: Role::Listener, hand: true, ..silent };
+        room.list(std::slice::from_ref(&asker));
+        assert!(room.participants.len() == MAX_LISTED && room.participants.contains(&asker));
     }
 }
