@@ -6,11 +6,12 @@ use panorelay_proto::room::Presence;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, TimeDelta};
-use panorelay_proto::wire::Message;
+use panorelay_proto::wire::{Limits, Message};
 use panorelay_relay::admission::Floor;
 
 use crate::decisions::leave;
 use crate::locks::{show, stay};
+use crate::room::{act, join};
 use crate::tickets::{LINK, knock};
 use crate::world::{Node, World, take};
 
@@ -66,8 +67,12 @@ impl World {
 #[test]
 fn of_all_tiles_only_the_low_ones_of_the_floor_go_beyond_a_budget() {
     for (floor, most) in [(Floor::Low, Some(Level::Low)), (Floor::Base, None)] {
-        let mut world = budgeted(2, floor, 0.1, [2.0, 2.1, 2.2]);
+        let mut world = budgeted(2, floor, 0.1, [8.0, 8.1, 8.2]);
         let viewer = world.add_viewer(0);
+        // One tile leaves room for a higher level, in what is reserved for a whole view at the low one.
+        act(&mut world, viewer, |it, _, _| {
+            it.set_view([90, 90], Limits { decoders: 2, ..Limits::default() })
+        });
         world.run(3000);
         let mut highest = None;
         for _ in 0..100 {
@@ -82,31 +87,31 @@ fn of_all_tiles_only_the_low_ones_of_the_floor_go_beyond_a_budget() {
 
 #[test]
 fn a_busy_rooms_lists_come_out_of_the_budget() {
-    let mut world = budgeted(1, Floor::Base, 0.5, [0.3, 0.6, 1.2]);
+    let mut world = budgeted(1, Floor::Base, 0.5, [0.2, 0.4, 1.2]);
     let presence = |nth: usize, hand| {
         let name = format!("Participant number {nth} of the tour");
         Message::Presence(Presence { name, hand, ..Presence::default() })
     };
     let mut crowd = Vec::new();
-    for nth in 0..39 {
+    for nth in 0..38 {
         let ticket = knock(&mut world, 0, LINK).ticket(&world);
         crowd.push(show(&mut world, 0, ticket));
         world.wires.send(crowd[nth].conn, presence(nth, false));
         stay(&mut world, &crowd, 100);
     }
-    let (ann, mut turn) = (crowd.remove(0).acknowledging(&mut world), 0);
+    let (ann, mut turn) = (join(&mut world, "listener", "Ann"), 0);
     let mut second = |world: &mut World| {
         for _ in 0..5 {
             turn += 1;
             world.wires.send(crowd[turn % 38].conn, presence(turn % 38, turn / 38 % 2 == 0));
             crowd.iter().for_each(|it| it.report(world));
-            ann.watch(world, 200);
+            world.run(200);
         }
     };
     mbps(&mut world, &[], &mut second);
-    let (before, total) = (ann.bytes(&world), mbps(&mut world, &[ann.node], &mut second));
-    let media = (ann.bytes(&world) - before) as f64 * 8e-7;
-    assert!(media > 0.15 && total - media > 0.04, "{media} of {total} Mbit/s are media");
+    let total = mbps(&mut world, &[ann], &mut second);
+    let lists = world.viewers().flat_map(|it| &it.rooms).filter(|it| it.participants.len() == 39);
+    assert!(lists.count() >= 20, "the room is not busy");
     // The rest is kept for headers and acknowledgements, which this network does not have.
-    assert!(total <= 0.46, "{media} of {total} Mbit/s are media");
+    assert!((0.3..=0.45).contains(&total), "she is sent {total} Mbit/s");
 }
