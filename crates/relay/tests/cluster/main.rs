@@ -35,6 +35,7 @@ mod meters;
 mod order_trials;
 mod orders;
 mod outages;
+mod own_limits;
 mod partners;
 mod posts;
 mod recorded_talk;

@@ -1,10 +1,13 @@
 //! One named viewer who has the call open in more windows than its token may hold.
 
 use panorelay_client::viewer::{Config, Output};
+use panorelay_proto::replay::Subject;
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
-use panorelay_proto::wire::IN_USE;
+use panorelay_proto::wire::{Hello, IN_USE, Message, Reason};
 
 use crate::calls::running;
+use crate::tickets::{Puppet, door, hello};
 use crate::world::{Node, TOKEN, World};
 
 fn open_window(world: &mut World) -> usize {
@@ -49,4 +52,32 @@ fn a_waiting_window_gets_in_once_the_others_are_closed() {
     }
     world.run(10_000);
     assert!(has_picture(&world));
+}
+
+/// How many of ten connections of one token stay open on one shard, in a call without a camera.
+fn open_of_ten(token: &str, replay: Option<Subject>) -> usize {
+    let (mut world, mut windows) = (World::new(1, 1000.0), Vec::<Puppet>::new());
+    for _ in 0..10 {
+        let (first, address) = (Hello { replay, ..hello(token) }, door(&world, 0));
+        windows.push(Puppet::dial(
+            &mut world,
+            address,
+            Message::Join { hello: first, ticket: None },
+        ));
+        for _ in 0..20 {
+            windows.iter().for_each(|it| it.report(&mut world));
+            world.run(100);
+        }
+    }
+    let (open, refused): (Vec<_>, Vec<_>) =
+        windows.into_iter().partition(|it| world.is_open(it.conn));
+    assert!(refused.iter().all(|it| it.refusal(&world) == Some(Reason::Full)));
+    open.len()
+}
+
+#[test]
+fn a_named_token_holds_two_replays_or_waiting_connections_and_a_shared_link_any_number() {
+    for replay in [None, Some(Subject::Recording(TakeId(1)))] {
+        assert_eq!(["good for eve", TOKEN].map(|it| open_of_ten(it, replay)), [2, 10]);
+    }
 }
