@@ -90,7 +90,8 @@ pub async fn post(
 }
 
 /// Most relays have the same messages or none, so only one of each kind is asked for them.
-pub async fn gather(cluster: &Cluster, call: &CallName) -> Gathered {
+/// Those that have no part in the call any longer have not heard that its run began at `since_ms`.
+pub async fn gather(cluster: &Cluster, call: &CallName, since_ms: u64) -> Gathered {
     let path = &format!("/calls/{call}/messages");
     let Survey { kinds, may_hide, .. } = survey(cluster, call).await;
     let read = |relays: Vec<Member>| async move {
@@ -104,7 +105,8 @@ pub async fn gather(cluster: &Cluster, call: &CallName) -> Gathered {
     let answers: Vec<_> =
         stream::iter(kinds.into_values()).map(read).buffered(AT_ONCE).collect().await;
     let may_be_short = may_hide || answers.iter().any(Result::is_err);
-    let messages = merge(answers.into_iter().flatten().collect());
+    let run = KeptMessages { since_ms, ..KeptMessages::default() };
+    let messages = merge(answers.into_iter().flatten().chain([run]).collect());
     Gathered { messages, may_be_short }
 }
 
@@ -208,7 +210,14 @@ mod tests {
     }
 
     async fn gather_from(members: Vec<Member>) -> Gathered {
-        gather(&cluster_of(members), &"hall".parse().unwrap()).await
+        gather(&cluster_of(members), &"hall".parse().unwrap(), 0).await
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_has_missed_an_opening_lists_nothing_of_the_run_before() {
+        let cluster = cluster_of(vec![relay(0, Some(kept(0, &[(1, 10), (2, 30)]))).await]);
+        let found = gather(&cluster, &"hall".parse().unwrap(), 20).await.messages;
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.at_ms)), [30]);
     }
 
     #[tokio::test]

@@ -127,7 +127,12 @@ impl Account {
                 self.run.iter_mut().for_each(|run| run.on_ingest(ingest, source.at_ms));
             }
             // A home says so after a second without frames.
-            Row::Silent => self.on_stop(source.relay, source.at_ms.saturating_sub(1000)),
+            Row::Silent => {
+                for run in &mut self.past.runs {
+                    run.has_stopped |= run.homes.contains_key(&source.relay);
+                }
+                self.on_stop(source.relay, source.at_ms.saturating_sub(1000))
+            }
             Row::Ended(take) => self.on_ended(take, source),
             Row::Camera(sample) => self.on_camera(sample, source, news),
             Row::Refused(refusals) => {
@@ -251,15 +256,22 @@ impl Account {
         }
         self.note_stall(source);
         let run = self.run.get_or_insert_with(|| {
-            let goes_on = |last: &Run| last.may_go_on_unheard() && last.takes.contains(&take);
-            let resumed =
-                source.format >= Format::Sixth && self.past.runs.last().is_some_and(goes_on);
+            let goes_on =
+                |last: &&Run| source.format >= Format::Sixth && last.is_resumed_by(take, at_ms);
+            let before = self.past.runs.last().filter(goes_on).map(|last| last.takes.clone());
+            let (resumed, takes) = (before.is_some(), before.unwrap_or_default());
             news.tell(None, EventKind::Started { record, resumed });
             if let Some(last) = self.past.runs.last_mut() {
                 last.followed_ms = Some(at_ms);
                 self.past.added_live_ms += last.on_stop(&mut self.live, relay, at_ms);
             }
-            Run { started_ms: date_ms, began_ms: at_ms, is_resumed: resumed, ..Run::default() }
+            Run {
+                started_ms: date_ms,
+                began_ms: at_ms,
+                is_resumed: resumed,
+                takes,
+                ..Run::default()
+            }
         });
         if at_ms > run.heard_ms && run.finished_ms.is_none() && std::mem::take(&mut run.is_lost) {
             news.tell(None, EventKind::CameraReturned);
@@ -451,7 +463,8 @@ impl Account {
         };
         news.tell(Some(run.heard_date_ms()), EventKind::Ended { usage });
         news.recorded.extend(run.takes.iter().filter(|_| run.record));
-        news.continued = (run.takes.len() > 1).then(Vec::new).or(news.continued.take());
+        let is_visit_over = run.takes.len() > 1 && !run.may_go_on_unheard();
+        news.continued = is_visit_over.then(Vec::new).or(news.continued.take());
         self.past.runs.push(Run { is_out_of_reach: false, ..run });
     }
 

@@ -46,6 +46,9 @@ pub struct Run {
     /// Whether it goes on from a run that was ended as unheard.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_resumed: bool,
+    /// Whether a home has said, after the run's end, that frames had stopped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_stopped: bool,
     /// When the next run began.
     pub followed_ms: Option<u64>,
     /// It is from a backup, and is dropped at this time unless its take is reported again.
@@ -65,6 +68,7 @@ impl Run {
         let before = self.homes.values().filter(|it| it.0 <= at_ms && it.1 == take);
         let since_ms = self.homes.get(&relay).or(before.max()).map(|it| it.0);
         self.homes.insert(relay, (at_ms, take));
+        self.has_stopped = false;
         self.count(live, since_ms.filter(|it| at_ms <= it + PATIENCE_MS).unwrap_or(at_ms), at_ms)
     }
 
@@ -146,6 +150,12 @@ impl Run {
     /// Whether its camera may be live, although its relays have fallen silent.
     pub fn may_go_on_unheard(&self) -> bool {
         self.is_lost && self.is_unheard && self.finished_ms.is_none()
+    }
+
+    /// Whether a take that is live at this time goes on from it, after its end.
+    pub fn is_resumed_by(&self, take: TakeId, at_ms: u64) -> bool {
+        let has_paused = self.has_stopped && at_ms > self.ends_ms();
+        self.may_go_on_unheard() && self.takes.contains(&take) && !has_paused
     }
 
     /// Whether its homes have all said that frames have stopped, or have been given up.

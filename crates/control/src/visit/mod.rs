@@ -75,12 +75,13 @@ impl Visits {
                     Some(used_ms) => self.position(*used_ms),
                     None => self.0.len().checked_sub(1),
                 };
-                let Some(visit) = own.map(|nth| &mut self.0[nth]) else { return };
+                let Some((nth, visit)) = own.map(|nth| (nth, &mut self.0[nth])) else { return };
                 visit.additions.push(event.id.clone());
                 visit.participants +=
                     participants.iter().filter(|it| it.joined_ms.is_some()).count() as u64;
                 visit.live_seconds += live_seconds;
                 visit.end_ms = visit.end_ms.and(visit.end_ms.max(*end_ms));
+                self.join_next(nth);
             }
             _ => {}
         }
@@ -95,6 +96,21 @@ impl Visits {
         );
         if is_of_run && self.0.is_empty() {
             self.reopen(event.time_ms, "");
+        }
+    }
+
+    /// Joins a visit with the next, if its end has been corrected to within a pause of that.
+    fn join_next(&mut self, nth: usize) {
+        let reaches =
+            |next: &Visit| self.0[nth].end_ms.is_some_and(|it| next.began_ms <= it + MAX_PAUSE_MS);
+        if self.0.get(nth + 1).is_some_and(reaches) {
+            let (next, visit) = (self.0.remove(nth + 1), &mut self.0[nth]);
+            (visit.end_ms, visit.ids.1) = (next.end_ms, next.ids.1);
+            visit.record |= next.record;
+            visit.participants += next.participants;
+            visit.live_seconds += next.live_seconds;
+            visit.additions.extend(next.additions);
+            visit.additions.sort();
         }
     }
 

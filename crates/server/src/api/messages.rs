@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 use super::answer::{Answer, Failure, conflict, invalid};
 use super::owner::{IdempotencyKey, Named, Target};
 use crate::messages::{Gathered, gather, post};
+use crate::rooms;
 use crate::site::Site;
 
 pub fn routes() -> OpenApiRouter<Arc<Site>> {
@@ -129,7 +130,8 @@ async fn list_messages(
     Target { site, name, .. }: Target,
     Query(MessageQuery { from_ms, partial }): Query<MessageQuery>,
 ) -> Answer<Json<MessageList>> {
-    let Gathered { messages, may_be_short } = gather(&site.cluster, &name).await;
+    let since_ms = rooms::read_one(&site.directory, &name).await?.run().since_ms();
+    let Gathered { messages, may_be_short } = gather(&site.cluster, &name, since_ms).await;
     if may_be_short && !partial {
         let why = "relays that do not answer may have messages that no other has \
                    (`?partial=true` lists the rest)";

@@ -30,6 +30,8 @@ struct Cluster {
     is_given_up: [bool; 3],
     skews_s: [i64; 3],
     events: Vec<Event>,
+    /// What the keeper has stored as the takes of the visit.
+    continued: Vec<Vec<TakeId>>,
 }
 
 impl Cluster {
@@ -82,6 +84,7 @@ impl Cluster {
             }
         }
         // As a successor would find it.
+        self.continued.extend(std::mem::take(&mut self.ledger.continued).into_values());
         self.ledger = serde_json::from_value(json!(self.ledger)).unwrap();
         assert!(self.events.is_sorted_by(|one, next| one.id < next.id));
         self
@@ -247,6 +250,38 @@ fn a_call_whose_homes_cannot_report_for_minutes_is_ended_in_time_and_resumed_as_
         assert_eq!(cluster.total(), [live_s, live_s, 100.0 * live_s], "{back_s}, {end_s}");
         assert_eq!(cluster.visits(), [(end_s - 1, live_s, 1)], "{back_s}, {end_s}");
     }
+}
+
+#[test]
+fn the_visits_are_the_same_with_and_without_a_cut_whatever_the_camera_does_meanwhile() {
+    for (stop_s, again_s, next_take, back_s) in [
+        (310, 311, 2, 330),
+        (310, 500, 2, 900),
+        (310, 700, 2, 900),
+        (21, 400, 1, 150),
+        (21, 400, 1, 600),
+        (201, 230, 1, 220),
+    ] {
+        let [whole, cut] = [&[][..], &[1, 2]].map(|relays| {
+            let mut cluster = Cluster::default();
+            cluster.camera(1, &[1, 2], (1, stop_s), next_take > 1);
+            cluster.plan.extend([1, 2].map(|home| (stop_s + 1, home, Row::Silent)));
+            cluster.camera(next_take, &[1, 2], (again_s, again_s + 50), true);
+            cluster.cut(relays, (12, back_s)).run_to(1200).visits()
+        });
+        assert_eq!(cut, whole, "{stop_s}, {again_s}, {back_s}");
+    }
+}
+
+#[test]
+fn a_resumed_call_keeps_the_takes_by_which_its_viewers_get_notes() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1, 2], (1, 10), false);
+    cluster.camera(2, &[1, 2], (11, 400), true);
+    let both = vec![TakeId(1), TakeId(2)];
+    cluster.cut(&[1, 2], (30, 200)).run_to(300);
+    assert_eq!((cluster.bills().is_empty(), cluster.continued.last()), (false, Some(&both)));
+    assert_eq!(cluster.run_to(500).continued, [both, Vec::new()]);
 }
 
 #[test]
