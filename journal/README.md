@@ -253,3 +253,4 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 - [Where the time goes with 3,000 viewers of the hall](three-thousand-viewers.md)
 - [Where the time went, before homes deferred requests](where-the-time-went-before-deferral.md)
 - [Dating frames across a camera's absence](dating-frames.md)
+- [A zone's failure under admitted load](a-zone-under-admitted-load.md)

@@ -864,10 +864,10 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [New calls have no visits and no list of their own events](new-calls-have-no-pages-while-the-archive-is-down.md): bills-10
 - [A visit's page blamed 50 single links for a freeze of everyone](a-crowds-freeze-is-blamed-on-single-links.md): bills-11
 - [A visit has no page](a-long-visit-loses-its-page.md): bills-12
-- [Tiles exceed a budget by up to a half](tiles-exceed-a-small-budget.md): doors-10 (open)
-- [One named token holds any number of replays and of waiting connections](named-token-holds-any-number-of-sessions.md): doors-12 (open)
-- [The room's lists and messages come on top of a budget](the-room-is-not-counted-in-a-budget.md): doors-14 (open)
-- [A call is full for half a minute after its viewers have left](viewers-who-leave-after-a-failover-keep-their-places.md): edge-3 (open)
+- [Tiles exceeded a small budget by up to a half](tiles-exceed-a-small-budget.md): doors-10
+- [One named token held any number of replays and of waiting connections](named-token-holds-any-number-of-sessions.md): doors-12
+- [The room's lists and messages came on top of a budget](the-room-is-not-counted-in-a-budget.md): doors-14
+- [A call was full for half a minute after its viewers had left](viewers-who-leave-after-a-failover-keep-their-places.md): edge-3
 - [Viewers freeze for up to 2.2 s, in every valid run on many machines](viewers-freeze-when-a-zone-fails-under-admitted-load.md): edge-4 (open)
 - [A tiler's death narrowed its calls, although other tilers were idle](a-tilers-death-narrows-calls-beside-idle-tilers.md): feed-13
 - [A recording does not end for six minutes, and is not `whole` for sixteen](a-vanished-cameras-recording-does-not-end.md): leads-2 (open)
@@ -879,19 +879,19 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Every reader of a call's notes and recordings gets 503 for half a minute](reading-notes-shuts-readers-out.md): notes-8
 - [The player and the report never get a call's notes](archived-notes-cannot-be-listed.md): notes-10
 - [An import stops for good at a take that has a gap](an-import-stops-at-a-gap.md): ops-14
-- [Each tab of one viewer has the whole budget](each-tab-has-the-whole-budget.md): record-5 (open)
+- [Each tab of one viewer had the whole budget](each-tab-has-the-whole-budget.md): record-5
 - [The camera's connection was blamed for a missing standby](a-missing-standby-is-blamed-on-the-camera.md): record-6
 - [A finished recording can never be read from the archive alone](a-retried-note-is-never-ended.md): record-8
 - [`note.deleted` never comes](a-lost-catalog-loses-note-deleted.md): record-9
 - [A keyframe is larger than its level of H.264 allows, which a hardware decoder may refuse](keyframes-exceed-their-level.md): review-1 (open)
 - [Macroblocks have more bits than H.264 allows](macroblocks-exceed-3200-bits.md): review-2 (open)
-- [The critical alert `ViewersRefused` fires on an idle cluster](a-calls-own-limit-fires-the-cluster-is-full.md): site-4 (open)
+- [A call's own limit fired the alert that the cluster is full](a-calls-own-limit-fires-the-cluster-is-full.md): site-4
 - [The player is sent uncompressed, 500 kB at every visit](the-player-is-sent-uncompressed-every-time.md): site-8 (open)
 - [Ingests reach no relay, call themselves ready, and flood their logs](an-ingest-with-the-guides-ca-floods-its-log.md): site-9 (open)
 - [An MP4 did not say that it was narrowed](an-mp4-hides-that-it-was-narrowed.md): site-10
 - [Frames that two disks hold are never confirmed, so a replay lacks them, and `publish` blames the catalog](frames-of-a-zones-outage-are-never-confirmed.md): takes-2
-- [A recording of over about 4,200 takes cannot be played, and nothing says why](a-recording-of-many-takes-cannot-be-played.md): takes-6 (open)
-- [Expiry and deletion take hours, since each take lists the whole call](expiry-lists-the-whole-call-for-each-take.md): takes-7 (open)
+- [A recording of over about 4,200 takes could not be played](a-recording-of-many-takes-cannot-be-played.md): takes-6
+- [Expiry listed the whole call for each take](expiry-lists-the-whole-call-for-each-take.md): takes-7
 - [ffmpeg 8.0 cannot connect by WHIP, and the call's `problem` names no cause](ffmpeg-8-0-cannot-connect-by-whip.md): whip-2 (open)
 - [Two far Go live pages took the call from each other for ever](far-pages-take-the-call-from-each-other.md): whip-3
 - [A sender without media stayed for 30 s, and not 12](a-sender-without-media-stays-for-30-s.md): whip-5
@@ -921,3 +921,11 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Messages were lost when a call was empty for a while](messages-went-when-a-call-was-empty.md): audit-2
 - [The wait for a camera after an opening was billed](the-wait-after-an-opening-was-billed.md): audit-4
 - [The wait for a call that was opened again was blamed on its viewers](the-wait-for-a-reopened-call-was-blamed-on-viewers.md): screens-17
+- [A burst of notes passed the limit, and stalled every call's notes](a-burst-of-notes-passed-the-limit.md): keep-5
+- [A call that was opened in another region refused its next camera](a-call-opened-in-another-region-refused-its-camera.md): audit-7
+- [A note that was being changed was left out of a fetch or a listing](a-note-that-was-being-changed-was-left-out.md)
+- [A partial import stopped for good at one damaged frame](a-partial-import-stopped-at-one-damaged-frame.md): keep-7
+- [A repeated import redated the first, which then expired](a-repeated-import-redated-the-first.md): keep-1
+- [A `watch_link` of 0.5 outlived its revocation](an-old-watch-link-outlived-its-revocation.md): keep-4
+- [Retention erased the beginning of a running import](retention-beheaded-a-running-import.md): keep-2
+- [Two imports of one take were both kept within a rebuild](two-imports-within-a-rebuild.md)
