@@ -229,9 +229,14 @@ impl Store {
         let mut log =
             FoundLog { manifest: take.manifest.as_deref().cloned(), ..FoundLog::default() };
         let mut tail_bytes = log::LIVE_TAIL_BYTES;
+        let dispute = self.check_undisputed(key, &take.segments).err().map(|it| it.to_string());
         for &segment in take.segments.iter().rev() {
             let path = self.index.path(key, segment);
-            let found = self.check_origin(key, &path).and_then(|()| {
+            let checked = match &dispute {
+                Some(why) => Err(io::Error::other(why.clone())),
+                None => self.check_origin(key, &path),
+            };
+            let found = checked.and_then(|()| {
                 log::recover(&path, key, self.derived_mark(key), &mut log.manifest, tail_bytes)
             });
             let found = found.unwrap_or_else(|error| log::Recovered {

@@ -1,5 +1,6 @@
 //! The marks of a directory's logs follow from one secret, so that a log's outlasts its first sector.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
@@ -45,6 +46,21 @@ impl Store {
     pub(super) fn check_origin(&mut self, key: &Key, path: &Path) -> io::Result<()> {
         let Some(origins) = &mut self.origins else { return Ok(()) };
         origins.check(key, path, |key| derive(self.secret, key))
+    }
+
+    /// Fails if it is not known whether a take's tombstone is the folder's own. All of the take then counts as unreadable.
+    pub(super) fn check_undisputed(
+        &mut self,
+        key: &Key,
+        segments: &BTreeSet<u32>,
+    ) -> io::Result<()> {
+        let Some(origins) = self.origins.as_mut().filter(|_| key.camera.is_none()) else {
+            return Ok(());
+        };
+        origins.check_undisputed(
+            key,
+            &Vec::from_iter(segments.iter().map(|&it| self.index.path(key, it))),
+        )
     }
 
     /// Call it when the folder has been read.

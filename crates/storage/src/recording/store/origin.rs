@@ -19,6 +19,8 @@ use crate::recording::record::{HEAD_BYTES, Head, Mark, Record};
 pub(super) const LIST: &str = "earlier-logs";
 const FOREIGN: &str =
     "another folder has written it. Remove it, and use `panorelay recording import`";
+const DISPUTED: &str = "an early release left both frames and a tombstone of this take, and the tombstone may be \
+    another cluster's. Remove its file, which is the small one, to keep the take, or the others to have it deleted";
 
 /// What a folder's logs are checked against.
 pub(super) struct Origins {
@@ -59,6 +61,21 @@ impl Origins {
             return Ok(());
         }
         Err(io::Error::other(FOREIGN))
+    }
+
+    /// Fails if a take's `segments` were frames and a tombstone when the folder was first read, and still are. A log
+    /// that is named by its number does not show whether a crash has cut its erasure short, or the tombstone was copied in.
+    pub fn check_undisputed(&mut self, key: &Key, segments: &[PathBuf]) -> io::Result<()> {
+        let line = format!("{}.{} disputed", key.call, key.take.0);
+        if segments.len() < 2 || !self.is_first && !self.listed.contains(&line) {
+            return Ok(());
+        }
+        let firsts = segments.iter().filter_map(|path| first_record(path).ok()?);
+        if BTreeSet::from_iter(firsts.map(|(_, it)| it.is_some_and(|it| it.deleted))).len() < 2 {
+            return Ok(());
+        }
+        self.listed.insert(line);
+        Err(io::Error::other(DISPUTED))
     }
 
     /// Writes the list, if the folder has been read for the first time. Any `unread` log may turn out to be a

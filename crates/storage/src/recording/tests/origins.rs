@@ -99,14 +99,44 @@ fn the_tombstones_of_an_earlier_release_hold_for_good_even_if_they_were_unreadab
     }
 }
 
+fn numbered(deleted: bool) -> Manifest {
+    Manifest { camera: None, ..named(deleted) }
+}
+
 /// Before logs were named by their cameras, a folder had no secret. Its own tombstone, beside the frames that a
-/// crash kept it from erasing, is then as good as this one.
+/// crash kept it from erasing, is then as good as one that was copied in.
 #[test]
-#[should_panic(expected = "our take is erased")]
+fn an_early_releases_take_with_both_frames_and_a_tombstone_is_withheld_until_someone_decides() {
+    // The segment that an operator removes, or else another relay tells of the deletion.
+    for removed in [Some(0), Some(1), None] {
+        let (folder, other) = (with_log(numbered(false), false), with_log(numbered(true), false));
+        let key = numbered(false).key();
+        fs::copy(path_of(other.path(), &key, 0), path_of(folder.path(), &key, 1)).unwrap();
+        for _ in 0..2 {
+            let (store, takes) = load(&folder);
+            assert!(takes.is_empty(), "our take is erased or served");
+            assert!(store.unread().hides_takes);
+        }
+        match removed {
+            Some(segment) => fs::remove_file(path_of(folder.path(), &key, segment)).unwrap(),
+            None => {
+                let (mut store, _) = load(&folder);
+                store.write_manifest(numbered(true).into());
+                store.sync().unwrap();
+            }
+        }
+        let is_deleted = removed != Some(1);
+        assert_eq!(load(&folder).1, [is_deleted], "{removed:?}");
+        assert_eq!((0..3).filter(|&it| path_of(folder.path(), &key, it).exists()).count(), 1);
+    }
+}
+
+/// In a folder without the take's frames, it is just what that folder's own deletion would have left.
+#[test]
+#[should_panic(expected = "it is obeyed")]
 fn known_issue_an_early_releases_tombstone_that_is_copied_in_before_the_upgrade_is_obeyed() {
-    let numbered = |deleted| Manifest { camera: None, ..named(deleted) };
-    let (folder, other) = (with_log(numbered(false), false), with_log(numbered(true), false));
+    let (folder, other) = (TempDir::new().unwrap(), with_log(numbered(true), false));
     let key = numbered(false).key();
-    fs::copy(path_of(other.path(), &key, 0), path_of(folder.path(), &key, 1)).unwrap();
-    assert_eq!(load(&folder).1, [false], "our take is erased");
+    fs::copy(path_of(other.path(), &key, 0), path_of(folder.path(), &key, 0)).unwrap();
+    assert_ne!(load(&folder).1, [true], "it is obeyed");
 }
