@@ -264,13 +264,23 @@ fn known_issue_viewers_now_and_then_freeze_when_a_cameras_uplink_jitters_and_reo
     assert_nobody_freezes(faultless(30..4000, (20, 4, "false", 10), JITTERY));
 }
 
+const BURSTS_OF_LOSS: &str = "top_mbps = 30
+    motion = 'walk'
+    uplink = { mbps = 5, rtt_ms = 90, buffer_ms = 200, loss = 0.15, loss_burst = 5, jitter_ms = 10, batch_ms = 20 }";
+
+/// Each change puts a third copy of the base on the uplink. A run has under four lists of homes, the first
+/// two included, and six if runs of losses and a low level are held against the ingest.
+#[test]
+fn a_camera_seldom_changes_homes_for_its_own_uplinks_losses() {
+    let runs = faultless(1..61, (20, 3, "'fit'", 5), BURSTS_OF_LOSS);
+    let lists = runs.map(|(camera, _)| camera.homes.len()).sum::<usize>();
+    assert!(lists < 5 * 60, "{lists} lists of homes");
+}
+
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_viewers_freeze_when_a_far_cameras_uplink_loses_many_packets_in_bursts() {
-    let camera = "top_mbps = 30
-        motion = 'walk'
-        uplink = { mbps = 5, rtt_ms = 90, buffer_ms = 200, loss = 0.15, loss_burst = 5, jitter_ms = 10, batch_ms = 20 }";
-    assert_nobody_freezes(faultless(1..1500, (20, 3, "'fit'", 5), camera));
+    assert_nobody_freezes(faultless(1..3000, (20, 3, "'fit'", 5), BURSTS_OF_LOSS));
 }
 
 /// Every level fits, with nothing to spare for what the policer has dropped.

@@ -25,6 +25,8 @@ use super::probe::Prober;
 
 /// So many losses that no queue explains are no longer taken for chance.
 const STARVED_LOSSES: u32 = 3;
+/// The same on an uplink that loses many packets itself. One run of those can take a whole burst to one home.
+const STARVED_LOSSES_IF_LOSSY: u32 = 12;
 
 /// How fit a home is to be the ingest, the least fit first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -217,7 +219,12 @@ impl Home {
             let (others, starved) = (&other.filter.trunk, params().starved_loss);
             let loses_more = loss > starved && others.recent_loss() < loss * 0.5;
             let is_witness = others.unqueued_losses() == 0 && others.recent_loss() < starved * 0.5;
-            (loses_more && is_clear(self) && is_clear(other)) || (self.keeps_losing() && is_witness)
+            let may_be_chance = others.is_lossy()
+                && !self.is_starved
+                && self.filter.trunk.unqueued_losses() < STARVED_LOSSES_IF_LOSSY;
+            let is_plain = (loses_more && is_clear(self) && is_clear(other))
+                || (self.keeps_losing() && is_witness);
+            is_plain && !may_be_chance
         });
     }
 

@@ -138,7 +138,7 @@ impl Recording {
         }
         let span = params().holdup_timeout;
         // What an outage or a rescue has held up says nothing of the ingest.
-        let [ingest, _] = homes else { return None };
+        let [ingest, second] = homes else { return None };
         if now - self.unanswered_at < span * 2.0 || self.is_rescuing {
             return None;
         }
@@ -148,6 +148,8 @@ impl Recording {
         // A path that carries most of the recording is only behind, and a move would add a rescue.
         let is_choked = ingest.filter.trunk.rate() < take.level_rates[Level::Top.index()] * 0.5;
         let is_due = match self.mode {
+            // Losses on the way to the other home too explain a low level, and a change is then most harmful.
+            RecordMode::Fit if second.filter.trunk.is_lossy() => false,
             RecordMode::Fit => !is_thin && self.audition.is_due_for_level(now),
             _ => {
                 is_choked
