@@ -264,25 +264,13 @@ fn viewers_who_join_a_thin_link_together_seldom_freeze() {
     assert!(freezes_on(1..=4, &joining_together()) == 0, "viewers froze");
 }
 
-/// Two links of exactly twice their viewers' bases, who join within two seconds. Nothing fails.
-fn joining_in_turn() -> String {
-    let faultless: Vec<_> = SHALLOW.lines().filter(|line| !line.contains("events")).collect();
-    faultless.join("\n").replace("duration_s = 12", "duration_s = 5").replace("3.7", "2.15")
-}
-
-/// The buffer drops 9% of the packets, and 13% if newcomers take it for the path's length and do not back off.
-#[test]
-fn viewers_who_join_behind_a_full_buffer_back_off_for_its_drops() {
-    let reports = run_on(&Vec::from_iter(1..=40), &joining_in_turn());
-    let dropped = reports.iter().map(|it| it.links.congestion_loss).sum::<f64>() / 40.0;
-    assert!(dropped < 0.11, "{dropped}");
-}
-
-/// About one seed in a hundred has a freeze.
+/// About one seed in twenty has a freeze. On the link above it is one in 250.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze() {
-    assert_no_freeze_on_any(1..2000, &joining_in_turn());
+    let faultless: Vec<_> = SHALLOW.lines().filter(|line| !line.contains("events")).collect();
+    let joining = faultless.join("\n").replace("duration_s = 12", "duration_s = 5");
+    assert_no_freeze_on_any(1..600, &joining.replace("mbps = 3.7", "mbps = 2.15"));
 }
 
 /// One seed in 40 to 100 has a freeze.

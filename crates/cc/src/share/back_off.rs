@@ -48,12 +48,7 @@ impl Controller {
     /// Takes in the loss of a packet that was `sent` then.
     pub(super) fn overload_on_lost(&mut self, now: Time, sent: Time, path: &Path) {
         let is_dropped = path.dropping >= Dropping::Likely;
-        // A sender that began behind a full buffer has taken that for the path's length, and sees no queue.
-        let may_be_blind = path.is_new && path.is_narrow() && Some(sent) < self.strained_until;
-        if is_dropped && may_be_blind && path.is_shared {
-            self.halve(now, sent, path);
-        }
-        let is_queued = may_be_blind || self.last_queue > params().overload_loss_queue;
+        let is_queued = self.last_queue > params().overload_loss_queue;
         let is_overload = match self.is_competing {
             true => self.is_crowded && path.dropping == Dropping::Surely,
             false => self.is_crowded || (is_dropped && is_queued && path.can_be_overloaded()),
@@ -67,15 +62,6 @@ impl Controller {
             overload.is_held = true;
             overload.is_proven |= is_dropped;
             overload.is_flood |= is_competing;
-        }
-    }
-
-    /// Halves the rate once in an RTT and ends slow start, as TCP does, unless the drops are a download's doing.
-    fn halve(&mut self, now: Time, sent: Time, path: &Path) {
-        if sent > self.loss_event_end.max(self.sole_until) && !self.is_competing {
-            let used = self.rate(path.capacity) / path.capacity;
-            self.share = (used * 0.5).max(MIN_SHARE).min(self.share);
-            (self.loss_event_end, self.slow_start) = (now, None);
         }
     }
 

@@ -32,12 +32,6 @@ impl Path {
         self.heeds_overload && self.min_rate > Rate::ZERO
     }
 
-    /// Whether the link has room for several such senders, and the essential data of a few could fill it.
-    pub fn is_narrow(&self) -> bool {
-        let rates = self.min_rate * 2.0..self.min_rate * params().narrow_rate;
-        self.has_essentials() && rates.contains(&self.capacity)
-    }
-
     /// Whether this share is small, and only a few times what essential data needs.
     pub fn is_crowded_at(&self, share: f64) -> bool {
         self.has_essentials()

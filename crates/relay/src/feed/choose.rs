@@ -111,8 +111,6 @@ impl Feed {
         let is_base_only = has_waited
             || !self.has_tiles
             || flow.pauses_tiles(now)
-            // Those who join beside it need the link for their chains.
-            || (self.is_joining(now) && self.sender.is_contested())
             || self.is_out_of_step(now, due)
             || self.sender.is_overloaded();
         let room = if is_base_only { 0 } else { room };

@@ -58,9 +58,7 @@ impl Feed {
     /// Whether others use most of the link, and leave this viewer only a few times the base.
     pub fn is_crowded(&self, now: Time) -> bool {
         let since = self.flow.as_ref().and_then(|flow| flow.crowded_since);
-        // A newcomer's delay takes seconds to grow, so it is told at the first sign.
-        let overflows = self.sender.is_contested() && self.sender.is_dropping();
-        (overflows && self.is_joining(now)) || since.is_some_and(|it| now - it > CROWDED_AFTER)
+        since.is_some_and(|since| now - since > CROWDED_AFTER)
     }
 
     /// Notes how much room the link has now, and returns the rate that signals leave to the units.
