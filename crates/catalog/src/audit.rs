@@ -274,6 +274,9 @@ impl Auditor {
     }
 }
 
+/// A short take's record that has stood still for so many of a relay's timeouts is not being mended.
+const STUCK_TIMEOUTS: f64 = 3.0;
+
 /// What one page of records calls for.
 #[derive(Default)]
 struct PageWork {
@@ -310,6 +313,9 @@ impl PageWork {
             self.ops.push(rewrite(item, |record| record.seal(key)));
         } else if !shortfall.repairable().is_empty() {
             let mendable = Shortfall::to_repair(record, roster, context.config.replicas);
+            if record.writers.is_empty() && is_older(params().relay_timeout * STUCK_TIMEOUTS) {
+                self.ask_for_reports(key, record, &mendable.repairable(), context);
+            }
             self.prompt(key, record, mendable.repairable(), context);
         }
         if record.deleted && !manifest.archived.erased && is_older(params().heartbeat) {
@@ -347,6 +353,20 @@ impl PageWork {
         }
         self.ops.extend(keepers.difference(&known).map(|&relay| update::notify(relay, key)));
         keepers != known
+    }
+
+    /// Has the holders that are listed without these `frames` say again what they have. If one has them
+    /// after all, no other holder finds anything to copy, and the take would count as short for good.
+    fn ask_for_reports(
+        &mut self,
+        key: &Key,
+        record: &Record,
+        frames: &FrameSet,
+        context: &Context<'_>,
+    ) {
+        let up = record.progress.copies.iter().filter(|&(holder, _)| context.roster.is_up(holder));
+        let lacking = up.filter(|(_, held)| !frames.is_empty() && frames.common(held).is_empty());
+        self.ops.extend(lacking.map(|(holder, _)| update::notify(holder.relay, key)));
     }
 
     /// Prompts one holder of each frame. They take turns, in case one cannot do it.

@@ -24,6 +24,26 @@ fn a_dead_holders_copies_are_made_anew_even_if_it_was_the_auditor() {
 }
 
 #[test]
+fn a_holder_whose_last_frames_the_record_lacks_is_asked_to_report_again() {
+    let mut cluster = Cluster::new("abc");
+    let mut take = cluster.record("hall", [0, 1]);
+    cluster.end(&mut take, 1);
+    cluster.run(5.0);
+    cluster.relays[2].disk.takes.get_mut(&take.key()).unwrap().frames = (0..20).into();
+    cluster.relays[2].catalog.changed(cluster.now, &take.key());
+    while cluster.find(0, &take).copies.iter().all(|it| it.frames == take.saved) {
+        assert!(cluster.now.0 < 20_000_000);
+        cluster.run(0.01);
+    }
+    // The third holder gets the last frames, and the catalog does not hear of that.
+    cluster.relays[2].disk.write(&take, &take.saved);
+    cluster.run(4.0);
+    assert_eq!(cluster.status().counts.frames_lacking_copies, 10);
+    cluster.run(15.0);
+    assert!(cluster.status().is_clean());
+}
+
+#[test]
 fn the_status_is_not_clean_until_frames_saved_in_a_zones_outage_are_in_two() {
     let mut cluster = Cluster::new("aaab");
     cluster.kill(3);
