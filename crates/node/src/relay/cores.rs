@@ -81,14 +81,16 @@ impl System {
         Some(ranges.flatten().collect())
     }
 
-    /// How many of those cores are online, and for how many ticks they have been idle in all.
+    /// How many of those cores are online, and for how many ticks they have been free in all.
     fn idleness(&self) -> Option<(usize, u64)> {
         let (cores, stat) = (self.cores()?, self.read("proc/stat")?);
         let idle = Vec::from_iter(stat.lines().filter_map(|line| {
             let (core, counts) = line.strip_prefix("cpu")?.split_once(' ')?;
             cores.binary_search(&core.parse().ok()?).ok()?;
-            // The fourth and fifth are the time with nothing to do, and that spent waiting for a disk.
-            counts.split(' ').skip(3).take(2).map(|it| it.parse::<u64>().ok()).sum::<Option<u64>>()
+            let counts = Vec::from_iter(counts.split(' ').map_while(|it| it.parse::<u64>().ok()));
+            // Work of a low priority, such as an export's, makes way for the relay.
+            let &[_user, nice, _system, idle, iowait, ..] = &counts[..] else { return None };
+            Some(nice + idle + iowait)
         }));
         (!idle.is_empty()).then(|| (idle.len(), idle.iter().sum()))
     }
@@ -197,7 +199,7 @@ mod tests {
         let stat = "cpu  9 9 9 999 9 9 9 9\ncpu0 1 1 1 500 1 1 1 1\ncpu1 1 2 3 40 5 6 7 800\n\
             cpu3 0 0 0 10 0 0 0 0\nintr 1 2 3 4 5\n";
         let files = [("proc/self/status", "Cpus_allowed_list:\t1-3,7\n"), ("proc/stat", stat)];
-        assert_eq!(with(&files, System::idleness), Some((2, 55)));
+        assert_eq!(with(&files, System::idleness), Some((2, 57)));
     }
 
     #[test]
