@@ -67,3 +67,41 @@ In this run only 61% of frames were saved within a second. Two disks held them a
 
 The zone had etcd's leader. The other members then went from 0.85 to 1.8 cores, and their machines to three of their four, tunnels included. On a store in memory, such an outage raises the catalog's writes by 1.2 to 2.6 times, and the zone's return by eight times for two seconds.
 Every relay also lists all active rooms about three times a minute, and relays that started together do so together. **This was not mended,** and whether more cores for etcd are enough has not been tried.
+
+## Hundreds on one machine
+
+`many-calls.toml` ran on a 32-core EPYC VM, as it is, and with 18 relays in three zones of which one is down for 8 s. Each row is one run of a dev build, and all were valid. *Before* is the code just before [the account of the whole process](a-zone-under-admitted-load.md).
+
+| Fault | Code | Viewers of 2,000 | Longest gap, ms | Saved within 1 s | Cores that the host took |
+|---|---|---|---|---|---|
+| A relay | Now | 2,000 | 181 | 100% | 0.1 |
+| A zone | Now | 1,896 | 236 | 98.0% | 0.3 |
+| A zone | Before | 1,991 | 337 | 97.7% | 0.4 |
+| A zone | Now | 2,000 | 275 | 99.2% | 0.2 |
+| A zone | Before | 2,000 | 154 | 99.8% | 0.1 |
+
+No run broke a promise. Saving followed what the host took, and not the code.
+
+## After a zone's loss of power
+
+`zone-power.toml` ran twice, lengthened to 50 s and on fewer but larger machines: 66 relays of three shards, 36 drivers and three members of etcd. Each had eight cores, and the relays were at 0.8 of what they admit.
+The zone had etcd's leader. Both runs were valid and admitted all 12,000 viewers, but their hosts took over two cores from about one machine in five, and up to five.
+In the first the zone was only killed, since the cut of power came after the calls' end. In the second it lost its unsynced writes, but for one relay.
+
+| Captured, s from the fault | Saved within 1 s: first run | Second | Median ms until two disks held it; until saved: first run | Second |
+|---|---|---|---|---|
+| -8 to -2 | 97% | 98% | 357; 472 | 333; 447 |
+| 0 to 2 | 13% | 7% | 626; 1,470 | 474; 2,279 |
+| 2 to 4 | 50% | 0% | 719; 997 | 540; 2,824 |
+| 4 to 6 | 77% | 35% | 546; 727 | 415; 1,197 |
+| 6 to 12; the zone returns at 10 | 81% | 78% | 468; 661 | 437; 668 |
+| 12 to 30 | 99% | 99% | 378; 509 | 358; 479 |
+
+**So the answer is no.** The `saving` guard had 89% and 84%, and the slowest frames took 7.3 and 7.7 s. No saved frame was lost, and none was confirmed early. `scripts/saving_lag.py` makes such a table.
+
+- **etcd is no longer the lasting limit.** On eight cores, the wait for the catalog was under 300 ms from the second row on in the first run, where it had been 420 to 940 ms for 18 s.
+- **The second run had two elections.** The first took half a second. Then the only follower's disk took 1.3 s for one sync, and the leader stepped down. No relay can prevent that.
+- **The tail is in reaching two disks,** at p99 in 2 s while the zone is down, and in 1 s before. The median recorder's thread was 35% busy before, 88% during the 2 s of repair and 50% after it, and round trips between machines took up to 300 ms.
+  How much of that is the hosts' doing was not separated. **It was not mended.**
+- **Viewers froze 107 and 39 times,** for up to 0.9 s. All but eight came in bursts among the calls of a single driver, so its machine had probably stood still. Seven of those eight were in two calls whose cameras had replaced a starved second home with one in the first's zone.
+- `status` called the recordings safe 46 s after the first run. After the second, [17 takes counted as short for good](bugs/a-take-counted-as-short-for-good.md).

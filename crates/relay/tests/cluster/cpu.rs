@@ -151,6 +151,20 @@ fn a_new_camera_is_refused_however_often_it_tries_and_comes_in_once_there_is_roo
 }
 
 #[test]
+fn a_relay_that_is_empty_takes_few_cameras_while_their_second_homes_are_overfull() {
+    let mut world = with_too_many_cameras();
+    let dead = ingest(&world);
+    world.kill(dead);
+    run(&mut world, slow, 3000);
+    let live = |world: &World| cameras(world).filter_map(homes).count();
+    let before = live(&world);
+    world.start(dead, &world.members.clone().into());
+    run(&mut world, slow, 15_000);
+    assert!(live(&world) <= before + 5, "{before}, and then {}", live(&world));
+    assert_no_freeze(&world);
+}
+
+#[test]
 fn running_takes_find_new_homes_on_full_relays() {
     let mut world = with_too_many_cameras();
     let dead = ingest(&world);
