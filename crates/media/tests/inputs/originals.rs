@@ -61,6 +61,8 @@ fn a_stream_that_a_browser_would_show_otherwise_or_late_has_no_unbroken_units() 
         &format!("{PLAIN} -colorspace smpte170m"),
         &format!("{PLAIN} -flags +ildct"),
         &format!("{PLAIN} -bsf:v h264_metadata=display_orientation=insert:rotate=180"),
+        &format!("{PLAIN} -vf pad=iw+32:ih -bsf:v h264_metadata=crop_left=32"),
+        &format!("{PLAIN} -vf pad=iw:ih+32 -bsf:v h264_metadata=crop_top=32"),
     ] {
         let (_, units) = play(folder.path(), "input.ts", encoding);
         let longest = units.split(Option::is_none).map(<[_]>::len).max();

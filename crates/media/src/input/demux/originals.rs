@@ -1,7 +1,7 @@
 //! Keeps the coded pictures that a decoder has been given, until their frames are made.
 //!
-//! Only what every browser decodes is passed on: progressive H.264 of 8 bits in 4:2:0. Pictures that are
-//! reordered need no test here, since their frames never have them in turn.
+//! Only what every browser decodes is passed on: progressive H.264 of 8 bits in 4:2:0, with no crop at its left
+//! or top. Pictures that are reordered need no test here, since their frames never have them in turn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -150,9 +150,13 @@ impl Originals {
             return nal.rbsp_bits().read_ue("pic_parameter_set_id").ok();
         }
         let set = SeqParameterSet::from_bits(nal.rbsp_bits()).ok()?;
+        // Browsers show such a picture from its coded corner.
+        let is_shifted =
+            set.frame_cropping.as_ref().is_some_and(|it| it.left_offset > 0 || it.top_offset > 0);
         let is_plain = PROFILES.contains(&set.profile_idc.into())
             && set.chroma_info.chroma_format == ChromaFormat::YUV420
-            && set.frame_mbs_flags == FrameMbsFlags::Frames;
+            && set.frame_mbs_flags == FrameMbsFlags::Frames
+            && !is_shifted;
         let (width, _) = set.pixel_dimensions().ok()?;
         self.width = is_plain.then_some(width as usize);
         Some(set.id().id().into())
