@@ -1,13 +1,11 @@
-# The player is sent uncompressed, 500 kB at every visit
+# The player was sent uncompressed, 500 kB at every visit
 
-**Found by.** an independent test of an integration by the guides (site-8). It is open.
+**Found by.** An independent test of an integration by the guides (site-8).
 
-**How it showed.** The player is sent uncompressed, 500 kB at every visit.
+**How it showed.** A relay sent 494 kB at each visit, where the guide says under 200.
 
-**What it takes.** It is loaded from a relay.
+**Cause.** Its files had no encoding and no validator.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/node/src/relay/routes/mod.rs:70`.
+**Fix.** A relay compresses each file when it is first asked for, and gives it a tag of its contents. A first visit takes about 200 kB, and a later one two answers of 304. Compressing at the build was rejected, since `--web` loads a folder too.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_the_player_is_sent_uncompressed_every_time`, which is expected to fail.
+**Test.** `a relay sends the player compressed, and not again at the next visit`.

@@ -56,5 +56,5 @@ pub fn bearer(headers: &HeaderMap) -> &str {
 
 /// Answers with the page's files.
 pub(crate) fn files_of<S: Clone + Send + Sync + 'static>(page: Page) -> MethodRouter<S> {
-    get(move |uri: Uri| async move { page.respond(uri.path()).await })
+    get(move |uri: Uri, headers: HeaderMap| async move { page.respond(uri.path(), &headers).await })
 }
