@@ -6,6 +6,6 @@
 
 **Cause.** A certificate is kept under the directory's host, and only its end was looked at.
 
-**Not fixed.** Keeping the directory and the roots in a file beside each certificate, and ordering a new one when they differ, passed the test (8bad3c46). It was taken out, since it adds a stored file and came after the formats had been frozen for the release.
+**Fix.** The directory and the roots are kept beside each certificate, and a start with others orders a new one. If that fails, the old one is used and the error logged. A certificate of an earlier release has no such file until it is renewed. This was first made in 8bad3c46, and taken out then because formats were frozen.
 
-**Test.** `known_issue_a_certificate_outlasts_a_change_of_authority_on_one_host`.
+**Test.** `a_certificate_is_replaced_at_the_start_when_the_authority_has_changed`.

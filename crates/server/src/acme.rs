@@ -100,6 +100,14 @@ impl Acme {
                     self.name
                 )
             })?;
+        } else if client.has_other_issuer() {
+            tracing::info!(
+                name = self.name,
+                "ordering a certificate, since the authority has changed"
+            );
+            if let Err(error) = client.order_in_turn(Duration::ZERO, None).await {
+                tracing::error!("keeping the former authority's certificate: {error:#}");
+            }
         }
         let identity = Identity::load(&file, &file)?;
         vital::task("renewals", client.renew(identity.clone()));
@@ -220,7 +228,20 @@ impl Client {
         };
         let pem =
             timeout(ORDER_TIMEOUT, order).await.context("the authority does not answer")??;
-        Ok(data::replace(&self.certificate_file, &pem)?)
+        data::replace(&self.certificate_file, &pem)?;
+        Ok(data::replace(&self.certificate_file.with_extension("issuer"), &self.issuer())?)
+    }
+
+    /// The authority's directory and roots, as they are kept beside each certificate.
+    fn issuer(&self) -> String {
+        let roots = self.acme.authorities.as_ref().and_then(|it| fs::read_to_string(it).ok());
+        format!("{}\n{}", self.acme.directory, roots.unwrap_or_default())
+    }
+
+    /// Whether the certificate is known to have been ordered with other settings.
+    fn has_other_issuer(&self) -> bool {
+        let kept = fs::read_to_string(self.certificate_file.with_extension("issuer"));
+        kept.is_ok_and(|it| it != self.issuer())
     }
 
     async fn prove_name(&self, order: &mut Order) -> anyhow::Result<()> {

@@ -396,8 +396,7 @@ fn renewals_go_on_after_the_authority_has_forgotten_the_account() {
 }
 
 #[test]
-#[should_panic(expected = "it has kept the former authority's certificate")]
-fn known_issue_a_certificate_outlasts_a_change_of_authority_on_one_host() {
+fn a_certificate_is_replaced_at_the_start_when_the_authority_has_changed() {
     let (folder, http_port) = (TempDir::new().unwrap(), reserve(1).unwrap());
     let [first, second] = [(); 2].map(|()| {
         let (_pebble, directory, roots) = pebble(folder.path(), http_port);
