@@ -1,13 +1,11 @@
-# A viewer of the camera's own stream has only the base until the next keyframe
+# A viewer of the camera's own stream had only the base until the next keyframe
 
-**Found by.** an independent test of WHIP (whip-11). It is open.
+**Found by.** An independent test of WHIP (whip-11).
 
-**How it showed.** A viewer of the camera's own stream has only the base until the next keyframe.
+**How it showed.** After a dialog had stopped the page for over 60 frames, it showed only the base.
 
-**What it takes.** A dialog stops the page for over 60 frames.
+**Cause.** No pictures are decoded while the page draws none, and units are dropped after 60 frames. That broke the stream's chain without counting as a missed frame, so the relay went on sending it in place of tiles.
 
-**Cause.** The test read the code of a322ce73, and points to `web/src/decode/original.ts:89`.
+**Fix.** A decoder that loses a unit which it needs gives the stream up, as after a shorter stop. The viewer then has tiles, and tries the stream again after a minute.
 
-**Fix.** None has been tried.
-
-**Test.** `known_issue_a_dialog_leaves_only_the_base`, which is expected to fail.
+**Test.** `the camera's own stream is given up when the page has stood still for too long to follow it`.

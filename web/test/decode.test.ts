@@ -3,9 +3,10 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Decoder } from "../src/decode/decoder";
 import { type Device, limitsOf, NO_DECODER_LIMIT, NO_SPEED_LIMIT } from "../src/decode/limits";
+import { OriginalDecoder } from "../src/decode/original";
 import { imagesOf, Pipeline } from "../src/decode/pipeline";
 import { UnitBuffer } from "../src/decode/units";
-import { BASE, type Level, trackOf } from "../src/media";
+import { BASE, type Level, ORIGINAL, trackOf } from "../src/media";
 import { ReplayPipeline } from "../src/replay/pipeline";
 import { TAKE } from "./take";
 
@@ -425,4 +426,22 @@ test.each([0, 1, 3, 10])("a paused picture ends sharp after steps %d ms apart", 
   platform.slow.add(`${TOP_OF_1}/8`);
   await vi.advanceTimersByTimeAsync(3000);
   expect(shown.at(-1)).toEqual([`${BASE}/8`, `${TOP_OF_1}/8`]);
+});
+
+test("the camera's own stream is given up when the page has stood still for too long to follow it", async () => {
+  platform.software = "works";
+  const original = new OriginalDecoder(TAKE, { decoders: NO_DECODER_LIMIT, speed: NO_SPEED_LIMIT });
+  const arrive = (frame: number) => {
+    const bytes = Uint16Array.of(ORIGINAL, frame, 0, 0, 0, 0, 0) as never;
+    original.add({ track: ORIGINAL, frame, parent: frame ? frame - 1 : null, bytes });
+    original.advance(frame);
+  };
+  for (let frame = 0; frame < 100; frame++) {
+    arrive(frame);
+    void original.decode(frame);
+    await vi.advanceTimersByTimeAsync(FRAME_MS);
+  }
+  expect(original.isWanted).toBe(true);
+  for (let frame = 100; frame < 170; frame++) arrive(frame);
+  expect(original.isWanted).toBe(false);
 });

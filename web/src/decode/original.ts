@@ -17,6 +17,8 @@ const CREDIT = 0.2;
 const MAX_DEBT = 12;
 /** It may then try again after this long, and after three times as long each further time. */
 const FIRST_WAIT_MS = 60_000;
+/** A unit is kept for so many frames after its own, which is a second or two. */
+const MAX_LATE_FRAMES = 60;
 
 /** Whether a unit stands for the last picture again. */
 export const isRepeat = (unit: Unit) => unit.bytes.length <= REPEAT_BYTES;
@@ -84,9 +86,12 @@ export class OriginalDecoder {
     if (this.debt > MAX_DEBT) this.giveUp();
   }
 
-  /** Drops the units that have come too late for this frame by over a second or two. */
+  /** Drops the units that are too late for this frame. A decoder that needed them gives the stream up. */
   advance(frame: number): void {
-    this.forgetBefore(frame - 60);
+    const isNeeded = (old: number) => old < frame - MAX_LATE_FRAMES && this.unitOf(old);
+    // Or else the relay would go on sending no tiles, and only the base would show until a keyframe.
+    if (this.decoder && [...this.waiting.keys()].some(isNeeded)) this.giveUp();
+    this.forgetBefore(frame - MAX_LATE_FRAMES);
   }
 
   /** Closes the decoder. It starts again at the next keyframe. */
