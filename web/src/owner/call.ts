@@ -27,6 +27,8 @@ const PROTOCOLS: Record<Protocol, string> = {
 /** The server's words for a picture that it refuses for its proportions alone. */
 const NOT_A_SPHERE = "twice as wide as it is high";
 
+const SPHERE_TAKEN = "The call now takes that picture for a whole sphere. Start the camera again.";
+
 const NOT_LOADED = "That part of the page has not loaded. Reload the page, and try again.";
 
 /** What a card's buttons do. */
@@ -160,15 +162,19 @@ export class CallCard implements View<Call> {
     setText(element, ".record", call.record ? "Records" : "Does not record");
     find(element, ".record").hidden = isRecording;
     find(element, ".locked").hidden = !locked;
-    setText(element, ".problem", camera?.problem && !closed_by ? sentence(camera.problem) : "");
-    const isMisfit = !closed_by && !call.projection && camera?.problem?.includes(NOT_A_SPHERE);
-    find(element, ".sphere").hidden = !isMisfit || !this.actions.owner;
+    const problem = camera?.problem && !closed_by ? sentence(camera.problem) : "";
+    const isMisfit = problem.includes(NOT_A_SPHERE);
+    const isMended = isMisfit && Boolean(call.projection);
+    setText(element, ".problem", isMended ? "" : problem);
+    find(element, ".troubled").hidden = !problem || isMended;
+    find(element, ".sphere").hidden = !isMisfit || isMended || !this.actions.owner;
     const closed = `The ${closed_by} has ended this call. No camera is let in until ${mayOpen ? "you open" : "the owner opens"} it again.`;
     const lock = "This call is locked. Newcomers must be let in by the guide.";
-    setText(element, ".note", closed_by ? closed : locked ? lock : "");
+    setText(element, ".note", closed_by ? closed : isMended ? SPHERE_TAKEN : locked ? lock : "");
+    setText(element, ".holding", state === "live" ? limitsInForce(call) : "");
     setText(element, ".terms", terms(call, state === "live"));
     setText(element, ".end", closed_by ? "Open again" : "End now");
-    find(element, ".end").hidden = closed_by ? !mayOpen : !running;
+    find(element, ".end").hidden = closed_by ? !mayOpen : !current;
     find(element, ".end").classList.toggle("primary", Boolean(closed_by));
   }
 
@@ -201,6 +207,16 @@ export class CallCard implements View<Call> {
 }
 
 const linksOf = (call: Call) => call.guide_link + call.viewer_link;
+
+/** How a live call's limits stand. A budget holds at once, and a width only from the camera's next connection. */
+function limitsInForce({ max_mbps, width, camera }: Call): string {
+  const budget = max_mbps ? `Each viewer is now held to ${max_mbps} Mbit/s. ` : "";
+  const isWider = width && camera && camera.width > width;
+  const what = isWider
+    ? `The picture is still ${camera.width} pixels around: the limit`
+    : "A new width";
+  return `${budget}${what} holds from the camera's next connection.`;
+}
 
 function terms({ camera, expires_s, self_signed }: Call, isLive: boolean): string {
   const expiry = new Date(expires_s * 1000).toLocaleDateString(undefined, { dateStyle: "medium" });

@@ -229,7 +229,10 @@ function cardOf(api: Api, call: Call, open: boolean, search: Search): CallCard {
     openReport: () => openReport(api, { call: call.name }),
     rename: (title: string) => {
       const typed = prompt("What should the call be called?", title);
-      if (typed !== null) act(api.request("PATCH", path, { body: { title: typed } }));
+      if (typed === null) return;
+      const renamed = api.request<Call>("PATCH", path, { body: { title: typed } });
+      // A search for its former title would lose it.
+      act(renamed.then((it) => search.isOn && search.choose(it)));
     },
     showRecordings: (call: Call) => {
       search.choose(call);

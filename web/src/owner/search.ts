@@ -5,8 +5,28 @@ import { refreshAll } from "./refresh";
 /** A search goes through so many pages of each list, or 5,000 calls, before it asks whether to go on. */
 export const SEARCHED_PAGES = 25;
 
-/** Case and accents do not count. */
-const plain = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+/** A number, a sign, a character of a script that has no spaces, or else a run of letters. */
+const WORD =
+  /\p{N}+|[\p{So}\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}]|(?:(?![\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}])\p{L})+/gu;
+
+/** Case, accents and apostrophes do not count. */
+function wordsOf(text: string): string[] {
+  const plain = text.normalize("NFKD").replace(/[\p{M}'‘’ʼ`]/gu, "");
+  return plain.toLowerCase().match(WORD) ?? [];
+}
+
+/** Whether each typed word begins another of a title's words. Numbers and initials must be whole. */
+function matches(title: string, typed: string): boolean {
+  const [words, sought] = [wordsOf(title), wordsOf(typed)];
+  if (sought.length === 0) return title.includes(typed.trim());
+  // A short word must not take the only one that a longer fits.
+  sought.sort((one, other) => other.length - one.length);
+  return sought.every((word) => {
+    const isWhole = /\p{N}/u.test(word) || (word.length === 1 && sought.length > 1);
+    const nth = isWhole ? words.indexOf(word) : words.findIndex((it) => it.startsWith(word));
+    return nth >= 0 && words.splice(nth, 1).length > 0;
+  });
+}
 
 export class Search {
   /** The one call that has been chosen, until something is typed. */
@@ -30,12 +50,8 @@ export class Search {
     refreshAll();
   }
 
-  /** Whether a call's name or title has every word that was typed. */
+  /** Whether a call is the chosen one, or else has a title that matches. */
   finds(name: string, title: string): boolean {
-    if (this.call) return name === this.call;
-    const text = plain(`${name} ${title}`);
-    return plain(this.field.value)
-      .split(/\s+/)
-      .every((word) => text.includes(word));
+    return this.call ? name === this.call : matches(title, this.field.value);
   }
 }

@@ -18,6 +18,11 @@ import {
 /** A bar is marked from these on. */
 const BAD_LAG_MS = 1000;
 const BAD_LOSS = 0.05;
+/**
+ * A note is dated by when it was filmed, and a visit by when relays saw pictures. So a visit has the notes
+ * that are this near, which is half of the least pause between two visits.
+ */
+const MARGIN_MS = 150_000;
 
 type Axis = readonly [number, number];
 
@@ -68,7 +73,8 @@ export async function showVisit(
       fromMs = page.next_from_ms ?? 0;
       report(show());
     };
-    const during = { from_ms: String(page.began_ms), to_ms: String(page.end_ms ?? Date.now()) };
+    const [from, to] = [page.began_ms - MARGIN_MS, (page.end_ms ?? Date.now()) + MARGIN_MS];
+    const during = { from_ms: String(from), to_ms: String(to) };
     find(element, ".report").onclick = () => openNotes({ call, ...during });
     find(element, ".report").hidden = false;
     find(element, ".refresh").hidden = page.end_ms !== null;

@@ -13,6 +13,9 @@ const TURNED_AWAY: (Status | undefined)[] = ["denied", "removed"];
 export function keepName(player: ViewerElement): void {
   const name = kept("localStorage", KEY) ?? kept("sessionStorage", KEY);
   if (name !== null && !player.hasAttribute("name")) player.setAttribute("name", name);
+  // A visit's page has only names to go by.
+  if (player.hasAttribute("guide") && !player.getAttribute("name"))
+    player.setAttribute("name", "Guide");
   player.addEventListener("name", (it) => keep("localStorage", KEY, (it as CustomEvent).detail));
 }
 

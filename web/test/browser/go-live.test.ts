@@ -193,9 +193,20 @@ test("a picture of other proportions is refused with the reason, until the owner
   const take = owner.getByRole("button", { name: "It is a whole sphere" });
   await take.waitFor();
   await shoot(owner, "refused");
+  await owner.locator(".call summary").getByText("Camera problem").waitFor();
   await take.click();
+  await owner.getByText("Start the camera again.").waitFor();
+  expect(await owner.locator(".call > .problem").textContent()).toBe("");
   await start.click();
   await guide.getByText("You are live.").waitFor();
+  for (const [name, value, said] of [
+    ["max_mbps", "20", "Each viewer is now held to 20 Mbit/s."],
+    ["width", "768", "the limit holds from the camera's next connection."],
+  ] as const) {
+    await owner.locator(`input[name=${name}]`).fill(value);
+    await owner.keyboard.press("Tab");
+    await owner.getByText(said).waitFor();
+  }
   await watch(await site.open(await linkOf(owner, "Watch")));
 });
 

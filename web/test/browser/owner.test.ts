@@ -243,6 +243,8 @@ test("revoking puts a viewer out, and whoever stayed on an old link does not see
 test("the owner's form keeps its title until the call is made, and a card says whether it records", async () => {
   const owner = await site.makeCall("Block A");
   await sees(owner, "Records");
+  await pressAndAnswer(owner, "End now", "accept");
+  await sees(owner, "Ended");
   const [title, problem] = [owner.getByLabel("Title"), owner.locator("form").getByRole("alert")];
   await title.fill("   ");
   await press(owner, "New call");
@@ -270,8 +272,9 @@ test("among hundreds of calls, the owner finds an old one and its recordings, an
   await owner.evaluate(async () => {
     const Authorization = `Bearer ${localStorage.getItem("panorelay-owner")}`;
     const headers = { Authorization, "Content-Type": "application/json" };
-    for (let nth = 0; nth < 250; nth++) {
-      const body = JSON.stringify({ title: `Site ${nth}` });
+    const sites = Array.from({ length: 250 }, (_, nth) => `Site ${nth}`);
+    for (const title of ["Block A", "Block B", "O’Brien", "東京の倉庫", ...sites]) {
+      const body = JSON.stringify({ title });
       await fetch("api/calls", { method: "POST", headers, body });
     }
   });
@@ -282,8 +285,19 @@ test("among hundreds of calls, the owner finds an old one and its recordings, an
   await press(owner, "Show earlier calls");
   await expect.poll(cards, patiently).toBe(60);
 
+  const titles = () => owner.locator(".call h2").allTextContents();
+  const found = {
+    "block b": "Block B",
+    "sit 3": "Site 3",
+    "o'brien": "O’Brien",
+    倉庫: "東京の倉庫",
+  };
+  for (const [typed, title] of Object.entries(found)) {
+    await owner.getByLabel("Search").fill(typed);
+    await expect.poll(titles, patiently).toEqual([title]);
+  }
   await owner.getByLabel("Search").fill("sud BURO");
-  await expect.poll(cards, patiently).toBe(1);
+  await expect.poll(titles, patiently).toEqual([TITLE]);
   owner.once("dialog", (it) => it.accept("Annex"));
   await owner.getByLabel("Search").fill("buro");
   await press(owner, "Rename");
@@ -291,7 +305,7 @@ test("among hundreds of calls, the owner finds an old one and its recordings, an
   await press(owner, "Its recordings");
   await owner.locator("#recordings li", { hasText: "Annex" }).waitFor();
   expect(await owner.getByLabel("Search").inputValue()).toBe("Annex");
-  await owner.getByLabel("Search").fill("no such thing");
+  await owner.getByLabel("Search").fill("buro");
   await sees(owner, "No call has that title.");
   await expect.poll(() => owner.locator("#recordings li").count(), patiently).toBe(0);
 });

@@ -31,8 +31,10 @@ test("a call that was not recorded has a page that says who came and how the pic
   await owner.getByRole("link", { name: "All calls" }).click();
 
   const guest = await site.open(await linkOf(owner, "Watch"), PHONE);
+  const guide = await site.open(await linkOf(owner, "Open"), PHONE);
+  await guide.goto(await linkOf(guide, "Talk to the viewers"));
   await site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
-  await guest.waitForFunction(() => viewer.status === "live");
+  for (const it of [guest, guide]) await it.waitForFunction(() => viewer.status === "live");
   // A relay reads its viewers every five seconds.
   await guest.waitForTimeout(7000);
   owner.once("dialog", (dialog) => dialog.accept());
@@ -48,11 +50,13 @@ test("a call that was not recorded has a page that says who came and how the pic
     await owner.getByText(/Not recorded|no visit/).waitFor();
     return owner.locator(".summary").textContent();
   };
-  await expect.poll(summary, patiently).toMatch(/^\d+:\d\d · 1 stay · Not recorded$/);
+  await expect.poll(summary, patiently).toMatch(/^\d+:\d\d · 2 stays · Not recorded$/);
   expect(await owner.title()).toBe("Block B · panorelay");
   expect(await captionOf(owner, "Width")).toMatch(/768 px$/);
 
-  await owner.getByText(/stayed \d+:\d\d/).click();
+  const guides = owner.locator(".list summary", { hasText: "Guide" });
+  expect(await guides.textContent()).toMatch(/stayed (?!0:00)\d+:\d\d/);
+  await owner.locator(".list summary", { hasText: "Viewer" }).click();
   await owner.locator(".list .plot").first().press("ArrowRight");
   expect(await captionOf(owner, "Bitrate")).toMatch(/: \d+\.\d Mbit\/s$/);
   expect(await fitsWindow(owner)).toBe(true);
@@ -65,6 +69,31 @@ test("a recording leads to its visit, whose findings name each cause and lead to
   const owner = await site.makeCall("Block B");
   await owner.setViewportSize(PHONE);
   await site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
+  const details = owner.getByRole("link", { name: "Details" });
+  await details.waitFor();
+  const addNote = async () => {
+    const Authorization = `Bearer ${localStorage.getItem("panorelay-owner")}`;
+    const headers = { Authorization, "Content-Type": "application/json", "Idempotency-Key": "a" };
+    const [{ call, id }] = (await (await fetch("api/recordings", { headers })).json()).recordings;
+    const body = JSON.stringify({ text: "At the door", take: id, at_s: 0 });
+    const answer = await fetch(`api/calls/${call}/notes`, { method: "POST", headers, body });
+    return answer.ok || answer.text();
+  };
+  await expect.poll(() => owner.evaluate(addNote), patiently).toBe(true);
+  const visit = await owner.context().newPage();
+  const notes = visit.getByRole("button", { name: "Notes" });
+  await visit.goto(new URL(String(await details.getAttribute("href")), owner.url()).href);
+  // The visit is known a few seconds after its recording.
+  const isKnown = async () => {
+    await visit.reload();
+    await notes.or(visit.locator("#error:not(:empty)")).waitFor();
+    return notes.isVisible();
+  };
+  await expect.poll(isKnown, patiently).toBe(true);
+  const [report] = await Promise.all([owner.context().waitForEvent("page"), notes.click()]);
+  await report.locator("#print:enabled").waitFor();
+  expect(await report.locator(".text").allTextContents()).toEqual(["At the door"]);
+
   const name = `<i>${"Ann".repeat(20)}</i>`;
   await owner.route("**/api/visits/*/*", async (route) => {
     const minute = { from_ms: Date.now(), to_ms: Date.now(), problem: null, participant: null };
@@ -79,7 +108,7 @@ test("a recording leads to its visit, whose findings name each cause and lead to
     const page = { ...visit, findings, minutes: [], events: [], viewers: isSought ? [ann] : [] };
     await route.fulfill({ json: { ...page, next_from_ms: null } });
   });
-  await owner.getByRole("link", { name: "Details" }).click();
+  await details.click();
   await owner.getByText("The camera's uplink was too thin").waitFor();
   await owner.getByText("The server was short of cores").waitFor();
   await owner.getByText(`${name} had a bad link`).waitFor();
