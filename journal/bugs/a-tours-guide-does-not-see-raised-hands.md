@@ -1,6 +1,6 @@
-# A tour's guide does not see raised hands
+# A tour's guide did not see raised hands
 
-**Found by.** an independent test of voices, tours and WebSockets (clients-8). It is open.
+**Found by.** an independent test of voices, tours and WebSockets (clients-8).
 
 **Severity:** low to medium.
 
@@ -14,4 +14,6 @@
 
 **Cause:** anyone who was ever allowed stays listed (`stands_out` in `crates/relay/src/room.rs`), and `RoomState::list` (`crates/proto/src/room.rs`) cuts the list at 64 with the role ranked before the hand.
 
-**Test.** `known_issue_a_tours_guide_does_not_see_raised_hands`, which is expected to fail.
+**Fix.** The list keeps guides, then microphones, then hands, and only then those who may speak and are silent. It still has at most 63 hands, and the others appear as those go down.
+
+**Test.** `a_raised_hand_is_listed_before_those_who_may_speak_and_are_silent`.

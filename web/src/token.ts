@@ -1,11 +1,9 @@
 /** What a page can read of a token without its key. */
 
+import { claimsOf } from "./room/ticket";
+
 /** When a token expires, in milliseconds since 1970, if it can be read. */
 export function expiryOf(token: string | null): number | undefined {
-  try {
-    const claims = String(token?.split(".")[1]).replaceAll("-", "+").replaceAll("_", "/");
-    return 1000 * JSON.parse(atob(claims)).exp;
-  } catch {
-    return undefined;
-  }
+  const { exp } = claimsOf(token);
+  return exp && 1000 * exp;
 }

@@ -3,7 +3,7 @@
 import { find, instantiate, List, setText, type View } from "../dom";
 import { tintOf } from "../room/markers";
 import type { Room } from "../room/room";
-import type { Message, MessageFailure } from "../room/types";
+import type { Message, MessageFailure, Post } from "../room/types";
 import { reword, worded } from "../strings";
 import type { Unfinished } from "./unfinished";
 
@@ -20,6 +20,17 @@ const FAILURES: Record<MessageFailure, string> = {
   unconfirmed: "That message may not have arrived. Send it again.",
 };
 
+const OUT = "You are not in the call now, so that message is not sent.";
+/** A message counts as read once so much of it has been in sight. */
+const GLIMPSE_PX = 24;
+
+export interface Chat {
+  /** How many of the others' messages have yet to come into sight. */
+  countUnread(): number;
+  /** Scrolls to the first of those, or else to the end. */
+  reveal(): void;
+}
+
 export const idOf = ({ from, turn }: Message) => `${from} ${turn}`;
 
 /** Who a message is shown to be from. */
@@ -27,14 +38,19 @@ export function senderOf(element: Element, { name, leads, from }: Message): stri
   return name || worded(element, from === 0 ? "Host" : leads ? "Guide" : "Guest");
 }
 
-export function bindChat(tab: HTMLElement, room: Room, unfinished: Unfinished): void {
+export function bindChat(
+  tab: HTMLElement,
+  room: Room,
+  unfinished: Unfinished,
+  onRead: () => void,
+): Chat {
   const [log, field] = [find(tab, ".log"), find<HTMLInputElement>(tab, "input")];
   const [shown, button] = [new Set<string>(), find<HTMLButtonElement>(tab, ".send")];
   const isTour = () => room.view?.role !== "guide" && !(Number(room.view?.audience) <= SMALL_CALL);
   const send = async (...message: Parameters<Room["say"]>) => {
     setText(tab, ".problem", "");
     const fail = ({ message: code }: Error) => FAILURES[code as MessageFailure] ?? code;
-    const failure = await room.say(...message).then(() => "", fail);
+    const failure = room.isOut ? OUT : await room.say(...message).then(() => "", fail);
     setText(tab, ".problem", failure);
     return !failure;
   };
@@ -69,14 +85,38 @@ export function bindChat(tab: HTMLElement, room: Room, unfinished: Unfinished): 
     return { element, show: showOne };
   };
   const list = new List(log, idOf, viewOf);
+  const unread = new WeakSet<Post>();
+  let messages: Message[] = [];
+  const topOf = (nth: number) => log.children[nth]?.getBoundingClientRect().top ?? 0;
+  const noteRead = () => {
+    const { bottom, height } = log.getBoundingClientRect();
+    if (height === 0) return;
+    for (const [nth, message] of messages.entries()) {
+      if (!unread.has(message)) continue;
+      if (topOf(nth) + GLIMPSE_PX > bottom) break;
+      unread.delete(message);
+    }
+    onRead();
+  };
+  const render = () => {
+    messages = room.posts.filter((it) => it.kind === "message");
+    list.show(messages);
+    find(tab, ".empty").hidden = messages.length > 0;
+  };
+  const reveal = () => {
+    render();
+    const first = messages.findIndex((it) => unread.has(it));
+    log.scrollTop += first < 0 ? log.scrollHeight : topOf(first) - log.getBoundingClientRect().top;
+    noteRead();
+  };
+  log.onscroll = noteRead;
   const show = () => {
     const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < 40;
-    const messages = room.posts.filter((it) => it.kind === "message");
-    list.show(messages);
+    render();
     // A guide who is choosing among a tour's questions must not have them move under a finger.
     const isChoosing = room.view?.role === "guide" && room.view.audience > SMALL_CALL;
     if (isAtEnd && !isChoosing) log.scrollTop = log.scrollHeight;
-    find(tab, ".empty").hidden = messages.length > 0;
+    noteRead();
   };
   const submit = async () => {
     const text = field.value;
@@ -116,8 +156,14 @@ export function bindChat(tab: HTMLElement, room: Room, unfinished: Unfinished): 
     if (role !== room.view?.role) showSoon();
     role = room.view?.role;
   };
-  room.on("post", showSoon);
+  const onPost = (post: Post) => {
+    if (post.kind === "message" && post.from !== room.view?.you) unread.add(post);
+    showSoon();
+  };
+  room.on("post", onPost);
+  room.posts.forEach(onPost);
   room.on("change", showField);
   showField();
-  show();
+  render();
+  return { countUnread: () => room.posts.filter((it) => unread.has(it)).length, reveal };
 }

@@ -8,33 +8,34 @@ const OF_RIGHTS = [401, 403];
 /** A failure whose message is all that the user need be told. */
 class Explained extends Error {}
 
-/** A new note's place, author and snapshot, as the API takes them. */
-type Describe = () => Promise<object>;
+/** A note's moment and spot, as the API takes them. */
+type Place = Partial<Pick<Note, "take" | "at_s" | "yaw_deg" | "pitch_deg">>;
 
+/** All of it is plain data, which JSON keeps. */
 export class Draft {
   text = "";
+  author = "";
   /** A JPEG in base64, or null for none. While it is undefined, a note keeps the one that it has. */
   photo: string | null | undefined;
+  /** A JPEG in base64. */
+  snapshot: string | undefined;
   /** Whether the server may have some of it, although no `save` has succeeded. */
   mayBeSaved = false;
+  /** The note that it changes. */
+  note: Note | undefined;
   /** A request to add the note that has had no answer. Only the very same is known for a repeat. */
   private sent: { text: string; photo: string | undefined; key: string } | undefined;
 
-  private constructor(
-    private describe: Describe,
-    /** The note that it changes. */
-    public note?: Note,
+  constructor(
+    private readonly place: Place,
+    /** When that moment was, by this device's clock, unless it is a replay's. */
+    private readonly timeMs?: number,
   ) {}
 
-  static ofNew(describe: Describe): Draft {
-    return new Draft(describe);
-  }
-
   static ofChange(note: Note): Draft {
-    const { take, at_s, yaw_deg, pitch_deg, time_ms } = note;
-    const place = { take, at_s, yaw_deg, pitch_deg, author: note.author || undefined };
-    const describe = async () => ({ ...place, ago_s: secondsSince(time_ms) });
-    return Object.assign(new Draft(describe, note), { text: note.text });
+    const { take, at_s, yaw_deg, pitch_deg, time_ms, text, author } = note;
+    const draft = new Draft({ take, at_s, yaw_deg, pitch_deg }, time_ms);
+    return Object.assign(draft, { note, text, author });
   }
 
   get hasPhoto(): boolean {
@@ -62,7 +63,10 @@ export class Draft {
     const isRepeat = this.sent !== undefined;
     this.sent ??= { text, photo, key: crypto.randomUUID() };
     const { key, ...first } = this.sent;
-    const note = await api.add({ ...(await this.describe()), ...first }, key).catch((error) => {
+    const { place, author, snapshot, timeMs } = this;
+    const ago_s = timeMs && Math.max(0, Date.now() - timeMs) / 1000;
+    const whole = { ...place, author: author || undefined, snapshot, ago_s, ...first };
+    const note = await api.add(whole, key).catch((error) => {
       if (error instanceof Refused) {
         const mayExist = (isRepeat || error.followsDoubt) && OF_RIGHTS.includes(error.status);
         if (!mayExist) this.sent = undefined;
@@ -94,5 +98,3 @@ export class Draft {
     }
   }
 }
-
-export const secondsSince = (timeMs: number) => Math.max(0, Date.now() - timeMs) / 1000;

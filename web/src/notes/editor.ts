@@ -7,7 +7,7 @@ import { pointIn } from "../ui/map";
 import type { Viewer } from "../viewer";
 import type { Note } from "./api";
 import type { Book } from "./book";
-import { Draft, secondsSince } from "./draft";
+import { Draft } from "./draft";
 import { encodeSnapshot, readPhoto } from "./pictures";
 import { isReplay, momentOf } from "./shown";
 import type { Form, Unfinished } from "./unfinished";
@@ -97,29 +97,19 @@ export class Editor {
 
   /** Begins a note on the moment and the spot that the user picks. A page without a picture has only the present. */
   async add(aim: HTMLElement): Promise<void> {
-    const { viewer, unfinished } = this;
+    const { viewer } = this;
     const point = viewer.take ? await choosePoint(aim) : null;
     if (point === undefined || this.resume()) return this.onToggle();
     if (isReplay(viewer)) viewer.paused = true;
     const { take, atS } = momentOf(viewer);
     const spot = point && spotAt(point, viewer.eye.gaze, viewer.eye.fov);
     const place = { take, at_s: atS, yaw_deg: spot?.yawDeg, pitch_deg: spot?.pitchDeg };
-    // The camera moves on while the note is typed, so its picture is taken first.
-    const taken = point && viewer.snapshot().then((it) => encodeSnapshot(it, point));
-    const snapshot = taken?.catch((error: Error) => {
-      form.problem = `This note has no snapshot: ${error.message}.`;
-      unfinished.editor?.show();
-      return undefined;
-    });
-    const [{ room }, beganMs] = [viewer, Date.now()];
-    const draft = Draft.ofNew(async () => ({
-      ...place,
-      author: (form.name ?? room.presence.name).trim() || undefined,
-      snapshot: await snapshot,
-      ago_s: isReplay(viewer) ? undefined : secondsSince(beganMs),
-    }));
-    const name = this.name.value || (room.view?.role === "guide" ? worded(aim, "Guide") : "");
+    const draft = new Draft(place, isReplay(viewer) ? undefined : Date.now());
     const form: Form = { draft, problem: "", isSaving: false };
+    // The camera moves on while the note is typed, so its picture is taken first.
+    if (point) form.shooting = this.shoot(form, point);
+    const { room } = viewer;
+    const name = this.name.value || (room.view?.role === "guide" ? worded(aim, "Guide") : "");
     if (!room.presence.name) form.name = name;
     this.open(form);
   }
@@ -134,6 +124,16 @@ export class Editor {
     this.show();
     this.onToggle();
     this.text.focus({ preventScroll: true });
+  }
+
+  private async shoot(form: Form, point: ScreenPoint): Promise<void> {
+    try {
+      form.draft.snapshot = await encodeSnapshot(await this.viewer.snapshot(), point);
+    } catch (error) {
+      form.problem = `This note has no snapshot: ${(error as Error).message}.`;
+      this.unfinished.editor?.show();
+    }
+    form.shooting = undefined;
   }
 
   private attach(form: Form, file: File): void {
@@ -161,8 +161,11 @@ export class Editor {
     [form.isSaving, form.problem] = [true, ""];
     this.show();
     let saved: Note | undefined;
+    const { draft } = form;
+    draft.author = (form.name ?? (draft.author || this.viewer.room.presence.name)).trim();
     try {
-      if ((await form.attaching) !== false) saved = await form.draft.save(this.book.api);
+      const [isAttached] = await Promise.all([form.attaching, form.shooting]);
+      if (isAttached !== false) saved = await draft.save(this.book.api);
     } catch (error) {
       form.problem = (error as Error).message;
     }

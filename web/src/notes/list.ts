@@ -1,6 +1,8 @@
 /** The tab that lists the notes, and what a click on one does. */
 
 import { askIn, find, instantiate, List, setText, type View } from "../dom";
+import type { Gap } from "../replay/timeline";
+import type { Replay } from "../replay/viewer";
 import { LOOK_HERE_MS } from "../room/room";
 import { reword, worded } from "../strings";
 import type { Viewer } from "../viewer";
@@ -14,10 +16,24 @@ import type { Unfinished } from "./unfinished";
 
 /** How long a note that has just been written stays in the live picture. */
 const NEWS_MS = 10_000;
+/** A moment that is so little beyond a replay's end is shown by its last frame. */
+const SAVING_S = 1;
+/** A note on the first frame after a gap must not fall into it. */
+const ROUNDING_S = 0.001;
 const PICTURE_PX = 1600;
+const UNPLAYABLE = "You cannot play its moment. That is from before you came, or is not saved.";
 
 /** The note for which a player has gone back in its call. That gives it a new viewer. */
 const sought = new WeakMap<Node, Note>();
+
+/** Where a note's moment is on the time line, unless the viewer has no picture of it. */
+function playableTime(replay: Replay, { take, at_s }: Note): number | undefined {
+  const timeS = replay.timeOf(take, at_s);
+  if (timeS === undefined || timeS > replay.duration + SAVING_S) return undefined;
+  const atS = timeS + ROUNDING_S;
+  const lacks = (it: Gap) => it.cause === "unsaved" && it.startS <= atS && atS < it.endS;
+  return replay.gaps.some(lacks) ? undefined : timeS;
+}
 
 export class NoteTab {
   readonly editor: Editor;
@@ -92,9 +108,11 @@ export class NoteTab {
     const { viewer } = this;
     this.selected = note.id;
     viewer.eye.moveTo(spotOf(note), LOOK_HERE_MS);
-    const timeS = isReplay(viewer) ? viewer.timeOf(note.take, note.at_s) : undefined;
-    if (isReplay(viewer) && timeS !== undefined)
-      [viewer.paused, viewer.currentTime] = [true, timeS];
+    if (isReplay(viewer)) {
+      const timeS = playableTime(viewer, note);
+      if (timeS === undefined) this.setOpen(true);
+      else [viewer.paused, viewer.currentTime] = [true, timeS];
+    }
     this.hold(note);
     this.show();
     this.part(".log").querySelector("[aria-expanded=true]")?.scrollIntoView({ block: "nearest" });
@@ -130,7 +148,7 @@ export class NoteTab {
       if (isNew) reword(element);
       isNew = false;
       const isSelected = note.id === this.selected;
-      const timeS = isReplay(viewer) ? viewer.timeOf(note.take, note.at_s) : undefined;
+      const timeS = isReplay(viewer) ? playableTime(viewer, note) : undefined;
       const time = new Date(note.time_ms).toLocaleTimeString(undefined, { timeStyle: "short" });
       setText(element, "bdi", note.author || worded(player, "Guest"));
       setText(
@@ -139,6 +157,8 @@ export class NoteTab {
         isReplay(viewer) && timeS !== undefined ? viewer.clock(timeS) : time,
       );
       setText(element, "p", note.text);
+      const isUnplayable = isSelected && isReplay(viewer) && timeS === undefined;
+      setText(element, ".unplayable", isUnplayable ? UNPLAYABLE : "");
       find(element, ".head").ariaExpanded = String(isSelected);
       find(element, ".head").onclick = () => this.select(note);
       find(element, ".more").hidden = !isSelected;
@@ -151,6 +171,7 @@ export class NoteTab {
         find(player, "#back").click();
       });
       if (isSelected && pictured !== note.version) {
+        if (player.classList.contains("no-video")) this.showSpot(element, note);
         pictured = note.version;
         this.showPictures(element, note).catch((error: Error) => {
           pictured = 0;
@@ -159,6 +180,17 @@ export class NoteTab {
       }
     };
     return { element, show };
+  }
+
+  /** The guide's page has no picture for a pin, and shows a note's spot on a map. */
+  private showSpot(row: HTMLElement, { yaw_deg, pitch_deg, has_snapshot }: Note): void {
+    // A note that was written without a picture has no spot.
+    if (row.querySelector(".map") || !(has_snapshot || yaw_deg || pitch_deg)) return;
+    const map = instantiate("spot", this.player);
+    const at = { left: `${50 + yaw_deg / 3.6}%`, top: `${50 - pitch_deg / 1.8}%` };
+    Object.assign(find(map, ".marker").style, at);
+    map.append(find(this.player, ".people .compass").cloneNode(true));
+    find(row, ".pictures").before(map);
   }
 
   private async showPictures(row: HTMLElement, note: Note): Promise<void> {

@@ -2,6 +2,7 @@
 
 import { find, setText } from "../dom";
 import { trusted } from "../policy";
+import type { Room } from "../room/room";
 import type { Post } from "../room/types";
 import { reword, worded } from "../strings";
 import type { Viewer } from "../viewer";
@@ -36,21 +37,30 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
   const [book, plays] = [new Book(element, viewer), isReplay(viewer)];
   if (plays) find(player, "#snapshot").after(button);
   else find(player, ".room-bar").append(button);
+  // The player's buttons lie over the pins, and get the taps.
+  viewer.canvas.after(find(player, ".pins"));
   find(panel, "#show-chat").hidden = plays;
   if (plays) button.title = worded(button, "Notes (T)");
 
   let tab: Tab = plays ? "notes" : "chat";
-  const unread = { chat: 0, notes: 0 };
+  let unreadNotes = 0;
+  const showUnread = () => {
+    const unreadMessages = chat.countUnread();
+    setText(panel, "#show-chat b", String(unreadMessages || ""));
+    setText(panel, "#show-notes b", String(unreadNotes || ""));
+    setText(button, ".unread", String(unreadMessages + unreadNotes || ""));
+  };
+  const unfinished = unfinishedIn(element);
+  const chat = bindChat(find(panel, "#chat-tab"), viewer.room, unfinished, showUnread);
   const show = (isOpen: boolean, wanted = tab) => {
     const isNew = isOpen && (panel.hidden || wanted !== tab);
     [tab, panel.hidden, button.ariaPressed] = [wanted, !isOpen, String(isOpen)];
-    if (isOpen) unread[tab] = 0;
+    if (isOpen && tab === "notes") unreadNotes = 0;
     for (const name of ["chat", "notes"] as const) {
       find(panel, `#${name}-tab`).hidden = name !== tab;
       find(panel, `#show-${name}`).ariaPressed = String(name === tab);
-      setText(panel, `#show-${name} b`, String(unread[name] || ""));
     }
-    setText(button, ".unread", String(unread.chat + unread.notes || ""));
+    showUnread();
     if (!isNew) return;
     setText(player, ".bubble", "");
     // Those panels have the same place.
@@ -58,12 +68,12 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
       if (find(player, other).ariaPressed === "true") find(player, other).click();
     }
     if (tab === "notes") void book.refresh();
+    else chat.reveal();
   };
   const close = () => {
     show(false);
     (viewer.take ? viewer.canvas : button).focus({ preventScroll: true });
   };
-  const unfinished = unfinishedIn(element);
   const notes = new NoteTab(player, viewer, book, unfinished, (isOpen) => show(isOpen, "notes"));
   const toggle = (byKey: boolean) => {
     show(Boolean(panel.hidden));
@@ -72,7 +82,7 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
       find(panel, tab === "chat" ? "#chat-tab input" : "#show-notes").focus();
   };
   button.onclick = ({ detail: clicks }) => toggle(clicks === 0);
-  find(panel, "#show-chat").onclick = () => show(true, "chat");
+  find(panel, "#show-chat").onclick = () => (tab === "chat" ? chat.reveal() : show(true, "chat"));
   find(panel, "#show-notes").onclick = () => show(true, "notes");
   find(panel, ".close").onclick = close;
   for (const other of ["#people", "#details"]) {
@@ -116,14 +126,17 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
     ] as const;
     if (note && isRecent) notes.hold(note);
     if (!panel.hidden && tab === where) return;
-    unread[where] += 1;
+    if (note) unreadNotes += 1;
     show(!panel.hidden, panel.hidden && !notes.editor.isOpen ? where : tab);
     if (post.kind === "message" && post.to === "everyone" && isRecent && panel.hidden)
       announce(`${post.asker ?? senderOf(player, post)}: ${post.text}`);
   };
   viewer.room.on("post", onPost);
   viewer.room.posts.forEach(onPost);
-  bindChat(find(panel, "#chat-tab"), viewer.room, unfinished);
+  bindHands(find(panel, ".hands"), viewer.room, () => {
+    if (viewer.take) find(player, "#people").click();
+    else close();
+  });
   bindReport(find(panel, ".report"), element, book);
 
   const showButton = () => {
@@ -147,6 +160,20 @@ export function bindNotes(element: HTMLElement, root: ShadowRoot, viewer: Viewer
     plays ? REFRESH_MS.replay : REFRESH_MS.live,
   );
   if (plays) void book.refresh();
+}
+
+/** The panel hides the list of people, so it tells a guide of raised hands itself. */
+function bindHands(button: HTMLElement, room: Room, showPeople: () => void): void {
+  const show = () => {
+    const { role, participants = [] } = room.view ?? {};
+    const hands = role === "guide" ? participants.filter((it) => it.hand).length : 0;
+    button.hidden = hands === 0;
+    setText(button, "span", hands === 1 ? "1 hand is up" : `${hands} hands are up`);
+  };
+  button.onclick = showPeople;
+  room.on("change", show);
+  room.on("call", show);
+  show();
 }
 
 /** A recording's report opens by the token that plays it. */

@@ -6,6 +6,15 @@ import { forget, keep, kept } from "../storage";
 /** The prefixes of this page's viewers. Two that have one link are still two participants. */
 const inUse = new Set<string>();
 
+/** What a token says of itself, if it can be read. Nothing here checks its signature. */
+export function claimsOf(token: string | null): { exp?: number; viewer?: string } {
+  try {
+    return JSON.parse(atob(String(token?.split(".")[1]).replaceAll("-", "+").replaceAll("_", "/")));
+  } catch {
+    return {};
+  }
+}
+
 /**
  * Each tab has a ticket of its own. While the guide has muted or removed a viewer, its ticket is
  * also the one that a new tab with that link starts from. After a removal, so does one that reloads.

@@ -117,7 +117,7 @@ const halvesOf = (page: Page) =>
     return [75, 225].map((x) => Math.round(Number(at(x)) / 128));
   });
 
-test("a note and a message outlast Go back, Live and Escape, and the note keeps its moment", async () => {
+test("a note and a message outlast Go back, Live, Escape and a reload, and the note keeps its moment", async () => {
   const ann = await enter("speak", "");
   const [message, text] = [ann.locator("#chat-tab input"), ann.locator("textarea")];
   await openChat(ann);
@@ -152,6 +152,20 @@ test("a note and a message outlast Go back, Live and Escape, and the note keeps 
   await begin(ann, "Damp");
   await save(ann);
   expect((await notes())[1]?.yaw_deg).toBeCloseTo(90);
+
+  await begin(ann, "Mould");
+  await attachDrawing(ann, "#000");
+  await ann.locator(".preview canvas").waitFor();
+  await ann.reload();
+  await text.waitFor();
+  expect([await text.inputValue(), await message.inputValue()]).toEqual(["Mould", "Is that the"]);
+  await save(ann);
+  const mould = (await notes())[2];
+  expect(mould).toMatchObject({ text: "Mould", author: "Ann", has_photo: true });
+  expect(mould?.yaw_deg).toBeCloseTo(90);
+  await ann.reload();
+  await message.waitFor();
+  expect(await ann.locator(".editor").getAttribute("hidden")).toBe("");
 });
 
 test("a note is saved once, and never behind a Cancel, when its answer is slow or lost", async () => {
@@ -182,6 +196,15 @@ test("a note is saved once, and never behind a Cancel, when its answer is slow o
   await ann.locator("textarea").fill("Lost");
   await save(ann);
   expect(await texts()).toEqual(["Lost", "Slow"]);
+
+  await spoilAnswer(ann, new Promise(() => {}));
+  await begin(ann, "Reloaded");
+  await ann.locator(".save").click();
+  await expect.poll(texts, soon).toContain("Reloaded");
+  await ann.reload();
+  await ann.getByText("This note may not be saved.").waitFor();
+  await save(ann);
+  expect(await texts()).toEqual(["Lost", "Reloaded", "Slow"]);
 
   await spoilAnswer(ann);
   await begin(ann, "Unwanted");
@@ -255,6 +278,25 @@ test("a guide sees a photo, which can be transparent, unreadable or removed, and
   await expect.poll(() => ann.locator("#chat-tab li").count(), soon).toBe(2);
   expect(await ann.locator("#chat-tab mark").allTextContents()).toEqual(["guide", ""]);
   await shoot(ann, "marks");
+});
+
+test("a guide sees a note's spot on a map, and a latecomer is told why it cannot go back to it", async () => {
+  await recordedFor(cluster, "site", 15);
+  const { take } = await ask(cluster, "POST", NOTES, { text: "Now" });
+  await ask(cluster, "POST", NOTES, { text: "Early", take, at_s: 0.5, yaw_deg: 90, pitch_deg: 45 });
+  const [gus, bob] = [await enter("guide", "guide&video=off"), await enter("watch", "name=Bob")];
+  for (const page of [gus, bob]) {
+    await page.locator("#written").press("Enter");
+    await page.locator("#show-notes").click();
+    await page.locator("#notes-tab .head", { hasText: "Early" }).click();
+  }
+  const marker = gus.locator("#notes-tab .map .marker");
+  await marker.waitFor();
+  expect(await marker.evaluate(({ style }) => [style.left, style.top])).toEqual(["75%", "25%"]);
+  await shoot(gus, "guide-spot");
+  await button(bob, "Go back to it").click();
+  await bob.getByText("You cannot play its moment.").waitFor();
+  await shoot(bob, "latecomer");
 });
 
 test("a pasted text that is too long stays whole, and its limit is named", async () => {

@@ -109,6 +109,13 @@ test("an inspection's notes reach everyone, its replay and its report, although 
   await cat.waitForFunction(`Math.abs(viewer.currentTime - ${note.at_s}) < 0.05`);
   await cat.locator(".pins button:not(.away)").waitFor();
   await shoot(cat, "replay");
+  const tapped = await cat.locator(".pins button").evaluate((pin) => {
+    const root = pin.getRootNode() as ShadowRoot;
+    const { x, y } = (root.querySelector("#snapshot") as Element).getBoundingClientRect();
+    Object.assign(pin.style, { left: `${x + 22}px`, top: `${y + 22}px` });
+    return root.elementFromPoint(x + 22, y + 22)?.closest("button")?.id;
+  });
+  expect(tapped, "what a tap reaches where a pin and a button meet").toBe("snapshot");
   await openPanel(cat);
   await cat.getByRole("button", { name: "Add a note" }).click();
   await cat.locator(".aim").click({ position: { x: 90, y: 300 } });
@@ -206,6 +213,49 @@ test("messages come once and as text although a relay dies, and a guide shows a 
   const post = { method: "POST", headers, body: JSON.stringify({ text: "Muted" }) };
   const answer = await fetch(new URL("api/calls/site/notes", cluster.relays[relay]?.url), post);
   expect([answer.status, await answer.json()]).toEqual([403, { error: "you have been muted" }]);
+});
+
+test("on a phone, no message comes unseen, and the panel hides no hand, knock or end from the guide", async () => {
+  cluster.publish("site", ...SMALL);
+  const gus = await enter("Gus", "guide", PHONE, "guide&video=off");
+  const bob = await enter("Bob", "watch", PHONE);
+  const post = (nth: number) =>
+    ask(cluster, "POST", "calls/site/messages", { text: `No. ${nth}. ${"And so on. ".repeat(9)}` });
+  const badge = async () => Number(await bob.locator("#show-chat b").textContent());
+  for (let nth = 1; nth <= 12; nth++) await post(nth);
+  await expect.poll(badge, soon).toBe(12);
+  await openPanel(bob);
+  expect(await isUncovered(bob.locator("#chat-tab .log").getByText("No. 1."))).toBe(true);
+  const unread = await badge();
+  expect([unread > 5, unread < 12]).toEqual([true, true]);
+  await post(13);
+  await expect.poll(badge, soon).toBe(unread + 1);
+  await shoot(bob, "unread");
+  await bob.locator("#show-chat").click();
+  expect(await badge()).toBeLessThan(unread + 1);
+  await bob.locator("#chat-tab .log").evaluate((it) => it.scrollTo(0, it.scrollHeight));
+  await expect.poll(badge, soon).toBe(0);
+
+  await openPanel(gus);
+  await bob.evaluate(() => viewer.room.raiseHand(true));
+  await ask(cluster, "POST", "calls/site/lock");
+  await openPage(browser, cluster.link("site", "name=Kim", cluster.sharedToken));
+  const [hand, knock] = [gus.getByText("1 hand is up"), gus.getByText("1 knocking")];
+  await Promise.all([hand.waitFor(), knock.waitFor()]);
+  // Marks take no taps, and so would not be found at their own middles.
+  await gus.locator("header").evaluate((it) => it.style.setProperty("pointer-events", "auto"));
+  for (const viewport of [{ width: PHONE.height, height: PHONE.width }, PHONE]) {
+    await gus.setViewportSize(viewport);
+    await shoot(gus, `guide-signs-${viewport.width}`);
+    for (const it of [hand, knock, gus.locator(".send")])
+      expect([await isUncovered(it), await isInWindow(it)]).toEqual([true, true]);
+  }
+  await ask(cluster, "POST", "calls/site/close");
+  await gus.getByText("The call has ended").waitFor();
+  await shoot(gus, "guide-ended");
+  expect(await isUncovered(gus.getByText("The call has ended"))).toBe(true);
+  await say(gus, "Goodbye");
+  await gus.getByText("You are not in the call now").waitFor();
 });
 
 test("a site replaces the player's words and colours, and the first picture comes before the notes", async () => {
