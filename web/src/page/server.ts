@@ -15,6 +15,7 @@ import {
   STATE_TIMEOUT_MS,
   Unauthorized,
 } from "../owner/api";
+import { preloadReplay } from "../ui/element";
 
 /** How often the guide asks how the camera stands, or who may open a closed call. */
 const GUIDE_REFRESH_MS = 2000;
@@ -61,7 +62,13 @@ async function showSummary(player: ViewerElement, api: Api): Promise<void> {
   const { title, record } = await api.request<CallSummary>("GET", summaryPath(player));
   document.title = `${title} · panorelay`;
   player.setAttribute("call-title", title);
-  if (record) player.notices = { waiting: { text: RECORDED } };
+  if (!record) return;
+  player.notices = { waiting: { text: RECORDED } };
+  if (player.getAttribute("video") === "off") return;
+  // The link is idle until the camera starts.
+  const prepare = () => player.viewer?.status === "waiting" && preloadReplay();
+  player.addEventListener("status", prepare);
+  prepare();
 }
 
 /**

@@ -38,17 +38,19 @@ const BaseElement: typeof HTMLElement = globalThis.HTMLElement ?? Object;
 /** Loads what plays recordings, which lies beside this script. */
 export const loadReplay = () => import("../replay/replay");
 
-/**
- * Loads what *Go back* needs while the relay that the page came from still lives. It waits for tiles,
- * which show that the link has room beside the base.
- */
+/** Loads what *Go back* needs while the relay that the page came from still lives. */
+export function preloadReplay(): void {
+  // A browser never tries a failed import again, so that comes second. *Go back* tells of a failure.
+  loadOnce(REPLAY_WASM_URL).then(loadReplay).catch(console.warn);
+}
+
+/** Does that once a recorded call has tiles, which show that the link has room beside the base. */
 function prepareGoingBack(viewer: Viewer): void {
   let isAsked = false;
   viewer.on("change", () => {
     if (isAsked || !viewer.room.isRecorded || viewer.levels.size === 0) return;
     isAsked = true;
-    // A browser never tries a failed import again, so that comes second. *Go back* tells of a failure.
-    loadOnce(REPLAY_WASM_URL).then(loadReplay).catch(console.warn);
+    preloadReplay();
   });
 }
 

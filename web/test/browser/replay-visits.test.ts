@@ -174,6 +174,20 @@ test("the first Go back works after the relay of the page's link has died", asyn
   await goBack(page);
 });
 
+test("Go back works although the relay of the page's link died before a call that records began", async () => {
+  const { viewer_link } = await ask(cluster, "POST", "calls", { name: "shed", record: true });
+  const token = String(new URLSearchParams(new URL(viewer_link).hash.slice(1)).get("token"));
+  const page = await openPage(browser, cluster.link("shed", "name=Ann", token));
+  await page.waitForFunction(() =>
+    performance.getEntriesByType("resource").some((it) => it.name.endsWith("/replay.js")),
+  );
+  await page.route("**/*.{js,wasm}", (it) => it.abort());
+  cluster.publish("shed", ...SMALL, "--record");
+  await page.waitForFunction(() => viewer.status === "live" && viewer.room.isRecorded);
+  await recordedFor(cluster, "shed", 2 + (await recordedFor(cluster, "shed", 1)));
+  await goBack(page);
+});
+
 test("known_issue_go_back_needs_the_relay_of_the_link_until_the_call_is_recorded", async () => {
   const page = await openPage(browser, cluster.link("hall", "", cluster.sharedToken));
   await page.waitForFunction(() => viewer?.status === "waiting");
