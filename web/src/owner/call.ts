@@ -41,7 +41,7 @@ export interface Actions {
     loadCodes(): void;
     rename(title: string): void;
     showRecordings(call: Call): void;
-    remove(): void;
+    remove(call: Call): void;
     openReport(): void;
     limit(change: Partial<Limits>): void;
   };
@@ -94,7 +94,7 @@ export class CallCard implements View<Call> {
     find(element, ".replace").onclick = actions.replaceLink;
     // One button does both, so that the keyboard's focus stays on it.
     find(element, ".end").onclick = () => (this.call.closed_by ? actions.open() : actions.close());
-    find(element, ".delete").onclick = () => actions.owner?.remove();
+    find(element, ".delete").onclick = () => actions.owner?.remove(this.call);
     find(element, ".all-notes").onclick = () => actions.owner?.openReport();
     find(element, ".all-notes").hidden = !actions.owner;
     find(element, ".guide").hidden = find(element, ".delete").hidden = !actions.owner;

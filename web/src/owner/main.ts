@@ -16,6 +16,7 @@ import {
   Unauthorized,
 } from "./api";
 import { type Actions, CallCard } from "./call";
+import { showDeleted } from "./deleted";
 import { Pager, pagesFor } from "./pager";
 import { RecordingRow } from "./recording";
 import { keepFresh, refreshAll } from "./refresh";
@@ -79,6 +80,7 @@ function showOwner(): void {
   const form = find<HTMLFormElement>(document, "form");
   const search = new Search(find(document, "#search"));
   bindNewCall(api, form, search);
+  showDeleted();
   const cards = new List<Call>(
     calls,
     (call) => call.name,
@@ -239,8 +241,14 @@ function cardOf(api: Api, call: Call, open: boolean, search: Search): CallCard {
       card.element.open = false;
       search.field.scrollIntoView();
     },
-    remove: () =>
-      confirm(question) && act(api.request("DELETE", path).then(() => card.closeLive())),
+    remove: (call: Call) => {
+      if (!confirm(question)) return;
+      const onDeleted = () => {
+        card.closeLive();
+        showDeleted(call);
+      };
+      act(api.request("DELETE", path).then(onDeleted));
+    },
     limit: (change: Partial<Limits>) => act(api.request("PATCH", path, { body: change })),
   };
   const card: CallCard = new CallCard(call, open, { ...actionsOf(api, call, path), owner });

@@ -63,6 +63,15 @@ test("a call that was not recorded has a page that says who came and how the pic
   await owner.getByLabel("Name").fill("nobody");
   await owner.getByLabel("Name").press("Enter");
   await owner.getByText("Nobody of that name came.").waitFor();
+
+  await owner.getByRole("link", { name: "All calls" }).click();
+  owner.once("dialog", (dialog) => dialog.accept());
+  await owner.getByRole("button", { name: "Delete call" }).click();
+  await owner.getByText("Visits of deleted calls").waitFor();
+  await owner.reload();
+  await owner.getByText("Visits of deleted calls").click();
+  await owner.getByRole("link", { name: "Block B" }).click();
+  await owner.getByText("2 stays").waitFor();
 });
 
 test("a recording leads to its visit, whose findings name each cause and lead to their viewer", async () => {
