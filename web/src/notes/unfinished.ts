@@ -50,10 +50,14 @@ export function unfinishedIn(element: HTMLElement): Unfinished {
 }
 
 // A phone may discard a hidden page without a word. While the page is in use, a stored copy would go stale.
-addEventListener("pagehide", () => forEach(store));
-document.addEventListener("visibilitychange", () =>
-  forEach(document.hidden ? store : ({ key }) => forget("sessionStorage", key)),
-);
+addEventListener("pagehide", () => review(true));
+document.addEventListener("visibilitychange", () => review(document.hidden));
+
+function review(mayEnd: boolean): void {
+  // Two players may have one key, and one with nothing typed must not erase the other's.
+  forEach(({ key }) => forget("sessionStorage", key));
+  if (mayEnd) forEach(store);
+}
 
 function forEach(act: (unfinished: Unfinished) => void): void {
   for (const weak of players) {
@@ -65,7 +69,6 @@ function forEach(act: (unfinished: Unfinished) => void): void {
 }
 
 function store({ key, message, isSending, form }: Unfinished): void {
-  forget("sessionStorage", key);
   if (!message && !form) return;
   const mayBeSaved = form?.draft.mayBeSaved || form?.isSaving;
   const draft = form && { ...form.draft, mayBeSaved };
