@@ -164,6 +164,41 @@ fn a_viewer_whose_idle_standby_dies_has_another_within_a_second() {
     assert!((1..=1000).contains(&ms), "{ms} ms");
 }
 
+/// Each zone's second relay comes late, and viewers are then moved there.
+#[test]
+fn a_viewer_that_is_moved_within_a_zone_keeps_a_standby_in_another() {
+    let scenario = "duration_s = 10
+        cluster = { relays = 6, zones = 3, threads = 1 }
+        [[calls]]
+        viewers = 330
+        join_over_s = 3
+        camera = { top_mbps = 0.6, grid = [4, 2], fps = 15 }
+        audience = [{ gaze_hz = 10, head = { model = 'still' }, link = { mbps = 1, rtt_ms = 60 } }]";
+    let late = |relay| {
+        format!("{{ at_s = 0.1, fault = {{ kind = 'kill', relay = {relay}, for_s = 4 }} }}")
+    };
+    let (population, history) = run(scenario, &[3, 4, 5].map(late));
+    let zone = |relay| population.scenario.cluster.zone_of(relay);
+    let (mut moves, mut exposed) = (0, 0);
+    for log in &history.viewers {
+        let (mut edge, mut is_within_zone) = (None, false);
+        for &(at, note) in log.notes() {
+            match note {
+                Note::Relay(new) => {
+                    is_within_zone =
+                        edge.replace(zone(new)) == Some(zone(new)) && at > Time(4_000_000)
+                }
+                Note::Standby(standby) if std::mem::take(&mut is_within_zone) => {
+                    moves += 1;
+                    exposed += usize::from(edge == Some(zone(standby)));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(moves >= 10 && exposed == 0, "{exposed} of {moves} had both relays in one zone");
+}
+
 #[test]
 fn a_standby_is_not_given_up_for_what_the_viewers_link_does() {
     let links = [

@@ -160,6 +160,7 @@ impl Member {
             recorder_port: self.recorder_port,
             web,
             unheard: false,
+            same_zone: false,
         }
     }
 }
@@ -200,6 +201,9 @@ pub struct Endpoint {
     /// Whether the relay that names it does not hear from it, and knows of none better.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unheard: bool,
+    /// Whether it is in the zone of the edge that asks a viewer to move to it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub same_zone: bool,
 }
 
 impl Endpoint {

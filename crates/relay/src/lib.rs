@@ -568,7 +568,12 @@ impl Shard {
             ShardMessage::Partners(call, partners) => {
                 by_call.entry(call).and_modify(|it| it.standbys.on_partners(now, partners));
             }
-            ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),
+            ShardMessage::Migrate(call, mut migration) => {
+                let (this, to) = (&cx.shard.config.member, &mut migration.endpoint);
+                to.same_zone = this.has_other_zones(&cx.shard.members)
+                    && cx.shard.member(to.relay).is_some_and(|it| it.shares_zone_with(this));
+                self.viewers.migrate(&call, migration, cx)
+            }
             ShardMessage::Units(call, units) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.on_units(&units, cx));
             }

@@ -440,6 +440,7 @@ impl Net for Outbox {
             recorder_port: 0,
             web: None,
             unheard: false,
+            same_zone: false,
         })
     }
 

@@ -192,6 +192,7 @@ impl Signaling {
             standby.promoted_until = now + params().failure_timeout + pool.patience;
         } else if pool.candidates.iter().all(|it| matches!(it.role, Role::Edge | Role::Standby)) {
             self.dial(now, &migration.endpoint, role, pool, net);
+            pool.moves_within_zone = migration.endpoint.same_zone;
         }
     }
 

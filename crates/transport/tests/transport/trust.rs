@@ -51,7 +51,7 @@ fn naming(identity: &Identity) -> Message {
     let certificate_hash = Some(identity.fingerprint().to_string());
     let web = Some(Web { certificate_hash, ..Web::default() });
     let address = FAR.parse().unwrap();
-    let endpoint = Endpoint { relay: RelayId(1), address, shard: None, recorder_port: 0, web, unheard: false };
+    let endpoint = Endpoint { relay: RelayId(1), address, shard: None, recorder_port: 0, web, unheard: false, same_zone: false };
     Message::Candidates { endpoints: vec![endpoint], zones: Vec::new() }
 }
 
