@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use panorelay_lab::chaos::{FIRST_OVERLOAD_SEED, Sweep, Trial};
-use panorelay_lab::history::{Note, ViewerHistory};
+use panorelay_lab::history::{Note, Shown, ViewerHistory};
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
 use panorelay_lab::report::Report;
@@ -320,6 +320,27 @@ fn known_issue_small_relays_in_zones_refuse_viewers_of_a_thin_base_early() {
 #[test]
 fn nobody_in_a_flash_crowd_is_refused_needlessly() {
     assert!(!refuses_with_room(&FLASH_CROWD.report), "{}", FLASH_CROWD.report.summary());
+}
+
+/// What all 60 relays ask of a home takes it as long as 2,000 would on a real core. Most newcomers have to wait.
+#[test]
+fn a_call_whose_rush_swamps_its_homes_does_not_collapse() {
+    let scenario = "duration_s = 16
+        cluster = { relays = 60, zones = 3, threads = 1, core_speed = 0.03 }
+        [[calls]]\nviewers = 1200\njoin_over_s = 5
+        camera = { grid = [2, 1], top_mbps = 1, fps = 15 }
+        audience = [{ link = { mbps = 1, rtt_ms = [20, 60] }, gaze_hz = 20 }]";
+    let Outcome { viewers, report, .. } = run(scenario, &[]);
+    for from in (3..14).map(|second| moment(second.into())) {
+        let shown = viewers.iter().map(|it| &it.shown);
+        let watching = shown.filter(|shown| shown.first().is_some_and(|it| it.at < from));
+        let goes_on = |shown: &&Vec<Shown>| {
+            shown.iter().any(|it| (from..from + TimeDelta::ms(2000)).contains(&it.at))
+        };
+        let [all, served] = [watching.clone().count(), watching.filter(goes_on).count()];
+        assert!(all > 100 && 100 * served >= 95 * all, "{served} of {all} at {from}");
+    }
+    assert!(report.viewers.admitted > 400, "{:?}", report.viewers);
 }
 
 /// Each shard has 25 calls, as when 3,000 share 60 relays of two threads.

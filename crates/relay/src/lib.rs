@@ -409,7 +409,7 @@ impl Shard {
         self.calls.drop_idle(now);
         usage.cpu.firm_bytes += cpu::sending_cost(usage.trunks_under(MaxLevel::Recording));
         self.cpu.read(now, &self.state.counters, &mut usage.cpu);
-        usage.cpu.standings = self.state.peers.standings(now);
+        usage.cpu.standings = self.state.peers.standings(now, self.state.id());
         self.account_for(now, usage);
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Peers {
     pub overload: Overload,
     /// That of the relay's own recorder.
     pub recorder_overload: Overload,
+    /// When it was last the home of a large call in a rush.
+    pub rushed_at: Option<Time>,
     /// While the shard has no time to spare, how many dials it may have under way to all the relays that it hears.
     dial_budget: Option<usize>,
     relays: BTreeMap<RelayId, Peer>,
@@ -133,15 +135,17 @@ impl Peers {
         });
     }
 
-    /// How the relays that have lately been heard stand.
-    pub fn standings(&self, now: Time) -> Vec<(RelayId, Standing)> {
+    /// How the relays that have lately been heard stand. A rush would make any home late, so after one the
+    /// shard counts its `own` relay as full, and that does not leave its work to others.
+    pub fn standings(&self, now: Time, own: RelayId) -> Vec<(RelayId, Standing)> {
         let of = |(&relay, peer): (&RelayId, &Peer)| {
             let (_, standing) = peer.heard.filter(|it| now - it.0 < cpu_params().lag_memory)?;
             // One that is recovering has moments of idleness, and will need that time again.
             let is_recovering = peer.overload.was_within(now, cpu_params().recovery_time);
             Some((relay, if is_recovering { Standing::Late } else { standing? }))
         };
-        self.relays.iter().filter_map(of).collect()
+        let rushed = self.rushed_at.filter(|&at| now - at < cpu_params().recovery_time);
+        self.relays.iter().filter_map(of).chain(rushed.map(|_| (own, Standing::Full))).collect()
     }
 }
 
@@ -211,6 +215,13 @@ mod tests {
             may_dial
         };
         assert_eq!((0..100).take_while(dial).count(), 1 + 100 / params().calls_for_a_dial);
+    }
+
+    #[test]
+    fn a_home_counts_itself_as_full_for_a_while_after_a_rush() {
+        let peers = Peers { rushed_at: Some(at(0)), ..Peers::default() };
+        assert_eq!(peers.standings(at(9000), RelayId(0)), [(RelayId(0), Standing::Full)]);
+        assert_eq!(peers.standings(at(11_000), RelayId(0)), []);
     }
 
     #[test]

@@ -67,6 +67,14 @@ fn viewers_leave_a_relay_in_time_that_dies_among_overloaded_ones() {
     assert!(sweep.failures.iter().all(is_later) && sweep.faults >= 16, "{sweep:#?}");
 }
 
+/// In each, a standby is named during the overload, on a relay that has yet to link with the call's homes.
+#[test]
+fn a_standby_that_was_named_in_an_overload_has_the_base_when_the_edge_dies() {
+    for seed in [25, 69, 95].map(|it| FIRST_DEATH_SEED + it) {
+        assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
+    }
+}
+
 /// The relays that are left have far less CPU than the calls took, and the new second homes need handshakes too.
 #[test]
 #[should_panic(expected = "viewers froze")]

@@ -142,7 +142,8 @@ impl Core {
             }
         }
         packets.splice(..0, self.deferred.drain(..));
-        if machine.is_crowded() {
+        let dials = packets.iter().filter(|it| is_dial(it)).count();
+        if machine.is_crowded() || dials > params().dials_a_tick {
             self.defer(packets, machine);
         }
         // A core that has other work has not gone to sleep, so waking does not grow with that work.
@@ -172,7 +173,6 @@ impl Core {
     /// Of the `packets` that can wait, leaves those to a later turn for which this one has no time.
     /// Dials and messages take turns in a real shard, so neither waits behind the other here.
     fn defer(&mut self, packets: &mut Vec<Packet>, machine: &impl Machine) {
-        let is_dial = |it: &Packet| is_first_flight(it) && it.conn.0 & ACCEPTED != 0;
         let can_wait = |it: &Packet| {
             is_dial(it) || (matches!(it.body, Body::Segment(_)) && machine.can_wait(it.conn))
         };
@@ -240,6 +240,10 @@ impl Core {
 
 fn is_first_flight(packet: &Packet) -> bool {
     matches!(packet.body, Body::Segment(Segment { number: 0, .. }))
+}
+
+fn is_dial(packet: &Packet) -> bool {
+    is_first_flight(packet) && packet.conn.0 & ACCEPTED != 0
 }
 
 fn reading_ns(packet: &Packet) -> f64 {

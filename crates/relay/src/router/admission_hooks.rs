@@ -8,12 +8,20 @@ use panorelay_proto::wire::{Message, Refusal, misbehaved};
 use super::CallRouter;
 use crate::context::Context;
 use crate::excess::{Stake, base_stake};
+use crate::params::peers::params;
 use crate::shard_message::AssignOutcome;
+
+/// A large call's home is in a rush while other relays send it more requests than this in one tick.
+const RUSH_REQUESTS: usize = 10;
 
 impl CallRouter {
     /// Does admission's slow, regular work.
     pub(super) fn tend_admissions(&mut self, cx: &mut Context<'_>) {
         self.admissions.manners.tick(cx.now, self.call.is_live(cx.now));
+        self.admissions.manners.retain(|conn| self.call.links.open.contains_key(&conn));
+        if std::mem::take(&mut self.admissions.recent) > RUSH_REQUESTS && self.is_crowded() {
+            cx.shard.peers.rushed_at = Some(cx.now);
+        }
         self.tend_seats(cx);
         self.rebalance(cx);
         self.name_partners(cx);
@@ -32,8 +40,23 @@ impl CallRouter {
             for (region, width) in self.admissions.widths(cx.now) {
                 peers.extend(self.call.links.best_in(cx.now, &self.call.name, region, width));
             }
+            self.spare_own_dials(&mut peers, cx);
         }
         peers
+    }
+
+    /// Leaves out of the `peers` of a home that many relays have dialled those that it hears anyway, and any
+    /// that are new while it is overloaded.
+    fn spare_own_dials(&self, peers: &mut Vec<RelayId>, cx: &Context<'_>) {
+        let links = &self.call.links;
+        if links.open.values().filter(|link| !link.dialled).nth(params().crowded_links).is_none() {
+            return;
+        }
+        let is_overloaded = cx.shard.peers.overload.holds(cx.now);
+        peers.retain(|&relay| {
+            let has_dialled = links.with(relay).any(|(_, it)| !it.dialled && it.is_alive(cx.now));
+            links.is_sought(relay) || !(has_dialled || is_overloaded)
+        });
     }
 
     /// Handles what another relay says of assignments and seats, and refuses any other message.
@@ -43,6 +66,8 @@ impl CallRouter {
         message: Message,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
+        self.admissions.recent +=
+            usize::from(matches!(message, Message::Assign { .. } | Message::Reserve { .. }));
         match message {
             Message::Assign { request_id, newcomer, token, constraints, forwarded_after_ms } => {
                 self.on_assign(

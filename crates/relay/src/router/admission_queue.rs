@@ -28,6 +28,8 @@ pub(super) struct AdmissionQueue {
     /// The numbers of those that other relays have sent for newcomers.
     by_seat: BTreeMap<ParticipantId, u64>,
     pub numbered: u64,
+    /// How many requests for assignments or blocks have come since the last tick.
+    pub recent: usize,
     pub asked_at: Option<Time>,
     /// When assignments are next evened out.
     pub migrate_at: Time,

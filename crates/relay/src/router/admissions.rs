@@ -421,9 +421,16 @@ impl CallRouter {
         }
         homes.sort_by_key(|&home| !self.call.links.is_alive(cx.now, home));
         let mut conns = homes.into_iter().filter_map(|home| self.call.links.to(home));
-        let is_guide = request.newcomer.is_some_and(|it| it.is_guide);
+        // Where no token is needed, every newcomer may be a guide.
+        let is_guide = request.presence.as_ref().is_some_and(|it| it.guide);
         if let Some(conn) = conns.nth(request.passes)
-            && (is_guide || self.admissions.manners.allows_request(cx.now, cx.shard.members.len()))
+            && (is_guide
+                || self.admissions.manners.allows_request(
+                    cx.now,
+                    conn,
+                    cx.shard.members.len(),
+                    cx.net,
+                ))
         {
             let (newcomer, constraints) = (request.newcomer, request.applicant.constraints.clone());
             let forwarded_after_ms =

@@ -213,7 +213,10 @@ impl CallRouter {
             Event::Message(message) if self.call.sources.contains_key(&conn) => {
                 self.on_camera_message(conn, message, cx)
             }
-            Event::Message(message) => self.on_link_message(conn, message, cx),
+            Event::Message(message) => {
+                self.admissions.manners.on_message(conn, &message);
+                self.on_link_message(conn, message, cx)
+            }
         };
         if let Err(refusal) = outcome {
             cx.refuse(conn, refusal);

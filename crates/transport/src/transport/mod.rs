@@ -141,7 +141,7 @@ impl<M: Machine> Host<M> {
             if !net.endpoint.begins_connection(now, packet) {
                 net.receive(packet, &mut self.machine);
             } else if net.endpoint.is_relay(packet.from) {
-                match net.endpoint.deferral.is_on && self.machine.is_crowded() {
+                match net.endpoint.deferral.holds_dial(|| self.machine.is_crowded()) {
                     true => net.endpoint.deferral.dials.push(now, packet),
                     false => net.receive(packet, &mut self.machine),
                 }
@@ -160,9 +160,9 @@ impl<M: Machine> Host<M> {
     }
 
     /// While it `is_deferring`, the messages that [can wait](Machine::can_wait), and other relays' handshakes with a
-    /// [crowded](Machine::is_crowded) machine, are left for [`Self::catch_up`].
+    /// [crowded](Machine::is_crowded) machine or in a burst, are left for [`Self::catch_up`].
     pub fn set_deferring(&mut self, is_deferring: bool) {
-        self.endpoint.deferral.is_on = is_deferring;
+        self.endpoint.deferral.set(is_deferring);
     }
 
     /// Does a little of what has been deferred: one relay's first packet, and one connection's next messages.

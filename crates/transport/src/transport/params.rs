@@ -19,12 +19,17 @@ panorelay_proto::params! {
         /// What was deferred then gets as long again, or this many times what the rest of the tick took. With only half,
         /// a rush's requests were answered so late that they were asked again. See journal/a-prompt-home.md.
         deferred_share: f64 = 2.0,
+        /// It never gets more than this, since a camera leaves a home whose answer is 30 ms late.
+        max_catch_up: TimeDelta = TimeDelta::ms(25),
+        /// A shard that so many relays have dialled in one tick defers the rest, as a crowded one does. When a large
+        /// call begins or gets a new home, all dial before any link has opened.
+        dials_a_tick: usize = 8,
     }
 }
 
 impl Params {
     /// How long a tick has for what was deferred, if the `rest` of it took this long.
     pub fn time_to_catch_up(&self, rest: TimeDelta) -> TimeDelta {
-        self.defer_after.max(rest * self.deferred_share)
+        self.defer_after.max((rest * self.deferred_share).min(self.max_catch_up))
     }
 }

@@ -336,16 +336,11 @@ impl Links {
         let (me, by_relay) = (cx.shard.id(), &self.by_relay);
         self.met
             .retain(|id, _| by_relay.range(all_of(*id)).next().is_some() || wanted.contains(id));
+        let is_fed_by =
+            |home| self.dialled(home).is_some_and(|it| it.flows() && it.is_alive(cx.now));
+        let is_starved = homes.is_some_and(|it| !it.relays().any(is_fed_by));
         for &relay in wanted.iter().filter(|&&relay| relay != me) {
             let linked = self.to(relay).is_some();
-            let is_starved =
-                homes.is_some_and(|it| {
-                    it.include(relay)
-                        && !it.include(me)
-                        && !self.flowing.iter().filter_map(|it| self.open.get(it)).any(|link| {
-                            link.dialled && it.include(link.relay) && link.is_alive(cx.now)
-                        })
-                });
             let patience = cx.shard.peers.patience(cx.now, relay);
             let others = homes.filter(|it| !it.include(me));
             let rank = others.and_then(|it| it.relays().position(|home| home == relay));
@@ -359,7 +354,7 @@ impl Links {
             }
             if cx.now < sought.turn {
                 sought.since = cx.now;
-            } else if cx.shard.peers.may_dial(cx.now, relay, is_starved) {
+            } else if cx.shard.peers.may_dial(cx.now, relay, rank.is_some() && is_starved) {
                 self.dial(call, relay, cx);
             } else if cx.shard.peers.is_heard(cx.now, relay) {
                 // A relay that answers other calls is not missing while this one waits for its turn.
