@@ -88,6 +88,8 @@ A second into the run, half of the packets waited for over 100 ms at one of them
 
 ## What is left
 
+The second and third points have [since been worked on](a-collapse-that-cannot-last.md).
+
 1. **Reading is not free.** A home still decrypts and acknowledges all that 270 relays send, and sends each the base until that has found its parent. A home that cannot keep up with that is swamped as before.
 2. **Nothing paces the start of a call.** Relays spare the homes only once the ingest has told them that the call is large, and by then all have dialled.
 3. **The camera replaces a swamped home,** although any successor gets the same work and more. It would do better to stay, if it could tell that home from a dead one.

@@ -1,0 +1,63 @@
+# Pacing a rush
+
+**The problem.** A relay or a zone that failed 2 s after a rush of viewers or a flood of cameras froze up to 200 viewers. Of the first 150 trials from seed 15000000000, 11 had a freeze.
+All figures here are the simulator's, on cores of 0.2 to 0.3 of the usual speed. Nothing was measured on real relays.
+
+## What the cores did
+
+We had the simulator say what each 200 ms went on. There were two causes, and neither was the one that [had been guessed](deaths-among-overloaded-relays.md#what-is-left).
+
+**A rush of viewers leaves a debt.** An idle relay gave three quarters of its time to newcomers, and filled its room in half a second. Each of them then needed one or two more handshakes.
+By then their media took 90% of the core, and handshakes got 6%. Two seconds later up to half of the viewers still had no standby.
+
+The budget of 1 ms in each turn had been blamed. But turns lengthen until the core is full, so handshakes already get all the time that media leaves, whatever that budget is.
+Running clients' handshakes already went first, too. That is why raising the budget had changed nothing.
+
+**A flood of cameras is taken on a guess.** An idle relay takes its core for one of the usual speed. One had 33 calls after half a second, before their tracks had started. Receiving those then took 60 to 90% of it, and packets waited for 60 ms.
+
+## Viewers
+
+These are eight trials that had failed, and all choices were made on them. Before any change 562 viewers froze in seven of them, and 56 in the eighth.
+
+| Design | Admitted | Without a standby at the failure | Frozen |
+|---|---|---|---|
+| While handshakes wait, bursts are as rare as they may be, and tiles are halved in each tick | 7,712 | 852 | 39 |
+| A newcomer counts as two handshakes | 6,348 | 817 | 58 |
+| That, with the rare bursts | 6,385 | 225 | 3 |
+| That, and tiles fall by a fifth in each tick | 6,439 | 59 | 1 |
+| Two and a half, with the rare bursts | 5,404 | 1 | 0 |
+| Three for the first 500 ms and then one and a half, with both | 5,062 | 2 | 0 |
+| Three, with both | 4,896 | 0 | 0 |
+| **Three, and nothing else** | 4,839 | 0 | 0 |
+
+All lie on one curve: whoever is let in sooner than their handshakes can be made has no standby. Three is what a newcomer needs at most, so it needs no tuning ([`backlog.rs`](../crates/proto/src/backlog.rs)).
+The relay times the newcomer's own handshake, and so needs no estimate of its speed.
+
+Counting handshakes in the throttle lost for another reason too. Standbys are also dialled after a failure, so tiles were then shed for seconds. In a flash of 2,500, the median viewer was no longer sharp again within 5 s of a death, where it had taken 340 ms.
+The last new standby still took the whole 3 s that were watched.
+
+## Cameras
+
+A shard takes three new cameras in its first 500 ms, and then as many again as it has ([`camera_intake.rs`](../crates/relay/src/camera_intake.rs)). Cameras that are running are never held back.
+
+| 60 floods | Cameras with a home at the failure | Trials that failed |
+|---|---|---|
+| No limit | 2,993 | 4 |
+| Six at first | 2,762 | 1 |
+| **Three at first** | 2,718 | 0 |
+
+## On fresh seeds
+
+FRESH
+
+## What it costs
+
+- Fewer of a crowd get in at their first try. The rest are refused with room left, and come back after 5 s or more. In the eight trials that is over a third fewer, and in a flash that lasts 2 s the cluster ends with as many as before: 704 against 711.
+- A shard shakes hands with newcomers for at most a third of its time.
+- Fifty cameras that begin together on one shard take 2 s, by calculation. One that is put off may get a home that is not its call's best.
+
+## What is left
+
+- **A browser cannot mark its first packet as a newcomer's,** so a rush of browsers is not paced, and their standbys wait among it. A relay would have to hold back its answers instead, or give admitted viewers a port of their own.
+- In one trial of 240 a newcomer had no answer for 5 s (15000000202). It was not traced.
+- After a failure, the cores that are left have 3% of their time for new standbys, so those take seconds. Only less media would help, at the cost in sharpness above.
