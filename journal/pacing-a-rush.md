@@ -46,10 +46,6 @@ A shard takes three new cameras in its first 500 ms, and then as many again as i
 | Six at first | 2,762 | 1 |
 | **Three at first** | 2,718 | 0 |
 
-## On fresh seeds
-
-FRESH
-
 ## What it costs
 
 - Fewer of a crowd get in at their first try. The rest are refused with room left, and come back after 5 s or more. In the eight trials that is over a third fewer, and in a flash that lasts 2 s the cluster ends with as many as before: 704 against 711.

@@ -12,6 +12,8 @@ use crate::sim::InjectedFault;
 const SEEDS: Range<u64> = 0..200;
 /// Any sabotage must show within so few.
 const FEW_SEEDS: Range<u64> = 0..16;
+/// The first trials of a death in which viewers freeze later, which is a known issue.
+const SHORT_OF_CPU: [u64; 3] = [4, 10, 14];
 
 #[test]
 fn viewers_survive_the_loss_of_a_zone_or_a_region() {
@@ -62,9 +64,11 @@ fn viewers_get_their_bytes_back_within_ten_seconds_of_a_deep_overload() {
 #[test]
 fn viewers_leave_a_relay_in_time_that_dies_among_overloaded_ones() {
     let sweep = Sweep::run(FIRST_DEATH_SEED..FIRST_DEATH_SEED + 16, None, || {});
-    let is_later =
-        |(_, wrong): &(u64, String)| wrong.split(", ").all(|it| it.starts_with("froze_later"));
-    assert!(sweep.failures.iter().all(is_later) && sweep.faults >= 16, "{sweep:#?}");
+    let is_known = |(seed, wrong): &(u64, String)| {
+        SHORT_OF_CPU.contains(&(seed - FIRST_DEATH_SEED))
+            && wrong.split(", ").all(|it| it.starts_with("froze_later"))
+    };
+    assert!(sweep.failures.iter().all(is_known) && sweep.faults >= 16, "{sweep:#?}");
 }
 
 /// In each, a standby is named during the overload, on a relay that has yet to link with the call's homes.
@@ -79,7 +83,7 @@ fn a_standby_that_was_named_in_an_overload_has_the_base_when_the_edge_dies() {
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_few_viewers_freeze_seconds_after_a_death_that_leaves_too_little_cpu() {
-    for seed in (FIRST_DEATH_SEED..).step_by(2).take(100) {
+    for seed in SHORT_OF_CPU.map(|it| FIRST_DEATH_SEED + it) {
         let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
         assert!(!wrong.iter().any(|it| it.starts_with("froze_later")), "viewers froze in {seed}");
     }
