@@ -42,3 +42,6 @@ after 15 s, which a steady uplink does not repeat. Without it, the changes in a 
 With jitter, most of the rest replace a home that seems stuck or slow while newer frames are being saved: on a full uplink, frames that must be sent again wait behind the tiles.
 
 **Tests.** The three `known_issue_*` tests that use `assert_nobody_freezes`, in `crates/lab/tests/uplink.rs`.
+
+**Later.** With jitter it is far rarer, and with runs of losses half as common (`a_camera_keeps_to_what_passes_a_buffer_that_jitter_hides`, `a_camera_seldom_changes_homes_for_its_own_uplinks_losses`).
+[Full uplinks and overflowing buffers](../full-uplinks-and-buffers.md#jitter-as-long-as-the-buffer) has the causes, the changes and their figures.

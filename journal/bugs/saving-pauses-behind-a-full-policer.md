@@ -42,3 +42,5 @@ None was kept. Together they shorten the longest pauses, but as many runs break 
 Queueing no backlog for the ingest while saving waits for the second home alone, so that its trunk goes idle, did not help either: 8 runs of 160 paused for over 2 s and 4 for over 3 s, against 6 and 1.
 
 **Test.** `known_issue_saving_pauses_behind_a_policer_that_the_live_tracks_just_fill`, in `crates/lab/tests/uplink.rs`.
+
+**Later.** It is far rarer (`saving_catches_up_behind_a_policer_that_the_live_tracks_just_fill`). [Full uplinks and overflowing buffers](../full-uplinks-and-buffers.md#saving-on-a-full-uplink) has the causes, the changes and their figures.
