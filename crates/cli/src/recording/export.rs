@@ -157,7 +157,8 @@ fn export(fetched: File, reading: &Reading, args: &Args, out: &Path) -> anyhow::
         export.set_date(humantime::format_rfc3339_seconds(began).to_string());
     }
     let manifests = Vec::from_iter(accounts.iter().map(|it| &it.manifest));
-    let stretches = order::stretches(&manifests);
+    let stretches =
+        order::stretches(&Vec::from_iter(accounts.iter().map(|it| (&it.manifest, &it.present))));
     order::read(&fetched, &stretches, |step| {
         anyhow::ensure!(!stop.is_asked(), "interrupted");
         if let Step::Frame(frame) = step {

@@ -8,7 +8,7 @@ use std::io::{BufReader, Seek};
 use std::ops::Range;
 
 use panorelay_node::recording::{Record, read_fetched};
-use panorelay_proto::recording::{Manifest, RecordedFrame};
+use panorelay_proto::recording::{FrameSet, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
 /// Some frames of the take that comes `nth` in the file.
@@ -25,24 +25,33 @@ pub enum Step<'a> {
     Frame(RecordedFrame),
 }
 
-/// The stretches of a file's takes, in order. A take is divided at each hole that a later one begins before the end of.
-pub fn stretches(takes: &[&Manifest]) -> Vec<Stretch> {
+/// The stretches of a file's takes, in order. Each take comes with the frames that the file has of it, which may be
+/// more than were ever confirmed. It is divided at each hole that a later one begins before the end of, and put behind
+/// one that has the start which it lacks.
+pub fn stretches(takes: &[(&Manifest, &FrameSet)]) -> Vec<Stretch> {
     let whole = |nth| Stretch { nth, frames: 0..Frame::MAX };
     let (mut all, mut at) = (Vec::from_iter((0..takes.len()).map(whole)), 0);
     while let Some(Stretch { nth, frames }) = all.get(at).cloned() {
-        let take = takes[nth];
+        let (take, present) = takes[nth];
         let start_s = |it: &Stretch| {
-            let other = takes[it.nth];
+            let (other, present) = takes[it.nth];
             let is_timed = other.stream_ms.is_some() && take.stream_ms.is_some();
-            let first = other.saved.since(it.frames.start).first()?;
+            let first = present.since(it.frames.start).first()?;
             (is_timed && other.stream == take.stream).then(|| other.stream_time_s(first))
         };
-        let runs = Vec::from_iter(take.saved.since(frames.start).runs());
-        let division = runs.windows(2).find_map(|pair| {
-            let resumes_s = take.stream_time_s(pair[1].start);
-            let is_before = |it: &Stretch| start_s(it).is_some_and(|it| it < resumes_s);
-            Some((pair[0].end, at + 1 + all[at + 1..].iter().rposition(is_before)?))
-        });
+        let last_before = |frame: Frame| {
+            let is_before =
+                |it: &Stretch| start_s(it).is_some_and(|it| it < take.stream_time_s(frame));
+            Some(at + 1 + all[at + 1..].iter().rposition(is_before)?)
+        };
+        if let Some(last_before) =
+            present.first().filter(|_| frames.start == 0).and_then(last_before)
+        {
+            all[at..=last_before].rotate_left(1);
+            continue;
+        }
+        let runs = Vec::from_iter(present.since(frames.start).runs());
+        let division = runs.windows(2).find_map(|it| Some((it[0].end, last_before(it[1].start)?)));
         if let Some((end, last_before)) = division {
             all[at].frames.end = end;
             all.insert(last_before + 1, Stretch { nth, frames: end..Frame::MAX });
@@ -78,4 +87,31 @@ pub fn read(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::StreamId;
+
+    use super::*;
+
+    /// The order of a lost tiler's take, of which relays have these unconfirmed frames, and of its backlog.
+    fn order(runs: [Range<Frame>; 2]) -> Vec<(usize, Frame)> {
+        let take = Manifest {
+            stream: Some(StreamId::new(&[1])),
+            stream_ms: Some(0),
+            ..Manifest::new("hall".parse().unwrap(), panorelay_proto::sample::take())
+        };
+        let mut present = FrameSet::default();
+        runs.into_iter().flatten().for_each(|frame| _ = present.insert(frame));
+        let all = stretches(&[(&take, &present), (&take, &(0..12).into())]);
+        all.iter().map(|it| (it.nth, it.frames.start)).collect()
+    }
+
+    #[test]
+    fn frames_that_were_never_confirmed_come_after_the_backlog_that_has_those_before_them() {
+        assert_eq!(order([0..1, 3..14]), [(0, 0), (1, 0), (0, 1)]);
+        assert_eq!(order([2..3, 3..14]), [(1, 0), (0, 0)]);
+        assert_eq!(order([0..3, 3..14]), [(0, 0), (1, 0)]);
+    }
 }
