@@ -23,7 +23,7 @@ pub struct StreamTimes {
     stream: StreamId,
     /// The time of its first frame, saved or not.
     start_s: f64,
-    /// In order. There is at least one.
+    /// In order.
     runs_s: Vec<Range<f64>>,
     /// A smaller gap than this has no picture.
     slack_s: f64,
@@ -31,10 +31,10 @@ pub struct StreamTimes {
 }
 
 impl StreamTimes {
-    /// None if the take has no frame, or its source has no time line. A note's time is its version.
+    /// None if the take has not said where it begins, or its source has no time line. A note's time is its version.
     pub fn of(take: &Manifest) -> Option<Self> {
         let is_timed = take.stream_ms.is_some() && !take.call.is_notebook();
-        let stream = take.stream.filter(|_| is_timed && !take.deleted && !take.saved.is_empty())?;
+        let stream = take.stream.filter(|_| is_timed && !take.deleted)?;
         let frame_s = 1.0 / take.take.fps;
         let times_s =
             |it: Range<_>| take.stream_time_s(it.start)..take.stream_time_s(it.end - 1) + frame_s;
@@ -47,9 +47,9 @@ impl StreamTimes {
         })
     }
 
-    /// Whether another of these takes goes on from its end.
+    /// Whether another of these takes goes on from its end, which is its start if it has saved nothing.
     pub fn is_continued<'a>(&self, takes: impl Iterator<Item = &'a Self>) -> bool {
-        let end_s = self.runs_s.last().map_or(0.0, |it| it.end);
+        let end_s = self.runs_s.last().map_or(self.start_s, |it| it.end);
         let mut runs_s = takes.filter(|it| it.stream == self.stream).flat_map(|it| &it.runs_s);
         runs_s.any(|it| it.start < end_s + self.slack_s && end_s + self.slack_s < it.end)
     }
@@ -86,7 +86,8 @@ impl StreamTimes {
 pub fn ranks_in_order(takes: &[Manifest]) -> Vec<Option<u64>> {
     let (mut ranks, mut streams) = (vec![None; takes.len()], BTreeMap::<_, Vec<_>>::new());
     for (at, take) in takes.iter().enumerate() {
-        if let Some(StreamTimes { stream, .. }) = StreamTimes::of(take) {
+        let times = StreamTimes::of(take).filter(|it| !it.runs_s.is_empty());
+        if let Some(StreamTimes { stream, .. }) = times {
             let start_s = take.stream_time_s(take.first_own_frame());
             streams.entry((stream, take.visit_id())).or_default().push((take.order(), start_s, at));
         }
@@ -159,6 +160,17 @@ mod tests {
     fn a_live_recording_waits_for_a_spool_that_has_its_start() {
         let takes = [take(13_000, 0, 12..13)];
         assert_eq!([1000, 12_500, 13_000].map(|it| awaits(&takes, it)), [true, false, false]);
+    }
+
+    #[test]
+    fn a_take_that_has_saved_nothing_is_continued_only_by_one_that_has_its_start() {
+        let lost = Manifest { saved: Default::default(), ended: None, ..take(1, 0, 2..3) };
+        let is_continued_by = |other: Manifest| {
+            let other = StreamTimes::of(&other);
+            StreamTimes::of(&lost).is_some_and(|it| it.is_continued(other.iter()))
+        };
+        let others = [take(2, 0, 2..9), take(2, 0, 3..9), take(2, 0, 0..2), take(2, 1, 2..9)];
+        assert_eq!(others.map(is_continued_by), [true, false, false, false]);
     }
 
     #[test]
