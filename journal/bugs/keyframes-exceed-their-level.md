@@ -1,13 +1,13 @@
-# A keyframe is larger than its level of H.264 allows, which a hardware decoder may refuse
+# A keyframe was larger than its level of H.264 allows
 
-**Found by.** an independent test of the encoder against H.264 (review-1). It is open.
+**Found by.** An independent test of the encoder against H.264 (review-1).
 
-**How it showed.** A keyframe is larger than its level of H.264 allows, which a hardware decoder may refuse.
+**How it showed.** A still tile of very fine detail had a keyframe of 398,661 bytes, where its level allows 259,200.
 
-**What it takes.** A fixed camera films extremely fine detail.
+**Cause.** The level was chosen by size, rate and references, and nothing limited a frame's bytes.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/media/src/encode/mod.rs:297`, `web/src/decode/pool.ts:93`.
+**Fix.** The encoder compares each frame with its level's limit, and codes it again more coarsely until it fits. A keyframe has the lower limit of a decoder's first picture. OpenH264, which serves processors without AVX2, is not checked.
 
-**Fix.** None has been tried.
+**Cost.** Such a frame is coded two or three times. Real footage was under the limit by a quarter or more.
 
-**Test.** `known_issue_keyframes_exceed_their_level`, which is expected to fail.
+**Test.** `no_frame_is_larger_than_its_level_allows`.

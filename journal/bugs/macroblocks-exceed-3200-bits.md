@@ -1,13 +1,13 @@
-# Macroblocks have more bits than H.264 allows
+# Macroblocks had more bits than H.264 allows
 
-**Found by.** an independent test of the encoder against H.264 (review-2). It is open.
+**Found by.** An independent test of the encoder against H.264 (review-2).
 
-**How it showed.** Macroblocks have more bits than H.264 allows.
+**How it showed.** Random dark and bright pixels gave macroblocks of 3,887 bits on average, where 3,200 are allowed.
 
-**What it takes.** A fixed camera films random dark and bright pixels.
+**Cause.** The encoder counted no macroblock's bits, and its quantiser may fall to 1.
 
-**Cause.** The test read the code of a322ce73, and points to `encoder.cpp:86`.
+**Fix.** It counts those of each, and codes the frame again more coarsely if any has too many. A floor under the quantiser would have had to suit the worst noise, and so have cost every still tile its finest steps.
 
-**Fix.** None has been tried.
+**Cost.** A subtraction for each macroblock, and a second coding of such a frame.
 
-**Test.** `known_issue_macroblocks_exceed_3200_bits`, which is expected to fail.
+**Test.** `no_macroblock_has_more_than_3200_bits`.

@@ -55,6 +55,9 @@ class Cabac {
 
   size_t Length() const { return end_ - start_; }
 
+  // With those that have yet to be written.
+  size_t Bits() const { return 8 * Length() + (pending_ + 1); }
+
   // Goes on in a copy of what it has written.
   void MoveTo(uint8_t* output) {
     end_ = output + Length();

@@ -27,17 +27,13 @@ class Encoder {
   const std::vector<uint8_t>& Encode(const uint8_t* samples, Position position, float qp, double* mse) {
     thread_local Workspace workspace;
     const Source source = {samples, stream_.width, stream_.height};
-    const int slice_qp = QualityOf(position, qp, 0, Quality::kNoQp).qp;
     const bool is_reference = headers_.IsReference(position);
     Frame& frame = workspace.frame;
     frame.Resize(columns_, rows_);
-    workspace.Prepare(columns_, rows_);
-    const size_t length = CodeSlice(source, position, qp, slice_qp, workspace);
-
-    std::vector<uint8_t>& unit = workspace.unit;
-    unit.clear();
-    if (!position.nth) headers_.WriteParameterSets(std::min(slice_qp + 6, 51), unit);
-    headers_.BeginSlice(position, slice_qp, unit).Finish(workspace.data.data(), length);
+    // Only noise at a fine quantiser breaks the standard's limits. A step takes 64 bits or more from each macroblock.
+    for (double excess; (excess = CodeUnit(source, position, qp, workspace)) > 0 && qp < 51;) {
+      qp = std::max(qp, 1.0f) + 1 + excess / 80;
+    }
 
     if (is_reference || mse) {
       Deblocker deblocker(frame);
@@ -50,10 +46,13 @@ class Encoder {
       frame.FillMargin();
       std::swap(frame, Slot(position.nth));
     }
-    return unit;
+    return workspace.unit;
   }
 
  private:
+  // The most bits that a macroblock may have (A.3.1), less a few that the arithmetic coder may count to the next.
+  static constexpr int kMostMacroblockBits = 3200 - 16;
+
   // What a frame needs only while it is coded. A thread's encoders share one, which so stays in its cache.
   struct Workspace {
     Frame frame;
@@ -61,10 +60,12 @@ class Encoder {
     std::vector<Macroblock> macroblocks;
     std::vector<uint8_t> data, unit;
     int columns, rows;
+    size_t largest_macroblock_bits;
 
     void Prepare(int new_columns, int new_rows) {
       columns = new_columns;
       rows = new_rows;
+      largest_macroblock_bits = 0;
       macroblocks.resize(std::max<size_t>(macroblocks.size(), (columns + 1) * (rows + 1)));
       std::fill_n(macroblocks.begin(), columns + 1, Macroblock{});
       for (int row = 1; row <= rows; row++) macroblocks[row * (columns + 1)] = {};
@@ -90,6 +91,19 @@ class Encoder {
     return quality;
   }
 
+  // Returns by how many bits a macroblock it exceeds the limit for one, or that for a frame.
+  double CodeUnit(const Source& source, Position position, float qp, Workspace& workspace) {
+    const int slice_qp = QualityOf(position, qp, 0, Quality::kNoQp).qp;
+    workspace.Prepare(columns_, rows_);
+    const size_t length = CodeSlice(source, position, qp, slice_qp, workspace);
+    std::vector<uint8_t>& unit = workspace.unit;
+    unit.clear();
+    if (!position.nth) headers_.WriteParameterSets(std::min(slice_qp + 6, 51), unit);
+    headers_.BeginSlice(position, slice_qp, unit).Finish(workspace.data.data(), length);
+    return std::max(8 * (unit.size() - headers_.MostBytes(position)) / (columns_ * rows_),
+                    double(workspace.largest_macroblock_bits) - kMostMacroblockBits);
+  }
+
   size_t CodeSlice(const Source& source, Position position, float qp, int slice_qp, Workspace& workspace) {
     // A level has under 64 bins, a bin takes at most 6 bits, and a macroblock has 384 levels and little else.
     const size_t kMostMacroblockBytes = 32 << 10;
@@ -111,11 +125,16 @@ class Encoder {
           syntax.cabac.MoveTo(data.data());
         }
         if (place.column || place.row) syntax.cabac.Continue();
-        if (!reference) return coder.CodeIntra(source, place, own);
-        Vector* motion = &motion_[place.row * columns_ + place.column];
-        const Vector hints[2] = {hint(*motion), hint(motion[place.row + 1 < rows_ ? columns_ : 0])};
-        const Vector found = coder.CodePredicted(source, place, hints, own);
-        *motion = {found.right * scale, found.down * scale};
+        const size_t first_bit = syntax.cabac.Bits();
+        if (reference) {
+          Vector* motion = &motion_[place.row * columns_ + place.column];
+          const Vector hints[2] = {hint(*motion), hint(motion[place.row + 1 < rows_ ? columns_ : 0])};
+          const Vector found = coder.CodePredicted(source, place, hints, own);
+          *motion = {found.right * scale, found.down * scale};
+        } else {
+          coder.CodeIntra(source, place, own);
+        }
+        workspace.largest_macroblock_bits = std::max(workspace.largest_macroblock_bits, syntax.cabac.Bits() - first_bit);
       });
     }
     return syntax.cabac.Finish();

@@ -109,6 +109,14 @@ class Headers {
     return nal;
   }
 
+  // The most bytes that its level allows a frame (A.3.1). Any keyframe may be a decoder's first.
+  double MostBytes(Position position) const {
+    const Level level = ChooseLevel();
+    const double area = stream_.Columns() * stream_.Rows(), later = std::max<double>(area, level.rate / stream_.fps);
+    const double first = std::min(later, std::max(area, level.rate / 172.0));
+    return 384 * (position.nth ? later : first) / level.least_compression;
+  }
+
  private:
   // With three temporal layers, every refresh frame then has the number of the first frame of layer 0. So a chain that
   // goes straight to one has no large gap in its numbers, at which WebKit's decoder would fail.
@@ -127,24 +135,32 @@ class Headers {
     nal.PutUnsigned(3);                           // the end of the list
   }
 
-  // The lowest level from 2.1 on that has room for the pictures, their rate and their references (table A-1).
-  int Level(int references) const {
-    static constexpr int kLevels[][4] = {
-        {21, 19800, 792, 4752},    {30, 40500, 1620, 8100},   {31, 108000, 3600, 18000},   {32, 216000, 5120, 20480},
-        {41, 245760, 8192, 32768}, {42, 522240, 8704, 34816}, {50, 589824, 22080, 110400}, {51, 983040, 36864, 184320}};
+  // A row of table A-1. Its rate and sizes are in macroblocks.
+  struct Level {
+    int number, rate, largest, memory, least_compression;
+  };
+
+  int MostReferences() const { return References(stream_.period) + 2 * stream_.is_long_term; }
+
+  // The lowest level from 2.1 on that has room for the pictures, their rate and their references.
+  Level ChooseLevel() const {
+    static constexpr Level kLevels[] = {{21, 19800, 792, 4752, 2},      {30, 40500, 1620, 8100, 2},
+                                        {31, 108000, 3600, 18000, 4},   {32, 216000, 5120, 20480, 4},
+                                        {41, 245760, 8192, 32768, 2},   {42, 522240, 8704, 34816, 2},
+                                        {50, 589824, 22080, 110400, 2}, {51, 983040, 36864, 184320, 2}};
     const int area = stream_.Columns() * stream_.Rows(), side = std::max(stream_.Columns(), stream_.Rows());
-    for (const auto& [level, rate, largest, memory] : kLevels) {
-      const bool fits = area <= largest && side * side <= 8 * largest && area * references <= memory;
-      if (fits && area * stream_.fps <= rate) return level;
+    for (const Level& it : kLevels) {
+      const bool fits = area <= it.largest && side * side <= 8 * it.largest && area * MostReferences() <= it.memory;
+      if (fits && area * stream_.fps <= it.rate) return it;
     }
-    return 52;
+    return {52, 2073600, 36864, 184320, 2};
   }
 
   void WriteSequence(NalWriter nal) const {
-    const int references = References(stream_.period) + 2 * stream_.is_long_term;
+    const int references = MostReferences();
     const int right = (16 * stream_.Columns() - stream_.width) / 2, bottom = (16 * stream_.Rows() - stream_.height) / 2;
     nal.Put(16, 100 << 8 | 0x0c);  // the High profile, with neither fields nor B slices
-    nal.Put(8, Level(references));
+    nal.Put(8, ChooseLevel().number);
     nal.PutUnsigned(0);  // seq_parameter_set_id
     nal.PutUnsigned(1);  // chroma_format_idc
     nal.Put(4, 0b1100);  // samples of 8 bits, no bypass, and no scaling matrix

@@ -188,3 +188,28 @@ mod own {
         assert!(own.encode(&picture, 3, 30.0).is_err() && own.refresh().is_err());
     }
 }
+
+/// The bytes of a keyframe of noise and of the next frame, at the finest quantiser. None without our own encoder.
+#[cfg(target_arch = "x86_64")]
+fn bytes_of_noise(size: Size) -> Option<[usize; 2]> {
+    let mut encoder = super::own_h264::OwnH264::new(size, 30.0, Layers(1), false)?;
+    let pictures = [1, 2].map(|seed| super::tests::noise(size, seed));
+    let coded = encode_and_check(&mut encoder, &pictures, 1.0, false);
+    Some([0, 1].map(|nth| coded[nth].bytes.len()))
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn no_frame_is_larger_than_its_level_allows() {
+    // Level 3 has 40,500 macroblocks a second, and a ratio of at least 2.
+    let Some([first, later]) = bytes_of_noise(Size { width: 480, height: 640 }) else { return };
+    assert!((192 * 900..=192 * 1200).contains(&first), "{first}");
+    assert!((192 * 900..=192 * 40_500 / 30).contains(&later), "{later}");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn no_macroblock_has_more_than_3200_bits() {
+    let Some([_, later]) = bytes_of_noise(Size { width: 64, height: 64 }) else { return };
+    assert!((16 * 2000..=16 * 3200).contains(&(8 * later)), "{later}");
+}
