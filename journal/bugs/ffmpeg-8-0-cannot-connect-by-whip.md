@@ -1,13 +1,11 @@
-# ffmpeg 8.0 cannot connect by WHIP, and the call's `problem` names no cause
+# ffmpeg 8.0 could not connect by WHIP
 
-**Found by.** an independent test of WHIP (whip-2). It is open.
+**Found by.** An independent test of WHIP (whip-2).
 
-**How it showed.** ffmpeg 8.0 cannot connect by WHIP, and the call's `problem` names no cause.
+**How it showed.** It got 201, and gave up after 5 s, since none of its checks of ICE was answered.
 
-**What it takes.** Its checks of ICE have no priority.
+**Cause.** Its checks state no priority, and str0m drops such a check.
 
-**Cause.** The test read the code of a322ce73, and points to `whip/switchboard.rs:43`.
+**Fix.** A session verifies such a check with its password, adds a priority and signs it again.
 
-**Fix.** None has been tried.
-
-**Test.** None in `make test`.
+**Test.** `a_check_without_a_priority_is_answered_only_if_it_has_the_password`.

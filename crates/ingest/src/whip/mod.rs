@@ -5,6 +5,7 @@
 //! clock (`lip_sync`) and writes them as FLV (`tags`). From there on it is a stream like any other.
 
 mod ceiling;
+mod check;
 mod http;
 mod lip_sync;
 mod offer;

@@ -16,6 +16,7 @@ use str0m::rtp::RawPacket;
 use str0m::{Event, Input, Output as Polled, Rtc};
 
 use super::ceiling::Ceiling;
+use super::check;
 use super::lip_sync::{LipSync, Stamp};
 use super::offer::{Agreement, BadOffer, agree};
 use super::opening::Opening;
@@ -143,6 +144,9 @@ impl Session {
     }
 
     fn take_packet(&mut self, now: Instant, from: SocketAddr, packet: &[u8]) {
+        let password = || self.rtc.direct_api().local_ice_credentials().pass;
+        let mended = check::with_priority(packet, password);
+        let packet = mended.as_deref().unwrap_or(packet);
         // Behind NAT, a packet arrives at another address than it was sent to.
         let to = self.addresses.iter().find(|it| it.is_ipv4() == from.is_ipv4());
         if let Some(Ok(packet)) = to.map(|&to| Receive::new(Protocol::Udp, from, to, packet)) {

@@ -10,9 +10,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use str0m::ice::StunMessage;
 use tokio::sync::mpsc;
 
+use super::check;
 use crate::udp::{Path, Socket};
 
 /// Packets that may wait for one session's task: a large keyframe. The sender repeats what is dropped.
@@ -38,10 +38,7 @@ pub struct Switchboard(Mutex<HashMap<Key, mpsc::Sender<Packet>>>);
 impl Switchboard {
     /// Gives a packet to its session, if it has one.
     pub fn deliver(&self, packet: Bytes, path: Path) {
-        // The first byte tells STUN from DTLS and RTP (RFC 7983).
-        let check =
-            packet.first().filter(|&&it| it < 4).and_then(|_| StunMessage::parse(&packet).ok());
-        let name = check.and_then(|it| Some(Key::Name(it.split_username()?.0.into())));
+        let name = check::session_name(&packet).map(|it| Key::Name(it.into()));
         if let Some(queue) = self.0.lock().get(&name.unwrap_or(Key::Source(path.peer)))
             && packet.len() <= MAX_PACKET_BYTES
         {
