@@ -1,6 +1,9 @@
 //! One QUIC connection, and how it looks to a machine.
 
+mod refusals;
+
 use std::net::IpAddr;
+use std::time::Instant;
 
 use bytes::Bytes;
 use panorelay_proto::machine::{ConnId, Event};
@@ -11,6 +14,7 @@ use quinn_proto::{
     TransportErrorCode,
 };
 
+use self::refusals::is_worth_a_warning;
 use super::config::PacketPath;
 use super::fastpath::FastPath;
 use super::pace::Budgets;
@@ -275,7 +279,7 @@ impl Connection {
             reason,
             ConnectionError::TransportError(_) | ConnectionError::ConnectionClosed(_)
         );
-        if refused && self.quic.side().is_client() {
+        if refused && self.quic.side().is_client() && is_worth_a_warning(peer, Instant::now()) {
             tracing::warn!(%peer, "cannot talk to the relay: {reason}");
         } else {
             tracing::debug!(%peer, %reason, "connection ended");
