@@ -25,7 +25,7 @@ use crate::directory::Directory;
 use crate::filming::FilmingReporter;
 use crate::ingest_address::Announcer;
 pub use crate::ingest_address::IngestAddress;
-use crate::pool::{self, Membership};
+use crate::pool::{self, Membership, Report};
 use crate::spools::SpoolReporter;
 use crate::stored::AT_ONCE;
 use crate::{rooms, stored};
@@ -134,7 +134,9 @@ impl IngestLink {
         outcome = outcome.and(self.filming.report(store, &running, clock::wall_time().ms()).await);
         let Some(own) = own else { return outcome };
         let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
-        outcome = outcome.and(self.pool.exchange(store, peer).await);
+        let states = peer.calls.iter().map(|it| (it.clone(), json!(cameras[it].state))).collect();
+        let report = Report { peer, states, at_ms: self.directory.keys.now().ms() };
+        outcome = outcome.and(self.pool.exchange(store, report).await);
         self.tell_peers();
         for (name, status) in cameras {
             self.tell(name, &status, &own).await?;
@@ -201,30 +203,74 @@ pub(crate) async fn statuses(
         let trust = Trust::loopback();
         trust.pin(ingest.pin.parse());
         let answer = cluster.monitor(trust).get(ingest.address, "/status").await;
-        (ingest, answer.ok().and_then(|json| serde_json::from_str::<Value>(&json).ok()))
+        (ingest, answer.and_then(|json| Ok(serde_json::from_str::<Value>(&json)?)))
     };
     let answers: BTreeMap<_, _> =
         stream::iter(ingests).map(ask).buffer_unordered(AT_ONCE).collect().await;
-    let is_any_silent = answers.values().any(Option::is_none);
-    let peers = if is_any_silent { pool::everyone(&directory.store).await? } else { Vec::new() };
-    // An ingest that has restarted knows nothing of the camera, and may have a new certificate.
-    let lost = |ingest: &StatusAddress| {
-        let is_back = answers.get(ingest).is_some_and(Option::is_some)
-            || peers.iter().any(|it| it.address == ingest.address && it.pin != ingest.pin);
-        let problem = (!is_back).then(|| "the ingest that had the camera does not answer".into());
-        json!(CallStatus { problem, ..CallStatus::default() })
-    };
+    let is_any_silent = answers.values().any(Result::is_err);
+    let reports = if is_any_silent { pool::everyone(&directory.store).await? } else { Vec::new() };
     let status = |(name, holder): (&CallName, Option<Holder>)| {
         let Holder { ingest, ended, .. } = holder?;
-        let asked = || answers.get(&ingest)?.as_ref()?["calls"].get(name.as_str()).cloned();
-        Some(ended.or_else(asked).unwrap_or_else(|| lost(&ingest)))
+        ended.or_else(|| {
+            Some(match answers.get(&ingest)? {
+                // An ingest that has restarted knows nothing of the camera.
+                Ok(status) => status["calls"]
+                    .get(name.as_str())
+                    .cloned()
+                    .unwrap_or(json!(CallStatus::default())),
+                Err(error) => {
+                    let report = reports.iter().find(|it| it.peer.address == ingest.address);
+                    unanswered(name, &ingest, error.kind(), report, directory.keys.now())
+                }
+            })
+        })
     };
     Ok(names.iter().zip(holders).map(status).collect())
+}
+
+/// The status of a camera whose ingest this relay cannot ask, given that ingest's last `report` to the catalog.
+fn unanswered(
+    name: &CallName,
+    ingest: &StatusAddress,
+    error: io::ErrorKind,
+    report: Option<&Report>,
+    now: WallTime,
+) -> Value {
+    // One that has restarted may have a new certificate.
+    if report.is_some_and(|it| it.peer.pin != ingest.pin) {
+        return json!(CallStatus::default());
+    }
+    let state = report.filter(|_| error != io::ErrorKind::ConnectionRefused);
+    let Some(state) = state.and_then(|it| it.state_of(name, now)) else {
+        let problem = Some("the ingest that had the camera does not answer".into());
+        return json!(CallStatus { problem, ..CallStatus::default() });
+    };
+    let problem =
+        "the ingest that has the camera does not answer this relay, so its figures are not known";
+    let mut status = json!(CallStatus { problem: Some(problem.into()), ..CallStatus::default() });
+    status["state"] = state.clone();
+    status
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_camera_has_not_ended_while_its_ingest_tells_the_catalog_of_it() {
+        let (name, address): (CallName, _) = ("site".parse().unwrap(), ([127, 0, 0, 1], 1).into());
+        let peer = Peer { address, pin: "own".into(), free_cores: 1.0, calls: vec![name.clone()] };
+        let report = Report { peer, states: [(name.clone(), json!("live"))].into(), at_ms: 10_000 };
+        let state = |pin: &str, error, now_ms| {
+            let (ingest, now) =
+                (StatusAddress { address, pin: pin.into() }, WallTime::from_ms(now_ms));
+            unanswered(&name, &ingest, error, Some(&report), now)["state"].clone()
+        };
+        assert_eq!(state("own", io::ErrorKind::TimedOut, 12_000), "live");
+        assert_eq!(state("own", io::ErrorKind::TimedOut, 16_000), "ended");
+        assert_eq!(state("own", io::ErrorKind::ConnectionRefused, 12_000), "ended");
+        assert_eq!(state("earlier", io::ErrorKind::TimedOut, 12_000), "ended");
+    }
 
     #[test]
     fn an_end_from_before_a_new_ingest_started_cuts_off_no_camera() {

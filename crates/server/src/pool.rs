@@ -13,7 +13,11 @@ use panorelay_ingest::Peer;
 use panorelay_node::recording::identity::replace_durably;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::access::Secret;
+use panorelay_proto::call::CallName;
+use panorelay_proto::wall_clock::WallTime;
 use panorelay_store::{Entry, List, Op, Revision};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::stored;
 
@@ -23,8 +27,29 @@ const MAX_PEERS: usize = 32;
 /// An entry that is not written for this long is of an ingest that has gone.
 const LIFE: Duration = Duration::from_secs(5);
 
+/// What an ingest says of itself.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub peer: Peer,
+    /// The state of each of its calls that has not ended.
+    #[serde(default)]
+    pub states: BTreeMap<CallName, Value>,
+    /// When it says so, by the cluster's clock.
+    #[serde(default)]
+    pub at_ms: u64,
+}
+
+impl Report {
+    /// The state of a call, if the ingest has only just said that it has it.
+    pub fn state_of(&self, call: &CallName, now: WallTime) -> Option<&Value> {
+        let age = Duration::from_millis(self.at_ms.abs_diff(now.ms()));
+        self.states.get(call).filter(|_| age < LIFE)
+    }
+}
+
 /// The ingests of all pools, as they have last described themselves.
-pub async fn everyone(store: &StoreClient) -> io::Result<Vec<Peer>> {
+pub async fn everyone(store: &StoreClient) -> io::Result<Vec<Report>> {
     let page = stored::page(store, List::under(POOLS, panorelay_store::MAX_LIST)).await?;
     page.entries.iter().filter_map(|entry| stored::value(Some(entry)).transpose()).collect()
 }
@@ -58,12 +83,13 @@ impl Membership {
     }
 
     /// Says how this ingest stands, and learns how the others do.
-    pub async fn exchange(&mut self, store: &StoreClient, own: Peer) -> io::Result<()> {
+    pub async fn exchange(&mut self, store: &StoreClient, report: Report) -> io::Result<()> {
+        let own = report.peer.clone();
         let key = format!("{}{}", self.prefix, own.address);
         // After a failure the peers' silence counts anew, since they may have been unable to write too.
         let before = std::mem::take(&mut self.seen);
         if self.written.as_ref().is_none_or(|(peer, at)| *peer != own || at.elapsed() > LIFE / 4) {
-            stored::write(store, stored::put(&key, &own)).await?;
+            stored::write(store, stored::put(&key, &report)).await?;
             self.written = Some((own, Instant::now()));
         }
         let mut peers = Vec::new();
