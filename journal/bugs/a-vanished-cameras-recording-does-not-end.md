@@ -1,13 +1,13 @@
-# A recording does not end for six minutes, and is not `whole` for sixteen
+# A vanished camera's recording did not end for six minutes
 
-**Found by.** an independent test of suspected losses and wrong answers (leads-2). It is open.
+**Found by.** An independent test of suspected losses and wrong answers (leads-2).
 
-**How it showed.** A recording does not end for six minutes, and is not `whole` for sixteen.
+**How it showed.** An RTMP camera vanished without closing its connection. Its recording ended after 381 s in place of 75, and was `whole` after 980.
 
-**What it takes.** An RTMP camera vanishes without closing its connection.
+**Cause.** The open connection keeps its log for 15 minutes, and any log in a spool counted as input that was yet to be saved.
 
-**Cause.** The test read the code of a322ce73, and points to `crates/publisher/src/spool/folder.rs:111`, `crates/reader/src/visit.rs:256`.
+**Fix.** A log does not count once its camera has been silent for a minute, and takes have kept all but its last moment. It counts again as soon as the camera sends.
 
-**Fix.** None has been tried.
+**Cost.** The few pictures that a decoder holds until its stream ends stay in the log while the connection is open, although the recording is `whole`. Getting them out would take ending the decoder, and beginning another if the camera returns.
 
-**Test.** `known_issue_a_vanished_cameras_recording_does_not_end`, which is expected to fail.
+**Test.** `a_log_is_at_rest_once_its_camera_has_long_been_silent_and_its_pictures_are_saved`.

@@ -117,12 +117,15 @@ impl Spool {
 
     /// When each take and stream of a call that is still to be saved began, in milliseconds since 1970. A stream
     /// that is recorded up to one of its takes begins with that. It leaves out those that
-    /// [a front answers for](Self::borrow).
+    /// [a front answers for](Self::borrow), and those that only wait for a silent camera.
     pub fn beginnings_ms(&self, call: &CallName) -> Vec<u64> {
         // What a log no longer has is in a take's folder by then, so the logs are asked first.
         let caught_up =
             BTreeMap::from_iter(self.markers.lock().iter().filter_map(LogMarker::caught_up_take));
+        let resting =
+            Vec::from_iter(self.markers.lock().iter().filter_map(LogMarker::resting_folder));
         let mut folders = list(&self.folder.join(call.as_str())).unwrap_or_default();
+        folders.retain(|it| !resting.contains(it));
         folders.retain(|it| !self.foreign.lock().contains(it) && !Backlog::is_ruled_out(it));
         let shares = Vec::from_iter(self.borrowed.lock().iter().filter_map(Weak::upgrade));
         folders.retain(|it| !shares.iter().any(|share| is_of_share(it, share)));

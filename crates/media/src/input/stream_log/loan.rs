@@ -1,10 +1,11 @@
 //! A share of a log, while a tiler has it.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
 use super::cursor::Cursor;
-use super::log::StreamLog;
+use super::log::{LogMarker, StreamLog};
 use super::share::{Receipt, Record, Share};
 use super::state::ReaderId;
 
@@ -88,6 +89,14 @@ impl StreamLog {
     }
 }
 
+impl LogMarker {
+    /// The log's folder, if that is only kept for what a silent camera may yet send.
+    pub fn resting_folder(&self) -> Option<PathBuf> {
+        let log = self.0.upgrade()?;
+        log.folder.clone().filter(|_| log.lock().state.is_at_rest(Instant::now()))
+    }
+}
+
 /// A share that a tiler has. What is not saved of it when this is dropped becomes a backlog.
 pub struct Loan {
     log: Arc<StreamLog>,
@@ -115,11 +124,14 @@ impl Loan {
         Cursor::new(&self.log.0, self.reader)
     }
 
-    /// What a link carries of the share. Each step waits for the stream.
+    /// What a link carries of the share. Each step waits for the stream, and a backlog's first for the disk.
     pub fn records(&self) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         let mut cursor = Some(self.cursor());
+        let is_backlog = self.log.0.change(|inner| inner.state.begin_sending(self.reader));
+        let mut unsynced = is_backlog.then(|| self.log.clone());
         let mut has_told_end = self.share.pictures_s.end < f64::MAX;
         std::iter::from_fn(move || {
+            unsynced.take().into_iter().for_each(|log| log.sync_notes());
             let piece = cursor.as_mut()?.next();
             let tap = cursor.as_ref()?.tap().clone();
             let mut inner = tap.log.lock();
@@ -183,5 +195,61 @@ impl Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         self.end();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::path::Path;
+    use std::sync::Mutex;
+
+    use panorelay_proto::unit::TakeId;
+    use tempfile::TempDir;
+
+    use super::super::trials::Camera;
+    use super::super::{LogFolder, LogSetup, files};
+    use super::*;
+    use crate::input::demux::Container;
+
+    /// A folder, and the first number that its setup had when that was last synced.
+    struct Folder(TempDir, Arc<Mutex<Option<TakeId>>>);
+
+    impl LogFolder for Folder {
+        fn path(&self) -> &Path {
+            self.0.path()
+        }
+
+        fn prepare(&self, _: u64) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn sync(&self, path: &Path) -> io::Result<()> {
+            if path.ends_with(files::SETUP) {
+                let mut synced = self.1.lock().unwrap();
+                *synced = files::read_setup(self.path())?.map(|it| it.1.first_take);
+            }
+            Ok(())
+        }
+
+        fn close(&self) {}
+    }
+
+    #[test]
+    fn no_power_cut_after_a_backlogs_first_record_leaves_its_number_to_the_folder() {
+        let synced = Arc::<Mutex<_>>::default();
+        let setup = LogSetup { first_take: TakeId(1000), ..LogSetup::default() };
+        let log = StreamLog::start(Folder(TempDir::new().unwrap(), synced.clone()), setup).unwrap();
+        let camera = Camera { group: 10, is_reordered: false, sound_lag: None, picture_bytes: 0 };
+        log.0.change(|inner| {
+            inner.state.reserve(false);
+            inner.state.begin(Container::MpegTs);
+            let pieces = (0..30).flat_map(|nth| camera.pieces(nth));
+            pieces.for_each(|it| inner.state.push(Instant::now(), it));
+            inner.state.has_ended = true;
+        });
+        let loan = log.lend_backlog(usize::MAX).unwrap();
+        loan.records().next().unwrap();
+        assert!(*synced.lock().unwrap() > Some(loan.share().setup.first_take));
     }
 }

@@ -57,6 +57,8 @@ pub struct Receipt {
     pub(super) took_over_s: Option<f64>,
     /// The pictures before this time have been given to an encoder.
     pub(super) played_s: Option<f64>,
+    /// Those before this time have been decoded, if only by a standby.
+    pub decoded_s: Option<f64>,
     /// Whether all of the share has come, and relays have saved it. Otherwise only `takes` count.
     pub(super) is_saved: bool,
 }

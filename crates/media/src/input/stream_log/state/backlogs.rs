@@ -4,12 +4,12 @@
 //! what it is lent or none, so a large one is lent in parts.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use panorelay_proto::unit::TakeId;
 
 use super::super::coverage::Gap;
-use super::super::files::{LogSetup, Stretch};
+use super::super::files::{LogSetup, MARGIN_S, Stretch};
 use super::super::position::has_all_before;
 use super::super::segments::Place;
 use super::super::share::Share;
@@ -20,6 +20,8 @@ use crate::input::push::decoded_s;
 
 /// How many numbers each loan of a backlog has. A tiler whose spool is short makes several takes of one.
 const LOAN_NUMBERS: u64 = 64;
+/// A camera that has been silent for so long has probably gone. Its call ends a little later.
+const LONG_SILENCE: Duration = Duration::from_secs(60);
 
 impl State {
     /// Lends as much of the oldest backlog as has about `max_bytes`, or else its first group of pictures. None
@@ -65,8 +67,15 @@ impl State {
         self.segments.iter().filter(|it| times.contains(&it.name)).map(|it| it.weight).sum()
     }
 
-    /// Notes that a tiler has a backlog that comes `after` a take or before any, so that the next has other numbers.
-    pub(super) fn use_numbers(&mut self, after: Option<TakeId>) {
+    /// Notes that a tiler is about to be sent a share. True if that is a backlog, whose numbers are then used up. The
+    /// folder must say so before anything is sent, since this process would give the same ones after a crash.
+    pub fn begin_sending(&mut self, reader: ReaderId) -> bool {
+        let backlog = self.lent.unnumbered.take_if(|it| it.0 == reader);
+        backlog.map(|(_, after)| self.use_numbers(after)).is_some()
+    }
+
+    /// Gives other numbers to the next backlog that comes `after` a take, or before any.
+    fn use_numbers(&mut self, after: Option<TakeId>) {
         let Some(take) = after else {
             let first_take = self.numbers_after(self.setup.first_take);
             return self.rename(LogSetup { first_take, ..self.setup });
@@ -108,6 +117,16 @@ impl State {
         let stretches = self.coverage.stretches.values();
         let earlier = stretches.filter(|it| it.kept_s > it.from_s && it.from_s < owed_s);
         earlier.max_by(|a, b| a.from_s.total_cmp(&b.from_s)).map(|it| it.take.id)
+    }
+
+    /// Whether its camera has long been silent, and takes have kept all that a decoder gives before it is told of an end.
+    pub fn is_at_rest(&self, now: Instant) -> bool {
+        let earlier_s = f64::MIN..self.newest_s() - MARGIN_S;
+        let is_owed = |gap: &Gap| self.has_content(&gap.within(earlier_s.clone()));
+        self.arrived_at.is_some_and(|at| now - at > LONG_SILENCE)
+            && !self.has_ended
+            && !self.coverage.stretches.is_empty()
+            && !self.coverage.gaps().iter().any(is_owed)
     }
 
     /// The times that are neither covered, lent nor reserved, in order.

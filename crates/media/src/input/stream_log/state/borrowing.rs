@@ -89,7 +89,9 @@ impl State {
         let took_over_s = match self.borrowed.standing {
             None => None,
             Some(Standing::TookOver(from_s)) => Some(from_s),
-            Some(Standing::By | Standing::Promoted(_)) => return Receipt::default(),
+            Some(Standing::By | Standing::Promoted(_)) => {
+                return Receipt { decoded_s: self.borrowed.played_s, ..Receipt::default() };
+            }
         };
         // The last frames of a share that breaks off stand in for pictures that have not come. Any picture that
         // is shown before the newest is decoded has.
@@ -111,6 +113,7 @@ impl State {
             talk: Default::default(),
             took_over_s,
             played_s: self.borrowed.played_s,
+            decoded_s: self.borrowed.played_s,
             is_saved: is_whole && (is_backlog_saved || self.is_saved()),
         }
     }

@@ -112,9 +112,6 @@ impl State {
         {
             self.rename(LogSetup { stream: receipt.stream, ..self.setup });
         }
-        if let Some((_, after)) = self.lent.unnumbered.take_if(|it| it.0 == reader) {
-            self.use_numbers(after);
-        }
         for take in receipt.takes {
             self.note_take(Stretch { skipped_numbers: REST_NUMBERS, ..take.into_stretch() });
         }

@@ -32,7 +32,7 @@ pub struct Lent {
     pub promoted: Option<ReaderId>,
     /// From where on the stream is reserved for the next live tiler, while it may need one.
     pub live_from_s: Option<f64>,
-    /// The newest backlog and the take that it follows, until its tiler has been heard from.
+    /// The newest backlog and the take that it follows, until a tiler has accepted it.
     pub unnumbered: Option<(ReaderId, Option<TakeId>)>,
     /// When each picture is shown that was dropped before it was covered, since no disk took it.
     pub dropped: Vec<i64>,

@@ -17,7 +17,8 @@ use fastrand::Rng;
 use panorelay_proto::recording::StreamId;
 use panorelay_proto::unit::TakeId;
 
-use self::machine::{Camera, Machine, Picture};
+pub(super) use self::machine::Camera;
+use self::machine::{Machine, Picture};
 use self::tally::Troubles;
 use self::tiler::Tiler;
 use super::files::LogSetup;
@@ -287,6 +288,11 @@ impl Trial {
             [12, 12, 12, 4, 6].map(|most| self.random.usize(..most));
         let tiler = &mut self.tilers[nth];
         tiler.makes_stills = self.troubles.is_some();
+        if let Some(loan) = tiler.loan.filter(|_| !tiler.is_live) {
+            self.front.state.begin_sending(loan);
+            let (stream, number) = (tiler.stream(), tiler.backlog_number());
+            self.troubles.iter_mut().for_each(|it| it.check_number(loan, stream, number));
+        }
         for _ in 0..sent {
             let Some(loan) = tiler.loan.filter(|_| !tiler.is_sent) else { break };
             let Some(piece) = self.front.read(loan) else { break };
@@ -315,9 +321,6 @@ impl Trial {
         if let Some(loan) = tiler.loan {
             tiler.report();
             let heard = self.random.usize(..=tiler.receipts.len());
-            if let Some(troubles) = self.troubles.as_mut().filter(|_| heard > 0 && !tiler.is_live) {
-                troubles.check_number(loan, tiler.stream(), tiler.backlog_number());
-            }
             for receipt in tiler.receipts.drain(..heard) {
                 let is_final = receipt.is_final();
                 self.front.state.note_receipt(loan, receipt);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use panorelay_proto::unit::TakeId;
 
@@ -114,6 +114,25 @@ fn sound_without_pictures_is_lent_again_if_a_takeover_has_passed_over_it() {
     film(&mut front, 60..200);
     let (_, share) = front.state.lend_backlog(now, usize::MAX).expect("half a second is lost");
     assert!(share.pictures_s.contains(&time_s(25)) && share.pictures_s.contains(&time_s(29)));
+}
+
+#[test]
+fn a_log_is_at_rest_once_its_camera_has_long_been_silent_and_its_pictures_are_saved() {
+    let camera = Camera { group: 10, is_reordered: false, sound_lag: Some(0), picture_bytes: 0 };
+    let (mut front, now) = (Machine::new(LogSetup::default()), Instant::now());
+    front.state.reserve(true);
+    front.state.begin(Container::MpegTs);
+    assert!((0..60).flat_map(|nth| camera.pieces(nth)).all(|it| front.push(now, it)));
+    let (loan, share) = front.state.lend_live(now).unwrap();
+    let mut tiler = Tiler::new(loan, share, true, TakeId(1000));
+    let rests = [0..30, 30..58].map(|frames| {
+        frames.for_each(|it| tiler.encode(it));
+        tiler.keep(usize::MAX);
+        tiler.save(usize::MAX);
+        front.state.note_receipt(loan, tiler.log.state.receipt(false));
+        [10, 75].map(|it| front.state.is_at_rest(now + Duration::from_secs(it)))
+    });
+    assert_eq!(rests, [[false, false], [false, true]]);
 }
 
 #[test]
