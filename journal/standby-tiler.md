@@ -52,6 +52,5 @@ A tiler that was cut off from its relays still spoke to its front, and so was ke
 
 ## Not solved
 
-- A tiler whose decoder hangs still speaks to its front, so no standby takes over. By reading, it closes the connection after about ten seconds, and says why.
-- A call without a standby stays with a tiler that reaches no relay. Its `problem` says so.
+- A tiler whose decoder hangs is left after about ten seconds if its call has no standby, and [after three](bugs/a-call-stayed-with-a-tiler-that-did-nothing.md) if it has.
 - Several standbys on one ingest count on the same spare cores.

@@ -146,6 +146,7 @@ fn publish_streams(
                     )?)
                 }
             };
+            registry.set_between_takes(call, false);
             publisher.run(live)
         });
         match outcome.as_ref().err().and_then(anyhow::Error::downcast_ref) {

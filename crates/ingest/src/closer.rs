@@ -56,6 +56,8 @@ struct Traffic {
     written_at: Option<Instant>,
     /// Whether it has ended without its camera's goodbye.
     is_broken_off: bool,
+    /// When it was last found to have lost anything, and what.
+    loss: Option<(Instant, String)>,
 }
 
 #[derive(Default)]
@@ -118,6 +120,16 @@ impl Closer {
         self.traffic.lock().is_broken_off
     }
 
+    /// Notes that some of what its camera has sent is lost.
+    pub fn note_loss(&self, why: &str) {
+        self.traffic.lock().loss = Some((Instant::now(), why.into()));
+    }
+
+    /// The last such loss, if it is recent.
+    pub fn loss_within(&self, time: Duration) -> Option<String> {
+        self.traffic.lock().loss.clone().filter(|(at, _)| at.elapsed() < time).map(|(_, why)| why)
+    }
+
     /// The room that all which it has brought would take.
     pub fn written_bytes(&self) -> usize {
         self.traffic.lock().bytes
@@ -149,8 +161,11 @@ impl Closer {
     /// By how many milliseconds its last bytes may be older than they seem, since this process had paused.
     pub fn lapsed_ms(&self) -> u64 {
         let progress = self.progress.lock();
-        let lapse = progress.lapse_at(Instant::now()).zip(self.written_at());
-        lapse.map_or(0, |(lapse, at)| at.saturating_duration_since(lapse.start).as_millis() as u64)
+        // A standby that is promoted has not been given up, and its stream is dated from then on.
+        let came_at = progress.moved.map_or(self.began, |it| it.1);
+        let lapse = progress.lapse_at(Instant::now()).filter(|it| it.end > came_at);
+        let since = lapse.map(|it| it.start.max(came_at)).zip(self.written_at());
+        since.map_or(0, |(since, at)| at.saturating_duration_since(since).as_millis() as u64)
     }
 
     /// Notes [when it lost its last tiler](crate::connection::Offer::moved_ms).
@@ -263,5 +278,23 @@ impl Closer {
 impl PartialEq for Closer {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.progress, &other.progress)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standbys_pause_before_its_promotion_does_not_backdate_its_take() {
+        let link = Closer::new(Weak::new());
+        link.note_word(Duration::ZERO);
+        std::thread::sleep(Duration::from_millis(5));
+        link.note_word(Duration::from_secs(3600));
+        link.note_written(1);
+        assert!(link.lapsed_ms() >= 5);
+        link.set_moved_ms(Some(0));
+        link.note_written(1);
+        assert_eq!(link.lapsed_ms(), 0);
     }
 }

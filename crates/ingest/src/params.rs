@@ -20,6 +20,8 @@ panorelay_proto::params! {
         max_fps: f64 = 40.0,
         /// A front gives up a tiler that is silent for this long, if a standby can take over.
         standby_patience: TimeDelta = TimeDelta::ms(150),
+        /// A call without a standby is given one once no relay has answered its tiler for this long.
+        stranded_patience: TimeDelta = TimeDelta::secs(2.0),
         /// Unless its owner decides, a call has a standby once so many viewers look at one tile.
         standby_viewers: u32 = 20,
         /// So it has if its camera's picture is wider than this, since another tiler would take over a second to start.

@@ -69,6 +69,7 @@ impl Feed {
 
     /// Has the next take go on with a stream.
     fn pass_on(&self, stream: Stream) {
+        self.registry.set_between_takes(&self.call, stream.closer != self.stream.closer);
         // If the call has failed, nothing goes on.
         let _ = self.successor.send(Stream { backlogs: self.stream.backlogs.clone(), ..stream });
     }

@@ -4,6 +4,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{Loan, StreamLog};
@@ -25,6 +26,8 @@ pub const PEERS_TRIED: usize = 3;
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// How long a backlog that no tiler has taken waits before it is offered again.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// How often a backlog that keeps growing is lent. Each loan makes a take.
+const UNTILED_LOAN_EVERY: Duration = Duration::from_secs(60);
 /// The most that is lent at once, and so the most that a tiler's failure has encoded twice: 20 s of 8K.
 const MAX_PART_BYTES: usize = 256 << 20;
 /// How often a tiler that has a backlog is asked whether it reaches a relay.
@@ -39,6 +42,8 @@ pub struct Backlogs {
     pub is_unchecked: bool,
     /// Whether no more of it will go to a live tiler.
     pub is_over: watch::Receiver<bool>,
+    /// Whether it has long had none, so that its backlog keeps growing.
+    pub is_untiled: Arc<AtomicBool>,
 }
 
 /// What the loans so far have shown.
@@ -69,7 +74,7 @@ impl Backlogs {
 
     async fn lend_all(&self) {
         let mut lessons = Lessons { part_bytes: MAX_PART_BYTES, failed: Vec::new() };
-        let mut retry_at = Instant::now();
+        let (mut retry_at, mut lent_at) = (Instant::now(), Instant::now());
         loop {
             let is_last = self.has_ended() && !self.log.has_loans();
             let may_lend = !self.is_unchecked || self.registry.upholds(self.admission.text());
@@ -79,16 +84,22 @@ impl Backlogs {
                 if is_last {
                     return;
                 }
-            } else if (may_leave || Instant::now() >= retry_at)
-                && !(may_lend && self.lend_one(&mut lessons, !may_leave).await)
-            {
-                if may_leave {
-                    return;
+            } else if may_leave || (Instant::now() >= retry_at && self.is_due(lent_at)) {
+                lent_at = Instant::now();
+                if !(may_lend && self.lend_one(&mut lessons, !may_leave).await) {
+                    if may_leave {
+                        return;
+                    }
+                    retry_at = Instant::now() + RETRY_AFTER;
                 }
-                retry_at = Instant::now() + RETRY_AFTER;
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Whether the time has come for a loan, given that of the last.
+    fn is_due(&self, lent_at: Instant) -> bool {
+        !self.is_untiled.load(Ordering::Relaxed) || lent_at.elapsed() > UNTILED_LOAN_EVERY
     }
 
     /// Offers a part of the oldest backlog to one peer after another, and then to this ingest if it `tries_own`.

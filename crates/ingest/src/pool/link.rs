@@ -24,6 +24,7 @@ use super::wire::{
     Answer, BEAT, Live, Purpose, Request, TIMEOUT, WORDS, Word, read_line, write_line,
 };
 use crate::closer::{Closer, Verdict};
+use crate::connection::REPLACED;
 use crate::peers::Peer;
 use crate::registry::Registry;
 
@@ -69,6 +70,8 @@ impl Link {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Declined {
     Refused,
+    /// It has a newer connection of the same camera.
+    Replaced,
     Unanswered,
 }
 
@@ -110,7 +113,8 @@ async fn lend(
         read_line::<Answer>(&mut words, &mut Vec::new()).await
     };
     let answer = timeout(TIMEOUT, ask).await.ok().and_then(Result::ok);
-    answer.ok_or(Declined::Unanswered)?.map_err(|_| Declined::Refused)?;
+    let declined = |why| if why == REPLACED { Declined::Replaced } else { Declined::Refused };
+    answer.ok_or(Declined::Unanswered)?.map_err(declined)?;
     let (tiler, loan) = (Closer::new(Weak::new()), Arc::new(loan));
     let (pulse, (urgent, urgent_records)) = (Arc::<Mutex<Pulse>>::default(), mpsc::channel(1));
     let listener = Listener {
@@ -200,8 +204,9 @@ impl Listener {
             is_cut_off,
         } = word;
         let words = self.pulse.lock().words + 1;
+        let decoded_s = receipt.decoded_s;
         *self.pulse.lock() =
-            Pulse { words, silence: Duration::ZERO, wants_standby, is_warm, is_cut_off };
+            Pulse { words, silence: Duration::ZERO, wants_standby, is_warm, is_cut_off, decoded_s };
         match verdict {
             Verdict::Deleted(stream) => self.registry.erase_stream(&self.call, stream),
             Verdict::TooLate(stream) => self.registry.refuse_stream(&self.call, stream),

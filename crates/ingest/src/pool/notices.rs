@@ -53,6 +53,7 @@ impl Notices {
             self.lacking_since.filter(|it| it.elapsed() > STANDBY_WAIT).map(|_| NO_STANDBY.into());
         let all = [
             (Notice::BrokenOff, broken),
+            (Notice::Loss, camera.loss_within(REPEAT_EVERY)),
             (Notice::Spool, spool_problem(log)),
             (Notice::NoStandby, lack),
         ];

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{Loan, Provenance, Sequel, StreamLog};
@@ -24,10 +25,12 @@ use crate::registry::{Protocol, Refusal, Registry};
 
 /// How long a stream whose last keyframe is no longer kept may take to bring the next.
 const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
-/// How long a stream that has lost its tiler waits for another, as for one that is restarting. Its log keeps
-/// what comes meanwhile.
+/// How long a stream that has lost its tiler waits for another, as for one that is restarting. One that is being
+/// spooled waits on.
 const TILER_WAIT: Duration = Duration::from_secs(10);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
+/// About how far before its present a stream that has waited goes live again.
+const JUST_LIVE: Duration = Duration::from_secs(5);
 /// Decoders that fail within this time of each other do so for their stream.
 const SAME_FAULT: Duration = Duration::from_secs(60);
 /// A camera that was heard this recently is sending.
@@ -35,6 +38,8 @@ const JUST_HEARD: Duration = Duration::from_millis(100);
 const NO_KEYFRAME: &str = "its tiler has gone, and the stream has had no keyframe for too long";
 const ENDED_BY_CAMERA: &str = "the stream has ended";
 const UNANSWERED: &str = "no ingest of the pool that has room answers";
+const UNTILED: &str =
+    "no ingest of the pool takes its stream: it is being recorded, and viewers have no picture";
 const UNWITNESSED: &str = "the stream is not live until the catalog or a relay's HTTP port answers, since its SRT \
                            handshake may be a copy";
 /// Why a connection is refused whose handshake has been seen before.
@@ -101,6 +106,7 @@ fn accept(
         may_move,
         hold,
         standby,
+        is_untiled: Arc::default(),
     };
     route.registry.add_route(call, route.closer.clone(), &route.log);
     // Without a choice, a camera that is refused hears of that before it sends anything.
@@ -129,6 +135,8 @@ struct Route {
     /// The draining tiler that has let the stream go, until another has accepted it.
     hold: Option<link::Hold>,
     standby: Standby,
+    /// Whether it has long been without a tiler, and is only recorded.
+    is_untiled: Arc<AtomicBool>,
 }
 
 /// A tiler to try: a peer, or else this ingest.
@@ -165,6 +173,8 @@ struct Search {
     left: Option<Peer>,
     /// Whether any tiler might have had room, and has not answered.
     is_unanswered: bool,
+    /// Whether one has a newer connection of the call's camera.
+    is_replaced: bool,
     /// When a decoder last failed, what its tiler had made of the stream, and why.
     failure: Option<(Instant, Verdict, String)>,
 }
@@ -191,6 +201,7 @@ impl Route {
             log: self.log.clone(),
             is_unchecked: self.offer.is_unchecked,
             is_over,
+            is_untiled: self.is_untiled.clone(),
         };
         let live = async {
             let reason = self.visit_tilers(first, claim).await;
@@ -222,10 +233,17 @@ impl Route {
         loop {
             let mut tiler = match next.take() {
                 Some(tiler) => tiler,
-                None => match self.find_tiler(&mut search).await {
-                    Ok(tiler) => tiler,
-                    Err(reason) => return reason,
-                },
+                None => {
+                    let found = self.find_tiler(&mut search).await;
+                    if self.is_untiled.swap(false, Ordering::Relaxed) {
+                        let problem = found.as_ref().err().filter(|it| *it != ENDED_BY_CAMERA);
+                        self.registry.note_outcome(&self.admission.key.call, problem.cloned());
+                    }
+                    match found {
+                        Ok(tiler) => tiler,
+                        Err(reason) => return reason,
+                    }
+                }
             };
             let parting = match self.follow(&mut tiler).await {
                 Parting::Failed(reason) if search.note_failure(&tiler, &reason) => {
@@ -248,7 +266,7 @@ impl Route {
                     self.offer.misdated_take =
                         self.offer.misdated_take.max(link.tiler.misdated_take());
                     search.choices = self.choices(Fit::Any, Some(peer.clone()));
-                    search.left = Some(peer);
+                    (search.left, search.is_replaced) = (Some(peer), false);
                     search.lost_at = Some(self.log.received());
                 }
                 (Parting::Erased | Parting::Moved, _) => {
@@ -296,6 +314,7 @@ impl Route {
     async fn find_tiler(&mut self, search: &mut Search) -> Result<Tiler, String> {
         self.registry.set_route_busy(&self.closer, true);
         let (began, mut sending_since) = (Instant::now(), None);
+        let lost_ms = self.offer.moved_ms;
         loop {
             // No tiler has the stream that was deleted.
             self.registry.take_erasure(&self.closer);
@@ -338,8 +357,12 @@ impl Route {
             let Some((peer, fit)) = search.choices.pop_front() else {
                 drop(loan);
                 let may_return = search.lost_at.is_some() && self.may_move;
-                if !may_return || began.elapsed() > TILER_WAIT {
+                let is_overdue = began.elapsed() > TILER_WAIT;
+                if !may_return || (is_overdue && (search.is_replaced || !self.is_spooling())) {
                     return Err(self.give_up(search));
+                }
+                if is_overdue {
+                    self.wait_on(began.elapsed(), lost_ms);
                 }
                 sleep(RETRY_EVERY).await;
                 search.choices = self.choices(Fit::Any, None);
@@ -357,9 +380,31 @@ impl Route {
             let purpose = Purpose::Live(Live { key, protocol: self.protocol, offer });
             match link::open(&self.registry, Some(&peer), call, purpose, loan).await {
                 Ok(link) => return Ok(Tiler::Peer(peer, link)),
-                Err(how) => search.is_unanswered |= how == Declined::Unanswered,
+                Err(how) => {
+                    search.is_unanswered |= how == Declined::Unanswered;
+                    search.is_replaced |= how == Declined::Replaced;
+                }
             }
         }
+    }
+
+    /// Whether the spool keeps what the camera may yet send.
+    fn is_spooling(&self) -> bool {
+        self.log.is_recorded()
+            && self.log.problem().is_none()
+            && self.closer.silence() < SILENCE_TIMEOUT
+    }
+
+    /// Notes that the stream has `waited` for a tiler for longer than usual, since it lost its last.
+    fn wait_on(&mut self, waited: Duration, lost_ms: Option<u64>) {
+        let call = &self.admission.key.call;
+        if !self.is_untiled.swap(true, Ordering::Relaxed) {
+            tracing::warn!(%call, "{UNTILED}");
+        }
+        self.registry.note_outcome(call, Some(UNTILED.into()));
+        // Its next take is dated by this, and begins near the camera's present.
+        let sent_ms = waited.saturating_sub(self.closer.silence() + JUST_LIVE).as_millis() as u64;
+        self.offer.moved_ms = lost_ms.map(|it| it + sent_ms);
     }
 
     /// Notes that no tiler takes the stream, and returns why.
@@ -564,6 +609,7 @@ mod tests {
             offer: Fit::Any.into(),
             may_move: true,
             hold: None,
+            is_untiled: Arc::default(),
             standby: Standby::new(registry.clone(), log.clone()),
             registry,
             log,

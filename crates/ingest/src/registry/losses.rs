@@ -75,7 +75,10 @@ impl Registry {
     /// Logs, counts and tells of pictures that are lost.
     pub fn note_dropped(&self, call: &CallName, pictures: u64, why: &str) {
         tracing::warn!(%call, "{why}");
-        self.calls().note_dropped(now(), call, pictures, why);
+        let state = &mut *self.state.lock();
+        state.calls.note_dropped(now(), call, pictures, why);
+        // Its tiler may be another ingest, which its route then tells.
+        state.routes.iter().filter(|it| it.call == *call).for_each(|it| it.closer.note_loss(why));
     }
 
     /// Tells of a camera's connection that has ended without its goodbye. Nothing that arrived is lost, so it

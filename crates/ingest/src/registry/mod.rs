@@ -271,7 +271,14 @@ impl Registry {
         }
     }
 
-    /// That take.
+    /// Notes whether a call has opened a newer connection for a take that has yet to begin.
+    pub fn set_between_takes(&self, call: &CallName, is_between_takes: bool) {
+        if let Some(running) = self.calls().running.get_mut(call) {
+            running.is_between_takes = is_between_takes;
+        }
+    }
+
+    /// The take that a call is publishing.
     pub fn take_of(&self, call: &CallName) -> Option<TakeId> {
         self.calls().running.get(call)?.take
     }

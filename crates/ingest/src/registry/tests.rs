@@ -112,3 +112,28 @@ async fn a_call_is_live_only_while_a_relay_has_it() {
         assert_eq!(registry.status().calls[&call].state, state);
     }
 }
+
+#[tokio::test]
+async fn a_stream_that_has_come_back_is_not_put_out_for_the_take_that_it_left_behind() {
+    let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
+    flap(&registry, &key, 1).await;
+    registry.set_between_takes(&call, true);
+    registry.make_way(&call);
+    assert_eq!(registry.stop_of(&call), None);
+    registry.set_between_takes(&call, false);
+    registry.make_way(&call);
+    assert_eq!(registry.stop_of(&call), Some(Stop::Replaced));
+}
+
+#[tokio::test]
+async fn a_loss_at_a_front_is_kept_for_its_calls_tiler() {
+    let ((registry, _), log) = (testing::registry(), StreamLog::in_memory(Default::default()));
+    let cameras = ["site", "other"].map(|call| {
+        let camera = Closer::new(Weak::new());
+        registry.add_route(call.parse().unwrap(), camera.clone(), &log);
+        camera
+    });
+    registry.note_dropped(&"site".parse().unwrap(), 0, "a packet never came");
+    let losses = cameras.map(|it| it.loss_within(Duration::MAX));
+    assert_eq!(losses, [Some("a packet never came".into()), None]);
+}

@@ -61,11 +61,14 @@ pub fn counts(ingest: &Ingest, field: &str, least: u64) {
     eventually(field, || ingest.status()["calls"]["site"][field].as_u64() >= Some(least));
 }
 
-/// A front, a tiler that reaches no relay and has the most room, and one that is well.
+/// A front that leaves a call without a standby at a tiler which reaches no relay, so that it builds up a backlog.
+const PATIENT_FRONT: &str = "--cores 0 --set ingest.stranded_patience=3600000ms";
+
+/// Such a front, a tiler that reaches no relay and has the most room, and one that is well.
 fn pool_with_a_stranded_tiler(service: &Service, more: [&str; 3]) -> ([Ingest; 3], UdpSocket) {
     let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
     let relays = silent.local_addr().unwrap().to_string();
-    let front = service.ingest_with("front", format!("--cores 0 {}", more[0]).trim());
+    let front = service.ingest_with("front", format!("{PATIENT_FRONT} {}", more[0]).trim());
     let stranded =
         service.ingest_dialling(&relays, "0", "stranded", format!("--cores 8 {}", more[1]).trim());
     let well = service.ingest_with("well", format!("--cores 2 {}", more[2]).trim());
@@ -109,7 +112,7 @@ fn what_a_tiler_with_a_full_spool_gives_up_goes_to_another() {
 #[test]
 fn what_a_tiler_gives_up_in_the_middle_of_its_take_is_recorded_and_exported_in_its_place() {
     let mut service = Service::new();
-    let front = service.ingest_with("front", "--cores 0");
+    let front = service.ingest_with("front", PATIENT_FRONT);
     let full = service.ingest_with("full", "--cores 8 --set camera.memory_bytes=300000");
     let _well = service.ingest_with("well", "--cores 2");
     block_spool(&service, "full");
@@ -223,7 +226,7 @@ fn a_recording_is_neither_whole_nor_exported_while_a_front_has_its_middle() {
     let mut service = Service::new();
     // Only the front has room for a backlog, and it waits at a gate.
     let gate = tempfile::TempDir::new().unwrap();
-    let front = service.ingest_on(&gated_path(gate.path()), "front", "--cores 0");
+    let front = service.ingest_on(&gated_path(gate.path()), "front", PATIENT_FRONT);
     let [first, second] = [("first", "--cores 8"), ("second", "--cores 2")]
         .map(|(name, cores)| service.ingest_with(name, cores));
     block_spool(&service, "second");

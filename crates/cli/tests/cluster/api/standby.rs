@@ -109,6 +109,15 @@ fn a_call_that_asks_for_a_standby_is_tiled_away_from_its_camera_and_says_when_it
 
 #[test]
 fn a_standby_takes_over_from_a_tiler_that_reaches_its_front_and_no_relay() {
+    leaves_a_tiler_that_reaches_no_relay(true);
+}
+
+#[test]
+fn a_call_without_a_standby_leaves_such_a_tiler_too() {
+    leaves_a_tiler_that_reaches_no_relay(false);
+}
+
+fn leaves_a_tiler_that_reaches_no_relay(has_standby: bool) {
     let service = Service::new();
     let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let silent = silent.local_addr().unwrap().to_string();
@@ -116,7 +125,7 @@ fn a_standby_takes_over_from_a_tiler_that_reaches_its_front_and_no_relay() {
     let [front, standby] = [("front", "--cores 0"), ("standby", "--cores 2")]
         .map(|(name, cores)| service.ingest_with(name, cores));
     eventually("it knows its peers", || front.status()["peers_free_cores"] == 10.0);
-    let asked = json!({ "name": "site", "record": true, "standby": true });
+    let asked = json!({ "name": "site", "record": true, "standby": has_standby });
     let call = service.ask(0, "POST calls", asked);
     let _pushing = camera(PATTERN, &front.url("rtmp", text(&call["stream_key"])));
     standby.saves_more("site");

@@ -81,3 +81,22 @@ fn a_silent_camera_does_not_hold_up_its_fronts_drain() {
     assert!(front.process.succeeds());
     has_numbered(&service, 30);
 }
+
+#[test]
+fn a_recorded_camera_stays_connected_for_as_long_as_it_has_no_tiler() {
+    let service = Service::new();
+    let [front, first] = service.pool([0, 8]);
+    let (clip, url) = (numbered(210, false), front.url("rtmp", &service.recorded_key("site")));
+    let mut camera = sending(&url, &part(&clip, 0..30).concat());
+    counts(&first, "saved", 20);
+    drop(first);
+    film(&mut camera, &clip, 30..170);
+    front.finds_problem("site", "it is being recorded");
+    let next = service.ingest_with("next", "--cores 8");
+    film(&mut camera, &clip, 170..210);
+    counts(&next, "saved", 1);
+    assert!(camera.is_running());
+    drop(camera.0.stdin.take());
+    await_saving(&service, &["ingest0"]);
+    has_numbered(&service, 210);
+}

@@ -52,13 +52,13 @@ impl Standby {
         (!link.tiler.is_closed()).then(|| *link.pulse.lock())
     }
 
-    /// Finds, replaces or lets go of the standby of a `live` tiler, and gives that up if it is silent or stranded.
+    /// Finds, replaces or lets go of the standby of a `live` tiler, and gives that up if it is silent, stuck or stranded.
     pub fn tend(&mut self, admission: &mut Admission, tiler: &Peer, live: &Link) {
         let (now, pulse) = (Instant::now(), *live.pulse.lock());
         if self.suspect.take_if(|(pulse, words)| pulse.lock().words > *words).is_some() {
             self.rules.note_false_alarm(now);
         }
-        if !pulse.wants_standby {
+        if !self.rules.needs_standby(now, pulse, clock::duration(params().stranded_patience)) {
             return self.dismiss();
         }
         let is_overdue = self.pulse().is_some_and(|it| self.rules.is_overdue(now, pulse, it));
@@ -68,6 +68,10 @@ impl Standby {
         }
         if self.is_stranded(now, pulse) && !live.tiler.is_closed() {
             tracing::warn!(call = %admission.key.call, tiler = %tiler.address, "it reaches no relay, and its standby does");
+            return live.hang_up();
+        }
+        if self.rules.is_stuck(now, pulse, self.pulse()) && !live.tiler.is_closed() {
+            tracing::warn!(call = %admission.key.call, tiler = %tiler.address, "it gives no frames, and its standby does");
             return live.hang_up();
         }
         self.seat = match std::mem::replace(&mut self.seat, Seat::Empty) {

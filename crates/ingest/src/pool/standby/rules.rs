@@ -17,6 +17,9 @@ const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// How long that tiler then has to reach one too, since all relays may just have come back.
 const GRACE: Duration = Duration::from_secs(1);
 
+/// How long a tiler may give no frame, while its standby decodes as much of the stream.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+
 /// What a front has lately heard on a link.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pulse {
@@ -29,6 +32,8 @@ pub struct Pulse {
     pub is_warm: bool,
     /// Whether no relay answers its call.
     pub is_cut_off: bool,
+    /// The time in the stream up to which it has decoded.
+    pub decoded_s: Option<f64>,
 }
 
 /// The rules for one stream.
@@ -43,13 +48,46 @@ pub struct Rules {
     reached_at: Option<Instant>,
     /// When a tiler was last given up for that, and the grace from then on.
     stranded: Option<(Instant, Duration)>,
+    /// Since when no relay has answered the tiler.
+    cut_off_at: Option<Instant>,
+    /// Since when the tiler has stood behind its standby, and at which time of the stream.
+    stuck: Option<(Instant, f64)>,
 }
 
 impl Rules {
     /// A tiler is given up after so long a silence, unless there have been false alarms.
     pub fn new(least_patience: Duration) -> Self {
         let (wary, passed_over, asked_at, probed_at, reached_at, stranded) = Default::default();
-        Self { least_patience, wary, passed_over, asked_at, probed_at, reached_at, stranded }
+        Self {
+            least_patience,
+            wary,
+            passed_over,
+            asked_at,
+            probed_at,
+            reached_at,
+            stranded,
+            cut_off_at: None,
+            stuck: None,
+        }
+    }
+
+    /// Whether the `live` tiler is to have a standby. One that reaches no relay has, once `patience` is up.
+    pub fn needs_standby(&mut self, now: Instant, live: Pulse, patience: Duration) -> bool {
+        self.cut_off_at = live.is_cut_off.then(|| self.cut_off_at.unwrap_or(now));
+        live.wants_standby || self.cut_off_at.is_some_and(|at| now - at >= patience)
+    }
+
+    /// Whether the `live` tiler talks and gives no frames, while its standby decodes the stream.
+    pub fn is_stuck(&mut self, now: Instant, live: Pulse, standby: Option<Pulse>) -> bool {
+        let ahead_s =
+            standby.filter(|it| it.is_warm && !live.is_cut_off).and_then(|it| it.decoded_s);
+        let Some((own_s, ahead_s)) = live.decoded_s.zip(ahead_s).filter(|it| it.0 < it.1) else {
+            self.stuck = None;
+            return false;
+        };
+        let since = self.stuck.filter(|it| it.1 == own_s).map_or(now, |it| it.0);
+        self.stuck = Some((since, own_s));
+        now - since >= STUCK_AFTER && ahead_s - own_s >= STUCK_AFTER.as_secs_f64()
     }
 
     /// The peer to ask now: the roomiest but the `live` tiler that has not lately declined or failed.
@@ -130,6 +168,7 @@ mod tests {
         wants_standby: true,
         is_warm: true,
         is_cut_off: false,
+        decoded_s: None,
     };
 
     /// Lets a tiler be silent for so long. Returns after how long it is given up, if it is.
@@ -213,5 +252,21 @@ mod tests {
             });
             assert!(found, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_tiler_is_stuck_only_if_it_gives_no_frame_while_its_standby_does() {
+        let stuck_at = |live_s: fn(f64) -> f64, standby_s: fn(f64) -> f64| {
+            let (start, mut rules) = (Instant::now(), Rules::new(PATIENCE));
+            (0..60).find(|&second| {
+                let pulse =
+                    |of: fn(f64) -> f64| Pulse { decoded_s: Some(of(second as f64)), ..WARM };
+                let now = start + Duration::from_secs(second);
+                rules.is_stuck(now, pulse(live_s), Some(pulse(standby_s)))
+            })
+        };
+        assert_eq!(stuck_at(|it| it.min(10.0), |it| it), Some(14));
+        assert_eq!(stuck_at(|it| it / 2.0, |it| it), None, "it is only slow");
+        assert_eq!(stuck_at(|it| it.min(10.0), |it| it.min(11.0)), None, "its camera is silent");
     }
 }

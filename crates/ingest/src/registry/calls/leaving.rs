@@ -9,9 +9,11 @@ use crate::status::{CallState, Notice};
 
 impl<T> Calls<T> {
     /// Has a call that a later take elsewhere has replaced let go of its camera, and record all that has arrived.
-    /// Says whether that puts out a camera which was sending to this ingest.
+    /// Says whether that puts out a camera which was sending to this ingest. A newer connection is not judged by
+    /// the take of an older one: it may be the same stream, back from the tiler that made the later take.
     pub fn make_way(&mut self, call: &CallName) -> bool {
-        let Some(running) = self.running.get_mut(call).filter(|it| it.stop.is_none()) else {
+        let running = self.running.get_mut(call);
+        let Some(running) = running.filter(|it| it.stop.is_none() && !it.is_between_takes) else {
             return false;
         };
         running.stop = Some(Stop::Replaced);

@@ -87,6 +87,8 @@ pub struct Running<T> {
     pub stop: Option<Stop>,
     /// The take that its waiting connections would go on from.
     pub take: Option<TakeId>,
+    /// Whether a newer connection has been opened for its next take, which has yet to begin.
+    pub is_between_takes: bool,
     pub troubles: Troubles,
 }
 
@@ -175,8 +177,15 @@ impl<T> Calls<T> {
                 self.status.calls.insert(call.clone(), status);
                 self.ended.remove(&call);
                 let (pending, troubles) = ([connection].into(), Troubles::default());
-                let running =
-                    Running { pending, closer, since_ms, stop: None, take: None, troubles };
+                let running = Running {
+                    pending,
+                    closer,
+                    since_ms,
+                    stop: None,
+                    take: None,
+                    is_between_takes: false,
+                    troubles,
+                };
                 self.running.insert(call, running);
                 Ok(Joined::New)
             }
