@@ -103,7 +103,7 @@ mod tests {
             ..Manifest::new("hall".parse().unwrap(), panorelay_proto::sample::take())
         };
         let mut present = FrameSet::default();
-        runs.into_iter().flatten().for_each(|frame| _ = present.insert(frame));
+        runs.into_iter().flatten().for_each(|frame| present.insert(frame));
         let all = stretches(&[(&take, &present), (&take, &(0..12).into())]);
         all.iter().map(|it| (it.nth, it.frames.start)).collect()
     }
