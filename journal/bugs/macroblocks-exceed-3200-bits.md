@@ -8,6 +8,6 @@
 
 **Fix.** It counts those of each, and codes the frame again more coarsely if any has too many. A floor under the quantiser would have had to suit the worst noise, and so have cost every still tile its finest steps.
 
-**Cost.** A subtraction for each macroblock, and a second coding of such a frame.
+**Cost.** A subtraction for each macroblock, and further codings of such a frame.
 
 **Test.** `no_macroblock_has_more_than_3200_bits`.

@@ -30,9 +30,9 @@ class Encoder {
     const bool is_reference = headers_.IsReference(position);
     Frame& frame = workspace.frame;
     frame.Resize(columns_, rows_);
-    // Only noise at a fine quantiser breaks the standard's limits. A step takes 64 bits or more from each macroblock.
+    // Only fine noise breaks the standard's limits. A step saves it 64 bits a macroblock, and far more at first.
     for (double excess; (excess = CodeUnit(source, position, qp, workspace)) > 0 && qp < 51;) {
-      qp = std::max(qp, 1.0f) + 1 + excess / 80;
+      qp = std::max(qp, 1.0f) + 1 + std::min(excess / 160, 4.0);
     }
 
     if (is_reference || mse) {
