@@ -6,6 +6,6 @@
 
 **Cause.** An export reads all frames that relays have. But it divided takes only at the holes among their confirmed frames, and never at a missing start.
 
-**Fix.** The order goes by the frames that are read, and a take comes after any of its stream that begins before its first frame.
+**Fix.** The order goes by the frames that are read, and a take comes after any of its stream that begins before its first frame. That alone failed once in 133 calls: a frame behind the hole could not be decoded, and displaced the backlog's. So unconfirmed frames behind a hole are left out if other takes have saved all their pictures.
 
-**Test.** `frames_that_were_never_confirmed_come_after_the_backlog_that_has_those_before_them`.
+**Test.** `frames_that_were_never_confirmed_come_after_the_backlog_that_has_those_before_them` and `those_behind_a_hole_are_left_out_if_the_backlog_has_them_all`.

@@ -29,8 +29,10 @@ pub enum Step<'a> {
 /// more than were ever confirmed. It is divided at each hole that a later one begins before the end of, and put behind
 /// one that has the start which it lacks.
 pub fn stretches(takes: &[(&Manifest, &FrameSet)]) -> Vec<Stretch> {
-    let whole = |nth| Stretch { nth, frames: 0..Frame::MAX };
-    let (mut all, mut at) = (Vec::from_iter((0..takes.len()).map(whole)), 0);
+    let ends = Vec::from_iter(takes.iter().map(|it| needed_end(it.0, it.1, takes)));
+    let needed = ends.iter().enumerate().filter(|it| *it.1 > 0);
+    let (mut all, mut at) =
+        (Vec::from_iter(needed.map(|(nth, &end)| Stretch { nth, frames: 0..end })), 0);
     while let Some(Stretch { nth, frames }) = all.get(at).cloned() {
         let (take, present) = takes[nth];
         let start_s = |it: &Stretch| {
@@ -50,15 +52,39 @@ pub fn stretches(takes: &[(&Manifest, &FrameSet)]) -> Vec<Stretch> {
             all[at..=last_before].rotate_left(1);
             continue;
         }
-        let runs = Vec::from_iter(present.since(frames.start).runs());
+        let runs =
+            Vec::from_iter(present.since(frames.start).runs().filter(|it| it.start < frames.end));
         let division = runs.windows(2).find_map(|it| Some((it[0].end, last_before(it[1].start)?)));
         if let Some((end, last_before)) = division {
             all[at].frames.end = end;
-            all.insert(last_before + 1, Stretch { nth, frames: end..Frame::MAX });
+            all.insert(last_before + 1, Stretch { nth, frames: end..frames.end });
         }
         at += 1;
     }
     all
+}
+
+/// Where the frames of a take end that are worth reading. Unconfirmed ones that follow a hole may be predicted from
+/// frames that never came, so they must not displace the same pictures in other `takes`.
+fn needed_end(take: &Manifest, present: &FrameSet, takes: &[(&Manifest, &FrameSet)]) -> Frame {
+    let is_timed = |it: &Manifest| it.stream_ms.is_some() && it.stream.is_some();
+    let others = takes.iter().map(|it| it.0);
+    let others = others.filter(|it| is_timed(it) && is_timed(take) && it.stream == take.stream);
+    let is_saved_elsewhere = |frame| {
+        let time_s = take.stream_time_s(frame) + 0.5 / take.take.fps;
+        let has = |other: &Manifest, run: Range<Frame>| {
+            (other.stream_time_s(run.start)..other.stream_time_s(run.end)).contains(&time_s)
+        };
+        others.clone().any(|other| other.saved.runs().any(|run| has(other, run)))
+    };
+    let (mut runs, mut end) = (Vec::from_iter(present.runs()), Frame::MAX);
+    while runs
+        .pop_if(|it| it.start > take.saved.end() && it.clone().all(is_saved_elsewhere))
+        .is_some()
+    {
+        end = runs.last().map_or(0, |it| it.end);
+    }
+    end
 }
 
 /// Reads those stretches. It goes through the file once more for each that lies before the last.
@@ -95,7 +121,7 @@ mod tests {
 
     use super::*;
 
-    /// The order of a lost tiler's take, of which relays have these unconfirmed frames, and of its backlog.
+    /// The order of a lost tiler's take, of which relays have these unconfirmed frames, and of a backlog of twelve.
     fn order(runs: [Range<Frame>; 2]) -> Vec<(usize, Frame)> {
         let take = Manifest {
             stream: Some(StreamId::new(&[1])),
@@ -104,7 +130,8 @@ mod tests {
         };
         let mut present = FrameSet::default();
         runs.into_iter().flatten().for_each(|frame| present.insert(frame));
-        let all = stretches(&[(&take, &present), (&take, &(0..12).into())]);
+        let backlog = Manifest { saved: (0..12).into(), ..take.clone() };
+        let all = stretches(&[(&take, &present), (&backlog, &backlog.saved)]);
         all.iter().map(|it| (it.nth, it.frames.start)).collect()
     }
 
@@ -113,5 +140,11 @@ mod tests {
         assert_eq!(order([0..1, 3..14]), [(0, 0), (1, 0), (0, 1)]);
         assert_eq!(order([2..3, 3..14]), [(1, 0), (0, 0)]);
         assert_eq!(order([0..3, 3..14]), [(0, 0), (1, 0)]);
+    }
+
+    #[test]
+    fn those_behind_a_hole_are_left_out_if_the_backlog_has_them_all() {
+        assert_eq!(order([0..1, 3..12]), [(0, 0), (1, 0)]);
+        assert_eq!(order([2..3, 5..12]), [(1, 0)]);
     }
 }
