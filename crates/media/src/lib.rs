@@ -37,9 +37,9 @@ pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
-    Account, Backlog, Balance, Claim, Container, Fisheye, Input, InputTakes, Loan, LogFolder,
-    LogMarker, LogSetup, LogWatch, NewLog, Opening, Optics, Original, Probe, Push, Receipt, Sequel,
-    Share, StreamLog, Unconfirmed, UnsavedVoice, mpegts_loss_mark,
+    Account, Backlog, Balance, Claim, Container, Fisheye, Input, InputTakes, JumpAhead, Loan,
+    LogFolder, LogMarker, LogSetup, LogWatch, NewLog, Opening, Optics, Original, Probe, Push,
+    Receipt, Sequel, Share, StreamLog, Unconfirmed, UnsavedVoice, mpegts_loss_mark,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::{Lineage, Provenance};

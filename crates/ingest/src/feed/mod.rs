@@ -10,7 +10,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use panorelay_media::sound::Sample;
-use panorelay_media::{Advance, Error, Format, Input, Origin, Picture, Source, StreamLog};
+use panorelay_media::{
+    Advance, Error, Format, Input, JumpAhead, Origin, Picture, Source, StreamLog,
+};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
@@ -39,6 +41,8 @@ pub struct Feed {
     registry: Arc<Registry>,
     call: CallName,
     stream: Stream,
+    /// The decoder that is being opened at its camera's present, with the camera's frame rate.
+    jump: JumpAhead<f64>,
     is_connected: bool,
     is_overtaken: bool,
     status: FeedStatus,
@@ -58,6 +62,7 @@ impl Feed {
             registry,
             call,
             stream,
+            jump: JumpAhead::default(),
             is_connected: true,
             is_overtaken: false,
             status: FeedStatus::default(),
@@ -102,22 +107,35 @@ impl Feed {
 
     /// The stream that viewers should jump to, if this one is far behind: a newer connection's, or its own present.
     fn overtaker(&mut self) -> Option<Stream> {
+        if self.jump.is_under_way() {
+            return self.stream.overtaker(&mut self.jump, &self.registry, &self.call);
+        }
         if !self.stream.input.is_far_behind()
             || Arc::strong_count(&self.stream.backlogs) > MAX_BACKLOGS
         {
             return None;
         }
         let newer = self.open_next(Duration::ZERO);
-        if newer.as_ref().is_some_and(Option::is_none) {
+        match newer {
+            Some(Some(_)) => {}
+            Some(None) => self.registry.restore(&self.call, self.stream.grant),
+            None => self.stream.start_jump(&mut self.jump, &self.registry, &self.call),
+        }
+        newer.flatten()
+    }
+
+    /// Notes that nothing more of its connection is played.
+    fn disconnect(&mut self) {
+        self.is_connected = false;
+        if self.jump.abandon() {
             self.registry.restore(&self.call, self.stream.grant);
         }
-        newer.unwrap_or_else(|| self.stream.overtaker(&self.registry, &self.call))
     }
 
     /// Lets go of the connection, with whatever of it has not been played.
     fn give_up(&mut self, cause: &'static str, why: &str) {
         self.registry.give_up(&self.call, &self.stream.closer, cause, why);
-        self.is_connected = false;
+        self.disconnect();
     }
 
     /// The same, since its decoder has failed. A front then tries another tiler.
@@ -185,7 +203,7 @@ impl Feed {
             }
             Ok(Advance::Stalled | Advance::Overtaken) => {}
             Ok(Advance::Ended) => {
-                self.is_connected = false;
+                self.disconnect();
                 if let sequel @ Some(_) = self.stream.sequel(&self.registry, &self.call) {
                     return Some(if self.switch(sequel) {
                         Advance::Stalled

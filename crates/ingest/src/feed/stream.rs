@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Error, Input, Push, Size, Source};
+use panorelay_media::{Error, Input, JumpAhead, Push, Size, Source};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::StreamId;
 use panorelay_publisher::new_stream_id;
@@ -133,19 +133,38 @@ impl Stream {
         (registry.stop_of(call) != Some(Stop::End)).then(|| self.sequel(registry, call))?
     }
 
-    /// Goes on from the camera's present, if viewers should jump there. This one keeps what comes before.
-    pub fn overtaker(&mut self, registry: &Arc<Registry>, call: &CallName) -> Option<Self> {
-        let edge = self.input.live_edge()?;
+    /// Begins to open its stream at the camera's present, if viewers should jump there.
+    pub fn start_jump(
+        &mut self,
+        jump: &mut JumpAhead<f64>,
+        registry: &Arc<Registry>,
+        call: &CallName,
+    ) {
+        let Some(edge) = self.input.live_edge() else { return };
         tracing::info!(%call, "{:.0} s behind its camera: viewers jump ahead", self.input.behind_s());
-        let opening = self.opening(registry, call);
-        let opened = opening.decode(Push::resume(edge), Some(self.grant.fps));
-        if let Err((_, why)) = &opened {
-            // This stream still has all of it, and goes on.
-            tracing::warn!(%call, why, "cannot jump ahead");
-            registry.restore(call, self.grant);
+        let (registry, call, grant) = (registry.clone(), call.clone(), self.grant);
+        let (closer, admission) = (self.closer.clone(), self.admission.clone());
+        jump.start(edge, move |edge| {
+            let opening = Opening::of_sequel(&registry, &call, closer, admission);
+            let opened = opening.decode(Push::resume(edge), Some(grant.fps));
+            opened.inspect_err(|(_, why)| tracing::warn!(%call, why, "cannot jump ahead")).ok()
+        });
+    }
+
+    /// Goes on from there, once that is open. This one keeps what comes before.
+    pub fn overtaker(
+        &mut self,
+        jump: &mut JumpAhead<f64>,
+        registry: &Arc<Registry>,
+        call: &CallName,
+    ) -> Option<Self> {
+        let Some(opened) = jump.take(&self.input) else {
+            if !jump.is_under_way() {
+                registry.restore(call, self.grant);
+            }
             return None;
-        }
-        let mut live = opening.finish(opened)?;
+        };
+        let mut live = self.opening(registry, call).finish(Ok(opened))?;
         live.input.overtake(&mut self.input);
         Some(live)
     }
@@ -204,8 +223,7 @@ impl Stream {
     }
 
     fn opening<'a>(&self, registry: &'a Arc<Registry>, call: &'a CallName) -> Opening<'a> {
-        let (closer, admission) = (self.closer.clone(), self.admission.clone());
-        Opening { registry, call, closer, admission, fit: Fit::Any, is_sequel: true }
+        Opening::of_sequel(registry, call, self.closer.clone(), self.admission.clone())
     }
 }
 
@@ -219,7 +237,17 @@ struct Opening<'a> {
     is_sequel: bool,
 }
 
-impl Opening<'_> {
+impl<'a> Opening<'a> {
+    /// That of another decoder for a connection which has had one.
+    fn of_sequel(
+        registry: &'a Arc<Registry>,
+        call: &'a CallName,
+        closer: Closer,
+        admission: Admission,
+    ) -> Self {
+        Self { registry, call, closer, admission, fit: Fit::Any, is_sequel: true }
+    }
+
     fn reserve(&self, size: Size, camera_fps: f64, is_converted: bool) -> Result<Grant, Failure> {
         let grant =
             self.registry.reserve(self.call, size, camera_fps, is_converted, self.fit == Fit::Any);

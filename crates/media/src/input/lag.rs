@@ -38,7 +38,7 @@ pub struct LagWatch {
     since: Option<(Instant, Progress)>,
     /// When the input was last far behind.
     noted: Option<Instant>,
-    /// How long the input took to open. A jump opens another, while the picture stands still.
+    /// How long the input took to open. A jump opens another.
     opening: Duration,
 }
 
@@ -48,7 +48,7 @@ impl LagWatch {
     }
 
     /// Notes the progress at a frame that is far behind. True if the backlog has all arrived, and playing will not soon be through it.
-    /// It must also be longer than a jump would stand still for, and then be behind by.
+    /// It must also be longer than a jump would take, and then be behind by.
     pub fn should_jump(&mut self, now: Instant, progress: Progress) -> bool {
         let (then, earlier) = *self.since.get_or_insert((now, progress));
         let interval = Duration::from_secs_f64(1.0 / progress.fps);

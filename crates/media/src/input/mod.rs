@@ -11,6 +11,7 @@ mod clock;
 mod decode;
 mod demux;
 mod jitter_buffer;
+mod jump_ahead;
 mod lag;
 mod ledger;
 mod local;
@@ -32,6 +33,7 @@ pub use self::account::Account;
 pub use self::decode::{Fisheye, Optics, Probe};
 pub use self::demux::{Container, Original, mpegts_loss_mark};
 pub(crate) use self::jitter_buffer::HURRY;
+pub use self::jump_ahead::JumpAhead;
 pub use self::open::{NewLog, Push};
 pub use self::push::Balance;
 pub use self::stream_log::{

@@ -36,6 +36,8 @@ pub struct Input {
     due: Option<Instant>,
     /// Pictures before this time are those of an input that this one has overtaken.
     from_s: Option<f64>,
+    /// Where it is to overtake one, once it has skipped the time that it took to open.
+    handover: Option<Handover>,
     lag: LagWatch,
     is_hurried: bool,
     cut: Cut,
@@ -90,6 +92,7 @@ impl Input {
             original: None,
             due: None,
             from_s: None,
+            handover: None,
             lag: LagWatch::new(playback.began.elapsed()),
             is_hurried: false,
             cut: Cut::Rectangles(Layout::DEFAULT),
@@ -218,7 +221,7 @@ impl Input {
     }
 
     /// To be asked between frames: its stream from the camera's present on, if viewers should jump there.
-    /// The input that is made of that must then [overtake](Self::overtake) this one.
+    /// That is for a [`JumpAhead`](crate::JumpAhead).
     pub fn live_edge(&mut self) -> Option<Sequel> {
         let progress = self.progress().filter(|_| self.is_far_behind())?;
         self.lag.should_jump(Instant::now(), progress).then_some(())?;
@@ -226,9 +229,8 @@ impl Input {
         Some(Sequel { remainder, account: self.account.clone(), supply: self.supply })
     }
 
-    /// Skips the time that it took to open, and has `earlier` end where this now begins. Between them they
-    /// have each picture and each sample once.
-    pub fn overtake(&mut self, earlier: &mut Self) {
+    /// Skips the time that it took to open.
+    pub(super) fn skip_opening(&mut self) {
         let Some(playback) = &mut self.playback else { return };
         let first_s = self.frame.origin.time_s;
         let opening_s = playback.live_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
@@ -253,6 +255,21 @@ impl Input {
         let skipped = Duration::from_secs_f64((handover.sound_s - first_s).clamp(0.0, opening_s));
         playback.live_at = playback.live_at.map(|at| at + skipped);
         self.lag = LagWatch::new(playback.began.elapsed());
+        self.handover = Some(handover);
+    }
+
+    /// Whether `earlier` is still so far behind that its decoder has made no frame of this one's.
+    pub(super) fn can_overtake(&self, earlier: &Self) -> bool {
+        let left = earlier.progress().zip(self.handover);
+        earlier.is_far_behind()
+            && left.is_some_and(|(it, end)| {
+                Progress { arrived_s: end.picture_s, ..it }.is_far_behind()
+            })
+    }
+
+    /// Has `earlier` end where this begins. Between them they have each picture and each sample once.
+    pub fn overtake(&mut self, earlier: &mut Self) {
+        let Some(handover) = self.handover.take() else { return };
         self.from_s = Some(handover.picture_s - 0.5 / self.fps);
         self.account.books.divide(undecoded(handover.picture_s));
         earlier.pump().inspect(|pump| pump.hand_over(handover));

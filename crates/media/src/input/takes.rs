@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::units::Rate;
 
+use super::jump_ahead::JumpAhead;
 use super::open::Push;
 use super::stream_log::StreamLog;
 use super::take::{Input, Sequel};
@@ -16,6 +17,7 @@ use crate::{Advance, Error, Fisheye, Format, Losses, Optics, Origin, Picture, So
 /// A source that goes on through its stream's decoders, for as long as one take can hold them.
 pub struct InputTakes {
     input: Input,
+    jump: JumpAhead<()>,
     /// What the input was opened with.
     fps: Option<f64>,
     optics: Optics,
@@ -42,6 +44,7 @@ impl InputTakes {
         (
             Self {
                 input,
+                jump: JumpAhead::default(),
                 fps,
                 optics,
                 timeout,
@@ -61,13 +64,17 @@ impl InputTakes {
         Self { successor: None, starts_overtaken: true, ..live }
     }
 
-    fn decode(&self, sequel: Sequel) -> Result<Input, Error> {
-        let mut push = Push::resume(sequel)?;
-        push.set_optics(self.optics);
-        push.set_timeout(self.timeout);
-        let kept_fps = Some(self.input.fps()).filter(|&fps| push.fits(fps));
-        let fps = self.fps.or(kept_fps).unwrap_or(push.found().fps);
-        push.decode(fps)
+    /// What starts another decoder of its stream.
+    fn decoder(&self) -> impl FnOnce(Sequel) -> Result<Input, Error> + use<> {
+        let (&Self { fps, optics, timeout, .. }, own_fps) = (self, self.input.fps());
+        move |sequel| {
+            let mut push = Push::resume(sequel)?;
+            push.set_optics(optics);
+            push.set_timeout(timeout);
+            let kept_fps = Some(own_fps).filter(|&fps| push.fits(fps));
+            let fps = fps.or(kept_fps).unwrap_or(push.found().fps);
+            push.decode(fps)
+        }
     }
 }
 
@@ -117,13 +124,15 @@ impl Source for InputTakes {
             return Ok(Advance::Overtaken);
         } else if self.successor.is_none() {
             self.input.hurry(Input::BACKLOG_FPS);
-        } else if let Some(edge) = self.input.live_edge()
-            // If that fails, this input still has all of the stream.
-            && let Ok(mut live) = self.decode(edge)
-        {
+        } else if let Some((mut live, ())) = self.jump.take(&self.input) {
             live.overtake(&mut self.input);
             self.successor.take().inspect(|successor| drop(successor.send(live)));
             return Ok(Advance::Overtaken);
+        } else if !self.jump.is_under_way()
+            && let Some(edge) = self.input.live_edge()
+        {
+            let decode = self.decoder();
+            self.jump.start(edge, |edge| Some((decode(edge).ok()?, ())));
         }
         let advance = self.input.advance();
         self.losses += self.input.take_losses();
@@ -131,8 +140,9 @@ impl Source for InputTakes {
         if advance != Advance::Ended {
             return Ok(advance);
         }
+        self.jump.abandon();
         let rest = self.input.rest().map(Ok);
-        let next = rest.or_else(|| self.input.sequel().map(|sequel| self.decode(sequel)));
+        let next = rest.or_else(|| self.input.sequel().map(self.decoder()));
         match (next.transpose()?, &self.successor) {
             (Some(next), Some(successor)) if !next.can_follow(&self.input) => {
                 drop(successor.send(next))

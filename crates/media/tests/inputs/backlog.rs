@@ -3,10 +3,11 @@
 use std::io::Write;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Event, Input, InputTakes, Step};
+use panorelay_media::{Advance, Event, Input, InputTakes, JumpAhead, Push, Source, Step};
 use panorelay_proto::units::Time;
 
 use crate::TIMEOUT;
@@ -99,6 +100,41 @@ fn jumps_and_is_whole(encoding: &str, padding: usize) {
 #[test]
 fn viewers_jump_over_a_backlog_and_the_recording_has_it() {
     jumps_and_is_whole("-g 10", 0);
+}
+
+#[test]
+fn frames_go_on_while_the_decoder_of_a_jump_opens() {
+    let (listener, clip) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), repeated(&tags(FPS, "-g 10"), LAPS));
+    let name = format!("tcp://{}", listener.local_addr().unwrap());
+    let (sent_ms, end_ms) = (AtomicU32::new(0), AtomicU32::new(u32::MAX));
+    thread::scope(|scope| {
+        let sender = scope.spawn(|| send(&listener, &clip, 0, &sent_ms, &end_ms));
+        let (mut input, mut jump) =
+            (Input::open(&name, &[], None, TIMEOUT).unwrap(), JumpAhead::default());
+        let play = |input: &mut Input| assert_ne!(input.advance().unwrap(), Advance::Ended);
+        let edge = std::iter::repeat_with(|| {
+            play(&mut input);
+            input.live_edge()
+        });
+        let (edge, (gate, closed)) = (edge.flatten().next().unwrap(), mpsc::channel::<()>());
+        jump.start(edge, move |edge| {
+            closed.recv().ok()?;
+            Some((Push::resume(edge).ok()?.decode(FPS.into()).ok()?, ()))
+        });
+        let before_s = input.stream_time_s();
+        while input.stream_time_s() == before_s {
+            assert!(jump.take(&input).is_none() && jump.is_under_way());
+            play(&mut input);
+        }
+        gate.send(()).unwrap();
+        while jump.take(&input).is_none() {
+            assert!(jump.is_under_way(), "it does not overtake");
+            thread::sleep(Duration::from_millis(10));
+        }
+        end_ms.store(0, Ordering::Relaxed);
+        sender.join().unwrap();
+    });
 }
 
 #[test]
