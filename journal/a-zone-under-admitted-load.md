@@ -3,7 +3,7 @@
 ## The problem
 
 A zone's failure [froze viewers in every valid run](recovery.md#with-cores-of-their-own) of `busy-zone`, under load that the cluster had admitted. An independent test (edge-4) showed the same on one machine,
-with six relays in three zones that each had 0.4 of a core by a quota. We offered those relays 100 light recorded calls of four viewers. They took about 80, were 98% busy before any fault, and viewers froze 1,656 times.
+with six relays in three zones that each had 0.4 of a core by a quota. We offered those relays 100 light recorded calls of four viewers. They took about 80 of them, were 98% busy before any fault, and viewers froze 1,656 times.
 
 There were four causes.
 
@@ -52,6 +52,42 @@ All runs here are of dev builds, which are optimised.
 
 ## Results
 
+### On nine machines
+
+`busy-zone` offers 180 calls and 720 viewers, and zone 1 has etcd's leader. Each row is one valid run. *Busy* is the median machine's, with its tunnel and what its host took.
+
+| Code | Calls before the fault; at the end | Viewers admitted | Busy before, % | Freezes | Longest gap, ms |
+|---|---|---|---|---|---|
+| [Release 0.5](recovery.md#with-cores-of-their-own), two runs | 180 | 720 | 70 and 84 | 37 and 125 | 1,100 and 2,200 |
+| The account, without the rules for a return | 98; 180 | 331 | 66 | 104, all after the return | 2,054 |
+| The same, offered only 78 calls | 78 | 312 | 53 | 0 | 136 |
+| All of it | 105; 119 | 275 | 71 | 0 | 339 |
+| | 107; 126 | 350 | 68 | 0 | 307 |
+| | 102; 119 | 352 | 69 | 0 | 209 |
+
+In the last three, the slowest frame of the first 60 calls was saved after 1.6 s, and `status` called the recordings safe at the first look after the run. The `saving` guard fails there, since it counts the frames of refused cameras.
+
+### On one machine
+
+Six relays each had a fixed quota of 0.4 of a core, were offered 100 calls, and lost a zone for 8 s. The machine was very busy, which made its cores slow.
+Before the change they let in 255 viewers, who froze 1,656 times. **Afterwards ten valid runs of ten had no freeze,** with 69 to 101 viewers and gaps of up to 451 ms. In three of them another zone died 13 s after the first had returned.
+
+The independent test passed twelve valid runs of twelve, on the code before the camera's rule. It lowers the quota after its calls have begun, and accepts a cluster that then calls itself full, which all twelve did.
+So its load was beyond what would be admitted. Eleven had no freeze even so. The other, at a `cpu_committed_ratio` of 1.4, had 20 of up to 718 ms just after the return, which were not traced.
+At such loads cameras leave the overloaded relays together about 3 s after a return, and in two further runs that made gaps of up to 270 ms.
+
+### What it costs
+
+| Case | Before | Now |
+|---|---|---|
+| Light recorded calls on virtual machines with a tunnel | 180 calls, with 720 viewers | About 105 calls, with 275 to 352 viewers |
+| Under a quota, when offered several times what fits | 255 viewers | 69 to 101. Refusing the rest takes much of the quota |
+| 500 calls on 18 relays of one shard, on 32 cores | 1,991 and 2,000 viewers | 1,896 and 2,000 |
+| One light call on three relays, each with a core that was nearly its own | 2,816 viewers (void) | 2,910 |
+| The same, while other programs filled those cores, and the relays had a raised priority | 1,733 to 2,213 (one run of five void) | 792 to 2,396 (the last void) |
+
+Each figure is a single run. In the last row the relays could have taken their cores from the others, which the account does not know.
+
 ## A relay dies in mid-storm
 
 Each row is one run on a 32-core EPYC VM. The busiest relay is killed 0.1 s after every viewer has begun to turn by 170 degrees.
@@ -75,6 +111,7 @@ The last new standby takes 5 s because a shard that is short of CPU finds only 1
 
 - **Cameras do not go back to a zone that has returned,** unless their homes share a zone or are overloaded. The other zones then stay over their share, and new cameras are refused, until calls end.
 - **A flood of cameras crowds out viewers.** Offered 180 calls, nine relays took 96 and only 290 of their 384 viewers.
+- **Gathering takes no account of CPU.** While a zone was down it left one relay with 101 viewers and another with 15.
 - Relays that share cores with more than twice their own work still learn of that only by waiting.
 
 | Wrong guess | What was seen |
