@@ -56,6 +56,9 @@ After a restart viewers had 2 to 16 of their 16 Mbit/s in the 4 s up to 8 s, and
 
 ## What is left
 
+Later, [rushes were paced](pacing-a-rush.md), and [standbys that never got the base](bugs/a-standby-never-got-the-base.md) were mended. The trials now watch for 10 s after the death.
+Viewers still freeze later in 3 of the first 16, all with a lasting overload. In the one that was traced, the camera dropped the only home that had the call's viewers, and that relay was too busy to link with the new ones for 1.7 s.
+
 - Of the first 64 trials of a death, none has a freeze at the failover. In three of the 32 whose overload lasts, one to four viewers freeze later. The relays that are left have too little CPU there.
 - **Rushes.** Five of the first 72 trials from 15000000000 fail, where six did just before. In those that were read, many viewers have no standby yet, since a busy shard accepts for only 1 ms in each turn.
   Giving admitted clients 20% of the turn failed five too, with 114 freezes in place of 302. At 30% two of those five passed, and at 100% none. Lag rose each time, because the throttle does not count handshakes. It was tried only in the simulator's model of a core.

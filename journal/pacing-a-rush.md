@@ -46,6 +46,11 @@ A shard takes three new cameras in its first 500 ms, and then as many again as i
 | Six at first | 2,762 | 1 |
 | **Three at first** | 2,718 | 0 |
 
+## On fresh seeds
+
+Of 200 trials from seed 15000300000, 15 had a freeze before, with 1,229 frozen viewers in all. None has now, and gaps of over 300 ms fell from 1,395 to 17.
+The later run had all other changes of the same day too. In one trial of each run a few newcomers had no answer for 5 s.
+
 ## What it costs
 
 - Fewer of a crowd get in at their first try. The rest are refused with room left, and come back after 5 s or more. In the eight trials that is over a third fewer, and in a flash that lasts 2 s the cluster ends with as many as before: 704 against 711.
@@ -55,5 +60,5 @@ A shard takes three new cameras in its first 500 ms, and then as many again as i
 ## What is left
 
 - **A browser cannot mark its first packet as a newcomer's,** so a rush of browsers is not paced, and their standbys wait among it. A relay would have to hold back its answers instead, or give admitted viewers a port of their own.
-- In one trial of 240 a newcomer had no answer for 5 s (15000000202). It was not traced.
+- In about one trial of 200 a newcomer or two have no answer for 5 s, as in 15000000202 and 15000300183. That was not traced.
 - After a failure, the cores that are left have 3% of their time for new standbys, so those take seconds. Only less media would help, at the cost in sharpness above.
