@@ -254,3 +254,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 - [Where the time went, before homes deferred requests](where-the-time-went-before-deferral.md)
 - [Dating frames across a camera's absence](dating-frames.md)
 - [A zone's failure under admitted load](a-zone-under-admitted-load.md)
+- [Keeping a large call's rush from collapsing it](a-collapse-that-cannot-last.md)
+- [Proposed cures for the last short reads](cures-for-short-reads.md)
+- [Full uplinks and overflowing buffers](full-uplinks-and-buffers.md)
+- [Jumping over a backlog without a standstill](jumping-without-a-standstill.md)
+- [Pacing a rush](pacing-a-rush.md)

@@ -757,8 +757,8 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A tiler's crash in a stall put talk 11 s early, and on top of itself](a-tilers-crash-in-a-stall-puts-speech-on-top-of-itself.md): clients-5
 - [After a takeover from a tiler that was cut off, voices were 2.1 s late](voices-are-two-seconds-late-after-a-takeover.md): clients-6
 - [An outage turned a microphone off in silence](an-outage-turned-a-microphone-off-in-silence.md): clients-7
-- [A tour's guide does not see raised hands](a-tours-guide-does-not-see-raised-hands.md): clients-8 (open)
-- [A pool never names the faults of an SRT link](a-pool-never-names-an-srt-links-fault.md): clients-9 (open)
+- [A tour's guide did not see raised hands](a-tours-guide-does-not-see-raised-hands.md): clients-8
+- [A pool never named the faults of an SRT link](a-pool-never-names-an-srt-links-fault.md): clients-9
 - [A paused relay had listeners hear speech again](a-paused-relay-repeats-speech.md): clients-10
 - [A front's restart dropped saved talk from the export](a-fronts-restart-drops-talk-from-the-export.md): clients-11
 - [A replaced link got in at a relay whose partition had just ended](a-replaced-link-got-in-after-a-partition.md): doors-1
@@ -870,7 +870,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A call was full for half a minute after its viewers had left](viewers-who-leave-after-a-failover-keep-their-places.md): edge-3
 - [Viewers freeze for up to 2.2 s, in every valid run on many machines](viewers-freeze-when-a-zone-fails-under-admitted-load.md): edge-4 (open)
 - [A tiler's death narrowed its calls, although other tilers were idle](a-tilers-death-narrows-calls-beside-idle-tilers.md): feed-13
-- [A recording does not end for six minutes, and is not `whole` for sixteen](a-vanished-cameras-recording-does-not-end.md): leads-2 (open)
+- [A vanished camera's recording did not end for six minutes](a-vanished-cameras-recording-does-not-end.md): leads-2
 - [A guide's lock lapses, and strangers get in](a-jump-of-the-clocks-unlocks-a-call.md): leads-7
 - [`GET /messages` lacks a confirmed message, and succeeds](a-split-hides-a-confirmed-message.md): leads-8
 - [A crash loses what ffmpeg still holds: a few pictures, or a whole fragment of MP4](a-crash-loses-a-fragment-of-a-pipe.md): leads-9 (open)
@@ -883,22 +883,22 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [The camera's connection was blamed for a missing standby](a-missing-standby-is-blamed-on-the-camera.md): record-6
 - [A finished recording can never be read from the archive alone](a-retried-note-is-never-ended.md): record-8
 - [`note.deleted` never comes](a-lost-catalog-loses-note-deleted.md): record-9
-- [A keyframe is larger than its level of H.264 allows, which a hardware decoder may refuse](keyframes-exceed-their-level.md): review-1 (open)
-- [Macroblocks have more bits than H.264 allows](macroblocks-exceed-3200-bits.md): review-2 (open)
+- [A keyframe was larger than its level of H.264 allows](keyframes-exceed-their-level.md): review-1
+- [Macroblocks had more bits than H.264 allows](macroblocks-exceed-3200-bits.md): review-2
 - [A call's own limit fired the alert that the cluster is full](a-calls-own-limit-fires-the-cluster-is-full.md): site-4
-- [The player is sent uncompressed, 500 kB at every visit](the-player-is-sent-uncompressed-every-time.md): site-8 (open)
+- [The player was sent uncompressed, 500 kB at every visit](the-player-is-sent-uncompressed-every-time.md): site-8
 - [Ingests reach no relay, call themselves ready, and flood their logs](an-ingest-with-the-guides-ca-floods-its-log.md): site-9 (open)
 - [An MP4 did not say that it was narrowed](an-mp4-hides-that-it-was-narrowed.md): site-10
 - [Frames that two disks hold are never confirmed, so a replay lacks them, and `publish` blames the catalog](frames-of-a-zones-outage-are-never-confirmed.md): takes-2
 - [A recording of over about 4,200 takes could not be played](a-recording-of-many-takes-cannot-be-played.md): takes-6
 - [Expiry listed the whole call for each take](expiry-lists-the-whole-call-for-each-take.md): takes-7
-- [ffmpeg 8.0 cannot connect by WHIP, and the call's `problem` names no cause](ffmpeg-8-0-cannot-connect-by-whip.md): whip-2 (open)
+- [ffmpeg 8.0 could not connect by WHIP](ffmpeg-8-0-cannot-connect-by-whip.md): whip-2
 - [Two far Go live pages took the call from each other for ever](far-pages-take-the-call-from-each-other.md): whip-3
 - [A sender without media stayed for 30 s, and not 12](a-sender-without-media-stays-for-30-s.md): whip-5
 - [A cut of 3.4 s was named as a jump of the camera's clock by minutes](a-short-cut-is-named-as-a-jump-of-minutes.md): whip-7
 - [*Go live* shifts colours](go-live-shifts-colours.md): whip-8 (open)
 - [A crop at the left was ignored, and a 2:1 picture was refused](a-crop-at-the-left-is-ignored.md): whip-10
-- [A viewer of the camera's own stream has only the base until the next keyframe](a-dialog-leaves-only-the-base.md): whip-11 (open)
+- [A viewer of the camera's own stream had only the base until the next keyframe](a-dialog-leaves-only-the-base.md): whip-11
 - [GStreamer cannot connect by WHIP, and the call's `problem` names no cause](an-rsa-certificate-cannot-connect-by-whip.md): whip-12 (open)
 - [Stills from a full spool displaced pictures that were saved](a-full-spools-stills-displaced-saved-pictures.md): feed-7
 - [An ingest on the former catalog admitted replaced keys](an-ingest-on-the-former-catalog.md): ops-6
@@ -929,3 +929,31 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A `watch_link` of 0.5 outlived its revocation](an-old-watch-link-outlived-its-revocation.md): keep-4
 - [Retention erased the beginning of a running import](retention-beheaded-a-running-import.md): keep-2
 - [Two imports of one take were both kept within a rebuild](two-imports-within-a-rebuild.md)
+- [A call stayed with a tiler that did nothing](a-call-stayed-with-a-tiler-that-did-nothing.md): K50
+- [A call's card left things unsaid](a-calls-card-left-things-unsaid.md): screens-25
+- [A tombstone that was copied in before the upgrade erased an early take](a-copied-tombstone-erased-an-early-take.md)
+- [A frame that carries ancestors was sent for ever](a-frame-with-ancestors-was-sent-for-ever.md)
+- [A front hung up on a camera although it could spool](a-front-hung-up-although-it-could-spool.md): K9
+- [A front's power cut gave two takes one number](a-fronts-power-cut-gave-two-takes-one-number.md): audit-6
+- [A very large call collapsed in its rush, and never came back](a-large-call-collapsed-in-its-rush.md)
+- [A late relay took its own bursts for dropped, and sent more](a-late-relay-took-its-own-bursts-for-dropped.md)
+- [A live camera was called `ended`](a-live-camera-was-called-ended.md): audit-5
+- [A move within a zone left a viewer with both relays there](a-move-within-a-zone-cost-the-standby.md)
+- [A note's pin took the toolbar's taps](a-pin-took-the-toolbars-taps.md): screens-35
+- [A reload dropped a draft](a-reload-dropped-a-draft.md)
+- [A standby that was named in an overload never got the base](a-standby-never-got-the-base.md)
+- [A stream that returned to its tiler cut its camera off](a-stream-that-returned-cut-its-camera-off.md): watch-2
+- [A take counted as short of a copy for good](a-take-counted-as-short-for-good.md)
+- [A take without saved frames kept a recording from being whole](a-take-without-frames-kept-a-recording-from-being-whole.md): watch-3
+- [A visit's report left out a note of its first second](a-visits-report-left-out-its-first-second.md): screens-14
+- [Viewers froze when a zone failed under load that had been admitted](a-zone-failed-under-admitted-load.md): edge-4
+- [A zone's return overloaded the other zones](a-zones-return-overloaded-the-others.md)
+- [*Go back to it* went to another moment without a word](go-back-to-it-went-elsewhere.md): screens-24
+- [Messages came out of sight with no badge](messages-came-out-of-sight.md): screens-28
+- [Nothing led to a deleted call's visits](nothing-led-to-a-deleted-calls-visits.md): screens-34
+- [*Search* found other calls than were meant](search-found-other-calls.md): screens-21
+- [The guide's page did not show a note's spot](the-guide-saw-no-notes-spot.md): screens-27
+- [A visit's page showed the guide as an unknown viewer who stayed no time](the-guide-was-an-unknown-viewer.md): screens-19
+- [The camera's own stream showed what the camera had cropped](the-own-stream-showed-what-was-cropped.md): watch-1
+- [On a phone, *Messages* hid hands, knocks and the end from the guide](the-panel-hid-the-guides-signs.md): screens-29
+- [Frames that were never confirmed disordered an export](unconfirmed-frames-disordered-an-export.md): watch-4
