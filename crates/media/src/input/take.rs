@@ -258,10 +258,12 @@ impl Input {
         self.handover = Some(handover);
     }
 
-    /// Whether `earlier` is still so far behind that its decoder has made no frame of this one's.
+    /// Whether it has a frame, which it lacks if its camera has fallen silent or left, and `earlier` is still so
+    /// far behind that its decoder has made none of this one's.
     pub(super) fn can_overtake(&self, earlier: &Self) -> bool {
         let left = earlier.progress().zip(self.handover);
-        earlier.is_far_behind()
+        self.playback.as_ref().is_some_and(|it| it.next.is_some())
+            && earlier.is_far_behind()
             && left.is_some_and(|(it, end)| {
                 Progress { arrived_s: end.picture_s, ..it }.is_far_behind()
             })
