@@ -6,7 +6,6 @@ import json
 import os
 import pathlib
 import signal
-import socket
 import ssl
 import sys
 import time
@@ -15,7 +14,6 @@ import urllib.request
 from pathlib import Path
 
 PROGRAM = os.path.abspath(os.environ.get("PANORELAY", "target/debug/panorelay"))
-S3S_FS = os.path.abspath(os.environ.get("S3S_FS", "target/tools/bin/s3s-fs"))
 CONTROL = "--control" in sys.argv
 
 
@@ -68,11 +66,6 @@ def wait(test, seconds, every=0.3):
     while not (found := test()) and time.monotonic() < deadline:
         time.sleep(every)
     return found
-
-
-def listens(port):
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def request(url, method="GET", body=None, token=None, key=None):

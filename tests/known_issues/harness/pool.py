@@ -14,7 +14,6 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import traceback
 import urllib.request
@@ -75,12 +74,6 @@ def until(test, seconds):
     while not (answer := test()) and time.monotonic() < deadline:
         time.sleep(0.05)
     return answer
-
-
-def in_background(work, *arguments, **more):
-    thread = threading.Thread(target=work, args=arguments, kwargs=more, daemon=True)
-    thread.start()
-    return thread
 
 
 def children(pid):
@@ -224,11 +217,6 @@ class Lab:
         )
         return self.folder / name
 
-    def takes(self, call):
-        """What `recording list --json` says of a call's takes."""
-        listing = self.client(f"recording list {call} --json", call, stdout=subprocess.PIPE)
-        return json.loads(listing.communicate(timeout=60)[0] or "{}").get("takes", [])
-
     def export(self, call, flags=""):
         export = self.client(f"recording export {call} --out {call}-out.mp4 {flags}", call)
         export.wait(200)
@@ -333,28 +321,6 @@ class Ingest:
     def call(self, name):
         return self.status()["calls"].get(name, {})
 
-    def push(self, protocol, key, clip, options="-re", output=""):
-        """ffmpeg as the camera."""
-        target = {
-            "rtmp": f"flv rtmp://127.0.0.1:{self.ports['rtmp']}/live/{key}",
-            "srt": f"mpegts -pes_payload_size 0 srt://127.0.0.1:{self.ports['srt']}?streamid={key}&linger=2",
-        }[protocol]
-        return self.lab.ffmpeg(f"{options} -i {clip} -c copy {output} -f {target}")
-
-    def cut(self, is_cut):
-        """Cuts or mends the way from this ingest alone to the relays' UDP ports. It needs root, and lab.has_groups."""
-        table = f"table inet ingest{self.number}"
-        rules = f"{table} {{ chain out {{ type filter hook output priority 0; meta skgid {2000 + self.number} udp dport 4433-4499 drop; }}; }}"
-        subprocess.run(
-            ["nft", "-f", "-"],
-            input=f"{table}\ndelete {table}\n" + (rules + "\n") * is_cut,
-            text=True,
-            check=True,
-        )
-
-    def decoders(self):
-        return children(self.process.pid)
-
     def kill(self):
         self.process.kill()
         self.process.wait()
@@ -363,24 +329,6 @@ class Ingest:
         """Drains it, and returns its exit status."""
         self.process.terminate()
         return self.process.wait(seconds)
-
-
-def is_header(tag):
-    """Whether an FLV tag is metadata, or a codec's configuration."""
-    return tag[0] == DATA or tag[2][1] == 0
-
-
-def is_picture(tag):
-    return tag[0] == VIDEO and tag[2][1] == 1
-
-
-def part(all_tags, first, end):
-    """The headers, and the tags from picture number `first` up to number `end`."""
-    places = [at for at, tag in enumerate(all_tags) if is_picture(tag)] + [len(all_tags)]
-    chosen = all_tags[places[first] if first else 0 : places[end]]
-    return [(kind, chosen[0][1], body) for kind, _, body in filter(is_header, all_tags)] + [
-        it for it in chosen if not is_header(it)
-    ]
 
 
 def pool(lab, size=2):
@@ -398,15 +346,6 @@ def pool(lab, size=2):
     return front, tilers
 
 
-def notes(movie):
-    """What an export has said of its file."""
-    return [
-        line
-        for line in movie.said.splitlines()
-        if line.startswith(("NOTE", "WARNING")) or "left out" in line
-    ]
-
-
 def api(lab, method, path, body=None):
     token = lab.run("token --keys keys --call * --right administer,publish,guide")
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
@@ -422,28 +361,3 @@ def api(lab, method, path, body=None):
         .read()
         or "{}"
     )
-
-
-def new_call(lab, name, **more):
-    """Makes a recorded call through the API, and returns its stream key."""
-
-    def attempt():
-        try:
-            return api(lab, "POST", "/calls", {"title": name, "name": name, "record": True, **more})
-        except OSError:
-            time.sleep(0.5)
-
-    return need(until(attempt, 30), "the API makes a call")["stream_key"]
-
-
-def recordings(lab, call):
-    """What the API lists of a call, oldest first."""
-    return sorted(
-        api(lab, "GET", f"/recordings?call={call}")["recordings"], key=lambda it: it["began_ms"]
-    )
-
-
-def order(lab, call, what):
-    """Gives an order with `panorelay call`, and returns its answer."""
-    token = lab.run("token --keys keys --call * --right administer")
-    return json.loads(lab.run(f"call {call} {what} --http 127.0.0.1:8000 --token {token}"))

@@ -1,14 +1,10 @@
 """A cluster that is run by the operator's commands."""
 
-import base64
-import hashlib
 import json
 import os
 import pathlib
-import re
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
@@ -20,8 +16,6 @@ from harness.common import PROGRAM, kill, need, request, wait
 
 RELEASED = os.path.abspath(os.environ.get("RELEASED_PANORELAY", "target/panorelay-fd232922"))
 CAMERA = "--synthetic walk --grid 4x2 --top-mbps 0.5"
-RECORD = struct.Struct(">4sIIQII")  # "On disk" in docs/dev/recorder.md
-MANIFEST = 0xFFFFFFFF
 children, began = [], time.monotonic()
 
 
@@ -95,25 +89,6 @@ def copy(source, target):
     subprocess.run(["cp", "-a", "--sparse=always", source, target], stderr=subprocess.DEVNULL)
 
 
-def frames_in(path):
-    """A hash of each frame of a fetched file, by (take, frame). It leaves the notes out."""
-    data, at, manifest, frames = pathlib.Path(path).read_bytes(), 0, None, {}
-    while at < len(data):
-        _, frame, length, *_ = RECORD.unpack_from(data, at)
-        body = data[at + RECORD.size : at + RECORD.size + length]
-        at += RECORD.size + length
-        if frame == MANIFEST:
-            manifest = json.loads(body)
-        elif "@" not in manifest["call"]:
-            frames[manifest["take"]["id"], frame] = hashlib.md5(body).digest()
-    return frames
-
-
-def photo(seed, size=3000):
-    """Bytes that begin as a JPEG does, which is all that the server checks."""
-    return b"\xff\xd8\xff\xe0" + hashlib.shake_128(str(seed).encode()).digest(size)
-
-
 class Etcd:
     """An etcd of one member."""
 
@@ -161,41 +136,6 @@ class Owner:
 
     def run(self, command, program=None, **more):
         return run(command, self.variables(), program or self.program, **more)
-
-    def record(self, call, seconds=2, flags="--record", **more):
-        """Publishes a take, and returns its number and how many frames the camera was told are saved."""
-        status, out, err = self.run(
-            f"publish --call {call} {CAMERA} {flags} --duration-s {seconds}", **more
-        )
-        need(status == 0, f"the camera failed: {out} {err}")
-        return int(re.search(r"take (\d+)", out + err)[1]), int(
-            (re.findall(r"(\d+) saved", err + out) or [0])[-1]
-        )
-
-    def fetch(self, call, flags=""):
-        """Returns the status of `recording fetch`, its frames and its words."""
-        path = tempfile.mktemp(dir=".")
-        status, out, err = self.run(f"recording fetch {call} -o {path} {flags}")
-        frames = frames_in(path) if status == 0 else {}
-        pathlib.Path(path).unlink(missing_ok=True)
-        return status, frames, re.sub(r"Wrote \S+", "", f"{out} {err}").strip()
-
-    def note(self, call, take, text, at_s=0.5):
-        body = {
-            "text": text,
-            "take": take,
-            "at_s": at_s,
-            "photo": base64.b64encode(photo(text)).decode(),
-        }
-        return self.must("POST", f"calls/{call}/notes", body)["id"]
-
-    def notes(self, call):
-        """The status of a listing of notes, and their sorted texts or the error."""
-        status, page = self.api("GET", f"calls/{call}/notes")
-        return status, sorted(it["text"] for it in page["notes"]) if status == 200 else page
-
-    def recordings(self, call):
-        return self.must("GET", f"recordings?call={call}")["recordings"]
 
     def events(self, call=None, **more):
         """All events and whether any page says `may_be_short`, or None if a page fails."""
@@ -334,9 +274,3 @@ class Cluster(Owner):
         return request(
             f"http://127.0.0.1:{port}/api/{path}", method, body, token or self.token, key
         )
-
-
-def push(call, seconds):
-    """Starts a small camera that pushes by RTMP."""
-    source = f"-re -f lavfi -i testsrc2=size=384x192:rate=10 -t {seconds} -c:v libx264 -preset ultrafast -g 10 -pix_fmt yuv420p"
-    return spawn(f"ffmpeg -v error {source} -f flv {call['rtmp_url']}/{call['stream_key']}".split())
