@@ -64,6 +64,7 @@ We first meant to write the hosts when a host falls silent, as the witness then 
 **What is left.**
 
 - Most witnesses get new disks, and start in the three seconds before the catalog notices that a host is away. The catalog's heartbeats have no dates, and waiting for a later one would have left orders pending in any cluster that loses a relay in its first seconds.
+- The same holds for new disks that [waited for the catalog to return](bugs/an-order-overlooked-a-take-after-its-witnesses-restarted.md#what-the-fix-broke), however long ago the host went.
 - Two cameras film one call on the two sides of a partition, and the one on the order's side has the later take, or nobody there knows of the other. That looks like a camera which has restarted after its relays died, whose orders must not wait.
 
 ## Clocks that stood still

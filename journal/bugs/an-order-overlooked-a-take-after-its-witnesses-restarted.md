@@ -9,3 +9,16 @@
 **Fix.** See [witnesses with disks](../hosts-and-witnesses.md#witnesses-with-disks).
 
 **Test.** `relay/tests/cluster/witnesses.rs`, and `an_order_overlooks_no_take_whose_witnesses_restart_before_the_catalog_returns`. That was the expected failure. Its relays are now also told which relay the catalog misses, as real ones are.
+
+## What the fix broke
+
+**Found by.** An independent test of the fix (twice-2, twice-3 and twice-6).
+
+**A finished take left orders pending (twice-3).** A witness that is no host loses its link once the take is cleared, so it never heard of the finish. It stored the hosts when the catalog returned, and nobody deleted them. Once the homes had forgotten the finish, any dead host held up the call's orders. The homes did not store the finish either, since the router that replaces an idle one forgot that the catalog was behind.
+Now a home that has asked the witnesses dials them again for two seconds after the finish, and the replacing router goes on trying to store it. A witness that misses those seconds still stores the hosts. If the catalog is also out for more than two minutes after the finish, they stay until the next take.
+The tests are `a_take_that_began_and_finished_without_the_catalog_holds_up_no_order` and `a_finish_reaches_the_catalog_as_soon_as_that_returns`.
+
+**An upgrade left orders pending (twice-2).** Release 0.5 wrote no `decisions.json` until something was decided, and a missing file was taken for a new disk. A folder's stamp now says whether that file is expected, and a folder with an earlier stamp is given an empty one. Trusting any stamp would have been wrong: a new folder is stamped before its file is written, and a file can be lost.
+The test is `a_folder_in_which_release_0_5_decided_nothing_is_no_new_disk`.
+
+**Still open (twice-6).** Most witnesses restart on new disks while the catalog is out of reach and the homes are cut off. After the catalog has returned, the tester saw a lock confirmed that did not hold at the homes. The code suggests why: a relay with a new folder waits for the catalog before it starts, so its roster never sees the outage, and believes at once that nobody is down. The start would have to pass on that it has waited. We have not tried that.

@@ -65,6 +65,9 @@ pub struct Stamp {
     pub ids: BTreeSet<u64>,
     /// Where the node last found its catalog.
     pub catalog: Address,
+    /// Whether a missing file of decisions means a new disk. Release 0.5 wrote none until something was decided.
+    #[serde(default)]
+    pub expects_decisions: bool,
 }
 
 impl Stamp {
@@ -79,6 +82,15 @@ impl Stamp {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         replace_durably(path, &serde_json::to_vec(self)?)
     }
+}
+
+/// Gives a folder the empty file of decisions that an earlier release has left out, so that it does not count as
+/// a new disk. This must come before the folder is stamped anew.
+pub fn supply_decisions(stamp: &Path, decisions: &Path) -> io::Result<()> {
+    if Stamp::read(stamp).is_some_and(|it| !it.expects_decisions) && !decisions.try_exists()? {
+        replace_durably(decisions, b"{}")?;
+    }
+    Ok(())
 }
 
 /// What the folder in which a relay is to keep its recordings says of its past.

@@ -215,7 +215,11 @@ impl Keeper {
     }
 
     fn write_stamp(&mut self) -> io::Result<()> {
-        let stamp = Stamp { ids: self.claim.ids.clone(), catalog: self.location.address() };
+        let stamp = Stamp {
+            ids: self.claim.ids.clone(),
+            catalog: self.location.address(),
+            expects_decisions: true,
+        };
         let is_news = !stamp.ids.is_empty() && self.stamp.as_ref() != Some(&stamp);
         if let Some(path) = self.stamp_file.as_ref().filter(|_| is_news) {
             stamp.write(path)?;

@@ -22,7 +22,7 @@ use panorelay_node::keys::Keys;
 use panorelay_node::recording::{Archive, ArchiveError, ArchiveUser, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::store::StoreClient;
-use panorelay_node::{clock, local, socket};
+use panorelay_node::{clock, founding, local, socket};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_recorder::Redundancy;
@@ -254,9 +254,15 @@ impl Args {
         keys: Option<Arc<Keys>>,
         stop: &Stop,
     ) -> anyhow::Result<(StoreClient, BTreeSet<u64>)> {
+        let stamp = self.lasting_path("cluster", ".json")?;
+        if let Some((stamp, file)) = stamp.as_ref().zip(self.lasting_path("decisions", ".json")?)
+            && let Err(error) = founding::supply_decisions(stamp, &file)
+        {
+            tracing::warn!(file = %file.display(), %error, "this folder will count as a new disk");
+        }
         let folder = match &self.recordings {
             Some(path) => Folder::Recordings(path, RelayId(self.id)),
-            None => Folder::State(self.lasting_path("cluster", ".json")?),
+            None => Folder::State(stamp),
         };
         let location = &self.membership.store;
         let (relays, trust) =

@@ -260,6 +260,7 @@ mod tests {
     use panorelay_proto::unit::TakeId;
 
     use super::*;
+    use crate::founding;
 
     #[test]
     fn the_file_of_release_06bdbae_is_read_and_written_anew_with_all_that_it_decided() {
@@ -275,6 +276,25 @@ mod tests {
             Vec::from_iter(calls.into_values().map(|(it, at)| (it.decisions.digest(), at)))
         };
         assert_eq!(summary(read(&path).unwrap().calls), summary(contents.calls));
+    }
+
+    #[test]
+    fn a_folder_in_which_release_0_5_decided_nothing_is_no_new_disk() {
+        let old = r#"{"ids":[7],"catalog":{"folder":"/catalog"}}"#;
+        let new = r#"{"ids":[7],"catalog":{"folder":"/catalog"},"expects_decisions":true}"#;
+        for (stamped, saved, is_new) in [
+            (Some(old), None, false),
+            (Some(old), Some(r##"{"#is_new":true}"##), true),
+            (Some(new), None, true),
+            (None, None, true),
+        ] {
+            let folder = tempfile::tempdir().unwrap();
+            let [stamp, path] = [founding::STAMP, FILE].map(|it| folder.path().join(it));
+            stamped.inspect(|it| fs::write(&stamp, it).unwrap());
+            saved.inspect(|it| fs::write(&path, it).unwrap());
+            founding::supply_decisions(&stamp, &path).unwrap();
+            assert_eq!(DecisionFile::open(path).unwrap().is_new(), is_new, "{stamped:?} {saved:?}");
+        }
     }
 
     #[test]

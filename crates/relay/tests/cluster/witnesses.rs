@@ -7,7 +7,7 @@ use panorelay_proto::room::Order;
 use panorelay_proto::wire::Reason;
 
 use crate::calls::ingest;
-use crate::decisions::restart;
+use crate::decisions::{restart, stop_camera};
 use crate::runs::{begin_finishing, order};
 use crate::tickets::{LINK, knock};
 use crate::world::{World, take};
@@ -67,6 +67,48 @@ fn no_disk_keeps_hosts_while_the_catalog_answers() {
     assert_eq!(witnesses_with_hosts(&world), 0);
     (0..2).for_each(|relay| world.kill(RelayId(relay)));
     assert!(!order(&mut world, 4, Some(Order::Lock)).pending, "it waits for a take that is over");
+}
+
+#[test]
+fn a_take_that_began_and_finished_without_the_catalog_holds_up_no_order() {
+    for (outage_ms, dead) in [3000, 200_000].into_iter().flat_map(|it| (0..6).map(move |n| (it, n)))
+    {
+        let mut world = World::new(6, 1000.0).without_catalog().with_disks();
+        world.add_camera(0, take(1));
+        world.run(4000);
+        assert!(witnesses_with_hosts(&world) >= 3);
+        begin_finishing(&mut world);
+        world.run(8000);
+        stop_camera(&mut world);
+        world.run(outage_ms);
+        world.catalog.cut_off.clear();
+        world.run(8000);
+        assert!(!has_stored_hosts(&world), "{outage_ms}");
+        // No relay then remembers the finish.
+        world.disks = Some(BTreeMap::new());
+        restart(&mut world, &[0, 1, 2, 3, 4, 5]);
+        world.kill(RelayId(dead));
+        assert!(
+            !order(&mut world, (dead + 1) % 6, Some(Order::Lock)).pending,
+            "{outage_ms} {dead}"
+        );
+    }
+}
+
+#[test]
+fn a_finish_reaches_the_catalog_as_soon_as_that_returns() {
+    let mut world = World::new(6, 1000.0).with_disks();
+    world.add_camera(0, take(1));
+    world.run(4000);
+    let mut world = world.without_catalog();
+    begin_finishing(&mut world);
+    world.run(8000);
+    stop_camera(&mut world);
+    world.run(30_000);
+    assert!(has_stored_hosts(&world));
+    world.catalog.cut_off.clear();
+    world.run(8000);
+    assert!(!has_stored_hosts(&world));
 }
 
 #[test]

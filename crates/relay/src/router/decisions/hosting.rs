@@ -69,6 +69,9 @@ impl DecisionKeeper {
         }
         let is_cleared = self.hosting.hosts.clears(me, homes);
         let waits_since = self.hosting.waits_since.unwrap_or(cx.now);
+        if cx.now - waits_since >= WITNESS_DELAY {
+            self.hosting.witnessed = Some(take);
+        }
         self.hosting.waits_since = (is_filming && !is_cleared).then_some(waits_since);
         is_cleared
     }
@@ -120,7 +123,8 @@ impl DecisionKeeper {
         }))
     }
 
-    /// The relays whose word is needed, by a home that waits to be cleared or by an order.
+    /// The relays whose word is needed, by a home that waits to be cleared or by an order. The witnesses of a take
+    /// are also told of its finish, or they would keep its hosts for the catalog.
     pub fn whom_to_ask(&self, call: &Call, cx: &Context<'_>) -> Vec<RelayId> {
         let witnesses = || Witnesses::new(&call.name, cx.shard);
         let mut relays = Vec::new();
@@ -133,7 +137,10 @@ impl DecisionKeeper {
                 relays.extend(witnesses().all());
             }
         }
-        if self.hosting.waits_since.is_some_and(|it| cx.now - it >= WITNESS_DELAY) {
+        let owes_finish = self.runs.finished.is_some_and(|(finish, at)| {
+            self.hosting.witnessed == Some(finish.take) && cx.now - at < params().catch_up
+        });
+        if owes_finish || self.hosting.waits_since.is_some_and(|it| cx.now - it >= WITNESS_DELAY) {
             relays.extend(witnesses().of(&cx.shard.config.member.region));
         }
         relays.retain(|&relay| relay != cx.shard.id());

@@ -30,6 +30,8 @@ pub(crate) struct Memory {
     pub decisions: Arc<Decisions>,
     /// The last take, if its camera has finished it, and when that was heard.
     pub finished: Option<(Finish, Time)>,
+    /// Whether the catalog may lack that finish.
+    pub owes_finish: bool,
     /// The last take whose finish this relay saw as it happened.
     pub seen_finishing: Option<TakeId>,
     /// Until when a guide's lock may stand that has lapsed by the date alone.
@@ -68,7 +70,8 @@ pub(crate) struct DecisionKeeper {
 
 impl DecisionKeeper {
     pub fn new(now: Time, memory: Memory) -> Self {
-        let Memory { decisions, finished, seen_finishing, doubted_until, hosts } = memory;
+        let Memory { decisions, finished, owes_finish, seen_finishing, doubted_until, hosts } =
+            memory;
         Self {
             clock: None,
             needs_census: false,
@@ -77,7 +80,7 @@ impl DecisionKeeper {
             clock_sent: now,
             confirmation: Confirmation::new(now, &decisions),
             hosting: Hosting::recalled(hosts),
-            stored: Stored { doubted_until, ..Stored::default() },
+            stored: Stored { doubted_until, is_behind: owes_finish, ..Stored::default() },
             runs: Runs { finished, seen_finishing, ..Runs::default() },
             decisions,
         }
@@ -87,7 +90,15 @@ impl DecisionKeeper {
         let Runs { finished, seen_finishing, .. } = self.runs;
         let doubted_until = self.stored.doubted_until.filter(|_| !self.stored.is_informed);
         let hosts = self.hosting.kept.map(|it| it.hosts);
-        Memory { decisions: self.decisions, finished, seen_finishing, doubted_until, hosts }
+        let owes_finish = finished.is_some() && self.stored.is_behind;
+        Memory {
+            decisions: self.decisions,
+            finished,
+            owes_finish,
+            seen_finishing,
+            doubted_until,
+            hosts,
+        }
     }
 
     /// Whether a decision is not yet known to hold.

@@ -65,6 +65,8 @@ pub(super) struct Hosting {
     pub echoed_by: BTreeSet<RelayId>,
     /// Since when this relay has been a home that waits to be cleared.
     pub waits_since: Option<Time>,
+    /// The last take for which it has waited so long that the witnesses were asked.
+    pub witnessed: Option<TakeId>,
     /// Whether the camera has gone without finishing, and can be at none of the hosts.
     pub is_abandoned: bool,
     /// Since when the router has stayed only to store the hosts.
