@@ -10,8 +10,8 @@ It repeated 2 times of 2. In the control both notes were posted in the call's re
 
 **Cause.** `crates/server/src/cluster.rs:66` and `:188`: a note is published through the first three members of the relay that took the request, whatever region the recording's record names.
 
-**Fix.** A note enters by the relays of the region that its take's record names. For a take that is not recorded, that is the region of its other notes, or else of the call's homes. If that region has no relay left, the note is saved where it was posted.
+**Fix.** A note enters by the relays of the region that its take's record names. For a take that is not recorded, that is the region of its other notes, or else of the call's homes. If none of that region's first three relays answers, the note is saved where it was posted. The first fix went by the member list alone, and so refused notes for as long as the regions were cut apart (undo-5, never released).
 
-**Cost.** In a cluster of several regions a note takes one more read of the catalog, and is refused with 503 while its region is cut off and not yet known to be down.
+**Cost.** In a cluster of several regions a note takes one more read of the catalog and one more request, which takes 2 s while its region is cut off.
 
-**Test.** `a_note_is_saved_in_the_region_of_its_recording`.
+**Test.** `a_note_is_saved_in_the_region_of_its_recording` and `a_region_that_does_not_answer_is_not_where_a_note_is_saved`.

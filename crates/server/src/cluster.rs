@@ -214,7 +214,7 @@ impl Cluster {
         Client::of_node(&self.keys, Right::Monitor, trust, READ_TIMEOUT)
     }
 
-    fn entries(&self) -> Vec<Member> {
+    pub(crate) fn entries(&self) -> Vec<Member> {
         (self.members)().into_iter().take(ENTRIES).collect()
     }
 
@@ -235,7 +235,7 @@ fn turn_of(request: &str) -> Turn {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use axum::{Json, Router};
@@ -257,7 +257,7 @@ mod tests {
     }
 
     /// A cluster of one relay that answers so.
-    async fn served_by(private: Router) -> Cluster {
+    pub async fn served_by(private: Router) -> Cluster {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let routers = Routers { private, exposed: Router::new() };
