@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::interface::CatalogError;
 use crate::results::Results;
-use crate::roster::{DiskState, Roster};
+use crate::roster::Roster;
 use crate::terms::Terms;
 
 /// The prefix of each call's [`Unsaved`].
@@ -44,7 +44,6 @@ pub(crate) fn read(
         spooled: unsaved.into_values().flatten().map(|it| terms.spooled_at(it)).collect(),
         camera_ms: json(results, filming_key(call))?,
         unheard: roster.those(|it| it.is_down && it.may_be_needed()),
-        drained: roster.those(|it| it.is_down && it.state == DiskState::Drained),
     })
 }
 

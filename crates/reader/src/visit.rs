@@ -131,8 +131,7 @@ impl Listing {
         }
         // A camera lets go of frames that any two relays hold, although those cannot reach the catalog.
         // It may have moved to them behind a cut, so they need not be listed as holders.
-        let unheard =
-            &(&self.input.unheard - &self.answered) | &(&self.silent - &self.input.drained);
+        let unheard = &(&self.input.unheard - &self.answered) | &self.silent;
         for Visit { call, parts, doubt, .. } in visits.iter_mut().filter(|_| unheard.len() > 1) {
             if let Some(relay) =
                 unheard.first().filter(|_| parts.iter().any(|it| !it.is_ended_by_camera))

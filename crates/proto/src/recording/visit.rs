@@ -66,9 +66,6 @@ pub struct PendingInput {
     pub camera_ms: Option<u64>,
     /// The relays that the catalog does not hear from, and that may only be cut off.
     pub unheard: BTreeSet<RelayId>,
-    /// The relays that have drained, and so record nothing even if they are still listed as holders.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub drained: BTreeSet<RelayId>,
 }
 
 impl PendingInput {
