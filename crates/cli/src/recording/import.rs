@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Outcome {
     Stop::listen()?.exit_after(move || drop(std::fs::remove_dir_all(folder)));
 
     let mut before: Option<(Manifest, u64)> = None;
-    let mut imported = Vec::new();
+    let (mut imported, mut gone) = (Vec::new(), Vec::new());
     let mut notes = NoteImport::new(&args.cluster);
     while let Some(record) = records.next() {
         let Record::Manifest(source) = record? else {
@@ -118,14 +118,7 @@ pub fn run(args: Args) -> Outcome {
             );
         }
         let kept = BTreeSet::from_iter(present.iter().map(Manifest::key));
-        if let Some(Key { take, .. }) =
-            imported.iter().find(|it: &&Key| it.call == call && !kept.contains(it))
-        {
-            bail!(
-                "take {} has expired or been deleted during this import: give another --call",
-                take.0
-            );
-        }
+        gone.extend(imported.extract_if(.., |it: &mut Key| it.call == call && !kept.contains(it)));
         imported.push(Key { call: call.clone(), take: source.take.id, camera: Some(camera) });
         say!("Imported take {take} into {call}");
         let date_ms = date_fetched(&source, before.as_ref());
@@ -133,6 +126,12 @@ pub fn run(args: Args) -> Outcome {
     }
     if notes.finish()? == 0 && before.is_none() {
         return Err(bad_input(format!("{} has no frames", args.file.display())));
+    }
+    if let Some(Key { take, .. }) = gone.first() {
+        bail!(
+            "take {} has expired or been deleted during this import, and the rest is imported",
+            take.0
+        );
     }
     Ok(ExitCode::SUCCESS)
 }
