@@ -11,3 +11,5 @@
 **What is left.** A burst that is spread over several relays gets the minute's room at each.
 
 **Test.** `a_burst_in_one_call_gets_only_its_room_and_holds_up_no_other_call`.
+
+**What the fix broke.** A change waited for its turn while it held the note's claim, which lapsed, so it got 503 (twice-4, never released). It now waits before it takes the claim. Only that script has checked this.

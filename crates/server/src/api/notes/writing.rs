@@ -198,7 +198,7 @@ pub async fn change_note(
     // A client that hangs up must leave no claim behind, nor cut short the wait for one that has been left.
     let (reply, answer) = oneshot::channel();
     tokio::spawn(async move {
-        let outcome = change.make_in_turn(&asker, id, || !reply.is_closed()).await;
+        let outcome = change.make_in_turn(&asker, &book, id, || !reply.is_closed()).await;
         _ = reply.send(outcome);
     });
     Ok(Json(answer.await.map_err(io::Error::other)??))
@@ -218,12 +218,17 @@ impl CheckedChange {
     async fn make_in_turn(
         self,
         asker: &Asker,
+        listed: &Notebook,
         id: NoteId,
         is_awaited: impl Fn() -> bool,
     ) -> Answer<Shown> {
+        // A claim would lapse during this wait. A refusal does not concern a change that saves nothing.
+        let turn = take_turn(asker, listed, asker.site.keys.now().ms()).await;
         let mut claim = Claim::take(&asker.site.directory.store, &asker.call, id).await?;
         let outcome = match asker.find_one(id).await {
-            Ok((book, found)) if is_awaited() => self.make(asker, &book, found, &mut claim).await,
+            Ok((book, found)) if is_awaited() => {
+                self.make(asker, &book, found, &mut claim, turn).await
+            }
             Ok(_) => Err(io::Error::other("its client has gone").into()),
             Err(failure) => Err(failure),
         };
@@ -239,6 +244,7 @@ impl CheckedChange {
         book: &Notebook,
         found: Found,
         claim: &mut Claim,
+        turn: Answer<Writing>,
     ) -> Answer<Shown> {
         let (standing, mut note) = (found.version.number, found.note.clone());
         let old_photo = asker.picture(&found, NotePart::Photo).await?;
@@ -263,7 +269,7 @@ impl CheckedChange {
             return confirm(asker, found.id).await;
         }
         let changed_ms = asker.site.keys.now().ms();
-        let _turn = take_turn(asker, book, changed_ms).await?;
+        let _turn = turn?;
         let note = Note { changed_ms, has_photo: photo.is_some(), ..note };
         let pictures = [asker.picture(&found, NotePart::Snapshot).await?, photo];
         let saver = region::saver(asker, book, take).await?;
