@@ -255,6 +255,7 @@ impl Account {
             self.close_run(news);
         }
         self.note_stall(source);
+        let is_start = self.run.is_none();
         let run = self.run.get_or_insert_with(|| {
             let goes_on =
                 |last: &&Run| source.format >= Format::Sixth && last.is_resumed_by(take, at_ms);
@@ -285,6 +286,18 @@ impl Account {
         }
         run.record |= record;
         run.on_live(&mut self.live, take, relay, at_ms);
+        if is_start {
+            self.tell_arrivals(u64::MAX, news);
+        }
+    }
+
+    /// Tells of those who have come by this time, and have waited for the start of their run to be told.
+    fn tell_arrivals(&mut self, until_ms: u64, news: &mut News) {
+        for stay in self.stays.values_mut() {
+            if stay.untold_since_ms.take_if(|at_ms| *at_ms <= until_ms).is_some() {
+                news.joined.push(stay.arrival.clone());
+            }
+        }
     }
 
     /// Notes in the minute if the frames that come now follow a pause, however short.
@@ -374,14 +387,17 @@ impl Account {
             let (viewer, name) = (reading.viewer.clone(), reading.name.clone());
             let joined_ms = date_ms.saturating_sub(at_ms.saturating_sub(start_ms));
             let arrival = Arrival { id, viewer, name, joined_ms, resumed };
-            news.joined.push(arrival.clone());
-            Stay { arrival, span: start_ms..start_ms, ..Stay::default() }
+            // An edge can report a viewer before a home has reported the camera.
+            let is_early = format >= Format::Sixth && self.run.is_none();
+            news.joined.extend((!is_early).then(|| arrival.clone()));
+            let untold_since_ms = is_early.then_some(at_ms);
+            Stay { arrival, span: start_ms..start_ms, untold_since_ms, ..Stay::default() }
         });
         let earlier_ms = stay.span.start.saturating_sub(start_ms);
         stay.span.start -= earlier_ms;
         let is_renamed = !reading.name.is_empty() && reading.name != stay.arrival.name;
         let added_ms = stay.on_reading(reading, relay, at_ms, format);
-        if is_renamed && is_watching && format >= Format::Sixth {
+        if is_renamed && is_watching && stay.untold_since_ms.is_none() && format >= Format::Sixth {
             news.named.push(stay.arrival.clone());
         }
         earlier_ms + added_ms
@@ -438,6 +454,9 @@ impl Account {
         stay.spans().for_each(|span| _ = told.add(span));
         self.past.left_ms = self.past.left_ms.max(stay.span.end);
         if stay.doubted_until_ms.is_none() {
+            if stay.untold_since_ms.is_some() {
+                news.tell(None, EventKind::Joined { participants: vec![stay.arrival.clone()] });
+            }
             let (stays, watched_ms, counts) = &mut self.totals;
             *stays += u64::from(!stay.arrival.resumed);
             *watched_ms += stay.length_ms();
@@ -480,6 +499,9 @@ impl Account {
     /// Closes what is over by this time.
     pub fn advance(&mut self, now_ms: u64, hearing: &Hearing, format: Format, news: &mut News) {
         self.release(now_ms, news);
+        if self.run.is_none() {
+            self.tell_arrivals(now_ms.saturating_sub(PATIENCE_MS), news);
+        }
         self.advance_minute(now_ms, news);
         self.troubles.advance(now_ms, news);
         if self.run.as_ref().is_some_and(|run| run.is_out_of_sight(now_ms, hearing)) {

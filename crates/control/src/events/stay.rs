@@ -19,6 +19,9 @@ pub struct Stay {
     /// The long parts of that for which no relay has vouched yet, in order. They are not billed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<Range<u64>>,
+    /// When it began, if its arrival waits to be told after the start of its call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub untold_since_ms: Option<u64>,
     pub has_left: bool,
     /// Those in which it was watching at their last readings.
     pub sessions: Vec<Session>,

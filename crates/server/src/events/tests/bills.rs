@@ -285,6 +285,17 @@ fn a_resumed_call_keeps_the_takes_by_which_its_viewers_get_notes() {
 }
 
 #[test]
+fn a_viewer_who_is_reported_before_the_camera_joins_after_the_start() {
+    for camera_s in [2, 3, 9] {
+        let mut cluster = Cluster::default();
+        cluster.camera(1, &[1, 2], (camera_s, 46), true);
+        cluster.viewer(7, 0, (2, 46), Some(true));
+        assert_eq!(types(&cluster.run_to(100).events), USUAL, "{camera_s}");
+        assert_eq!(cluster.stays(), [(44.0, false)]);
+    }
+}
+
+#[test]
 fn a_call_goes_on_while_an_edge_has_its_viewers_though_its_homes_cannot_report() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1, 2], (1, 701), true);
