@@ -181,7 +181,7 @@ pub(crate) mod tests {
                         && size.width == 640
                         && 8 * coded.bytes.len() > 3 * picture.bytes().len();
                     assert!(
-                        psnr > if is_bound { 20.0 } else { 30.0 },
+                        psnr > if is_bound { 23.0 } else { 30.0 },
                         "{codec} at {size}: {psnr} dB"
                     );
                 }

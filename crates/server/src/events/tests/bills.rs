@@ -136,6 +136,11 @@ impl Cluster {
         self.told(kind).iter().map(|it| it["participants"][0][flag] == true).collect()
     }
 
+    /// The types of all events but the additions.
+    fn story(&self) -> Vec<Value> {
+        types(&self.events).into_iter().filter(|it| it != "usage.added").collect()
+    }
+
     fn total(&self) -> [f64; 3] {
         [0, 1, 2].map(|nth| self.bills().iter().map(|it| it[nth]).sum())
     }
@@ -213,6 +218,8 @@ fn a_stay_whose_relay_cannot_report_for_minutes_is_ended_in_time_and_resumed_as_
         assert_eq!(cluster.cut(&[2], (12, 125)).stays(), [], "{first}, {back_s}");
         assert_eq!(cluster.cut(&[2], (125, 145)).flags("participants.left", "unheard"), [true]);
         cluster.cut(&[2], (145, back_s)).run_to(end_s + 100);
+        assert_eq!(cluster.story(), [&USUAL[..3], &USUAL[1..]].concat());
+        assert!(matches!(cluster.stays()[..], [(_, true), (_, false)]));
         assert_eq!(cluster.flags("participants.joined", "resumed"), [false, true]);
         let [live_s, watched_s] = [1, 2].map(|from_s| (end_s - from_s) as f64);
         assert_eq!(cluster.total(), [live_s, watched_s, 100.0 * watched_s], "{first}, {back_s}");
@@ -246,6 +253,11 @@ fn a_call_whose_homes_cannot_report_for_minutes_is_ended_in_time_and_resumed_as_
         let resumed =
             Vec::from_iter(cluster.told("call.started").iter().map(|it| it["resumed"] == true));
         assert_eq!(resumed, &[false, true][..if end_s > back_s { 2 } else { 1 }]);
+        let again = if end_s > back_s { &USUAL[..] } else { &[] };
+        assert_eq!(
+            cluster.story(),
+            [&USUAL[..2], &["camera.unheard"], &USUAL[2..], again].concat()
+        );
         let live_s = (end_s - 1) as f64;
         assert_eq!(cluster.total(), [live_s, live_s, 100.0 * live_s], "{back_s}, {end_s}");
         assert_eq!(cluster.visits(), [(end_s - 1, live_s, 1)], "{back_s}, {end_s}");
@@ -312,6 +324,7 @@ fn a_camera_that_turns_from_silent_homes_to_another_relay_has_one_visit() {
         cluster.camera(1, &[0], (turn_s, turn_s + 100), true);
         cluster.cut(&[1, 2], (12, turn_s + 49)).run_to(turn_s + 200);
         assert_eq!(cluster.visits(), [(turn_s + 99, (turn_s + 99) as f64, 0)]);
+        assert_eq!(cluster.total(), [(turn_s + 99) as f64, 0.0, 0.0]);
         assert_eq!(cluster.told("call.ended").len(), ends);
     }
 }
