@@ -40,3 +40,7 @@ With all six the longest freeze was 1.1 s, against 8.6 s.
 - On a cluster of over 128 relays, each passes a home two requests in a round trip. That slows newcomers in a far region, until their call has blocks.
 - A home still hears ten messages about seats from each relay every second. One that cannot read those is swamped whatever it is asked.
 - **None of this has run on real machines.** The simulator charges nothing for a home's search of its relays, and it cannot prove that no other loop exists.
+
+## Small clusters have no window
+
+With three relays the window spread 360 newcomers less evenly, and `a_big_call_spreads_over_every_shard_long_before_any_is_full` failed: the emptiest of six shards had 44 viewers, against 47 without a window and 39 with a quarter of it. So it applies only in clusters of over 24 relays, which are those that can crowd a home. How evenly it spreads a rush there has not been measured.

@@ -12,6 +12,7 @@ use panorelay_proto::wire::Message;
 
 use super::params::params;
 use crate::limits::RateLimit;
+use crate::params::peers;
 
 /// A relay may pass on at once as many requests as its share of this long.
 const BURST: TimeDelta = TimeDelta::ms(1000);
@@ -64,7 +65,9 @@ impl Manners {
         net: &mut dyn Net,
     ) -> bool {
         let window = self.windows.entry(conn).or_default();
-        if window.unread >= (UNREAD_REQUESTS / relays.max(1)).max(LEAST_WINDOW) {
+        // A few relays cannot swamp a home, and requests that it gets in batches are spread less evenly.
+        let can_crowd = relays > peers::params().crowded_links;
+        if can_crowd && window.unread >= (UNREAD_REQUESTS / relays).max(LEAST_WINDOW) {
             let is_overdue = now - window.last_sent > params().home_timeout;
             if is_overdue && !std::mem::replace(&mut window.is_pinged, true) {
                 net.send(conn, Message::Ping);
