@@ -259,3 +259,4 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 - [Full uplinks and overflowing buffers](full-uplinks-and-buffers.md)
 - [Jumping over a backlog without a standstill](jumping-without-a-standstill.md)
 - [Pacing a rush](pacing-a-rush.md)
+- [Checks of the work on freezes and limits](checks-of-the-work-on-freezes.md)

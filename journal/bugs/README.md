@@ -957,3 +957,4 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [The camera's own stream showed what the camera had cropped](the-own-stream-showed-what-was-cropped.md): watch-1
 - [On a phone, *Messages* hid hands, knocks and the end from the guide](the-panel-hid-the-guides-signs.md): screens-29
 - [Frames that were never confirmed disordered an export](unconfirmed-frames-disordered-an-export.md): watch-4
+- [A visit's page had no stays, although viewers had watched](a-visits-page-had-no-stays.md)
