@@ -247,6 +247,7 @@ impl Account {
             && let Some(run) = self.past.runs.iter_mut().find(is_of)
         {
             self.past.added_live_ms += run.on_live(&mut self.live, take, relay, at_ms);
+            run.on_record(record, source.format, news);
             return;
         }
         if let Some(run) = self.run.as_ref().filter(|it| it.is_followed_by(take, relay, at_ms)) {
@@ -269,6 +270,7 @@ impl Account {
             Run {
                 started_ms: date_ms,
                 began_ms: at_ms,
+                record,
                 is_resumed: resumed,
                 takes,
                 ..Run::default()
@@ -284,7 +286,7 @@ impl Account {
                 news.continued = Some(run.takes.clone());
             }
         }
-        run.record |= record;
+        run.on_record(record, source.format, news);
         run.on_live(&mut self.live, take, relay, at_ms);
         if is_start {
             self.tell_arrivals(u64::MAX, news);

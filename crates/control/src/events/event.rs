@@ -31,7 +31,7 @@ impl Event {
 
     /// Whether it is only kept for a visit's page, and is neither listed nor posted.
     pub fn is_for_page(&self) -> bool {
-        matches!(self.kind, EventKind::Minute(_) | EventKind::Named { .. })
+        matches!(self.kind, EventKind::Minute(_) | EventKind::Named { .. } | EventKind::Recording)
     }
 }
 
@@ -164,6 +164,9 @@ pub enum EventKind {
         /// Who they are now.
         participants: Vec<Arrival>,
     },
+    /// A later camera records the call that started unrecorded at `time_ms`. It too is only kept for the visit.
+    #[serde(rename = "recording")]
+    Recording,
 }
 
 /// Someone who has begun to watch.

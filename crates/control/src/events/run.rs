@@ -6,8 +6,10 @@ use crate::usage::MAX_CAMERA_WAIT_MS;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
+use super::event::EventKind;
 use super::format::Format;
 use super::hearing::Hearing;
+use super::news::News;
 use super::reports::{GRACE_MS, LIVE_EVERY_S, PATIENCE_MS};
 use super::spans::Spans;
 
@@ -70,6 +72,13 @@ impl Run {
         self.homes.insert(relay, (at_ms, take));
         self.has_stopped = false;
         self.count(live, since_ms.filter(|it| at_ms <= it + PATIENCE_MS).unwrap_or(at_ms), at_ms)
+    }
+
+    /// Takes a home's word on whether a take is recorded, and tells if no event of the run has said so.
+    pub fn on_record(&mut self, record: bool, format: Format, news: &mut News) {
+        if record && !std::mem::replace(&mut self.record, true) && format >= Format::Sixth {
+            news.tell(Some(self.started_ms), EventKind::Recording);
+        }
     }
 
     /// Takes a home's word that frames are coming through another relay, which may be unable to say so itself.

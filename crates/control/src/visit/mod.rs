@@ -58,6 +58,9 @@ impl Visits {
                 let visit = self.reopen(end_ms.unwrap_or(event.time_ms), &event.id);
                 visit.record |= record;
             }
+            EventKind::Recording => {
+                self.position(event.time_ms).into_iter().for_each(|nth| self.0[nth].record = true)
+            }
             EventKind::Ended { usage } => {
                 // Its start may have expired.
                 let is_open = self.0.last().is_some_and(|it| it.end_ms.is_none());

@@ -123,7 +123,7 @@ async fn show_visit(
 /// All of a call's visits, and whether any may be missing.
 async fn read_visits(site: &Site, name: &CallName) -> io::Result<(Visits, bool)> {
     let query =
-        events::Query { classes: &[Class::Run], ..events::Query::events(Some(name.clone())) };
+        events::Query { classes: Class::OF_RUNS, ..events::Query::events(Some(name.clone())) };
     let (mut reader, mut visits) = (site.events().read(query, "").await?, Visits::default());
     while let Some(events) = reader.next().await? {
         events.iter().for_each(|event| visits.add(event));

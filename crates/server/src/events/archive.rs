@@ -215,7 +215,7 @@ fn divide(
         line.push(b'\n');
         let (lines, runs) = calls.entry(&event.call).or_default();
         lines.extend(&line);
-        *runs += u64::from(Class::of(event) == Class::Run);
+        *runs += u64::from(Class::OF_RUNS.contains(&Class::of(event)));
         if !event.is_for_page() {
             piece.extend(line);
             earliest_ms = earliest_ms.min(event.time_ms);

@@ -12,6 +12,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 
+use super::log::Class;
 use super::packing::is_packed;
 use crate::data;
 use panorelay_control::events::event::Event;
@@ -163,7 +164,8 @@ impl CopyFolder {
                 fs::remove_file(file)?;
             } else if *end > before.thinned && end <= thinned && *end != self.last {
                 let events = self.events(name)?;
-                data::replace(&file, &event_lines(events.iter().filter(|it| !it.is_for_page()))?)?;
+                let kept = events.iter().filter(|it| Class::of(it) != Class::Minute);
+                data::replace(&file, &event_lines(kept)?)?;
             }
         }
         Ok(())

@@ -80,16 +80,22 @@ impl<'de> Deserialize<'de> for Span {
 pub enum Class {
     /// It starts, ends or adds to a run, or an earlier release has stored it.
     Run,
+    /// It says more of a run, and back ends are not told of it.
+    Remark,
     Minute,
     Other,
 }
 
 impl Class {
+    /// Those that a list of visits is made of.
+    pub const OF_RUNS: &[Self] = &[Self::Run, Self::Remark];
+
     pub fn of(event: &Event) -> Self {
         match event.kind {
             EventKind::Started { .. } | EventKind::Ended { .. } | EventKind::Added { .. } => {
                 Self::Run
             }
+            EventKind::Recording => Self::Remark,
             _ if event.is_for_page() => Self::Minute,
             _ => Self::Other,
         }
@@ -98,13 +104,17 @@ impl Class {
     fn value(self) -> &'static [u8] {
         match self {
             Self::Run => b"",
+            Self::Remark => b"remark",
             Self::Minute => b"minute",
             Self::Other => b"other",
         }
     }
 
     fn with_value(value: &[u8]) -> Self {
-        [Self::Minute, Self::Other].into_iter().find(|it| it.value() == value).unwrap_or(Self::Run)
+        [Self::Remark, Self::Minute, Self::Other]
+            .into_iter()
+            .find(|it| it.value() == value)
+            .unwrap_or(Self::Run)
     }
 }
 
@@ -173,7 +183,8 @@ impl Span {
         for events in events.chunks(MAX_OPS - 1) {
             let indexes = events.iter().map(|event| index(&event.call) + &event.id).collect();
             let entries = events.iter().zip(stored::get_all(store, indexes).await?);
-            let is_thinned = |event: &Event| event.is_for_page() && event.id <= self.thinned;
+            let is_thinned =
+                |event: &Event| Class::of(event) == Class::Minute && event.id <= self.thinned;
             let lacking = entries.filter(|(event, entry)| {
                 entry.is_none() && *event.id > *self.start() && !is_thinned(event)
             });

@@ -213,7 +213,9 @@ impl Reader {
         self.has_met_gap |= is_of_all && piece.after > self.through.clone().max(Event::id_of(0));
         let is_useless = match is_of_all {
             true => piece.hint >= self.query.to_ms,
-            false => piece.hint == 0 && self.query.classes == [Class::Run],
+            false => {
+                piece.hint == 0 && self.query.classes.iter().all(|it| Class::OF_RUNS.contains(it))
+            }
         };
         let events = if is_useless { Some(Vec::new()) } else { self.archive.read(&piece).await? };
         self.has_met_gap |= events.is_none();

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::events::Class;
 use panorelay_control::events::reports::Loss;
 use panorelay_control::events::setting::ClockSetting;
 use panorelay_control::visit::{PageBuilder, Selection, Visit, Visits};
@@ -30,6 +31,8 @@ struct Cluster {
     is_given_up: [bool; 3],
     skews_s: [i64; 3],
     events: Vec<Event>,
+    /// What the API makes its list of visits of.
+    of_runs: Vec<Event>,
     /// What the keeper has stored as the takes of the visit.
     continued: Vec<Vec<TakeId>>,
 }
@@ -80,6 +83,8 @@ impl Cluster {
                 let down =
                     (0..3).filter(|&it| self.is_cut[it as usize] && !self.is_given_up[it as usize]);
                 let events = self.ledger.apply(tick(self.date_ms(keeper), down));
+                let of_runs = events.iter().filter(|it| Class::OF_RUNS.contains(&Class::of(it)));
+                self.of_runs.extend(of_runs.cloned());
                 self.events.extend(without_minutes(events));
             }
         }
@@ -129,6 +134,13 @@ impl Cluster {
         self.events.iter().for_each(|event| visits.add(event));
         let length_s = |it: &Visit| (it.end_ms.unwrap() - it.began_ms) / 1000;
         visits.0.iter().map(|it| (length_s(it), it.live_seconds, it.participants)).collect()
+    }
+
+    /// Whether each visit is listed as recorded.
+    fn are_recorded(&self) -> Vec<bool> {
+        let mut visits = Visits::default();
+        self.of_runs.iter().for_each(|event| visits.add(event));
+        visits.0.iter().map(|it| it.record).collect()
     }
 
     /// A flag of the first participant in each event of a kind.
@@ -602,12 +614,33 @@ fn a_visit_is_recorded_if_any_of_its_cameras_recorded() {
 }
 
 #[test]
-#[should_panic(expected = "it says that nothing is recorded")]
-fn known_issue_a_running_visit_whose_second_camera_records_is_called_unrecorded() {
+fn a_running_visit_is_recorded_as_soon_as_a_later_camera_records() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1, 2], (1, 20), false);
     cluster.plan.push((21, 1, Row::Live { take: TakeId(2), record: true }));
-    let mut visits = Visits::default();
-    cluster.run_to(26).events.iter().for_each(|event| visits.add(event));
-    assert!(visits.0[0].record, "it says that nothing is recorded");
+    assert_eq!(cluster.run_to(20).are_recorded(), [false]);
+    assert_eq!(cluster.run_to(26).are_recorded(), [true]);
+    assert_eq!(types(&cluster.events), ["call.started"]);
+}
+
+#[test]
+fn a_visit_is_recorded_if_its_homes_report_a_recording_only_after_the_next_visit_has_begun() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1], (1, 20), false);
+    cluster.plan.push((21, 1, Row::Live { take: TakeId(2), record: true }));
+    cluster.camera(3, &[0], (600, 650), true);
+    assert_eq!(cluster.cut(&[1], (12, 700)).are_recorded(), [false, false]);
+    assert_eq!(cluster.run_to(800).are_recorded(), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "it is told as another call")]
+fn known_issue_a_new_take_at_another_relay_does_not_resume_a_call_whose_homes_cannot_report() {
+    let mut cluster = Cluster::default();
+    cluster.camera(1, &[1, 2], (1, 201), false);
+    cluster.camera(2, &[0], (201, 301), true);
+    cluster.cut(&[1, 2], (12, 250)).run_to(500);
+    let started = cluster.told("call.started");
+    assert_eq!((started.len(), cluster.visits().len()), (2, 1));
+    assert!(started[1]["resumed"] == true, "it is told as another call");
 }
