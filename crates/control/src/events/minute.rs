@@ -22,6 +22,9 @@ pub struct Minute {
     pub width: u32,
     /// The most by which its pictures were late, if any came.
     pub lag_ms: Option<u64>,
+    /// The least, likewise. Release 0.5 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub least_lag_ms: Option<u64>,
     /// What was wrong with it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub problems: BTreeSet<ProblemKind>,

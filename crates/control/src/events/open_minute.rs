@@ -47,6 +47,7 @@ impl OpenMinute {
         let widths = [minute.width, sample.width].into_iter().filter(|it| *it > 0);
         minute.width = widths.min().unwrap_or(0);
         minute.lag_ms = minute.lag_ms.max(sample.lag_ms);
+        minute.least_lag_ms = minute.least_lag_ms.into_iter().chain(sample.lag_ms).min();
         minute.problems.extend(sample.problems.iter().map(|it| it.0));
     }
 

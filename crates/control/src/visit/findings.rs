@@ -10,7 +10,7 @@ use crate::events::minute::{MINUTE_MS, Minute, Watched};
 const SOFT_SHARE: f64 = 0.5;
 /// Less of a minute than this says little of a viewer, whose first seconds are always soft.
 const TELLING_MS: u64 = 15_000;
-/// Pictures that reach the relays this late can freeze any viewer.
+/// A change of the camera's lag by this much can freeze any viewer. A steady lag freezes nobody.
 const FREEZING_LAG_MS: u64 = 500;
 
 /// Why a picture was bad.
@@ -51,16 +51,19 @@ pub(super) fn of_minutes(
     restarts_ms: &[u64],
     end_ms: Option<u64>,
 ) -> Vec<Finding> {
-    let is_well = |minute: &Minute| {
+    let is_well = |nth: usize| {
+        let minute = &minutes[nth].1;
+        let before_ms = nth.checked_sub(1).and_then(|it| minutes[it].1.least_lag_ms);
+        let least_ms = before_ms.min(minute.least_lag_ms).unwrap_or(0);
         minute.problems.iter().all(|it| *it == ProblemKind::Recording)
-            && minute.lag_ms < Some(FREEZING_LAG_MS)
+            && minute.lag_ms < Some(least_ms.saturating_add(FREEZING_LAG_MS))
     };
     let of_nth = |(nth, (time_ms, minute)): (usize, &(u64, Minute))| {
         // Viewers feel a camera's problem before it is noticed, and are read after it is over.
-        let around = &minutes[nth.saturating_sub(1)..minutes.len().min(nth + 2)];
+        let mut around = nth.saturating_sub(1)..minutes.len().min(nth + 2);
         // The wait for a camera that begins again counts as a freeze.
         let is_awaited = restarts_ms.contains(time_ms);
-        let is_camera_well = !is_awaited && around.iter().all(|it| is_well(&it.1));
+        let is_camera_well = !is_awaited && around.all(is_well);
         let mut found = of_minute(*time_ms, minute, is_camera_well);
         // A pause after the last picture is no part of the visit.
         if end_ms.is_some() && minute.lost_from_ms >= end_ms {

@@ -326,6 +326,20 @@ fn nobody_is_blamed_for_a_freeze_while_the_cameras_pictures_were_late() {
 }
 
 #[test]
+fn a_steady_lag_of_the_camera_hides_no_viewers_freezes() {
+    for (swing_ms, causes) in [(100, &[(Cause::ViewerLink, None)][..]), (600, &[])] {
+        let mut film = Film::default();
+        for step in 0..60 {
+            film.live(1, 4, 0, 0);
+            let lag_ms = Some(if step == 0 { 0 } else { 700 + step % 2 * swing_ms });
+            let sample = Row::Camera(CameraSample { lag_ms, ..CameraSample::default() });
+            film.second(vec![sample, reading(1, "", u64::from(step == 42))]);
+        }
+        assert_eq!(film.causes(), causes, "{swing_ms}");
+    }
+}
+
+#[test]
 fn a_freeze_of_most_viewers_is_blamed_on_no_single_link_however_many_they_are() {
     for viewers in [90, 300, 5000] {
         for at_s in [10, 30, 55] {
