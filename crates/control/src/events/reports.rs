@@ -199,10 +199,10 @@ impl Marks {
         self.0.len()
     }
 
-    /// Notes a report, and keeps so many processes at most.
-    pub fn add(&mut self, id: ReportId, most: usize) {
+    /// Notes a report, and keeps so many processes at most. Returns how many it has dropped.
+    pub fn add(&mut self, id: ReportId, most: usize) -> usize {
         self.0.retain(|it| it.process != id.process);
         self.0.insert(0, id);
-        self.0.truncate(most);
+        self.0.drain(most.min(self.0.len())..).count()
     }
 }

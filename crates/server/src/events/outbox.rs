@@ -155,7 +155,7 @@ impl Outbox {
         if self.is_empty() && self.queue.lock().loss.is_none() {
             let Queue { seen, has_dropped, .. } = *self.queue.lock();
             match reports::look(store, self.relay, seen).await? {
-                None => self.queue.lock().rewind(self.relay),
+                None => self.on_mismatch(store, seen).await?,
                 Some(_) if has_dropped => self.push(Report::of(self.relay, host::date_ms(), [])),
                 Some(seen) => self.queue.lock().on_sent(0, seen),
             }
@@ -167,9 +167,20 @@ impl Outbox {
             }
             match reports::append(store, self.relay, &next, seen).await? {
                 Some((count, seen)) => self.queue.lock().on_sent(count, seen),
-                None => self.queue.lock().rewind(self.relay),
+                None => self.on_mismatch(store, seen).await?,
             }
         }
+    }
+
+    /// Acts on a catalog that lacks what this relay has `seen` there.
+    async fn on_mismatch(&self, store: &StoreClient, seen: Seen) -> io::Result<()> {
+        let is_from_folder = !self.queue.lock().is_vouched_for;
+        if is_from_folder && reports::is_long_past(store, self.relay, seen).await? {
+            self.queue.lock().leave_backup();
+        } else {
+            self.queue.lock().rewind(self.relay);
+        }
+        Ok(())
     }
 
     /// Brings the folder up to date. It blocks, and holds up no sending.
@@ -265,6 +276,17 @@ impl Queue {
             self.copied.push_back(waiting);
         }
         self.copied.drain(..self.copied.len().saturating_sub(MAX_SENT));
+    }
+
+    /// Goes on from a folder so old that the catalog no longer knows its processes. Later ones have probably sent
+    /// the reports that waited there, so those count as repeats.
+    fn leave_backup(&mut self) {
+        self.sent.clear();
+        (self.sent_rows, self.seen.report) = (0, None);
+        for waiting in self.reports.iter_mut().filter(|it| it.id.process != self.last.process) {
+            let report = Report { is_repeat: true, follows: None, ..waiting.report.clone() };
+            *waiting = Arc::new(Waiting { report, ..**waiting });
+        }
     }
 
     /// Goes back to the reports that a catalog may have lost. Those of an earlier process count as repeats

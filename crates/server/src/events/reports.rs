@@ -71,6 +71,9 @@ pub struct Seen {
     pub report: Option<ReportId>,
     /// Whose report that was. The folder may since have been given to another relay.
     relay: Option<u32>,
+    /// For how many of that relay's processes the catalog had ever had a mark by then. Release 0.5 did not say.
+    #[serde(default)]
+    processes: Option<usize>,
     pub last_id: u64,
     /// The revision of the keeper's lease when the catalog had that report. Any later one seals it.
     #[serde(default)]
@@ -83,6 +86,8 @@ pub struct Seen {
 /// What the catalog has now of one relay's reports, and the last event that it has published.
 struct Held {
     marks: Marks,
+    /// How many processes have had to make room among those.
+    dropped: usize,
     last_id: u64,
     copied: Revision,
     /// The key of those marks and that of the keeper's lease, with their revisions.
@@ -93,7 +98,13 @@ struct Held {
 
 impl Held {
     async fn read(store: &StoreClient, relay: u32) -> io::Result<Self> {
-        let keys = [format!("report-marks/{relay}"), KEEPER.into(), COPIES.into(), SPAN.into()];
+        let keys = [
+            format!("report-marks/{relay}"),
+            KEEPER.into(),
+            COPIES.into(),
+            SPAN.into(),
+            dropped_key(relay),
+        ];
         let entries = stored::get_all(store, keys.to_vec()).await?;
         // Before the log had copies, all of it was published.
         let (published, copied) =
@@ -104,6 +115,7 @@ impl Held {
         let unchanged = |nth: usize| (keys[nth].clone(), stored::revision(entries[nth].as_ref()));
         Ok(Self {
             marks: intact(&entries[0]).unwrap_or_default(),
+            dropped: intact(&entries[4]).unwrap_or_default(),
             last_id: last.and_then(|it| it.parse().ok()).unwrap_or(0),
             copied: copied.unwrap_or_default(),
             unchanged: [0, 1].map(unchanged),
@@ -114,6 +126,18 @@ impl Held {
     fn covers(&self, seen: Seen) -> bool {
         seen.report.is_none_or(|id| self.marks.has(id)) && seen.last_id <= self.last_id
     }
+}
+
+fn dropped_key(relay: u32) -> String {
+    format!("report-marks/{relay}/dropped")
+}
+
+/// Whether the catalog lacks the report that a relay has `seen` only because it has gone on for so many processes
+/// since. The folder is then an old backup. A catalog that has gone back has dropped fewer than it had ever had.
+pub async fn is_long_past(store: &StoreClient, relay: u32, seen: Seen) -> io::Result<bool> {
+    let Held { marks, dropped, .. } = Held::read(store, seen.relay.unwrap_or(relay)).await?;
+    let is_unknown = seen.report.is_some_and(|id| !marks.knows(id.process));
+    Ok(is_unknown && dropped >= seen.processes.unwrap_or(MAX_MARKS))
 }
 
 /// A value that is damaged counts as lost, and is written anew.
@@ -144,19 +168,19 @@ pub async fn append(
         if !is_former_whole && !held.covers(seen) {
             return Ok(None);
         }
-        let Held { mut marks, last_id, copied, unchanged, shut_out } = held;
+        let Held { mut marks, mut dropped, last_id, copied, unchanged, shut_out } = held;
         let lease = unchanged[1].1;
-        let through = |count: usize| {
-            let report = reports[count - 1].id;
-            Some((count, Seen { report, relay: Some(relay), last_id, lease, copied }))
+        let through = |count: usize, processes: usize| {
+            let (report, processes) = (reports[count - 1].id, Some(processes));
+            Some((count, Seen { report, relay: Some(relay), processes, last_id, lease, copied }))
         };
         let known = reports.iter().take_while(|it| it.id.is_some_and(|id| marks.has(id))).count();
         if known > 0 {
-            return Ok(through(known));
+            return Ok(through(known, dropped + marks.processes()));
         }
         // The revision of its marks keeps a relay's reports in order.
         let key = format!("{}{:020}-{relay}", part(lease), unchanged[0].1.0);
-        let (mut then, mut bytes) = (Vec::new(), 0);
+        let (mut then, mut bytes, dropped_before) = (Vec::new(), 0, dropped);
         for report in reports.iter().take(MAX_BATCH) {
             let id = report.id.expect("a relay's report has an id");
             let value = pack(serde_json::to_vec(&stamped(report.clone()))?);
@@ -164,11 +188,12 @@ pub async fn append(
             if !then.is_empty() && (bytes > MAX_REQUEST_BYTES / 4 || marks.has(id)) {
                 break;
             }
-            marks.add(id, MAX_MARKS);
+            dropped += marks.add(id, MAX_MARKS);
             then.push(Op::Put(format!("{key}-{:02}", then.len()), value));
         }
         let count = then.len();
         then.push(stored::put(&unchanged[0].0, &marks));
+        then.extend((dropped > dropped_before).then(|| stored::put(dropped_key(relay), &dropped)));
         let mut unchanged = Vec::from(unchanged);
         // No keeper of an earlier release may get to fold these reports.
         if let Some((revision, put)) = shut_out {
@@ -178,7 +203,7 @@ pub async fn append(
         let op = Op::If { unchanged, then, otherwise: Vec::new() };
         let Applied { outcomes, .. } = stored::transact(store, vec![op]).await?;
         if matches!(outcomes[..], [Outcome::Then(_)]) {
-            return Ok(through(count));
+            return Ok(through(count, dropped + marks.processes()));
         }
     }
 }

@@ -261,7 +261,13 @@ impl Cluster {
         self.mend(Some(MemoryStore::default()));
     }
 
-    fn start_all(&mut self) {
+    /// Has the catalog be as it was so many seconds ago.
+    pub fn put_catalog_back(&mut self, age_s: usize) {
+        let backup = self.strike(Fault::PutBack(age_s));
+        self.mend(backup);
+    }
+
+    pub fn start_all(&mut self) {
         for relay in 0..self.relays.len() {
             if self.relays[relay].is_none() {
                 self.relays[relay] = Some(self.start(relay));

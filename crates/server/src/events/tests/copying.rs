@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 use super::cluster::{Call, Cluster, Fault};
 use super::*;
@@ -281,6 +283,66 @@ async fn another_relay_takes_over_the_copy_of_one_that_dies_and_that_later_drops
     assert!(second.len() == 3 && !second.contains(&first[0]), "{first:?}, {second:?}");
 }
 
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
+}
+
+/// Backs up the folder of relay 0, restarts it so often, and puts the backup back during the next call.
+async fn put_back_after(cluster: &mut Cluster, restarts: usize) {
+    let backup = tempfile::tempdir().unwrap();
+    copy(&cluster.folder(0), backup.path());
+    cluster.run(100).await;
+    for _ in 0..restarts {
+        cluster.restart(0);
+        cluster.run(3).await;
+    }
+    let mut rng = fastrand::Rng::with_seed(1);
+    cluster.calls.push(Call::draw(&mut rng, 2, cluster.now_s + 1, 3));
+    cluster.run(10).await;
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.folder(0)).unwrap();
+    copy(backup.path(), &cluster.folder(0));
+    cluster.start_all();
+    cluster.run(200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_is_put_back_from_many_restarts_ago_taints_no_bill() {
+    for restarts in [1, 30, 31, 32, 33, 70] {
+        let mut cluster = billed(3).await;
+        put_back_after(&mut cluster, restarts).await;
+        assert_exact(&cluster, restarts as u64).await;
+        assert!(!json!(cluster.followed).to_string().contains("may_be_short"), "{restarts}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_that_wait_in_an_old_backup_are_not_billed_again() {
+    for restarts in [1, 31, 40] {
+        let mut cluster = filming(0, 3);
+        cluster.run(3).await;
+        cluster.run_without_catalog(90).await;
+        put_back_after(&mut cluster, restarts).await;
+        assert_eq!(bill(&cluster.followed)[2], cluster.owed()[2], "{restarts}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_has_gone_back_is_noticed_however_many_processes_it_had_dropped() {
+    let mut cluster = billed(1).await;
+    for _ in 0..40 {
+        cluster.restart(0);
+        cluster.run(3).await;
+    }
+    let (store, _) = cluster.connect(None);
+    let seen = serde_json::from_slice(&fs::read(cluster.folder(0).join("seen.json")).unwrap());
+    let seen: Seen = seen.unwrap();
+    cluster.kill(0);
+    cluster.put_catalog_back(10);
+    assert_eq!(reports::look(&store, 0, seen).await.unwrap(), None);
+    assert!(!reports::is_long_past(&store, 0, seen).await.unwrap());
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it is billed again")]
 async fn known_issue_backups_of_every_folder_bill_a_call_again() {
@@ -288,10 +350,6 @@ async fn known_issue_backups_of_every_folder_bill_a_call_again() {
     cluster.run(cluster.calls[0].during.end + 1).await;
     let (folder, backup) =
         (cluster.folder(0).parent().unwrap().to_owned(), tempfile::tempdir().unwrap());
-    let copy = |from: &std::path::Path, to: &std::path::Path| {
-        let status = std::process::Command::new("cp").arg("-rT").args([from, to]).status();
-        assert!(status.unwrap().success());
-    };
     copy(&folder, backup.path());
     cluster.run(60).await;
     assert_eq!(of_kind(&cluster.followed, "call.ended").len(), 1);
