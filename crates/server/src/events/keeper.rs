@@ -272,25 +272,33 @@ async fn look(
     // An event that says what is listed now has come after the recording's end, or the note's last change.
     let ends_ms = listed.iter().filter(|it| it.is_finished).map(|it| it.recording.end_ms);
     let end_ms = ends_ms.chain(notes.iter().map(|it| it.written_ms)).min();
-    let after = end_ms.map(|ms| Event::id_of(ms.saturating_sub(DATE_SLACK_MS) * 1000));
+    let after = end_ms.map(|ms| id_at(ms.saturating_sub(DATE_SLACK_MS)));
     let mut told = BTreeMap::new();
     if let Some(after) = after {
-        let (query, span) =
-            (Query::events(Some(call.without_notebook())), Span::read(&store).await.ok()?);
-        let mut reader = Reader::new(&store, &archive, query, &after, span);
-        while let Some(events) = reader.next().await.ok()? {
-            for event in events {
-                let state = match event.kind {
-                    EventKind::NoteSaved { note } => NoteState { note, is_deleted: false },
-                    EventKind::NoteDeleted { note } => NoteState { note, is_deleted: true },
-                    EventKind::Recorded { recording } => {
-                        told.insert(recording.id, recording);
-                        continue;
-                    }
-                    _ => continue,
-                };
-                notes.retain(|it| it.state != state);
+        let (log, name) = ((&store, &archive), call.without_notebook());
+        let events = match results_after(log, &name, &after).await {
+            Ok(events) => events,
+            Err(_) => {
+                // The archive is down. Only of what ended before the last move can it have the last event.
+                let moved = Span::read(&store).await.ok()?.moved;
+                let is_recent = |ms: u64| id_at(ms.saturating_add(DATE_SLACK_MS)) > moved;
+                listed.retain(|it| is_recent(it.recording.end_ms));
+                notes.retain(|it| is_recent(it.written_ms));
+                lacks_archive = true;
+                results_after(log, &name, &moved).await.ok()?
             }
+        };
+        for kind in events {
+            let state = match kind {
+                EventKind::NoteSaved { note } => NoteState { note, is_deleted: false },
+                EventKind::NoteDeleted { note } => NoteState { note, is_deleted: true },
+                EventKind::Recorded { recording } => {
+                    told.insert(recording.id, recording);
+                    continue;
+                }
+                _ => continue,
+            };
+            notes.retain(|it| it.state != state);
         }
     }
     if lacks_archive {
@@ -300,4 +308,28 @@ async fn look(
     }
     let notes = notes.into_iter().map(|it| it.state).collect();
     Some(Finding { call, marks, listed, told, notes })
+}
+
+/// The least id of an event that is made at this date.
+fn id_at(date_ms: u64) -> String {
+    Event::id_of(date_ms.saturating_mul(1000))
+}
+
+/// What has been told of a call's recordings and notes after an id.
+async fn results_after(
+    (store, archive): (&StoreClient, &EventArchive),
+    call: &CallName,
+    after: &str,
+) -> io::Result<Vec<EventKind>> {
+    use EventKind::{NoteDeleted, NoteSaved, Recorded};
+    let (query, span) = (Query::events(Some(call.clone())), Span::read(store).await?);
+    let (mut reader, mut results) = (Reader::new(store, archive, query, after, span), Vec::new());
+    while let Some(events) = reader.next().await? {
+        let kinds = events.into_iter().map(|it| it.kind);
+        results
+            .extend(kinds.filter(|it| {
+                matches!(it, Recorded { .. } | NoteSaved { .. } | NoteDeleted { .. })
+            }));
+    }
+    Ok(results)
 }

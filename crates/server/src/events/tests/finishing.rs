@@ -5,9 +5,11 @@ use std::time::Duration;
 use panorelay_catalog::ended;
 use parking_lot::Mutex;
 
+use super::archiving::Bucket;
 use super::*;
 use crate::events::FinishedRecording;
 use crate::events::host::date_ms;
+use crate::events::log::{SPAN, Span};
 use crate::events::outbox::Outbox;
 use panorelay_control::events::event::EventKind;
 use panorelay_control::events::noted::{ListedNote, NamedNote, NoteState};
@@ -31,6 +33,13 @@ impl Calls for Listing {
     }
 }
 
+/// A recording that ended so many seconds ago.
+fn ended_ago(take: u64, seconds: u64) -> Listed {
+    let mut listed = listed(take, 9.0);
+    listed.recording.end_ms = date_ms() - 1000 * seconds;
+    listed
+}
+
 /// A recording of one take, whose number is its id.
 fn listed(take: u64, seconds: f64) -> Listed {
     let recording = FinishedRecording { id: take, began_ms: 0, end_ms: 0, seconds, whole: true };
@@ -52,9 +61,13 @@ impl Site {
     }
 
     fn start(self) -> Self {
+        self.start_with(EventArchive::default())
+    }
+
+    fn start_with(self, archive: EventArchive) -> Self {
         tokio::spawn(
             Keeper::new(self.store.clone(), self.listing.clone(), diskless())
-                .run(EventArchive::default(), Duty::always()),
+                .run(archive, Duty::always()),
         );
         self
     }
@@ -85,6 +98,14 @@ impl Site {
             _ => None,
         };
         self.events_after(60).await.into_iter().filter_map(told).collect()
+    }
+
+    /// Has the log say that it has gone on until now, and changes its span.
+    async fn has_had_events(&self, change: impl FnOnce(&mut Span, String)) {
+        let (mut span, id) = (Span::default(), Event::id_of(date_ms() * 1000));
+        span.last.clone_from(&id);
+        change(&mut span, id);
+        stored::write(&self.store, stored::put(SPAN, &span)).await.unwrap();
     }
 
     async fn has_marks(&self) -> bool {
@@ -191,4 +212,32 @@ async fn a_new_recording_is_told_while_the_archive_is_down_and_again_when_that_i
     told[2..].sort_by_key(|it| it.0);
     assert_eq!(told, [(1, 9.0), (2, 4.0), (2, 6.0), (3, 1.0)]);
     assert!(!site.has_marks().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_recording_is_told_although_the_latest_events_are_in_an_archive_that_is_down() {
+    let (site, bucket) = (Site::new().await, Arc::<Bucket>::default());
+    site.has_had_events(|span, id| span.moved = id).await;
+    *bucket.is_down.lock() = true;
+    let site = site.start_with(EventArchive::new(bucket.clone()));
+    site.lists(&[ended_ago(1, 3600), ended_ago(2, 1)]);
+    for take in [1, 2] {
+        site.marks(take).await;
+    }
+    // The archive may have an event of the first.
+    assert_eq!(site.told().await, [(2, 9.0)]);
+    *bucket.is_down.lock() = false;
+    assert_eq!(site.told().await, [(2, 9.0), (1, 9.0)]);
+    assert!(!site.has_marks().await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is told again")]
+async fn known_issue_a_rebuild_tells_again_of_a_recording_whose_event_has_expired() {
+    let site = Site::new().await;
+    site.has_had_events(|span, id| span.removed = id).await;
+    // A rebuild marks every take that has ended.
+    site.lists(&[ended_ago(1, 40 * 86_400)]);
+    site.marks(1).await;
+    assert_eq!(site.start().told().await, [], "it is told again");
 }
