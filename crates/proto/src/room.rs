@@ -112,6 +112,9 @@ pub struct Participant {
     pub microphone: bool,
     /// The yaw and pitch of its gaze in degrees, in a small call.
     pub gaze: Option<[i16; 2]>,
+    /// Whether it has gone back in the recording, and so neither sees nor hears the present.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub back: bool,
 }
 
 /// What a guide has decided about one participant.
@@ -419,7 +422,8 @@ mod tests {
 
     fn part(id: u64, gaze: Option<[i16; 2]>) -> RoomState {
         let (id, name, role) = (ParticipantId(id), String::new(), Role::Speaker);
-        let participant = Participant { id, name, role, hand: false, microphone: false, gaze };
+        let participant =
+            Participant { id, name, role, hand: false, microphone: false, gaze, back: false };
         let audience = gaze.is_some().into();
         RoomState { audience, participants: vec![participant], ..RoomState::default() }
     }

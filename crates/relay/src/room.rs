@@ -50,6 +50,8 @@ pub(super) struct Attendance {
     pub token_role: Role,
     /// Where the viewer looks, if it takes video on this connection.
     pub gaze: Option<Gaze>,
+    /// Whether it plays the call's recording on this connection.
+    pub has_gone_back: bool,
     /// Whether its reports are arriving.
     pub is_heard: bool,
     /// Whether they were until a moment ago.
@@ -282,9 +284,11 @@ impl Room {
         let need = self.streams.add(cx.now, signal, guides.any(|guide| guide.id == signal.from));
         let [cap, bundle_cap] = caps(cx);
         let is_voice = matches!(signal.body, SignalBody::Voice { .. });
+        let is_look_here = matches!(signal.body, SignalBody::LookHere { .. });
         let mut is_bundled = false;
         for (&conn, attendee) in self.attendees.iter_mut().filter(|(_, it)| it.id != signal.from) {
-            let Some(viewer) = attendance(conn).filter(|&it| attendee.listens(it)) else {
+            let is_for = |it: Attendance| attendee.listens(it) || is_look_here && it.has_gone_back;
+            let Some(viewer) = attendance(conn).filter(|&it| is_for(it)) else {
                 continue;
             };
             if !viewer.window.may_hear(held_ms) {
@@ -439,7 +443,15 @@ impl Room {
         for (&id, &(token_role, _)) in self.passers.iter().filter(|_| lists_all) {
             let (name, role) =
                 (String::new(), role(id, token_role, false, &self.decided.decisions));
-            listed.push(Participant { id, name, role, hand: false, microphone: false, gaze: None });
+            listed.push(Participant {
+                id,
+                name,
+                role,
+                hand: false,
+                microphone: false,
+                gaze: None,
+                back: false,
+            });
         }
         if part.is_large() {
             for participant in &mut listed {
@@ -474,7 +486,15 @@ impl Room {
             Some(gaze) if is_small => Some([gaze.yaw_deg as i16, gaze.pitch_deg as i16]),
             _ => None,
         };
-        Some(Participant { id: viewer.id, name, role, hand, microphone, gaze })
+        Some(Participant {
+            id: viewer.id,
+            name,
+            role,
+            hand,
+            microphone,
+            gaze,
+            back: viewer.has_gone_back,
+        })
     }
 
     /// Tells each viewer what has changed. In a large call that must be seldom, so most see less.

@@ -62,6 +62,7 @@ export function bindReplay(
   bindMoment(find(player, "#moment"), element.getAttribute("link"), replay, toast);
   showHolds(find(player, ".hold"), replay);
   announceBreaks(replay, toast);
+  replay.onLookHere = () => toast("The guide is showing something. Live returns to the call.");
   return element.getAttribute("recording") ? NOTICES : IN_CALL_NOTICES;
 }
 

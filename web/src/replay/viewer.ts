@@ -39,6 +39,8 @@ export class Replay extends Viewer {
   readonly isInCall: boolean;
   /** @internal Writes a time as the controls do. */
   readonly clock = clock;
+  /** @internal Hears that the guide is turning those who are live to a spot. */
+  onLookHere: (() => void) | undefined;
   private timeline = new Timeline({ takes: [], ended: false });
   private readonly soundtrack = new Soundtrack();
   /** Where it is or has been told to go, and all that the Rust viewer last said. */
@@ -204,6 +206,7 @@ export class Replay extends Viewer {
       case "room":
         // What people say and point at now has nothing to do with this picture.
         if (["room", "call"].includes(event.output.type)) super.onEvent(event);
+        else if (event.output.type === "lookHere") this.onLookHere?.();
         break;
       default:
         if (event.type === "link" && !event.link.relay) this.isBriefed = false;

@@ -26,6 +26,8 @@ export interface Participant {
   readonly microphone: boolean;
   /** Where they look, in a call of up to 40. */
   readonly gaze: readonly [yawDeg: number, pitchDeg: number] | null;
+  /** Present if they have gone back in the recording, and so neither see nor hear the present. */
+  readonly back?: true;
 }
 
 /** Anyone who has been admitted to the call or asks to be, as the guide sees them. */

@@ -163,7 +163,7 @@ class Row implements View<Person> {
 
   show(person: Person): void {
     const { element, room } = this;
-    const { id, state, role, hand = false, microphone, muted } = person;
+    const { id, state, role, hand = false, microphone, muted, back } = person;
     if (state === "here") declined.delete(id);
     const notes = [
       numberOf(id),
@@ -172,6 +172,7 @@ class Row implements View<Person> {
       state === "away" && state,
       state === "removed" && (declined.has(id) ? "declined" : state),
       muted && role !== "speaker" && "muted",
+      back && "gone back",
       hand && "hand up",
       microphone && "mic on",
     ];

@@ -80,6 +80,23 @@ test("a viewer who has gone back is still in the call, and can be put out of it"
   await page.waitForFunction(() => viewer.status === "removed");
 });
 
+test("the guide sees who has gone back, and that viewer is told of a look here without being turned", async () => {
+  cluster.publish("hall", ...RECORDED);
+  const guide = await openPage(browser, cluster.link("hall", "guide&video=off"));
+  const page = await openReplay(browser, cluster.link("hall", "name=Ann", cluster.sharedToken));
+  await recordedFor(cluster, "hall", 2);
+  await page.locator("#back").click();
+  await page.waitForFunction(() => replay?.duration > 0 && !replay.loading);
+  await guide.getByText("gone back").waitFor();
+  // A signal is not sent again if it is lost.
+  await guide.evaluate("setInterval(() => viewer.room.lookHere({ yawDeg: 90, pitchDeg: 0 }), 500)");
+  await page.getByText("The guide is showing something").waitFor();
+  expect(await page.evaluate(() => replay.eye.gaze.yawDeg)).toBeCloseTo(0, 0);
+  await page.keyboard.press("b");
+  await guide.getByText("gone back").waitFor({ state: "detached" });
+  await page.waitForFunction(() => Math.abs(viewer?.eye.gaze.yawDeg - 90) < 1);
+});
+
 test("when its relay dies it goes on from where it was, by another", async () => {
   const id = await record(cluster, "hall", 12);
   const page = await openReplay(browser, cluster.link("hall", `recording=${id}&paused`));

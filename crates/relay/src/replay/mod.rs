@@ -98,7 +98,7 @@ impl Replays {
         match event {
             Event::Datagram(Datagram::Report(report)) if !session.applicant.is_newcomer => {
                 if let Some(live) = viewers.sessions.get_mut(&conn) {
-                    live.reports.heard = cx.now;
+                    (live.reports.heard, live.has_gone_back) = (cx.now, true);
                     live.credentials.keep_stay_current();
                 }
                 session.on_report(conn, report, cx);

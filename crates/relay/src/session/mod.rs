@@ -52,6 +52,8 @@ pub(super) struct ViewerSession {
     /// When its feed was last given room to start. None while it is held back for lack of that.
     pub started: Option<Time>,
     pub snapshot: Option<Box<SnapshotSender>>,
+    /// Whether the viewer plays the call's recording on this connection, in place of the live call.
+    pub has_gone_back: bool,
     pub work: ViewerWork,
     pub meter: Meter,
     pub messages: RateLimit,
@@ -72,6 +74,7 @@ impl ViewerSession {
             feed: None,
             started: None,
             snapshot: None,
+            has_gone_back: false,
             work: ViewerWork::new(now),
             meter: Meter::default(),
             messages: RateLimit::new(now, params().message_burst),
@@ -113,6 +116,7 @@ impl ViewerSession {
             id: self.credentials.seat(),
             token_role: self.credentials.role(),
             gaze: self.active_feed(now).map(|_| self.reports.gaze),
+            has_gone_back: self.has_gone_back,
             is_heard: self.is_heard(now),
             is_present: self.is_present(now),
             spare,

@@ -3,19 +3,21 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use panorelay_client::viewer::Config;
 use panorelay_client::viewer::replay::Command;
+use panorelay_client::viewer::{Config, RoomEvent};
 use panorelay_proto::access::Ticket;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Manifest, RecordMode};
 use panorelay_proto::replay::Subject;
+use panorelay_proto::room::Presence;
 use panorelay_proto::sound::{self, SILENT_UNIT, VOICE_FLAG, VOICE_HEADER_BYTES};
+use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Track, Unit, UnitId};
 use panorelay_relay::{ReplayAnswer, ReplayRequest, StoredTake};
 
 use crate::knocks::close_page;
-use crate::room::act;
+use crate::room::{act, join, room, talk, voices, watched};
 use crate::world::{Node, World, take, unit};
 
 /// What is said while the camera is away, and what is said after that.
@@ -164,4 +166,33 @@ fn only_one_who_was_there_throughout_can_go_back_to_what_was_said_while_the_came
             "{has_restarted}"
         );
     }
+}
+
+#[test]
+fn a_viewer_who_has_gone_back_is_listed_so_and_hears_only_that_the_guide_shows_something() {
+    let mut call = Call::new();
+    let (guide, live) = (join(&mut call.world, "guide", "gus"), call.join(None, None));
+    call.film();
+    let gone_back = |world: &World| {
+        let others = room(world, guide).participants.iter().filter(|it| it.name != "gus");
+        Vec::from_iter(others.map(|it| it.back))
+    };
+    assert_eq!(gone_back(&call.world), [false]);
+
+    let ticket = close_page(&mut call.world, live);
+    let back = call.join(ticket, Some(Subject::Live));
+    act(&mut call.world, back, |viewer, _, _| viewer.set_presence(Presence::default()));
+    (0..8).for_each(|_| call.serve_replays());
+    assert_eq!(gone_back(&call.world), [true]);
+    talk(&mut call.world, &[guide], 200);
+    act(&mut call.world, guide, |viewer, now, net| viewer.look_here(now, Gaze::default(), net));
+    call.serve_replays();
+    let signals = watched(&call.world, back).signals.iter();
+    assert_eq!(signals.filter(|it| matches!(it.1, RoomEvent::LookHere(..))).count(), 1);
+    assert_eq!(voices(&call.world, back), []);
+
+    let ticket = close_page(&mut call.world, back);
+    call.join(ticket, None);
+    call.film();
+    assert_eq!(gone_back(&call.world), [false]);
 }

@@ -162,7 +162,7 @@ impl Floor {
             let name = last.map(|it| it.name.clone()).unwrap_or_default();
             let is_muted = decisions.may_speak(id) == Some(false);
             let role = if is_muted { Role::Listener } else { Role::Speaker };
-            Participant { id, name, role, hand: false, microphone: false, gaze: None }
+            Participant { id, name, role, hand: false, microphone: false, gaze: None, back: false }
         };
         let missing: Vec<_> = self.heard.keys().filter(is_missing).map(entry).collect();
         let mut excess = (room.participants.len() + missing.len()).saturating_sub(MAX_LISTED);
