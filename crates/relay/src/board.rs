@@ -88,6 +88,12 @@ impl Board {
         self.posts().any(|it| is_later(&it.post.content))
     }
 
+    /// Whether this is the deletion of a note whose words it has.
+    pub fn is_cleared_by(&self, news: &Encoded) -> bool {
+        let has_words = |it: &Encoded| it.note_id() == news.note_id() && it.noted_take().is_some();
+        news.noted_take().is_none() && self.posts().any(|it| has_words(it))
+    }
+
     /// Adds a post unless it has had it, and says whether it did.
     pub fn add(&mut self, new: Arc<Encoded>) -> bool {
         let Post { from, turn, at_ms, .. } = new.post;

@@ -59,6 +59,10 @@ impl Posts {
         if new.json.len() > MAX_POST_BYTES {
             return Err(PostRefusal::TooLong);
         }
+        // Newcomers would be sent the note meanwhile. There are no more of these than notes that were admitted.
+        if self.board.is_cleared_by(new) {
+            return Ok(());
+        }
         if now < self.limits[usize::from(leads)].free_at() {
             return Err(PostRefusal::Busy);
         }

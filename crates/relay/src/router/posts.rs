@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::RunMark;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::RelayId;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::post::{
     Content, KeptMessages, MAX_POST_BYTES, OwnerAnswer, Post, PostRefusal,
 };
@@ -23,6 +23,14 @@ use crate::shard_message::ShardMessage;
 
 /// How often old posts are dropped.
 const SWEEP_INTERVAL: TimeDelta = TimeDelta::ms(1000);
+
+/// Whether no other relay could have a post. One that has failed counts, since a list would rely on its having none.
+fn is_only_relay(cx: &Context<'_>) -> bool {
+    let is_stopped_in_order = |it: &Member| {
+        it.has_drained || it.draining && !it.is_gone() || cx.shard.relays_gone.contains(&it.id)
+    };
+    cx.shard.members.iter().all(|it| it.id == cx.shard.id() || is_stopped_in_order(it))
+}
 
 impl CallRouter {
     /// Takes a post from a viewer of this relay. Its sender repeats it until it is answered.
@@ -114,7 +122,8 @@ impl CallRouter {
             self.add_post(new, cx);
         }
         let is_alone = self.call.is_ingest(cx)
-            && self.call.homes.as_ref().is_some_and(|homes| homes.second.is_none());
+            && self.call.homes.as_ref().is_some_and(|homes| homes.second.is_none())
+            && is_only_relay(cx);
         match self.posts.unconfirmed.get_mut(&name).filter(|_| !is_alone) {
             Some(waiting) => waiting.asker = asker,
             None => return Some(Ok(())),

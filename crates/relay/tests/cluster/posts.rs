@@ -307,6 +307,40 @@ fn only_the_latest_news_of_a_note_on_the_live_take_is_kept() {
 }
 
 #[test]
+fn a_call_that_is_too_busy_for_more_notes_still_hears_of_a_deletion() {
+    let mut world = running(3, 1000.0, 0);
+    let home = ingest(&world);
+    let mut tell = |page, id: u32, note: Option<String>| {
+        let version = if note.is_some() { 1 } else { u64::MAX };
+        let (id, take, note) = (id.to_string(), TakeId(1), note.into());
+        let news = Content::Note { id, version, take, made_ms: 0, note };
+        ask_as_owner(&mut world, home, Some((Turn(page, 1), news)))
+    };
+    let busy = OwnerAnswer::Refused(PostRefusal::Busy);
+    assert!((1..100).any(|nth| tell(nth, nth, Some("x".repeat(1000))) == busy));
+    assert_ne!(tell(101, 1, None), busy);
+    assert_eq!(tell(102, 500, None), busy);
+}
+
+#[test]
+fn a_lone_home_confirms_a_message_only_if_the_cluster_has_no_other_relay() {
+    for (relays, outcome) in [(1, "sent"), (2, "unconfirmed")] {
+        let mut world = running(relays, 1000.0, 0);
+        let (home, lea) = (ingest(&world), join(&mut world, "listener", "lea"));
+        world.run(2500);
+        let other = (0..relays).map(RelayId).find(|&it| it != home);
+        other.into_iter().for_each(|it| world.kill(it));
+        world.run(30_000);
+        assert_eq!(say_and_wait(&mut world, lea, "hello", Readers::Everyone), outcome);
+        world.run(500);
+        assert_eq!(read(&world, lea), ["hello"]);
+        other.into_iter().for_each(|it| world.start(it, &world.members.clone().into()));
+        world.run(30_000);
+        assert_eq!(say_and_wait(&mut world, lea, "again", Readers::Everyone), "sent");
+    }
+}
+
+#[test]
 fn a_crowd_that_asks_at_once_is_answered_and_the_guide_gets_all_that_are_confirmed() {
     let mut world = running(4, 10_000.0, 0);
     let gus = join(&mut world, "guide", "gus");
