@@ -14,4 +14,4 @@ The bit must not be in the catalog, since a copy would bring it back.
 
 The first plan failed every request while the archive was in doubt. That would have stopped an inspection's notes for an outage that recording rides out. A new note depends on nothing that the archive has, so it is added by the catalog alone. A change does depend on it, since it must outrank every version.
 
-One case is left. If another cluster that shares the archive adds notes to a call of the same name, a relay that has the bit lists them only after a restart.
+Another cluster that shares the archive can add notes to a call of the same name. So a list also [gets the names of the archive's takes](bugs/a-relay-left-out-another-clusters-notes.md), and clears the bit if the catalog lacks one.

@@ -158,6 +158,11 @@ impl Notebook {
         earlier.stages.iter().all(|(key, stage)| self.stages.get(key) >= Some(stage))
     }
 
+    /// Whether it was judged by this take, be that deleted or unfinished.
+    pub fn knows(&self, key: &Key) -> bool {
+        self.stages.contains_key(key)
+    }
+
     /// The camera of the call's take of this number, if that has replaced a deleted one.
     pub fn replacement(&self, take: TakeId) -> Option<CameraId> {
         let kept = &self.takes.get(&take)?.manifest;

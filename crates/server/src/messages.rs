@@ -89,6 +89,12 @@ pub async fn post(
     Ok(answer)
 }
 
+/// Sends news of a note. Returns whether the call has heard, or is not live with that take.
+pub async fn tell(cluster: &Cluster, call: &CallName, request: &str, news: Content) -> bool {
+    let outcome = post(cluster, call, Some((request, news))).await;
+    !matches!(outcome, Err(_) | Ok(Err(PostRefusal::Busy)))
+}
+
 /// Most relays have the same messages or none, so only one of each kind is asked for them.
 /// Those that have no part in the call any longer have not heard that its run began at `since_ms`.
 pub async fn gather(cluster: &Cluster, call: &CallName, since_ms: u64) -> Gathered {
@@ -154,6 +160,7 @@ mod tests {
     use panorelay_proto::member::Web;
     use panorelay_proto::post::{Draft, OwnerAnswer, Readers};
     use panorelay_proto::room::{ParticipantId, Turn};
+    use panorelay_proto::unit::TakeId;
 
     use super::*;
 
@@ -234,6 +241,19 @@ mod tests {
             let members = [[relay(0, empty()).await, relay(1, empty()).await], others].concat();
             let found = post(&cluster_of(members), &"hall".parse().unwrap(), None).await;
             assert_eq!(found.ok(), answer);
+        }
+    }
+
+    #[tokio::test]
+    async fn news_of_a_note_is_not_given_up_on_the_word_of_one_relay_that_cannot_find_the_call() {
+        let of_home = || Some(KeptMessages { met: [RelayId(1)].into(), ..kept(0, &[]) });
+        let busy = OwnerAnswer::Refused(PostRefusal::Busy);
+        for (answer, is_done) in [(busy, false), (OwnerAnswer::Posts(Vec::new()), true)] {
+            let home = relay_that_answers(1, of_home(), answer).await;
+            let cluster = cluster_of(vec![relay(0, Some(kept(0, &[]))).await, home]);
+            let (id, take, note) = (String::new(), TakeId(1), "words".into());
+            let news = Content::Note { id, version: 1, take, made_ms: 0, note };
+            assert_eq!(tell(&cluster, &"hall".parse().unwrap(), "", news).await, is_done);
         }
     }
 

@@ -5,6 +5,7 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use axum::body::Bytes;
 use futures_util::future::OptionFuture;
@@ -18,9 +19,11 @@ use panorelay_reader::{Notebook, Version};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use self::writers::Writers;
 pub use self::writers::Writing;
+use crate::events::objects::NodeObjects;
 use crate::recordings::Recordings;
 use crate::shared_reads::SharedReads;
 use crate::stored;
@@ -31,12 +34,15 @@ const AT_ONCE: usize = 16;
 const CACHE_BYTES: usize = 64 << 20;
 /// For how many calls it remembers that the catalog lacks nothing.
 const MAX_COMPLETE: usize = 100_000;
+/// How long a listing that the catalog has answered waits for the names of the archive's takes.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Notes {
     turns: Semaphore,
     pub writers: Writers,
     listings: SharedReads<Notebook>,
     complete: Arc<Mutex<Complete>>,
+    archived: SharedReads<Vec<Key>>,
     /// What viewers' rights are judged by.
     pub live_calls: SharedReads<LiveCall>,
     cache: Arc<Mutex<Cache>>,
@@ -44,7 +50,8 @@ pub struct Notes {
     readers: Mutex<BTreeMap<CallName, Weak<tokio::sync::Mutex<()>>>>,
 }
 
-/// The calls of which this process has seen the catalog have all that the archive has. That stays so within an epoch.
+/// The calls of which this process has seen the catalog have all that the archive has. That stays so within an epoch,
+/// unless another cluster [adds to the archive](Notes::list_with_others).
 ///
 /// It is not stored, since a catalog that is put back from a copy along with all disks begins no new epoch.
 #[derive(Default)]
@@ -87,12 +94,13 @@ impl Cache {
 
 impl Default for Notes {
     fn default() -> Self {
-        let (listings, complete, live_calls, cache, readers) = Default::default();
+        let (listings, complete, archived, live_calls, cache, readers) = Default::default();
         Self {
             turns: Semaphore::new(AT_ONCE),
             writers: Writers::default(),
             listings,
             complete,
+            archived,
             live_calls,
             cache,
             readers,
@@ -118,6 +126,28 @@ impl Notes {
         call: &CallName,
     ) -> io::Result<Arc<Notebook>> {
         self.listings.get(call, self.list_alone(recordings, store, call.clone())).await
+    }
+
+    /// The same, with the notes that other clusters have put in the archive by now.
+    pub async fn list_with_others(
+        &self,
+        sources: (Recordings, &StoreClient),
+        archive: NodeObjects,
+        call: &CallName,
+    ) -> io::Result<Arc<Notebook>> {
+        if !self.complete.lock().calls.contains(call) {
+            return self.list(sources, call).await;
+        }
+        // An outage of the archive must not stop the notes of a call that the catalog was last seen to have in full.
+        let notebook = call.notebook();
+        let names = self.archived.get(call, archive.takes_of(&notebook));
+        let archived = timeout(ARCHIVE_PATIENCE, names).await.ok().and_then(Result::ok);
+        let book = self.list(sources.clone(), call).await?;
+        if archived.is_none_or(|keys| keys.iter().all(|it| book.knows(it))) {
+            return Ok(book);
+        }
+        self.complete.lock().calls.remove(call);
+        self.list(sources, call).await
     }
 
     async fn list_alone(

@@ -1,4 +1,4 @@
-//! The cluster's own folder of events in the archive, as any node reaches it.
+//! The cluster's own folder of events in the archive, and the names of a call's takes there, as any node reaches them.
 
 use std::io;
 use std::sync::Arc;
@@ -10,6 +10,9 @@ use panorelay_catalog::cluster_id;
 use panorelay_node::recording::Archive;
 use panorelay_node::relay::Control;
 use panorelay_node::store::StoreClient;
+use panorelay_proto::call::CallName;
+use panorelay_proto::recording::Key;
+use panorelay_reader::TakeName;
 
 use super::liveness::AskLiveness;
 use crate::cluster::Cluster;
@@ -17,6 +20,8 @@ use crate::stored;
 
 /// Where a relay that has the archive reads it for a node that has none.
 pub(crate) const OBJECTS_PATH: &str = "/api/event-objects";
+/// What it is asked there for the names of a call's takes.
+const TAKES: &str = "takes";
 /// How many relays such a node asks.
 const RELAYS_ASKED: usize = 8;
 
@@ -85,8 +90,21 @@ impl NodeObjects {
         Err(failure(why))
     }
 
+    /// The takes of a call that any cluster has begun to archive. That takes one request for each thousand.
+    pub(crate) async fn takes_of(&self, call: &CallName) -> io::Result<Vec<Key>> {
+        let names: Vec<String> = match &self.own {
+            Some(((archive, _), _)) => archive.list_takes(call).await?,
+            None => self.ask(TAKES, call.as_str()).await?,
+        };
+        let names = names.iter().filter_map(|it| it.parse::<TakeName>().ok());
+        Ok(names.map(|it| it.key(call.clone())).collect())
+    }
+
     /// Answers another node's request for an object, in base 64, or for a listing.
     pub(crate) async fn answer(&self, verb: &str, path: &str) -> io::Result<serde_json::Value> {
+        if let (TAKES, Some(((archive, _), _)), Ok(call)) = (verb, &self.own, path.parse()) {
+            return Ok(archive.list_takes(&call).await?.into());
+        }
         let (archive, root) = self.archive().await?;
         Ok(match verb {
             "list" => archive.list_names(&(root + path)).await?.into(),

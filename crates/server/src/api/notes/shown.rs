@@ -97,11 +97,36 @@ impl Shown {
     }
 }
 
+/// Which notes a request is about.
+#[derive(Clone, Copy)]
+enum Wanted {
+    Any,
+    One(NoteId),
+}
+
 impl Asker {
     /// The call's notes. It fails if any may be missing.
     pub async fn notebook(&self) -> io::Result<Arc<Notebook>> {
         let book = self.known_notes().await?;
         check_whole(&book).map(|()| book)
+    }
+
+    /// The same for a request about one note, which may be another cluster's.
+    pub async fn notebook_with(&self, id: NoteId) -> io::Result<Arc<Notebook>> {
+        let book = self.listed(Wanted::One(id)).await?;
+        check_whole(&book).map(|()| book)
+    }
+
+    /// Its listing looks for other clusters' notes, unless the one that is wanted is known.
+    async fn listed(&self, wanted: Wanted) -> io::Result<Arc<Notebook>> {
+        if let Wanted::One(id) = wanted {
+            let book = self.known_notes().await?;
+            if book.notes.contains_key(&id) || book.deleted.contains_key(&id) {
+                return Ok(book);
+            }
+        }
+        let sources = (self.site.recordings(), &self.site.directory.store);
+        self.site.notes.list_with_others(sources, self.site.event_objects(), &self.call).await
     }
 
     /// Those that are known, which do for adding one while the archive is down.
@@ -126,20 +151,20 @@ impl Asker {
         &self,
         is_wanted: impl Fn(&Notebook, NoteId, TakeId) -> bool,
     ) -> Answer<(Arc<Notebook>, Vec<Found>)> {
-        self.find_in(check_whole, is_wanted).await
+        self.find_in((Wanted::Any, check_whole), is_wanted).await
     }
 
     /// The same, from a listing that passes a `check`.
     async fn find_in(
         &self,
-        check: impl Fn(&Notebook) -> io::Result<()>,
+        (wanted, check): (Wanted, impl Fn(&Notebook) -> io::Result<()>),
         is_wanted: impl Fn(&Notebook, NoteId, TakeId) -> bool,
     ) -> Answer<(Arc<Notebook>, Vec<Found>)> {
-        let mut outcome = self.try_to_find(&check, &is_wanted).await?;
+        let mut outcome = self.try_to_find((wanted, &check), &is_wanted).await?;
         // A version may be replaced or deleted between the listing and the read.
         for _ in 0..2 {
             if outcome.is_err() {
-                outcome = self.try_to_find(&check, &is_wanted).await?;
+                outcome = self.try_to_find((wanted, &check), &is_wanted).await?;
             }
         }
         let why = |id| {
@@ -150,10 +175,10 @@ impl Asker {
 
     async fn try_to_find(
         &self,
-        check: &impl Fn(&Notebook) -> io::Result<()>,
+        (wanted, check): (Wanted, &impl Fn(&Notebook) -> io::Result<()>),
         is_wanted: &impl Fn(&Notebook, NoteId, TakeId) -> bool,
     ) -> io::Result<Result<(Arc<Notebook>, Vec<Found>), NoteId>> {
-        let book = self.known_notes().await?;
+        let book = self.listed(wanted).await?;
         check(&book)?;
         let wanted = Vec::from_iter(book.notes.iter().filter(|&(&id, it)| {
             is_wanted(&book, id, it.key.take) && self.reaches(&book, it.key.take)
@@ -192,7 +217,8 @@ impl Asker {
         check: impl Fn(&Notebook) -> io::Result<()>,
         id: NoteId,
     ) -> Answer<(Arc<Notebook>, Found)> {
-        let (book, mut found) = self.find_in(check, |_, other, _| other == id).await?;
+        let (book, mut found) =
+            self.find_in((Wanted::One(id), check), |_, other, _| other == id).await?;
         Ok((book, found.pop().ok_or(not_found("there is no such note"))?))
     }
 

@@ -12,7 +12,7 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::note::{Author, MAX_NOTE_CHARS, MAX_PICTURE_BYTES, Note, NoteId, NotePart};
 use panorelay_proto::post::{plain_name, plain_text};
 use panorelay_proto::unit::TakeId;
-use panorelay_reader::Notebook;
+use panorelay_reader::{Notebook, Version};
 use serde::{Deserialize, Deserializer};
 use serde_json::json;
 use tokio::sync::oneshot;
@@ -168,7 +168,8 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
     if book.notes.len() >= MAX_NOTES {
         return Err(conflict(format!("a call can have {MAX_NOTES} notes: delete some")));
     }
-    let _turn = take_turn(&asker, &book, made_ms).await?;
+    let turn = take_turn(&asker, &book, made_ms).await?;
+    turn.begin(id, 1);
     let saver = region::saver(&asker, &book, take).await?;
     save(&asker, saver, (id, 1, take), note, pictures).await?;
     Ok((StatusCode::CREATED, Json(confirm(&asker, id).await?)))
@@ -269,7 +270,8 @@ impl CheckedChange {
             return confirm(asker, found.id).await;
         }
         let changed_ms = asker.site.keys.now().ms();
-        let _turn = turn?;
+        let turn = turn?;
+        turn.begin(found.id, number);
         let note = Note { changed_ms, has_photo: photo.is_some(), ..note };
         let pictures = [asker.picture(&found, NotePart::Snapshot).await?, photo];
         let saver = region::saver(asker, book, take).await?;
@@ -288,11 +290,12 @@ impl CheckedChange {
 #[utoipa::path(delete, path = "/api/calls/{name}/notes/{id}", params(Named, NotePath, AskerHeaders),
     responses((status = NO_CONTENT), Failure))]
 pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
-    let (id, book) = (path.id()?, asker.notebook().await?);
+    let id = path.id()?;
+    let book = asker.notebook_with(id).await?;
     let missing = || not_found("there is no such note");
     let version = book.notes.get(&id).or(book.deleted.get(&id));
-    let key =
-        version.filter(|it| asker.reaches(&book, it.key.take)).ok_or_else(missing)?.key.clone();
+    let Version { key, written_ms, .. } =
+        version.filter(|it| asker.reaches(&book, it.key.take)).ok_or_else(missing)?.clone();
     let stands = book.notes.contains_key(&id);
     if stands && !asker.rights.is_owner {
         let (book, found) = asker.find_one(id).await?;
@@ -302,7 +305,7 @@ pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
     // A deletion that is sent again sees to it that the first one lasts.
     let (recordings, take) = (asker.site.recordings(), key.take);
     asker.site.notes.run(move || recordings.erase_note(&key)).await?;
-    announce_deletion(&asker, id, take);
+    announce_deletion(&asker, (id, take), written_ms).await?;
     if stands { Ok(StatusCode::NO_CONTENT) } else { Err(missing()) }
 }
 
@@ -310,7 +313,9 @@ pub async fn delete_note(asker: Asker, Path(path): Path<NotePath>) -> Answer {
 async fn take_turn(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<Writing> {
     let last_minute = now_ms.saturating_sub(60_000)..=now_ms;
     let listed = book.writes_ms.iter().filter(|it| last_minute.contains(it)).count();
-    let turn = asker.site.notes.writers.admit(&asker.call, MAX_WRITES.saturating_sub(listed));
+    let is_listed = |id, number| book.next_number(id) > number;
+    let turn =
+        asker.site.notes.writers.admit(&asker.call, MAX_WRITES.saturating_sub(listed), is_listed);
     turn.await.ok_or_else(|| {
         let why = format!("a call takes {MAX_WRITES} notes and changes a minute: try again later");
         Failure(StatusCode::TOO_MANY_REQUESTS, why)

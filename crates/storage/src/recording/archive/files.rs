@@ -4,8 +4,10 @@ use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use panorelay_proto::call::CallName;
 
 use super::Archive;
+use super::layout::MANIFESTS;
 
 /// Recordings share the store's connections and a folder's threads, and must not wait for long.
 const AT_ONCE: usize = 16;
@@ -36,6 +38,11 @@ impl Archive {
         let mut names = Vec::from_iter(paths.filter_map(Path::filename).map(String::from));
         names.sort_unstable();
         Ok(names)
+    }
+
+    /// The names of a call's takes, deleted ones included. It reads none of their manifests.
+    pub async fn list_takes(&self, call: &CallName) -> io::Result<Vec<String>> {
+        self.list_names(&format!("{MANIFESTS}/{call}")).await
     }
 
     /// Writes objects in any order, in place of any with their paths.

@@ -225,8 +225,7 @@ fn verify_fails_if_the_archive_has_lost_a_note() {
 }
 
 #[test]
-#[should_panic(expected = "the other cluster's note is left out")]
-fn known_issue_a_relay_lists_the_notes_that_another_cluster_adds_to_a_shared_archive() {
+fn a_relay_lists_the_notes_that_another_cluster_adds_to_a_shared_archive() {
     let trial = Trial::new(0);
     let flags = format!(" --archive {} --trust-archive-disk", trial.archive().display());
     let other = Service::with(&flags);
