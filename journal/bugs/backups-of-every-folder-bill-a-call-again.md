@@ -6,6 +6,6 @@
 
 **Cause.** Nothing that is left remembers the first bill, and the backup's ledger still has the call open.
 
-**Fix.** For a while the second bill was for the whole call and did not say `may_be_short`. [That is mended](a-second-loss-drops-usage.md). Nothing has been tried for the rest.
+**Fix.** For a while the second bill was for the whole call and did not say `may_be_short`. [That is mended](a-second-loss-drops-usage.md). For the rest, [no fix is possible within the cluster](../what-bills-cannot-know.md#a-folder-or-its-backup).
 
 **Test.** `known_issue_backups_of_every_folder_bill_a_call_again`, which is expected to fail.

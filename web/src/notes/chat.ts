@@ -38,6 +38,13 @@ export function senderOf(element: Element, { name, leads, from }: Message): stri
   return name || worded(element, from === 0 ? "Host" : leads ? "Guide" : "Guest");
 }
 
+/** The messages as they came, but for the owner's, of which a partition can hold earlier ones up. */
+export function inReadingOrder(posts: readonly Post[]): Message[] {
+  const messages = posts.filter((it) => it.kind === "message");
+  const owners = messages.filter((it) => it.from === 0).sort((a, b) => a.at_ms - b.at_ms);
+  return messages.map((it) => (it.from === 0 ? (owners.shift() ?? it) : it));
+}
+
 export function bindChat(
   tab: HTMLElement,
   room: Room,
@@ -99,7 +106,7 @@ export function bindChat(
     onRead();
   };
   const render = () => {
-    messages = room.posts.filter((it) => it.kind === "message");
+    messages = inReadingOrder(room.posts);
     list.show(messages);
     find(tab, ".empty").hidden = messages.length > 0;
   };
