@@ -9,15 +9,23 @@ export const SEARCHED_PAGES = 25;
 const WORD =
   /\p{N}+|[\p{So}\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}]|(?:(?![\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}])\p{L})+/gu;
 
+const APOSTROPHE = /['‘’ʼ`]/gu;
+const AFTER_APOSTROPHE = new RegExp(`(?<=\\p{L}\\p{M}*${APOSTROPHE.source})[\\p{L}\\p{M}]+`, "gu");
+
 /** Case, accents and apostrophes do not count. */
 function wordsOf(text: string): string[] {
-  const plain = text.normalize("NFKD").replace(/[\p{M}'‘’ʼ`]/gu, "");
+  const plain = text.normalize("NFKD").replace(/\p{M}/gu, "").replace(APOSTROPHE, "");
   return plain.toLowerCase().match(WORD) ?? [];
+}
+
+/** A word can also begin after an apostrophe, as in "l'usine". */
+function wordsOfTitle(title: string): string[] {
+  return [title, ...(title.match(AFTER_APOSTROPHE) ?? [])].flatMap(wordsOf);
 }
 
 /** Whether each typed word begins another of a title's words. Numbers and initials must be whole. */
 function matches(title: string, typed: string): boolean {
-  const [words, sought] = [wordsOf(title), wordsOf(typed)];
+  const [words, sought] = [wordsOfTitle(title), wordsOf(typed)];
   if (sought.length === 0) return title.includes(typed.trim());
   // A short word must not take the only one that a longer fits.
   sought.sort((one, other) => other.length - one.length);

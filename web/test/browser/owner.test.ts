@@ -273,7 +273,14 @@ test("among hundreds of calls, the owner finds an old one and its recordings, an
     const Authorization = `Bearer ${localStorage.getItem("panorelay-owner")}`;
     const headers = { Authorization, "Content-Type": "application/json" };
     const sites = Array.from({ length: 250 }, (_, nth) => `Site ${nth}`);
-    for (const title of ["Block A", "Block B", "O’Brien", "東京の倉庫", ...sites]) {
+    for (const title of [
+      "Block A",
+      "Block B",
+      "O’Brien",
+      "Visite de l'usine",
+      "東京の倉庫",
+      ...sites,
+    ]) {
       const body = JSON.stringify({ title });
       await fetch("api/calls", { method: "POST", headers, body });
     }
@@ -290,6 +297,8 @@ test("among hundreds of calls, the owner finds an old one and its recordings, an
     "block b": "Block B",
     "sit 3": "Site 3",
     "o'brien": "O’Brien",
+    usine: "Visite de l'usine",
+    obrien: "O’Brien",
     倉庫: "東京の倉庫",
   };
   for (const [typed, title] of Object.entries(found)) {
