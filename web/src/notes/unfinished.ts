@@ -20,8 +20,10 @@ export interface Form {
 }
 
 export interface Unfinished {
-  /** Where the tab stores it. That names its call, and its viewer if the token does. */
+  /** Names its call, and its viewer if the token does. */
   readonly key: string;
+  /** Where the tab has stored it, while it has. */
+  slot?: string | undefined;
   message: string;
   /** Whether that message has been sent, and has had no answer. */
   isSending: boolean;
@@ -34,6 +36,8 @@ const IN_DOUBT = "This note may not be saved. Save it again, and it is kept once
 const SHORN = "Not all of this note's pictures have outlasted the reload.";
 /** What is left out, in turn, until a note fits the browser's storage. */
 const SPARED = [[], ["photo"], ["photo", "snapshot"]];
+/** How many players of one key can store what they have. The frames of a tab share its storage. */
+const SLOTS = 16;
 
 const ofPlayers = new WeakMap<HTMLElement, Unfinished>();
 const players = new Set<WeakRef<HTMLElement>>();
@@ -54,8 +58,7 @@ addEventListener("pagehide", () => review(true));
 document.addEventListener("visibilitychange", () => review(document.hidden));
 
 function review(mayEnd: boolean): void {
-  // Two players may have one key, and one with nothing typed must not erase the other's.
-  forEach(({ key }) => forget("sessionStorage", key));
+  forEach(unstore);
   if (mayEnd) forEach(store);
 }
 
@@ -68,8 +71,22 @@ function forEach(act: (unfinished: Unfinished) => void): void {
   }
 }
 
-function store({ key, message, isSending, form }: Unfinished): void {
-  if (!message && !form) return;
+/** The first of a key's slots that is taken, or the first that is free. */
+function slotOf(key: string, isTaken: boolean): string | undefined {
+  const slots = Array.from({ length: SLOTS }, (_, nth) => `${key}:${nth}`);
+  return slots.find((it) => (kept("sessionStorage", it) !== null) === isTaken);
+}
+
+function unstore(unfinished: Unfinished): void {
+  if (unfinished.slot) forget("sessionStorage", unfinished.slot);
+  unfinished.slot = undefined;
+}
+
+function store(unfinished: Unfinished): void {
+  const { key, message, isSending, form } = unfinished;
+  const slot = (message || form) && slotOf(key, false);
+  if (!slot) return;
+  unfinished.slot = slot;
   const mayBeSaved = form?.draft.mayBeSaved || form?.isSaving;
   const draft = form && { ...form.draft, mayBeSaved };
   for (const spared of SPARED) {
@@ -79,13 +96,16 @@ function store({ key, message, isSending, form }: Unfinished): void {
     const json = JSON.stringify(stored, (name, it) =>
       it && spared.includes(name) ? undefined : it,
     );
-    if (keep("sessionStorage", key, json)) return;
+    if (keep("sessionStorage", slot, json)) return;
   }
 }
 
 function restore(key: string): Unfinished {
-  const { message = "", isSending = false, form } = JSON.parse(kept("sessionStorage", key) ?? "{}");
-  if (!document.hidden) forget("sessionStorage", key);
+  const slot = slotOf(key, true);
+  const stored = slot ? kept("sessionStorage", slot) : null;
+  const { message = "", isSending = false, form } = JSON.parse(stored ?? "{}");
   const draft = Object.assign(new Draft({}), form?.draft);
-  return { key, message, isSending, form: form && { ...form, draft, isSaving: false } };
+  const own = { key, slot, message, isSending, form: form && { ...form, draft, isSaving: false } };
+  if (!document.hidden) unstore(own);
+  return own;
 }

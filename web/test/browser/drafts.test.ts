@@ -168,6 +168,23 @@ test("a note and a message outlast Go back, Live, Escape and a reload, and the n
   expect(await ann.locator(".editor").getAttribute("hidden")).toBe("");
 });
 
+test("two frames of one call each keep their message through a reload", async () => {
+  const ann = await enter("speak", "name=Ann");
+  const body = `<iframe width=360 height=300 src="${ann.url()}"></iframe>`.repeat(2);
+  const address = new URL("/two-frames", ann.url()).href;
+  await ann.route(address, (route) => route.fulfill({ contentType: "text/html", body }));
+  await ann.goto(address);
+  const frames = [0, 1].map((nth) => ann.frameLocator("iframe").nth(nth));
+  const fields = frames.map((it) => it.locator("#chat-tab input"));
+  for (const [nth, frame] of frames.entries()) {
+    await frame.locator("#written").dispatchEvent("click");
+    await fields[nth]?.fill(`Frame ${nth}`);
+  }
+  await ann.reload();
+  const typed = async () => (await Promise.all(fields.map((it) => it.inputValue()))).sort();
+  await expect.poll(typed, soon).toEqual(["Frame 0", "Frame 1"]);
+});
+
 test("a note is saved once, and never behind a Cancel, when its answer is slow or lost", async () => {
   const ann = await enter("speak", "name=Ann");
   let answer = (_: unknown) => {};
