@@ -35,11 +35,13 @@ fn a_holder_whose_last_frames_the_record_lacks_is_asked_to_report_again() {
         assert!(cluster.now.0 < 20_000_000);
         cluster.run(0.01);
     }
-    // The third holder gets the last frames, and the catalog does not hear of that.
-    cluster.relays[2].disk.write(&take, &take.saved);
-    cluster.run(4.0);
+    // The third holder gets the last frames, and the catalog does not hear of that. Its manifest is the record's,
+    // so a repair changes nothing that it would report.
+    let manifest = cluster.find(0, &take).manifest;
+    cluster.relays[2].disk.write(&manifest, &take.saved);
+    cluster.run(8.0);
     assert_eq!(cluster.status().counts.frames_lacking_copies, 10);
-    cluster.run(15.0);
+    cluster.run(11.0);
     assert!(cluster.status().is_clean());
 }
 

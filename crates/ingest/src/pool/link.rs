@@ -247,6 +247,16 @@ pub fn lost_ms(link: &Closer) -> u64 {
 }
 
 #[cfg(test)]
+impl Link {
+    /// One that leads nowhere, and whose tiler has said this.
+    pub fn with_pulse(loan: Loan, pulse: Pulse) -> Self {
+        let (task, urgent) = (tokio::spawn(std::future::pending()), mpsc::channel(1).0);
+        let (tiler, pulse) = (Closer::new(Weak::new()), Arc::new(Mutex::new(pulse)));
+        Self { tiler, loan: loan.into(), task, pulse, urgent }
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
     use crate::connection::DRAINING;

@@ -6,6 +6,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::placement::router;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::wire::{Hello, Message, Reason};
+use panorelay_relay::admission::ProcessLoad;
 use panorelay_relay::{CpuLoad, Status};
 
 use crate::calls::ingest;
@@ -111,6 +112,25 @@ fn a_crowd_that_comes_in_a_second_is_admitted_as_far_as_two_of_three_relays_carr
     world.kill(ingest(&world));
     run(&mut world, slow, 2000);
     assert_no_freeze(&world);
+}
+
+#[test]
+fn a_relay_admits_by_its_quota_although_no_thread_waits_for_a_core() {
+    let admitted_under = |allowed: f64| {
+        let mut world = running(slow, 30);
+        for step in 0..50 {
+            (0..if step < 30 { 40 } else { 0 }).for_each(|entry| _ = world.add_viewer(entry));
+            for relay in (0..3).map(RelayId) {
+                let mut load = ProcessLoad { shards: 0.0, rest: 0.0, allowed };
+                world.each_shard(relay, |_, shard, _| load.shards += slow(&shard.status()).busy);
+                world.each_shard(relay, |_, shard, _| shard.set_process_load(load));
+            }
+            run(&mut world, slow, 100);
+        }
+        admitted(&world)
+    };
+    let [whole, half] = [2.0, 1.0].map(admitted_under);
+    assert!(whole > 450 && (whole / 4..2 * whole / 3).contains(&half), "{half} and {whole}");
 }
 
 #[test]

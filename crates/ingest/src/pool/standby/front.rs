@@ -166,3 +166,41 @@ impl Drop for Standby {
         self.dismiss();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use panorelay_media::Container;
+
+    use super::*;
+    use crate::testing;
+
+    #[tokio::test]
+    async fn a_tiler_that_talks_and_gives_no_frames_is_given_up_for_its_standby() {
+        let (registry, key) = testing::registry();
+        let new_log = || StreamLog::in_memory(Default::default());
+        let [(live, _camera), (spare, _other)] = [1.0, 5.0].map(|time_s| {
+            let (log, (bytes, camera)) = (new_log(), std::io::pipe().unwrap());
+            log.accept(Container::Flv, bytes, || None);
+            let warm = Pulse { wants_standby: true, is_warm: true, ..Pulse::default() };
+            let pulse = Pulse { decoded_s: Some(time_s), ..warm };
+            (Link::with_pulse(log.lend_live().unwrap(), pulse), camera)
+        });
+        let peer = |port| Peer {
+            address: ([127, 0, 0, 1], port).into(),
+            pin: String::new(),
+            free_cores: 1.0,
+            calls: Default::default(),
+        };
+        let mut admission = registry.check_key(&key).unwrap();
+        let mut standby = Standby::new(registry, new_log());
+        standby.seat = Seat::Taken(peer(2), spare);
+        let is_given_up = [0, 3].map(|wait_s| {
+            std::thread::sleep(Duration::from_secs(wait_s));
+            standby.tend(&mut admission, &peer(1), &live);
+            live.tiler.is_closed()
+        });
+        assert_eq!(is_given_up, [false, true]);
+    }
+}
