@@ -1,5 +1,6 @@
 //! What a stream's log keeps through a crash, and what it does about a disk that fails.
 
+use std::collections::BTreeMap;
 use std::io::{self, Cursor, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -138,11 +139,17 @@ impl Process {
         is_read.recv_timeout(TIMEOUT).map(|()| (process, stream)).unwrap()
     }
 
-    /// One whose folder has what this one's has at present.
+    /// One whose folder has what this one's has at one moment. Its log goes on writing, and files that were read
+    /// at different moments may be a folder that no crash could leave. So two readings in a row must agree.
     fn copy(&self) -> Self {
-        let copy = Self::new();
-        for file in std::fs::read_dir(self.folder.path()).unwrap().flatten() {
-            _ = std::fs::copy(file.path(), copy.folder.path().join(file.file_name()));
+        let read = || {
+            let files = std::fs::read_dir(self.folder.path()).unwrap().flatten();
+            BTreeMap::from_iter(files.map(|it| (it.file_name(), std::fs::read(it.path()).ok())))
+        };
+        let (copy, mut files) = (Self::new(), read());
+        while std::mem::replace(&mut files, read()) != files {}
+        for (name, bytes) in files {
+            std::fs::write(copy.folder.path().join(name), bytes.unwrap()).unwrap();
         }
         copy
     }

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use super::super::backlogs::{film, numbered, part, sending};
 use super::*;
 
 fn now_ms() -> u64 {
@@ -14,23 +15,26 @@ fn a_note_after_a_reconnection_is_dated_when_its_frame_was_filmed() {
     let ([ingest], key) = (service.pool_with([2], 600), service.recorded_key("site"));
     let recording = || service.ask(0, "GET recordings?call=site", NONE)["recordings"][0].clone();
     let saved_s = || recording()["seconds"].as_f64().unwrap_or(0.0);
-    let first = camera(PATTERN, &ingest.url("rtmp", &key));
+    // The first connection has only three seconds, so any later frame is the second's, however far saving lags.
+    let (clip, url) = (numbered(60, false), ingest.url("rtmp", &key));
+    let first = sending(&url, &part(&clip, 0..30).concat());
     eventually("it is recorded", || saved_s() > 1.0);
     drop(first);
     let left_ms = now_ms();
     std::thread::sleep(Duration::from_secs(10));
-    let (back_ms, before_s) = (now_ms(), saved_s());
-    let _second = camera(PATTERN, &ingest.url("rtmp", &key));
-    eventually("it goes on", || saved_s() > before_s + 2.0);
+    let back_ms = now_ms();
+    let mut second = sending(&url, &part(&clip, 0..1).concat());
+    film(&mut second, &clip, 1..60);
+    eventually("it goes on", || saved_s() > 5.0);
 
-    let (recording, last_s) = (recording(), saved_s() - 0.2);
+    let recording = recording();
     assert_eq!(recording["takes"].as_array().unwrap().len(), 1, "{recording}");
     let date_ms = |at_s: f64| {
         let note = json!({ "text": "Crack", "take": recording["takes"][0], "at_s": at_s });
         service.ask(0, "POST calls/site/notes", note)["time_ms"].as_u64().unwrap()
     };
     assert!(date_ms(0.0) <= left_ms);
-    let later_ms = date_ms(last_s);
+    let later_ms = date_ms(4.8);
     assert!((back_ms..now_ms()).contains(&later_ms), "{later_ms} for a return at {back_ms}");
 }
 
@@ -38,18 +42,16 @@ fn a_note_after_a_reconnection_is_dated_when_its_frame_was_filmed() {
 fn a_note_on_the_present_is_pinned_to_the_newest_frame_however_little_is_saved() {
     let service = Service::new();
     service.ask(0, "POST calls", json!({ "name": "site" }));
-    let unconfirmed =
-        "--set camera.manifest_interval=900000ms --set camera.message_interval=900000ms";
-    let _camera = service.publish("site", &format!("--record {unconfirmed}"));
-    let mut at_s = 0.0;
-    eventually("the present moves on", || {
-        std::thread::sleep(Duration::from_secs(1));
+    let seldom = "--set camera.manifest_interval=6000ms --set camera.message_interval=6000ms";
+    let _camera = service.publish("site", &format!("--record {seldom}"));
+    // Saving catches up now and then, and at any change of homes. It is read after the note, and only grows.
+    eventually("a note is far ahead of what is saved", || {
+        std::thread::sleep(Duration::from_millis(500));
         let (status, note) = service.retry(1, "POST calls/site/notes", &json!({ "text": "Crack" }));
-        at_s = if status == 201 { note["at_s"].as_f64().unwrap() } else { 0.0 };
-        at_s > 3.0
+        let listed = service.ask(0, "GET recordings?call=site", NONE);
+        let saved_s = listed["recordings"][0]["seconds"].as_f64().filter(|&it| it > 0.0);
+        status == 201 && saved_s.is_some_and(|it| note["at_s"].as_f64().unwrap() > it + 2.0)
     });
-    let listed = service.ask(0, "GET recordings?call=site", NONE);
-    assert!(listed["recordings"][0]["seconds"].as_f64() < Some(at_s - 1.0), "{listed}");
 }
 
 #[test]
