@@ -47,7 +47,7 @@ function fakePage() {
       start: (atS: number) => void;
       constructor(_: unknown, { buffer }: { buffer: AudioBuffer }) {
         super();
-        const index = (buffer.getChannelData(0)[959] ?? 0) - 1;
+        const index = (buffer.getChannelData(0).at(-1) ?? 0) - 1;
         this.start = (atS) => late.set(index, atS - index * 0.02);
       }
     },
@@ -92,6 +92,21 @@ test("a voice is played whole and in time on a page that redraws less often than
 
 test("a voice does not fall behind on a page that is too slow to play all of it", () => {
   expect(Math.max(...lateness(200).values())).toBeLessThan(1);
+});
+
+test("a voice that was held up is played whole, and its delay falls back to 160 ms", () => {
+  const { late, queue, context } = fakePage();
+  const voices = new Voices(new AbortController().signal);
+  for (let index = 0; index < 1000; index++) {
+    // The second from packet 50 on comes at once, at its end.
+    context.currentTime = 0.02 * (index >= 50 && index < 100 ? 100 : index);
+    voices.play(1, index, new Uint8Array(index + 2).fill(0x48));
+    while (queue.length > 0) queue.shift()?.();
+  }
+  expect([...late.keys()]).toEqual([...Array(1000).keys()]);
+  expect(late.get(50)).toBeCloseTo(1.06);
+  // Level samples have the shortest period, so two packets gain only 2.5 ms.
+  expect(Math.max(...[...late.values()].slice(780))).toBeLessThanOrEqual(0.16 + 1e-6);
 });
 
 test("the sound of a slow camera, which comes a second or more at a time, is decoded whole", () => {

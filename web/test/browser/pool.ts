@@ -90,6 +90,14 @@ export class Pool {
     await expect.poll(list, PATIENT).toMatchObject({ recordings: [{ whole: true }] });
     const env = { PANORELAY_RELAY: RELAYS, PANORELAY_TOKEN: this.token };
     await this.run(`recording export ${CALL} --out @call.mp4`, env).ended();
+    // A drain fails if anything is left unsaved, and must find nothing to add. The front goes first.
+    const sizes = async () => (await list()).recordings.map((it) => [it.whole, it.seconds]);
+    const exported = await sizes();
+    for (const ingest of [...this.ingests.values()].reverse()) {
+      ingest.signal("SIGTERM");
+      await ingest.ended();
+    }
+    expect(await sizes()).toEqual(exported);
     return this.path("call.mp4");
   }
 

@@ -151,6 +151,30 @@ fn a_deleted_take_takes_no_commit_and_a_holder_that_was_down_erases_it_later() {
 }
 
 #[test]
+fn a_deletion_just_after_a_commit_is_refused_and_the_take_goes_on() {
+    for dead in [None, Some(0), Some(1)] {
+        let mut cluster = Cluster::new("aaa");
+        let mut take = cluster.record("hall", [0, 1]);
+        dead.into_iter().for_each(|relay| cluster.kill(relay));
+        cluster.relays[2].catalog.delete(cluster.now, take.key(), Default::default(), None);
+        cluster.run(0.02);
+        let answers = std::mem::take(&mut cluster.answers);
+        assert!(
+            matches!(answers[..], [Event::Deleted(_, Err(CatalogError::InUse))]),
+            "{answers:?}"
+        );
+
+        dead.into_iter().for_each(|relay| cluster.restart(relay));
+        cluster.run(2.0);
+        cluster.save(&mut take, 30..40, [0, 1]);
+        cluster.run(2.0);
+        assert_eq!(cluster.told[&take.key()], (0..40).into());
+        assert!((0..2).all(|it| cluster.relays[it].disk.frames(&take.key()) == (0..40).into()));
+        assert!(!cluster.find(2, &take).manifest.deleted);
+    }
+}
+
+#[test]
 fn a_deletion_fails_while_the_store_is_out() {
     let mut cluster = Cluster::new("aa");
     let take = cluster.record("hall", [0, 1]);

@@ -75,10 +75,11 @@ fn a_decoder_gets_the_very_pictures_that_the_encoder_predicts_from() {
 fn motion_is_followed_to_a_fraction_of_a_pixel() {
     let size = Size::from([320, 320]);
     for speed in [0.4, 1.3, 2.6] {
-        let [mut encoder, _] = encoders(size, Layers(3), false);
-        let encode = |nth| encoder.encode(&moving(size, nth, speed, 0), nth, 30.0).unwrap();
-        let bytes = Vec::from_iter((0..17).map(encode).map(|it| it.bytes.len()));
-        assert!(bytes[1..].iter().sum::<usize>() < 2 * bytes[0], "{speed}: {bytes:?}");
+        for mut encoder in encoders(size, Layers(3), false) {
+            let encode = |nth| encoder.encode(&moving(size, nth, speed, 0), nth, 30.0).unwrap();
+            let bytes = Vec::from_iter((0..17).map(encode).map(|it| it.bytes.len()));
+            assert!(bytes[1..].iter().sum::<usize>() < 2 * bytes[0], "{speed}: {bytes:?}");
+        }
     }
 }
 

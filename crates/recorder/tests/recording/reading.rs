@@ -151,6 +151,19 @@ fn deleting_a_take_whose_camera_is_away_erases_it_and_tells_the_camera() {
     assert!(site.outputs.iter().any(|it| matches!(it, Output::Deleted { .. })));
 }
 
+#[test]
+fn a_deletion_that_finds_the_camera_back_erases_nothing_and_tells_it_nothing() {
+    let mut site = Site::new(3);
+    site.run(3.0);
+    let extent = Some(panorelay_proto::recording::Extent::Visit);
+    let error = site.operate_with(Task::Delete, |it| Request { extent, ..it }).unwrap_err();
+    assert_eq!(error, AdminError::StillRecorded(site.key.clone()));
+    let frames = site.record(3.0);
+    assert_eq!(frames, (0..site.frames).into());
+    assert!((0..3).all(|relay| site.on_disk(relay) == frames));
+    assert!(!site.outputs.iter().any(|it| matches!(it, Output::Deleted { .. })));
+}
+
 /// A token is the name of the one right that it gives.
 struct Named;
 

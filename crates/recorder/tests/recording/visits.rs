@@ -13,7 +13,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use panorelay_client::camera::Uploader;
 use panorelay_proto::access::Right;
-use panorelay_proto::recording::{Extent, RecorderHello, RecorderMessage, StreamId};
+use panorelay_proto::recording::{Extent, Key, RecorderHello, RecorderMessage, StreamId};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_reader::{AdminError, Finding, Request, State, TakeName, Task, Visit};
@@ -40,6 +40,7 @@ struct Story {
     random: Rng,
     camera_error_ms: i64,
     names_streams: bool,
+    deletes_by_reader: bool,
     /// The rests of takes that wait in spools, each with its visit and the date at which it was filmed.
     spools: Vec<(Uploader, u64, u64)>,
 }
@@ -104,11 +105,21 @@ impl Story {
         self.model.current = None;
     }
 
-    /// Whoever deletes a visit dies after the first write.
+    /// Deletes a visit through the reader, or as one who dies after the first write.
     fn delete(&mut self) {
         let Some(visit) = self.random.choice(self.calendar.visits()) else { return };
         let key = self.random.choice(&visit.parts).unwrap().name.key(visit.call.clone());
-        let hello = RecorderHello::new(String::new(), Right::Administer, Some(visit.call.clone()));
+        match self.deletes_by_reader {
+            true => self.calendar.delete(&visit).unwrap(),
+            false => self.delete_by_one_message(key),
+        }
+        self.model.visits.remove(&visit.id);
+        self.model.current.take_if(|id| *id == visit.id);
+        self.model.deleted.push(visit.id);
+    }
+
+    fn delete_by_one_message(&mut self, key: Key) {
+        let hello = RecorderHello::new(String::new(), Right::Administer, Some(key.call.clone()));
         let delete = RecorderMessage::Delete { key, extent: Extent::Visit, shown: None };
         self.calendar.site.pester(0, 1, &[RecorderMessage::Hello(hello), delete]);
         // An operator waits for twenty seconds.
@@ -122,9 +133,6 @@ impl Story {
         let [answer] = &answers[..] else { panic!("the deletion's answers are {answers:?}") };
         let is_erased = answer.is_on_disk && answer.is_in_archive != Some(false);
         assert!(answer.failure.is_none() && is_erased, "{answer:?}");
-        self.model.visits.remove(&visit.id);
-        self.model.current.take_if(|id| *id == visit.id);
-        self.model.deleted.push(visit.id);
     }
 
     fn expire(&mut self) {
@@ -153,12 +161,28 @@ impl Story {
 
 #[test]
 fn weeks_of_visits_are_listed_kept_and_erased_as_a_plain_model_says() {
+    tell_stories(true);
+}
+
+#[test]
+fn so_they_are_if_each_deleter_dies_after_its_first_write() {
+    tell_stories(false);
+}
+
+fn tell_stories(deletes_by_reader: bool) {
     for (seed, names_streams) in (0..24).flat_map(|seed| [(seed, false), (seed, true)]) {
         let site = if seed % 2 == 0 { Site::new(3) } else { Site::with_archive(3) };
         let (calendar, random) = (Calendar::new(site), Rng::with_seed(seed));
         let (model, spools) = Default::default();
-        let mut story =
-            Story { calendar, model, random, camera_error_ms: 0, names_streams, spools };
+        let mut story = Story {
+            calendar,
+            model,
+            random,
+            camera_error_ms: 0,
+            names_streams,
+            deletes_by_reader,
+            spools,
+        };
         for step in 0..80 {
             let action = story.random.u8(..12);
             match action {

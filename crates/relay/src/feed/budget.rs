@@ -204,6 +204,7 @@ mod tests {
             budget.renew(Time(0), Rate::mbps(8.0), Rate::ZERO, KEYFRAME);
             budget.room()
         };
-        assert!(room(false) > 400_000 && room(true) == 0, "{} {}", room(false), room(true));
+        // A second of the usable 7.856 Mbit/s, less the present slot's least rate and the headers.
+        assert_eq!([room(false), room(true)], [848_939, 0]);
     }
 }

@@ -39,6 +39,17 @@ fn a_camera_and_a_viewer_whose_tokens_have_expired_come_back_after_a_wall_clock_
 
 #[test]
 fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
+    shows_every_ticket(2000);
+}
+
+/// A ticket that seems past its date is admitted anew, which one viewer may not be in quick succession.
+#[test]
+#[should_panic(expected = "its ticket is refused")]
+fn known_issue_a_viewer_with_a_slow_relays_ticket_is_refused_if_it_comes_back_at_once() {
+    shows_every_ticket(0);
+}
+
+fn shows_every_ticket(pause_ms: i64) {
     for rank in 0..3 {
         let (mut world, slow) = call(rank, 0);
         let first = knock(&mut world, slow.0, LINK).ticket(&world);
@@ -53,15 +64,14 @@ fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
             let address = door(&world, (slow.0 + 1) % 3);
             let viewer = Puppet::join(&mut world, address, LINK, ticket);
             viewer.watch(&mut world, 500);
-            assert_eq!(viewer.refusal(&world), None, "{rank}");
-            // A ticket that is past its date is admitted anew, which one viewer may not be in quick succession.
-            world.run(2000);
+            assert_eq!(viewer.refusal(&world), None, "its ticket is refused: {rank}");
+            world.run(pause_ms);
         }
     }
 }
 
 #[test]
-fn a_viewers_ticket_is_good_for_its_take_though_a_relay_that_had_heard_no_other_dated_it_early() {
+fn a_viewers_ticket_is_good_for_its_take_though_a_relay_that_has_since_died_dated_it_early() {
     let (mut world, slow) = call(0, 0);
     let first = knock(&mut world, slow.0, LINK);
     assert!(first.is_assigned(&world));
@@ -73,6 +83,7 @@ fn a_viewers_ticket_is_good_for_its_take_though_a_relay_that_had_heard_no_other_
     assert!(viewer.is_assigned(&world), "its ticket is good at no other relay");
 }
 
+/// Such a ticket cannot be told from one that a relay with a right clock gave eleven minutes ago.
 #[test]
 fn whoever_only_waited_at_such_a_relay_needs_a_good_token_at_the_others() {
     for has_expired in [false, true] {

@@ -36,7 +36,8 @@ pub struct Tiler {
     stills: BTreeSet<Picture>,
     /// Whether it has heard that its call has ended.
     is_cut_short: bool,
-    has_given_up: bool,
+    /// The first frame that it has given up.
+    given_up: Option<Picture>,
 }
 
 impl Tiler {
@@ -62,7 +63,7 @@ impl Tiler {
             makes_stills: false,
             stills: BTreeSet::new(),
             is_cut_short: false,
-            has_given_up: false,
+            given_up: None,
         }
     }
 
@@ -169,11 +170,11 @@ impl Tiler {
     /// Gives up the frames that are only in memory, since its spool is full. False if there are none.
     pub fn give_up(&mut self) -> bool {
         let has_any = !self.in_memory.is_empty();
+        self.given_up = self.given_up.or(self.in_memory.front().copied());
         for picture in self.in_memory.drain(..) {
             self.log.state.note_kept(self.take, time_s(picture) + 1.0 / FPS);
             self.log.state.note_given_up(self.take, time_s(picture));
         }
-        self.has_given_up |= has_any;
         has_any
     }
 
@@ -188,6 +189,8 @@ impl Tiler {
         let mut saved = Vec::from_iter(self.spool.drain(..count.min(self.spool.len())));
         if let Some(&last) = saved.last().filter(|_| self.is_live && self.loan.is_some()) {
             self.log.state.note_saved(self.take, time_s(last) + 1.0 / FPS);
+            let has_hole = self.given_up.is_some_and(|it| it < last);
+            assert_eq!(self.log.state.has_hole(), has_hole, "with picture {last} saved");
         }
         saved.retain(|it| !self.stills.contains(it));
         saved
@@ -201,10 +204,11 @@ impl Tiler {
 
     /// Whether it ends its link without a final receipt: it has stood by in vain, or cannot save all of its share.
     pub fn hangs_up(&self) -> bool {
-        let is_short = self.is_cut_short || self.has_given_up;
+        let is_short = self.is_cut_short || self.given_up.is_some();
         let has_said_all = is_short && self.receipts.is_empty();
-        self.log.state.has_hole()
-            || self.is_done() && (self.log.state.is_standing_by() || has_said_all)
+        let has_hole = self.log.state.has_hole();
+        assert!(!has_hole || self.given_up.is_some(), "a hole has no cause");
+        has_hole || self.is_done() && (self.log.state.is_standing_by() || has_said_all)
     }
 
     /// Sends its front a receipt.
