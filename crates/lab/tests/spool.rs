@@ -199,6 +199,16 @@ fn after_a_burst_from_the_encoder_viewers_are_live_and_the_recording_has_the_bac
 }
 
 #[test]
+fn earlier_takes_are_saved_while_the_live_one_has_no_frame() {
+    let stall = of_camera(CameraFault::EncoderStalls(TimeDelta::secs(30.0)));
+    let faults = vec![(15.0, restart()), (16.0, stall)];
+    let outcome = Story { outage: 10.0..16.0, faults, ..Story::default() }.run();
+    outcome.assert_whole();
+    let wait = outcome.longest_wait(10.0..15.0);
+    assert!((TimeDelta::secs(6.0)..TimeDelta::secs(15.0)).contains(&wait), "{wait:?}");
+}
+
+#[test]
 fn frames_are_held_through_an_outage_of_the_catalog_and_changes_of_homes_and_then_confirmed() {
     let events = "{ at_s = 5, catalog = { kind = 'outage', for_s = 120 } },
         { at_s = 30, fault = { kind = 'kill', relay = 'ingest:0', for_s = 20 } },

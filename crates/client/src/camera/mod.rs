@@ -121,7 +121,8 @@ pub struct Camera {
     /// Each packet of voice comes from both homes, which send seconds of them again after an outage.
     voices: VoiceFilter,
     review_at: Time,
-    /// When it was last given a frame.
+    /// When its newest take was begun, and when it was last given a frame of that.
+    take_began: Time,
     pushed_at: Time,
     burst: Burst,
     /// Whether it has told of a denial since it last had homes.
@@ -160,6 +161,7 @@ impl Camera {
             watched: Tracks::default(),
             voices: VoiceFilter::default(),
             review_at: now,
+            take_began: now,
             pushed_at: Time::NEVER,
             burst: Burst::default(),
             is_denied: false,
@@ -377,6 +379,12 @@ impl Camera {
         }
     }
 
+    /// Whether its live take has paused, or is slow to begin while earlier ones wait.
+    fn lacks_frames(&self, now: Time) -> bool {
+        let is_awaited = self.pushed_at == Time::NEVER && !self.earlier.uploaders.is_empty();
+        now - params().idle_after > if is_awaited { self.take_began } else { self.pushed_at }
+    }
+
     /// Measures the paths to the homes and watches their health, when no live unit does that.
     fn do_without_base(&mut self, now: Time, net: &mut dyn Net) {
         let is_ending = matches!(self.stage, Stage::Ending { .. });
@@ -515,7 +523,7 @@ impl Machine for Camera {
             self.select_tracks(now);
             self.review(now, net);
             self.publish_catalog(now, net);
-            if self.stage.is_over() || now - params().idle_after > self.pushed_at {
+            if self.stage.is_over() || self.lacks_frames(now) {
                 self.do_without_base(now, net);
             }
             self.review_recordings(now, net);
