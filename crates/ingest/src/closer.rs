@@ -44,7 +44,7 @@ pub enum Verdict {
 pub enum Trouble {
     /// Its decoder has failed, or has not started.
     Decoder,
-    /// Its spool has no room for a backlog.
+    /// Its spool has no room for a backlog, or has lost some of it.
     Spool,
 }
 
@@ -58,6 +58,10 @@ struct Traffic {
     is_broken_off: bool,
     /// When it was last found to have lost anything, and what.
     loss: Option<(Instant, String)>,
+    /// How many lost pictures no tiler in another process has been told of.
+    untold_pictures: u64,
+    /// What is wrong with its camera, which a decoder sees only as a stream that ends too soon.
+    fault: Option<String>,
 }
 
 #[derive(Default)]
@@ -125,7 +129,26 @@ impl Closer {
         self.traffic.lock().loss = Some((Instant::now(), why.into()));
     }
 
-    /// The last such loss, if it is recent.
+    /// Adds lost pictures to those that its tiler is to be told of.
+    pub fn note_untold(&self, pictures: u64) {
+        self.traffic.lock().untold_pictures += pictures;
+    }
+
+    /// How many have been added since this was last asked.
+    pub fn take_untold(&self) -> u64 {
+        std::mem::take(&mut self.traffic.lock().untold_pictures)
+    }
+
+    /// Notes why nothing more of its camera can be used.
+    pub fn note_fault(&self, why: &str) {
+        self.traffic.lock().fault = Some(why.into());
+    }
+
+    pub fn fault(&self) -> Option<String> {
+        self.traffic.lock().fault.clone()
+    }
+
+    /// The last loss, if it is recent.
     pub fn loss_within(&self, time: Duration) -> Option<String> {
         self.traffic.lock().loss.clone().filter(|(at, _)| at.elapsed() < time).map(|(_, why)| why)
     }

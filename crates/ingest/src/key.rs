@@ -43,6 +43,8 @@ pub struct CallTerms {
     pub salts: Vec<u64>,
     /// Whether it takes cameras.
     pub is_open: bool,
+    /// When it was ended, in milliseconds since 1970, if that is known and is why it takes none.
+    pub ended_ms: Option<u64>,
     /// A number that changes whenever it is ended or opened again. No stream goes on across that.
     pub term: u64,
     /// When its own key stops admitting cameras. The key itself has room only for the day.
@@ -61,6 +63,7 @@ impl Default for CallTerms {
         Self {
             salts: vec![0],
             is_open: true,
+            ended_ms: None,
             term: 0,
             expires_s: None,
             width: None,
@@ -110,10 +113,12 @@ impl Admission {
         &self.text
     }
 
-    /// Whether a key that was admitted without the call's terms passes them. It may have expired since.
-    pub fn stands(text: &str, keys: &dyn Authority, terms: &TermsOf) -> bool {
+    /// Whether a key that was admitted without the call's terms passes them. It may have expired since, and
+    /// its call may have been ended after `began_ms`.
+    pub fn stands(text: &str, keys: &dyn Authority, terms: &TermsOf, began_ms: u64) -> bool {
+        let was_open = |it: CallTerms| it.is_open || it.ended_ms > Some(began_ms);
         !is_revoked(text, keys)
-            && StreamKey::genuine(text, keys, terms).is_ok_and(|key| terms(&key.call).is_open)
+            && StreamKey::genuine(text, keys, terms).is_ok_and(|key| was_open(terms(&key.call)))
     }
 
     /// Whether it asks for a recording.

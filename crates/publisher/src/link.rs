@@ -9,6 +9,7 @@ use std::time::Duration;
 use panorelay_client::camera::{Camera, Output, SpoolRequest, Unsaved};
 use panorelay_media::{Ingredients, VoiceInbox};
 use panorelay_node::runner::{Handle, Runner, Running, Stopped};
+use panorelay_proto::call::CallName;
 use panorelay_proto::recording::StreamId;
 use panorelay_proto::room::Voice;
 use panorelay_proto::unit::Unit;
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::config::Config;
 use crate::report::News;
-use crate::spool::{self, CallSpool, Claims, Job};
+use crate::spool::{self, CallSpool, Claims, Job, Spool};
 
 /// How long a publisher that is ending waits for its spool's disk to answer.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,6 +33,7 @@ struct Outlets {
     news: Sender<News>,
     /// None without a spool. The camera limits how much waits here.
     jobs: Option<Sender<Job>>,
+    spool: Option<(Spool, CallName)>,
 }
 
 impl Outlets {
@@ -39,6 +41,9 @@ impl Outlets {
         for output in camera.outputs() {
             if let Output::Deleted { stream: Some(stream), .. } = output {
                 self.deleted.lock().insert(stream);
+            }
+            if let (Output::GaveUp { take, .. }, Some((spool, call))) = (&output, &self.spool) {
+                spool.note_given_up(call, *take);
             }
             self.claims.lock().on_output(&output);
             match output {
@@ -116,6 +121,7 @@ impl Link {
             deleted: Arc::default(),
             news: news.clone(),
             jobs: spool.is_some().then_some(sender),
+            spool: config.saving.spool.clone().map(|it| (it, config.call.clone())),
         };
         let (runner, observer) = (
             Runner::client(config.entries.clone(), config.trust.clone(), camera)?,

@@ -1,7 +1,8 @@
 //! Tells the API which recordings may yet grow, since an ingest's spool has input of theirs.
 //!
 //! The catalog's `spools/CALL` says when each take and stream of that call in each spool began. Only the
-//! spool's ingest removes its entry, so the entry outlasts a crash, as the spool does.
+//! spool's ingest removes its entry, so the entry outlasts a crash, as the spool does. Input that a spool could
+//! not take is named in an entry that nobody removes, so its recording is never whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, io};
@@ -16,6 +17,9 @@ use panorelay_store::{Op, Revision};
 use tokio::task::block_in_place;
 
 use crate::{data, stored};
+
+/// Stands for a spool's id in the entry of input that is lost.
+const LOST: &str = "lost";
 
 /// Keeps the catalog in step with one spool.
 pub struct SpoolReporter {
@@ -41,6 +45,8 @@ impl SpoolReporter {
         }
         let reported = self.reported.get_or_insert_default();
         reported.extend(block_in_place(|| self.spool.calls()));
+        let losses = self.spool.losses_ms();
+        reported.extend(losses.keys().cloned());
         if reported.is_empty() || !self.spool.folder().exists() {
             return Ok(());
         }
@@ -53,6 +59,10 @@ impl SpoolReporter {
                 let before: Unsaved = stored::value(entry.as_ref())?.unwrap_or_default();
                 let (mut unsaved, key) = (before.clone(), spools_key(&call));
                 unsaved.insert(id.clone(), block_in_place(|| self.spool.beginnings_ms(&call)));
+                let lost = unsaved.entry(LOST.into()).or_default();
+                lost.extend(losses.get(&call).into_iter().flatten());
+                lost.sort_unstable();
+                lost.dedup();
                 unsaved.retain(|_, times| !times.is_empty());
                 if unsaved != before {
                     let unchanged = (key.clone(), stored::revision(entry.as_ref()));

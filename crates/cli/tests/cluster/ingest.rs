@@ -2,7 +2,7 @@
 
 mod backlogs;
 mod ends;
-mod whip;
+pub mod whip;
 
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};

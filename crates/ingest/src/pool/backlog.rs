@@ -68,7 +68,9 @@ impl Backlogs {
         if let lost @ 1.. = self.log.unkept_pictures() {
             let why =
                 format!("{lost} pictures were neither saved by a tiler nor kept in the spool");
-            self.registry.note_dropped(&self.admission.key.call, lost, &why);
+            let (call, spool) = (&self.admission.key.call, &self.registry.config.saving.spool);
+            spool.iter().for_each(|it| it.note_loss(call, &self.log));
+            self.registry.note_dropped(call, lost, &why);
         }
     }
 

@@ -1,4 +1,4 @@
-//! How what only a front knows reaches a call's `problem`, which the API asks of its tiler.
+//! How what only a front knows reaches a call's `problem` and `dropped`, which the API asks of its tiler.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use panorelay_node::http::bearer;
 use panorelay_node::keys::Keys;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
+use serde::{Deserialize, Serialize};
 
 use super::link::client_of;
 use crate::connection::{BROKEN_OFF, Closer};
@@ -26,6 +27,38 @@ const REPEAT_EVERY: Duration = Duration::from_secs(5);
 const STANDBY_WAIT: Duration = Duration::from_secs(20);
 const NO_STANDBY: &str =
     "it has no standby, since no other ingest of the pool has the cores to spare";
+
+/// One request of a front.
+#[derive(Default, Serialize, Deserialize)]
+struct Letter {
+    notices: Vec<(Notice, String)>,
+    /// How many more pictures have been lost before they reached the log.
+    dropped: u64,
+    /// Why the camera's stream has ended, if that is its fault.
+    fault: Option<String>,
+}
+
+impl Letter {
+    /// Does not wait for an answer.
+    fn send(self, tiler: &Peer, keys: &Keys, call: &CallName) {
+        let notice = serde_json::json!(self).to_string();
+        let (client, tiler, call) = (client_of(tiler, keys), tiler.address, call.clone());
+        tokio::spawn(async move {
+            let path = format!("/notices/{call}");
+            if let Err(error) = client.request_with(tiler, Method::POST, &path, &notice).await {
+                tracing::warn!(%call, %tiler, %error, notice, "cannot tell a tiler what is wrong");
+            }
+        });
+    }
+}
+
+/// Tells a tiler that has let go of a stream why that has ended, if the `camera` is at fault. It would otherwise
+/// name only what its decoder has seen.
+pub fn tell_fault(camera: &Closer, tiler: &Peer, keys: &Keys, call: &CallName) {
+    if let fault @ Some(_) = camera.fault() {
+        Letter { fault, ..Letter::default() }.send(tiler, keys, call);
+    }
+}
 
 /// What a front tells one tiler.
 #[derive(Default)]
@@ -60,18 +93,12 @@ impl Notices {
         let notices =
             Vec::from_iter(all.into_iter().filter_map(|(about, words)| Some((about, words?))));
         let is_told = |(at, last): &(Instant, _)| *last == notices && at.elapsed() < REPEAT_EVERY;
-        if notices.is_empty() || self.told.as_ref().is_some_and(is_told) {
+        let dropped = camera.take_untold();
+        if dropped == 0 && (notices.is_empty() || self.told.as_ref().is_some_and(is_told)) {
             return;
         }
-        let notice = serde_json::json!(notices).to_string();
-        self.told = Some((Instant::now(), notices));
-        let (client, tiler, call) = (client_of(tiler, keys), tiler.address, call.clone());
-        tokio::spawn(async move {
-            let path = format!("/notices/{call}");
-            if let Err(error) = client.request_with(tiler, Method::POST, &path, &notice).await {
-                tracing::warn!(%call, %tiler, %error, notice, "cannot tell a tiler what is wrong");
-            }
-        });
+        self.told = Some((Instant::now(), notices.clone()));
+        Letter { notices, dropped, fault: None }.send(tiler, keys, call);
     }
 }
 
@@ -80,12 +107,53 @@ pub async fn accept(
     State(registry): State<Arc<Registry>>,
     Path(call): Path<CallName>,
     headers: HeaderMap,
-    notices: String,
+    letter: String,
 ) -> Result<(), (StatusCode, String)> {
     let allowed = registry.config.keys.verify(bearer(&headers), None, Right::Publish);
     allowed.map_err(|why| (StatusCode::UNAUTHORIZED, why))?;
-    let notices: Vec<(Notice, String)> =
-        serde_json::from_str(&notices).map_err(|why| (StatusCode::BAD_REQUEST, why.to_string()))?;
+    let Letter { notices, dropped, fault } =
+        serde_json::from_str(&letter).map_err(|why| (StatusCode::BAD_REQUEST, why.to_string()))?;
     notices.iter().for_each(|(about, words)| registry.give_notice(&call, *about, words));
+    if dropped > 0 {
+        registry.update(&call, |status| status.dropped += dropped);
+    }
+    fault.inspect(|why| registry.note_fronts_fault(&call, why));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Weak;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::testing;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn pictures_that_are_lost_at_a_front_are_counted_once_at_its_tiler() {
+        let ((front, _), (tiler, _)) = (testing::registry(), testing::registry());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let peer = Peer {
+            address: listener.local_addr().unwrap(),
+            pin: tiler.config.identity.fingerprint().to_string(),
+            free_cores: 1.0,
+            calls: Vec::new(),
+        };
+        tokio::spawn(crate::http::serve(listener, tiler.clone()));
+        let (call, log) = ("site".parse().unwrap(), StreamLog::in_memory(Default::default()));
+        let (camera, mut notices) = (Closer::new(Weak::new()), Notices::default());
+        front.add_route(CallName::clone(&call), camera.clone(), &log);
+        let dropped = || tiler.status().calls.get(&call).map_or(0, |it| it.dropped);
+        for (lost, total) in [(2, 2), (5, 7)] {
+            front.note_dropped(&call, lost, "the last pictures are missing");
+            let began = Instant::now();
+            while dropped() < total {
+                assert!(began.elapsed().as_secs() < 30, "the tiler does not count them");
+                notices.review(&camera, &log, false, &peer, &tiler.config.keys, &call);
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            assert_eq!(dropped(), total);
+        }
+    }
 }

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::backlog::{Backlogs, LOOK_EVERY, PEERS_TRIED};
 use super::link::{self, Declined, Link};
-use super::notices::Notices;
+use super::notices::{Notices, tell_fault};
 use super::standby::front::Standby;
 use super::wire::{BEAT, Live, Purpose};
 use crate::closer::{Trouble, Verdict};
@@ -500,6 +500,10 @@ impl Route {
                 }
             };
             if let Some(parting) = parting {
+                if let Tiler::Peer(peer, _) = tiler {
+                    let (keys, call) = (&self.registry.config.keys, &self.admission.key.call);
+                    tell_fault(&self.closer, peer, keys, call);
+                }
                 return parting;
             }
             tokio::select! {

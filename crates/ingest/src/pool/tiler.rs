@@ -240,6 +240,9 @@ impl Borrower {
             let receipt = self.watch.receipt(is_in_spool && self.is_saved().await);
             if is_in_spool && self.spool().is_some_and(|it| it.has_set_aside(&self.watch)) {
                 closer.note_trouble(Trouble::Decoder);
+            } else if is_in_spool && self.watch.is_spoilt() && closer.trouble().is_none() {
+                tracing::warn!(call = %self.call, "the spool has lost some of a backlog, which its front still has");
+                closer.note_trouble(Trouble::Spool);
             }
             // A drain saves its spool only at its end, for which it may be waiting for this very front.
             let is_awaited = !is_over

@@ -79,6 +79,16 @@ impl Registry {
         state.calls.note_dropped(now(), call, pictures, why);
         // Its tiler may be another ingest, which its route then tells.
         state.routes.iter().filter(|it| it.call == *call).for_each(|it| it.closer.note_loss(why));
+        let newest = state.routes.iter().rfind(|it| it.call == *call);
+        newest.inspect(|it| it.closer.note_untold(pictures));
+    }
+
+    /// Has the call's status say what a front has found wrong with a camera, unless another has come since.
+    pub(crate) fn note_fronts_fault(&self, call: &CallName, why: &str) {
+        let mut calls = self.calls();
+        if calls.running.get(call).is_none_or(|it| it.closer.is_closed()) {
+            calls.status_of(call).problem = Some(why.into());
+        }
     }
 
     /// Tells of a camera's connection that has ended without its goodbye. Nothing that arrived is lost, so it

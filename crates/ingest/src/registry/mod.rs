@@ -300,6 +300,8 @@ impl Registry {
     pub fn give_up(&self, call: &CallName, closer: &Closer, cause: &'static str, why: &str) {
         // A connection that we cut off ourselves ends in the middle of a frame.
         if !closer.is_closed() {
+            let fault = closer.fault();
+            let why = fault.as_deref().unwrap_or(why);
             tracing::warn!(%call, why, "stream given up");
             closer.close(why);
             self.update(call, |status| status.problem = Some(why.into()));

@@ -44,17 +44,22 @@ impl Registry {
         self.calls().running.get(call).is_none_or(|it| it.closer.has_ended())
     }
 
-    /// Whether the key of an unchecked connection has turned out to be good.
+    /// Whether the key of an unchecked connection has turned out to be good, and its call is open.
     pub fn upholds(&self, key: &str) -> bool {
+        self.upheld_at(key, u64::MAX)
+    }
+
+    /// The same for a stream that is only to be recorded, whose call may have been ended after it began.
+    pub fn upheld_at(&self, key: &str, began_ms: u64) -> bool {
         self.config.keys.calls().is_whole()
-            && Admission::stands(key, &*self.config.keys, &self.config.terms)
+            && Admission::stands(key, &*self.config.keys, &self.config.terms, began_ms)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::process::Command;
-    use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+    use std::sync::atomic::{AtomicU64, Ordering};
     use std::time::{Duration, Instant};
 
     use panorelay_proto::recording::RecordMode;
@@ -71,7 +76,8 @@ mod tests {
         registry: Arc<Registry>,
         call: CallName,
         salt: Arc<AtomicU64>,
-        is_closed: Arc<AtomicBool>,
+        /// When the call was ended, or 0.
+        ended_ms: Arc<AtomicU64>,
         spool: Spool,
         _folder: tempfile::TempDir,
     }
@@ -86,17 +92,18 @@ mod tests {
             key.record = true;
             let config = &mut Arc::get_mut(&mut registry).unwrap().config;
             config.saving.spool = Some(spool.clone());
-            let is_closed = Arc::new(AtomicBool::new(false));
-            let closure = is_closed.clone();
+            let ended_ms = Arc::new(AtomicU64::new(0));
+            let closure = ended_ms.clone();
             config.terms = Box::new(move |_| CallTerms {
-                is_open: !closure.load(Ordering::SeqCst),
+                is_open: closure.load(Ordering::SeqCst) == 0,
+                ended_ms: Some(closure.load(Ordering::SeqCst)),
                 salts: vec![known.load(Ordering::SeqCst)],
                 ..CallTerms::default()
             });
             config.keys.calls().set_whole(false);
             let (text, peer) = (key.sign(&*config.keys), ([127, 0, 0, 1], 1).into());
             let camera = route::admit(&registry, &text, Protocol::Rtmp, peer).unwrap();
-            (Self { registry, call: key.call, salt, is_closed, spool, _folder: folder }, camera)
+            (Self { registry, call: key.call, salt, ended_ms, spool, _folder: folder }, camera)
         }
 
         fn learn(&self, is_replaced: bool) {
@@ -110,7 +117,7 @@ mod tests {
         }
 
         fn records_backlog(&self) -> bool {
-            self.spool.check_keys(&self.call, |key| self.registry.upholds(key));
+            self.spool.check_keys(&self.call, |key, at_ms| self.registry.upheld_at(key, at_ms));
             encode_backlogs(&crate::call::config(&self.registry, &self.call, RecordMode::Off))
                 .unwrap()
         }
@@ -151,11 +158,13 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "it stays in the spool")]
-    async fn known_issue_a_later_close_keeps_an_unchecked_stream_in_the_spool() {
-        let case = drained_with_a_stream().await;
-        case.is_closed.store(true, Ordering::SeqCst);
+    async fn an_unchecked_stream_is_recorded_if_its_call_was_closed_only_after_it_began() {
+        let now_ms = || panorelay_node::clock::wall_time().ms();
+        let (before_ms, case) = (now_ms() - 1000, drained_with_a_stream().await);
+        case.ended_ms.store(before_ms, Ordering::SeqCst);
         case.learn(false);
+        assert!(!case.records_backlog(), "its camera has dialled a closed call");
+        case.ended_ms.store(now_ms() + 1, Ordering::SeqCst);
         assert!(case.records_backlog(), "it stays in the spool");
     }
 

@@ -142,14 +142,16 @@ async fn receive(session: &mut Session, mut line: Line, writer: &Writer) -> Endi
 
 /// Has the call's status say what has ended a session, unless that is as it should be.
 fn tell_of(ending: Ending, registry: &Registry, call: &CallName, camera: &Closer, port: u16) {
-    match ending {
-        Ending::Closed => {}
-        Ending::BrokenOff => registry.note_broken_off(call, camera),
+    let why = match ending {
+        Ending::Closed => return,
+        Ending::BrokenOff => return registry.note_broken_off(call, camera),
         Ending::Unreached => {
-            let why =
-                format!("the camera's media has not come: a firewall may block UDP port {port}");
-            registry.give_up(call, camera, "stream", &why);
+            format!("the camera's media has not come: a firewall may block UDP port {port}")
         }
-        Ending::Unusable(why) => registry.give_up(call, camera, "stream", &why),
+        Ending::Unusable(why) => why,
+    };
+    if !camera.is_closed() {
+        camera.note_fault(&why);
     }
+    registry.give_up(call, camera, "stream", &why);
 }

@@ -35,6 +35,8 @@ const MAX_REORDERED: u32 = 10;
 const LONGEST_REPAIR: Duration = Duration::from_secs(10);
 const MAX_PREFACE_BYTES: usize = 1 << 16;
 const NO_MEDIA: &str = "the camera has connected, but has sent neither pictures nor sound";
+const NO_ECDSA: &str =
+    "the camera has no certificate of ECDSA, which WebRTC requires: give it one in place of RSA";
 
 /// What a session needs done.
 pub enum Output {
@@ -356,5 +358,7 @@ impl Session {
 }
 
 fn failure(error: &str0m::RtcError) -> Ending {
-    Ending::Unusable(format!("the camera's WebRTC has failed: {error}"))
+    let words = format!("the camera's WebRTC has failed: {error}");
+    // Only a certificate of ECDSA is asked for, so a sender with another shows none. str0m has no type for that.
+    Ending::Unusable(if words.contains("no client certificate") { NO_ECDSA.into() } else { words })
 }

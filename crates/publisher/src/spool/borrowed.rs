@@ -4,10 +4,12 @@
 //! catalog that there is more to come, and a tiler that is lost leaves no such word behind.
 
 use std::io;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, Weak};
 
 use panorelay_media::LogWatch;
 use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
 
 use super::folder::{Spool, is_of_share, list};
 use super::streams::{adopt, remove};
@@ -25,10 +27,30 @@ impl Spool {
     pub fn has_saved(&self, call: &CallName, backlog: &LogWatch) -> bool {
         // Its take is in the spool before its log goes, so the log is looked at first.
         let is_encoded = backlog.folder().is_some_and(|it| it.try_exists().is_ok_and(|it| !it));
-        match list(&self.folder().join(call.as_str())) {
-            Ok(folders) => is_encoded && !folders.iter().any(|it| is_of_share(it, backlog)),
-            Err(error) => is_encoded && error.kind() == io::ErrorKind::NotFound,
-        }
+        let is_gone = match list(&self.folder().join(call.as_str())) {
+            Ok(folders) => !folders.iter().any(|it| is_of_share(it, backlog)),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        // A loss is noted before its folder goes.
+        is_encoded && is_gone && !backlog.is_spoilt()
+    }
+
+    /// Notes that frames of a take have been given up, so that a backlog which it is made of is lent again.
+    pub(crate) fn note_given_up(&self, call: &CallName, take: TakeId) {
+        let folder = self.folder().join(call.as_str()).join(format!("{}-", take.0));
+        self.backlogs_in(&folder).iter().for_each(|it| it.spoil());
+    }
+
+    /// The same if the `log` of such a backlog, which has just been encoded, turns out to be damaged.
+    pub(super) fn check_encoded(&self, log: &Path) {
+        self.backlogs_in(log).iter().filter(|it| !it.is_intact()).for_each(|it| it.spoil());
+    }
+
+    /// The shares that have been left to the spool, and that a folder is the log or a take of.
+    fn backlogs_in(&self, folder: &Path) -> Vec<Arc<LogWatch>> {
+        let mut shares = Vec::from_iter(self.borrowed.lock().iter().filter_map(Weak::upgrade));
+        shares.retain(|it| it.is_left_whole() && is_of_share(folder, it));
+        shares
     }
 
     /// Whether this process has found that it cannot record a backlog.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{env, io};
 
-use panorelay_media::{Backlog, LogMarker, LogWatch};
+use panorelay_media::{Backlog, LogMarker, LogWatch, StreamLog};
 use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 
@@ -35,6 +35,8 @@ pub struct Spool {
     pub(super) borrowed: Arc<Mutex<Vec<Weak<LogWatch>>>>,
     /// The logs that this process has begun.
     pub(super) markers: Arc<Mutex<Vec<LogMarker>>>,
+    /// When each stream began that has ended with pictures which it could not take.
+    losses: Arc<Mutex<BTreeMap<CallName, Vec<u64>>>>,
 }
 
 /// The cluster that this process's own takes have last met.
@@ -83,6 +85,7 @@ impl Spool {
             cluster: Arc::default(),
             borrowed: Arc::default(),
             markers: Arc::default(),
+            losses: Arc::default(),
         })
     }
 
@@ -101,6 +104,7 @@ impl Spool {
             cluster: Arc::default(),
             borrowed: Arc::default(),
             markers: Arc::default(),
+            losses: Arc::default(),
         }
     }
 
@@ -131,6 +135,17 @@ impl Spool {
         folders.retain(|it| !shares.iter().any(|share| is_of_share(it, share)));
         let take = |it: &PathBuf| take_number(it).or(caught_up.get(it).map(|take| take.0));
         folders.iter().filter_map(|it| take(it).or_else(|| stream_began_ms(it))).collect()
+    }
+
+    /// Notes that a log ends with pictures that neither relays nor its folder have.
+    pub fn note_loss(&self, call: &CallName, log: &StreamLog) {
+        let take = log.marker().caught_up_take().map_or(log.setup().first_take, |it| it.1);
+        self.losses.lock().entry(call.clone()).or_default().push(take.0);
+    }
+
+    /// The [beginnings](Self::beginnings_ms) of those logs, by call. Their recordings will never be whole.
+    pub fn losses_ms(&self) -> BTreeMap<CallName, Vec<u64>> {
+        self.losses.lock().clone()
     }
 
     /// The folders of a call's takes and streams that this process has found it cannot save.

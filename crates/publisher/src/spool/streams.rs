@@ -201,6 +201,7 @@ fn encode_log(
     });
     StreamLog::await_closing();
     encoded?;
+    spool.check_encoded(folder);
     remove(folder)?;
     Ok(!backlogs.is_empty())
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use panorelay_proto::call::CallName;
 
-use super::folder::{Spool, list};
+use super::folder::{Spool, list, stream_began_ms};
 
 /// In a log's folder: the stream key that it came with, until that has been found good.
 const KEY_FILE: &str = "unchecked-key";
@@ -23,10 +23,11 @@ pub(super) fn is_marked(log: &Path) -> bool {
 }
 
 impl Spool {
-    /// Lets those of a call's unchecked streams be recorded whose key `is_good`.
-    pub fn check_keys(&self, call: &CallName, is_good: impl Fn(&str) -> bool) {
+    /// Lets those of a call's unchecked streams be recorded whose key `is_good`, given when they began.
+    pub fn check_keys(&self, call: &CallName, is_good: impl Fn(&str, u64) -> bool) {
         for log in list(&self.folder().join(call.as_str())).unwrap_or_default() {
-            if fs::read_to_string(log.join(KEY_FILE)).is_ok_and(|key| is_good(&key)) {
+            let holds = |key: String| is_good(&key, stream_began_ms(&log).unwrap_or(u64::MAX));
+            if fs::read_to_string(log.join(KEY_FILE)).is_ok_and(holds) {
                 // After a failure the stream is still named as unchecked, and the next call tries again.
                 _ = fs::remove_file(log.join(KEY_FILE));
             }

@@ -134,11 +134,13 @@ impl Directory {
         let term = opened_ms.wrapping_add(call.ends_ms.len() as u64);
         if call.is_only_shared {
             let is_open = by_default.is_open && !call.room.is_ended();
-            return CallTerms { is_open, term, ..by_default };
+            let ended_ms = call.room.ended_ms().filter(|_| by_default.is_open);
+            return CallTerms { is_open, ended_ms, term, ..by_default };
         }
         CallTerms {
             salts: call.salts.clone(),
             is_open: call.closure.is_none() && !call.rules.deleted,
+            ended_ms: call.room.ended_ms().filter(|_| !call.rules.deleted),
             term,
             expires_s: Some(call.expires_s),
             width: call.width,

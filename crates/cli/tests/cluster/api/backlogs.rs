@@ -256,3 +256,54 @@ fn a_recording_is_neither_whole_nor_exported_while_a_front_has_its_middle() {
     assert_eq!(recording()["whole"], true, "the lost tiler still counts");
     has_numbered(&service, 120);
 }
+
+#[test]
+fn a_backlog_that_is_damaged_in_its_tilers_spool_is_lent_again() {
+    let mut service = Service::new();
+    let ([front, stranded, _well], _silent) = pool_with_a_stranded_tiler(&service, [""; 3]);
+    let mut camera =
+        sending(&front.url("rtmp", &service.recorded_key("site")), &numbered(40, false));
+    drop(camera.0.stdin.take());
+    counts(&stranded, "frames", 40);
+    let relays = 0..service.cluster.members().len();
+    relays.clone().for_each(|relay| service.cluster.kill(relay).unwrap());
+    drop(stranded);
+    let spool = service.etcd.folder.path().join("well/site");
+    let folders = || {
+        let entries = std::fs::read_dir(&spool).into_iter().flatten().flatten();
+        Vec::from_iter(entries.map(|it| it.path()))
+    };
+    eventually("it is encoded", || matches!(&folders()[..], [take] if take.extension().is_none()));
+    let frames = folders()[0].join("0.frames");
+    let mut bytes = std::fs::read(&frames).unwrap();
+    let half = bytes.len() / 2;
+    bytes[half..].fill(0x55);
+    std::fs::write(frames, bytes).unwrap();
+    relays.for_each(|relay| service.cluster.restart(relay).unwrap());
+    await_saving(&service, &["front", "well"]);
+    has_numbered(&service, 40);
+}
+
+#[test]
+fn a_recording_is_not_whole_if_its_fronts_drain_had_to_leave_some_of_it() {
+    let service = Service::new();
+    let mut front = service.ingest_with("front", "--cores 0 --save-timeout-s 1");
+    let mut tiler = service.ingest_with("tiler", "--cores 2 --drain-s 1");
+    block_spool(&service, "front");
+    eventually("it knows its peer", || front.status()["peers_free_cores"] == 2.0);
+    let (clip, url) = (numbered(60, false), front.url("rtmp", &service.recorded_key("site")));
+    let mut camera = sending(&url, &part(&clip, 0..30).concat());
+    counts(&tiler, "saved", 20);
+    tiler.process.signal(Signal::TERM);
+    let state = || service.ask(0, "GET calls/site", NONE)["camera"]["state"].take();
+    eventually("it has let the stream go", || state() == "ended");
+    camera.0.stdin.take().unwrap().write_all(part(&clip, 30..60)[1]).unwrap();
+    eventually("the camera has sent all", || !camera.is_running());
+    assert!(tiler.process.succeeds());
+    front.process.signal(Signal::TERM);
+    assert!(!front.process.succeeds(), "it has left nothing");
+    service.ask(0, "POST calls/site/close", NONE);
+    let recording = || service.ask(0, "GET recordings", NONE)["recordings"][0].clone();
+    assert!(recording()["seconds"].as_f64() < Some(5.0));
+    assert_eq!(recording()["whole"], false);
+}

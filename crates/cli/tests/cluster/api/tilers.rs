@@ -7,7 +7,8 @@ use rustix::process::{Signal, kill_process};
 use super::backlogs::{counts, film, has_numbered, numbered, part, sending};
 use super::pool::await_saving;
 use super::*;
-use crate::cameras::children;
+use crate::cameras::{children, ffmpeg, shaded};
+use crate::ingest::whip::aiortc_with;
 
 #[test]
 fn a_camera_stays_connected_when_its_tilers_decoder_dies() {
@@ -99,4 +100,31 @@ fn a_recorded_camera_stays_connected_for_as_long_as_it_has_no_tiler() {
     drop(camera.0.stdin.take());
     await_saving(&service, &["ingest0"]);
     has_numbered(&service, 210);
+}
+
+#[test]
+fn a_whip_sender_with_an_rsa_certificate_is_named_as_the_problem_wherever_it_is_tiled() {
+    let service = Service::new();
+    let [front, tiler] = service.pool([0, 2]);
+    for (ingest, call) in [(&tiler, "site"), (&front, "yard")] {
+        let _camera = aiortc_with(ingest, &service.recorded_key(call), "H264", "RSA");
+        eventually("the call has ended for that", || {
+            let camera = service.ask(0, &format!("GET calls/{call}"), NONE)["camera"].take();
+            camera["state"] == "ended" && camera["problem"].to_string().contains("RSA")
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "its last pictures are not saved")]
+fn known_issue_the_last_pictures_of_a_vanished_camera_wait_in_its_decoder() {
+    let service = Service::new();
+    let [ingest] = service.pool_with([2], 3);
+    let reordered = "-frames 30 -c:v libx264 -bf 2 -b_strategy 0 -g 10 -f flv -";
+    let clip = ffmpeg(&format!("-f lavfi -i {} {reordered}", shaded("20+8*mod(N\\,25)")));
+    let _camera = sending(&ingest.url("rtmp", &service.recorded_key("site")), &clip);
+    counts(&ingest, "saved", 20);
+    let call = || ingest.status()["calls"]["site"].take();
+    eventually("its call ends", || call()["state"] == "ended");
+    assert_eq!(call()["saved"], 30, "its last pictures are not saved");
 }

@@ -12,9 +12,20 @@ const SENDER: &str = include_str!("whip_sender.py");
 
 /// It sends until its input is closed. Debian's aiortc is for Debian's Python.
 fn aiortc(ingest: &Ingest, key: &str, codec: &str) -> Process {
+    aiortc_with(ingest, key, codec, "ECDSA")
+}
+
+/// The same with a `certificate` of this kind.
+pub fn aiortc_with(ingest: &Ingest, key: &str, codec: &str, certificate: &str) -> Process {
     let url = format!("http://{}/whip", ingest.address("rtmp"));
     let mut command = Command::new("/usr/bin/python3");
-    Process(command.args(["-c", SENDER, &url, key, codec]).stdin(Stdio::piped()).spawn().unwrap())
+    Process(
+        command
+            .args(["-c", SENDER, &url, key, codec, certificate])
+            .stdin(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    )
 }
 
 /// The answer to a request by HTTPS, with its status line and its headers.

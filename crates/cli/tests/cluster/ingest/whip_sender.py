@@ -1,4 +1,4 @@
-"""Sends a pattern and a tone by WHIP until its input ends: whip_sender.py URL KEY CODEC."""
+"""Sends a pattern and a tone by WHIP until its input ends: whip_sender.py URL KEY CODEC CERTIFICATE."""
 
 import asyncio
 import sys
@@ -8,11 +8,14 @@ import urllib.request
 import aioice.ice
 from aiortc import RTCConfiguration, RTCPeerConnection, RTCRtpSender, RTCSessionDescription
 from aiortc.contrib.media import MediaPlayer
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
 
 SOURCE = "testsrc2=s=768x384:r=30,realtime[out0];sine=r=48000[out1]"
 
 
-async def send(url: str, key: str, codec: str) -> None:
+async def send(url: str, key: str, codec: str, certificate: str) -> None:
+    if certificate == "RSA":
+        ec.generate_private_key = lambda *_: rsa.generate_private_key(65537, 2048)
     # By default aiortc would ask a public server for its address, and leave loopback out.
     aioice.ice.get_host_addresses = lambda **_: ["127.0.0.1"]
     connection = RTCPeerConnection(RTCConfiguration(iceServers=[]))

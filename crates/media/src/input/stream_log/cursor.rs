@@ -65,7 +65,12 @@ impl Drop for Cursor {
 }
 
 /// The pieces of a segment that is not in memory.
-fn load(log: &Shared, name: i64, place: &Place, count: usize) -> io::Result<Vec<Arc<Timed>>> {
+pub(super) fn load(
+    log: &Shared,
+    name: i64,
+    place: &Place,
+    count: usize,
+) -> io::Result<Vec<Arc<Timed>>> {
     let bytes = match (place, &log.folder) {
         (Place::Scratch(extent), _) => extent.read()?,
         (Place::Folder, Some(folder)) => std::fs::read(files::segment_path(folder, name))?,

@@ -12,9 +12,10 @@ use panorelay_proto::units::Rate;
 
 use super::backlog::Backlog;
 use super::bitrate::BitrateMeter;
+use super::cursor::load;
 use super::files::{self, LogSetup};
 use super::opening::Opening;
-use super::segments::Place;
+use super::segments::{Place, Segment};
 use super::share::Receipt;
 use super::state::State;
 use super::writer::{Entry, LogFolder, Writer};
@@ -46,6 +47,8 @@ pub(super) struct Inner {
     pub hole: Option<(String, f64)>,
     /// Whether the stream's reader has left it before its end.
     is_left: bool,
+    /// Whether some of a backlog that it was lent has been lost on its way from the folder to relays.
+    is_spoilt: bool,
     /// How many kept frames and logged voices may yet be said to be saved.
     pub unconfirmed: usize,
     /// What its lender has said when it promoted this standby.
@@ -104,6 +107,7 @@ impl Shared {
             is_skipping: false,
             hole: None,
             is_left: false,
+            is_spoilt: false,
             unconfirmed: 0,
             promotion: None,
             is_dropped: false,
@@ -348,6 +352,23 @@ impl LogWatch {
     pub fn is_left_whole(&self) -> bool {
         let inner = self.0.lock();
         inner.is_closed && inner.is_left && inner.hole.is_none()
+    }
+
+    /// Whether its folder still has each piece that it was left with. It reads them all.
+    pub fn is_intact(&self) -> bool {
+        let size = |it: &Segment| (it.name, (it.numbers.end - it.numbers.start) as usize);
+        let segments = Vec::from_iter(self.0.lock().state.segments.iter().map(size));
+        segments.into_iter().all(|(name, count)| load(&self.0, name, &Place::Folder, count).is_ok())
+    }
+
+    /// Notes that some of what was left in its folder will never reach relays from there.
+    pub fn spoil(&self) {
+        self.0.lock().is_spoilt = true;
+    }
+
+    /// Whether that has been noted.
+    pub fn is_spoilt(&self) -> bool {
+        self.0.lock().is_spoilt
     }
 
     /// Whether a take of it goes on behind frames that were given up. Only its lender can have those recorded.
