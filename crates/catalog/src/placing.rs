@@ -179,7 +179,7 @@ impl<'a> Call<'a> {
     fn join(&mut self, take: usize) {
         let (continued, kin) = (self.continued(take), self.kin(take));
         if let Some(before) = continued.filter(|_| self.takes[take].began_ms.is_none()) {
-            self.takes[take].began_ms = Some(self.takes[before].captured_ms().end);
+            self.takes[take].began_ms = Some(self.began_after_ms(take, before));
         }
         if let Some(kin) = kin.filter(|&it| self.takes[it].extent == Some(Extent::Visit)) {
             self.share_deletion(take, kin);
@@ -195,6 +195,23 @@ impl<'a> Call<'a> {
         if self.is_old(take) && (joined.is_none() || self.migrated.contains_key(&tag.id)) {
             self.name_by_lowest(take, tag.id, own.id);
         }
+    }
+
+    /// When a take began that continues the one `before`. Other parts of its backlog may lie between the two.
+    fn began_after_ms(&self, take: usize, before: usize) -> u64 {
+        let (own, before) = (&self.takes[take], &self.takes[before]);
+        let (end_ms, frames) = (before.captured_ms().end, before.settled.max(before.saved.end()));
+        let is_timed =
+            own.stream.is_some() && own.stream == before.stream && before.stream_ms.is_some();
+        let later_ms = own
+            .stream_ms
+            .filter(|_| is_timed)
+            .map(|it| it as f64 - 1000.0 * before.stream_time_s(frames));
+        let filmed_ms = later_ms.filter(|&it| it >= 0.0).map(|later_ms| {
+            before.filmed_ms(f64::from(frames) / before.take.fps).saturating_add(later_ms as u64)
+        });
+        // The times of another connection are months later, and those of a file may be ahead of the clock.
+        filmed_ms.filter(|&it| it <= self.circumstances.now_ms).map_or(end_ms, |it| it.max(end_ms))
     }
 
     /// Gives a take the tombstone of its stream. Its camera needs its date too, to find what it has filmed later.

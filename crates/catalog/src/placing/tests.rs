@@ -104,6 +104,22 @@ fn a_take_from_before_an_end_that_arrives_after_it_is_not_joined_to_the_next_vis
 }
 
 #[test]
+fn each_part_of_a_backlog_is_dated_by_its_time_in_the_stream() {
+    let stream = Some(panorelay_proto::recording::StreamId::new(b"one"));
+    let part = |number, stream_ms| Manifest {
+        stream,
+        stream_ms: Some(stream_ms),
+        continues: Some(TakeId(T)),
+        ..spooled(number)
+    };
+    let first = Manifest { stream, stream_ms: Some(0), ..live(T) };
+    let of_next_connection = part(T + 200, 10_000_000_000);
+    let takes = in_turn([first, part(T + 8, MINUTE), part(T + 72, 2 * MINUTE), of_next_connection]);
+    let minutes = Vec::from_iter(takes.iter().map(|it| (it.began_ms.unwrap() - T) / MINUTE));
+    assert_eq!(minutes, [0, 1, 2, 1]);
+}
+
+#[test]
 fn the_rest_of_a_take_goes_with_its_deleted_visit_and_outlasts_an_expiry() {
     let extents = [Some(Extent::Visit), Some(Extent::Known { frames: 600 })];
     for (extent, expected) in extents.into_iter().zip([(true, [0, 0, 2]), (false, [0, 1, 1])]) {
