@@ -125,7 +125,7 @@ fn publish_streams(
         let id = take_id(registry, call, &stream, last_id);
         last_id = Some(id);
         registry.set_take(call, last_id);
-        let accepted = accepted_at(&stream);
+        let (accepted, filmed_ms) = (accepted_at(&stream), id.0 + stream.closer.waited_ms());
         let feed = Feed::new(registry.clone(), call.clone(), stream, successor.clone());
         // However hard its pictures are to encode, a call cannot take the cores of the others.
         let pool =
@@ -138,7 +138,7 @@ fn publish_streams(
             let publisher = match publisher {
                 Some(publisher) => publisher.begin(take, record, stream_id).map(|()| publisher)?,
                 None => {
-                    let age = TimeDelta::ms(new_take_id().0.saturating_sub(id.0) as i64);
+                    let age = TimeDelta::ms(new_take_id().0.saturating_sub(filmed_ms) as i64);
                     publisher.insert(Publisher::start(
                         Config { age, stream: stream_id, ..config(registry, call, record) },
                         take,

@@ -68,6 +68,7 @@ struct Traffic {
 struct Progress {
     /// When it lost its last tiler, by that one's clock, and when it came to this one.
     moved: Option<(u64, Instant)>,
+    waited_ms: u64,
     misdated_take: Option<TakeId>,
     verdict: Verdict,
     trouble: Option<Trouble>,
@@ -194,6 +195,16 @@ impl Closer {
     /// Notes [when it lost its last tiler](crate::connection::Offer::moved_ms).
     pub fn set_moved_ms(&self, moved_ms: Option<u64>) {
         self.progress.lock().moved = moved_ms.map(|ms| (ms, Instant::now()));
+    }
+
+    /// Notes [how much later it goes live again](crate::connection::Offer::waited_ms).
+    pub fn set_waited_ms(&self, waited_ms: u64) {
+        self.progress.lock().waited_ms = waited_ms;
+    }
+
+    /// By so much its takes are younger than their numbers say.
+    pub fn waited_ms(&self) -> u64 {
+        self.progress.lock().waited_ms
     }
 
     /// Notes a take of its stream whose number is in the future, and so says nothing of its time.

@@ -59,6 +59,8 @@ pub struct Offer {
     /// When it lost its last tiler, if it has had one, in milliseconds since 1970. Its takes are numbered from
     /// then on, so that a connection which its camera has made since then outranks it.
     pub moved_ms: Option<u64>,
+    /// How much later than that it goes live again, since it has been recorded without a tiler meanwhile.
+    pub waited_ms: u64,
     /// Its last take, if a wrong clock has numbered that later still.
     pub misdated_take: Option<TakeId>,
     /// Whether it came while the ingest had no copy of the cluster's calls.
@@ -67,7 +69,7 @@ pub struct Offer {
 
 impl From<Fit> for Offer {
     fn from(fit: Fit) -> Self {
-        Self { fit, moved_ms: None, misdated_take: None, is_unchecked: false }
+        Self { fit, moved_ms: None, waited_ms: 0, misdated_take: None, is_unchecked: false }
     }
 }
 
@@ -129,8 +131,9 @@ pub fn pipe() -> (Writer, Reader) {
 
 impl<T> Connection<T> {
     pub fn new(admission: Admission, offer: Offer, content: T, closer: Closer) -> Self {
-        let Offer { fit, moved_ms, misdated_take, is_unchecked } = offer;
+        let Offer { fit, moved_ms, waited_ms, misdated_take, is_unchecked } = offer;
         closer.set_moved_ms(moved_ms);
+        closer.set_waited_ms(waited_ms);
         closer.note_misdated_take(misdated_take);
         Self { admission, fit, content, closer, follows_gap: false, is_unchecked }
     }

@@ -97,6 +97,9 @@ pub struct CallStatus {
     /// Whether `problem` tells of pictures that were damaged on their way here.
     #[serde(skip)]
     pub is_damaged: bool,
+    /// Whether the ingest only has its camera's connection, and finds no tiler for it.
+    #[serde(skip)]
+    pub is_untiled: bool,
 }
 
 /// What a camera sends at present. It is written as `3840x1920 at 30 frames/s`.

@@ -87,7 +87,7 @@ impl Sampler {
     fn rows(&mut self, ingest: &Ingest) -> Vec<(CallName, Row)> {
         let (earlier, mut rows) = (std::mem::take(&mut self.0), Vec::new());
         for (name, status) in ingest.status().calls {
-            if status.state != CallState::Ended {
+            if status.state != CallState::Ended && !status.is_untiled {
                 let mut trend = earlier.get(&name).copied().unwrap_or_default();
                 rows.push((name.clone(), Row::Camera(trend.sample(status))));
                 self.0.insert(name, trend);

@@ -117,7 +117,7 @@ impl Site {
     /// from one to the other.
     pub(crate) async fn spooled(&self, call: Option<&CallName>) -> io::Result<Spooled> {
         match self.ingest.as_ref().and_then(|(ingest, _)| ingest.spool()) {
-            Some(spool) => Ok(Spooled::of(spool)),
+            Some(spool) => Spooled::of(spool).with_losses(&self.directory.store, call).await,
             None => Spooled::read(&self.directory.store, call).await,
         }
     }

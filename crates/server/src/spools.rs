@@ -91,6 +91,19 @@ fn id_of(spool: &Spool) -> io::Result<String> {
     fs::read_to_string(path)
 }
 
+/// The catalog's entries for one call, or for all.
+async fn read_entries(
+    store: &StoreClient,
+    call: Option<&CallName>,
+) -> io::Result<Vec<(CallName, Unsaved)>> {
+    let (prefix, mut calls) = (call.map_or(SPOOLS.into(), spools_key), Vec::new());
+    for entry in stored::list(store, &prefix, Revision::ABSENT).await? {
+        let unsaved = stored::value(Some(&entry))?.unwrap_or_default();
+        calls.extend(entry.key[SPOOLS.len()..].parse().ok().map(|call| (call, unsaved)));
+    }
+    Ok(calls)
+}
+
 /// When each take and stream of a call in any spool began.
 #[derive(Clone, Default)]
 pub struct Spooled(BTreeMap<CallName, Vec<u64>>);
@@ -104,13 +117,23 @@ impl Spooled {
 
     /// What the catalog says of one call, or of all.
     pub async fn read(store: &StoreClient, call: Option<&CallName>) -> io::Result<Self> {
-        let (prefix, mut calls) = (call.map_or(SPOOLS.into(), spools_key), BTreeMap::new());
-        for entry in stored::list(store, &prefix, Revision::ABSENT).await? {
-            let unsaved: Unsaved = stored::value(Some(&entry))?.unwrap_or_default();
-            let call = entry.key[SPOOLS.len()..].parse().ok();
-            calls.extend(call.map(|call| (call, unsaved.into_values().flatten().collect())));
+        let times =
+            |(call, unsaved): (_, Unsaved)| (call, unsaved.into_values().flatten().collect());
+        Ok(Self(read_entries(store, call).await?.into_iter().map(times).collect()))
+    }
+
+    /// Adds what the catalog names as lost, which outlasts the process that has lost it.
+    pub async fn with_losses(
+        mut self,
+        store: &StoreClient,
+        call: Option<&CallName>,
+    ) -> io::Result<Self> {
+        for (call, mut unsaved) in read_entries(store, call).await? {
+            if let Some(lost) = unsaved.remove(LOST) {
+                self.0.entry(call).or_default().extend(lost);
+            }
         }
-        Ok(Self(calls))
+        Ok(self)
     }
 
     /// Whether a spool has any input of a call.

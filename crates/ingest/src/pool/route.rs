@@ -236,6 +236,7 @@ impl Route {
                 None => {
                     let found = self.find_tiler(&mut search).await;
                     if self.is_untiled.swap(false, Ordering::Relaxed) {
+                        self.registry.set_route_untiled(&self.closer, false);
                         let problem = found.as_ref().err().filter(|it| *it != ENDED_BY_CAMERA);
                         self.registry.note_outcome(&self.admission.key.call, problem.cloned());
                     }
@@ -246,6 +247,10 @@ impl Route {
                 }
             };
             let parting = match self.follow(&mut tiler).await {
+                parting if search.lost_at.is_some() && self.has_starved(&tiler, &parting) => {
+                    search.choices = self.choices(Fit::Any, None);
+                    tiler.take_back()
+                }
                 Parting::Failed(reason) if search.note_failure(&tiler, &reason) => {
                     tiler.take_back()
                 }
@@ -262,7 +267,8 @@ impl Route {
                 (Parting::Moved, Tiler::Peer(peer, link)) => {
                     let (call, why) = (&self.admission.key.call, link.tiler.reason());
                     tracing::info!(%call, why, "moving a camera to another tiler");
-                    self.offer.moved_ms = Some(link::lost_ms(&link.tiler));
+                    (self.offer.moved_ms, self.offer.waited_ms) =
+                        (Some(link::lost_ms(&link.tiler)), 0);
                     self.offer.misdated_take =
                         self.offer.misdated_take.max(link.tiler.misdated_take());
                     search.choices = self.choices(Fit::Any, Some(peer.clone()));
@@ -270,13 +276,27 @@ impl Route {
                     search.lost_at = Some(self.log.received());
                 }
                 (Parting::Erased | Parting::Moved, _) => {
-                    self.offer.moved_ms = None;
+                    (self.offer.moved_ms, self.offer.waited_ms) = (None, 0);
                     self.standby.dismiss();
                     search.choices = self.choices(Fit::Any, None);
                     search.lost_at = Some(self.log.received());
                 }
             }
         }
+    }
+
+    /// Whether its camera is connected, and nothing that it has sent is recent enough to go live.
+    fn is_stalled(&self) -> bool {
+        self.closer.silence() > JUST_LIVE && !self.log.has_ended()
+    }
+
+    /// Whether a tiler has given up waiting for a picture of such a camera, which is no fault of the stream.
+    fn has_starved(&self, tiler: &Tiler, parting: &Parting) -> bool {
+        let is_taken_back = matches!(
+            (parting, tiler),
+            (Parting::Failed(_), _) | (Parting::Final(_), Tiler::Peer(..))
+        );
+        is_taken_back && tiler.closer().verdict() == Verdict::Unusable && self.is_stalled()
     }
 
     /// Waits until the cluster says that the connection is no copy of another. Fails with what the camera is told.
@@ -314,20 +334,28 @@ impl Route {
     async fn find_tiler(&mut self, search: &mut Search) -> Result<Tiler, String> {
         self.registry.set_route_busy(&self.closer, true);
         let (began, mut sending_since) = (Instant::now(), None);
-        let lost_ms = self.offer.moved_ms;
+        let mut stalled_at = began;
+        let waited_ms = self.offer.waited_ms;
         loop {
             // No tiler has the stream that was deleted.
             self.registry.take_erasure(&self.closer);
-            if self.registry.is_route_ended(&self.closer) {
+            let config = &self.registry.config;
+            // Without a tiler, no relay tells of an end.
+            let is_open =
+                search.lost_at.is_none() || (config.terms)(&self.admission.key.call).is_open;
+            if self.registry.is_route_ended(&self.closer) || !is_open {
                 return Err(connection::ENDED.into());
             }
-            let config = &self.registry.config;
             let key =
                 self.admission.renew(&*config.keys, &config.terms).ok_or(connection::WITHDRAWN)?;
             let call = &self.admission.key.call;
             let has_ended = self.log.has_ended();
             if has_ended && search.lost_at.is_some() {
                 return Err(ENDED_BY_CAMERA.into());
+            }
+            if self.is_stalled() && search.lost_at.is_some_and(|it| it != self.log.received()) {
+                search.lost_at = Some(self.log.received());
+                (stalled_at, sending_since) = (Instant::now(), None);
             }
             // The old stream of a camera that has since connected anew must not take the call over.
             let is_sending = search.lost_at != Some(self.log.received());
@@ -342,7 +370,7 @@ impl Route {
                 }
             }
             let Some(loan) = is_sending.then(|| self.log.lend_live()).flatten() else {
-                if has_ended || began.elapsed() > SILENCE_TIMEOUT {
+                if has_ended || (!is_sending && stalled_at.elapsed() > SILENCE_TIMEOUT) {
                     return Err(ENDED_BY_CAMERA.into());
                 }
                 if is_sending
@@ -362,7 +390,7 @@ impl Route {
                     return Err(self.give_up(search));
                 }
                 if is_overdue {
-                    self.wait_on(began.elapsed(), lost_ms);
+                    self.wait_on(began.elapsed(), waited_ms);
                 }
                 sleep(RETRY_EVERY).await;
                 search.choices = self.choices(Fit::Any, None);
@@ -395,16 +423,17 @@ impl Route {
             && self.closer.silence() < SILENCE_TIMEOUT
     }
 
-    /// Notes that the stream has `waited` for a tiler for longer than usual, since it lost its last.
-    fn wait_on(&mut self, waited: Duration, lost_ms: Option<u64>) {
+    /// Notes that the stream has `waited` for a tiler for longer than usual, after `earlier_ms` in other searches.
+    fn wait_on(&mut self, waited: Duration, earlier_ms: u64) {
         let call = &self.admission.key.call;
         if !self.is_untiled.swap(true, Ordering::Relaxed) {
             tracing::warn!(%call, "{UNTILED}");
+            self.registry.set_route_untiled(&self.closer, true);
         }
         self.registry.note_outcome(call, Some(UNTILED.into()));
         // Its next take is dated by this, and begins near the camera's present.
         let sent_ms = waited.saturating_sub(self.closer.silence() + JUST_LIVE).as_millis() as u64;
-        self.offer.moved_ms = lost_ms.map(|it| it + sent_ms);
+        self.offer.waited_ms = self.offer.moved_ms.map_or(0, |_| earlier_ms + sent_ms);
     }
 
     /// Notes that no tiler takes the stream, and returns why.

@@ -75,7 +75,8 @@ impl Registry {
     /// Notes a camera's connection that a drain must wait for, wherever it is tiled.
     pub fn add_route(&self, call: CallName, closer: Closer, log: &Arc<StreamLog>) {
         let log = Arc::downgrade(log);
-        let route = Routed { call, closer, log, is_busy: true, is_ended: false, is_erased: false };
+        let (is_ended, is_erased, is_untiled) = Default::default();
+        let route = Routed { call, closer, log, is_busy: true, is_ended, is_erased, is_untiled };
         self.state.lock().routes.push(route);
     }
 
@@ -83,6 +84,15 @@ impl Registry {
     pub fn set_route_busy(&self, route: &Closer, is_busy: bool) {
         let routes = &mut self.state.lock().routes;
         routes.iter_mut().filter(|it| it.closer == *route).for_each(|it| it.is_busy = is_busy);
+    }
+
+    /// Notes whether one has long been without a tiler, and is only recorded.
+    pub fn set_route_untiled(&self, route: &Closer, is_untiled: bool) {
+        let routes = &mut self.state.lock().routes;
+        routes
+            .iter_mut()
+            .filter(|it| it.closer == *route)
+            .for_each(|it| it.is_untiled = is_untiled);
     }
 
     /// Cuts off those of a call, which may have no tiler at present that would.

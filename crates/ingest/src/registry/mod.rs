@@ -98,6 +98,7 @@ struct Routed {
     is_busy: bool,
     is_ended: bool,
     is_erased: bool,
+    is_untiled: bool,
 }
 
 /// The stream that a call's camera last sent to this ingest.
@@ -300,7 +301,7 @@ impl Registry {
     pub fn give_up(&self, call: &CallName, closer: &Closer, cause: &'static str, why: &str) {
         // A connection that we cut off ourselves ends in the middle of a frame.
         if !closer.is_closed() {
-            let fault = closer.fault();
+            let fault = closer.fault().filter(|_| cause == "stream");
             let why = fault.as_deref().unwrap_or(why);
             tracing::warn!(%call, why, "stream given up");
             closer.close(why);
@@ -381,6 +382,10 @@ impl Registry {
         for route in state.routes.iter().filter(|it| !state.calls.is_running(&it.call)) {
             if let Some(problem) = route.log.upgrade().and_then(|log| spool_problem(&log)) {
                 status.calls.entry(route.call.clone()).or_default().problem = Some(problem);
+            }
+            if route.is_untiled {
+                let call = status.calls.entry(route.call.clone()).or_default();
+                (call.state, call.is_untiled) = (CallState::Reconnecting, true);
             }
         }
         status

@@ -1,6 +1,7 @@
 //! A tiler's trouble is never its camera's.
 
 use std::io::Write;
+use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
 
@@ -72,6 +73,19 @@ fn a_silent_camera_outlasts_its_tilers_drain() {
 }
 
 #[test]
+fn the_recording_of_a_camera_that_has_been_silent_for_a_minute_ends_although_it_is_connected() {
+    let service = Service::new();
+    let [ingest] = service.pool_with([8], 3);
+    let _camera = sending(&ingest.url("rtmp", &service.recorded_key("site")), &numbered(30, false));
+    counts(&ingest, "saved", 20);
+    std::thread::sleep(Duration::from_secs(60));
+    eventually("it has ended, and is whole", || {
+        let listed = service.ask(0, "GET recordings?call=site", NONE);
+        ["ended", "whole"].iter().all(|it| each(&listed["recordings"], it) == [true])
+    });
+}
+
+#[test]
 fn a_silent_camera_does_not_hold_up_its_fronts_drain() {
     let service = Service::new();
     let [mut front, tiler] = service.pool_with([0, 8], 600);
@@ -127,4 +141,67 @@ fn known_issue_the_last_pictures_of_a_vanished_camera_wait_in_its_decoder() {
     let call = || ingest.status()["calls"]["site"].take();
     eventually("its call ends", || call()["state"] == "ended");
     assert_eq!(call()["saved"], 30, "its last pictures are not saved");
+}
+
+/// The front of a camera whose pool has just lost its only tiler, and what tries to send its next picture.
+fn untiled(service: &Service, key: &str) -> (Ingest, impl FnMut() -> bool + use<>) {
+    let [front, tiler] = service.pool([0, 8]);
+    let (clip, mut pictures) = (numbered(1500, false), 30..);
+    let mut camera = sending(&front.url("rtmp", key), &part(&clip, 0..30).concat());
+    counts(&tiler, "saved", 20);
+    let is_taken = move || {
+        let picture = pictures.next().unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+        camera.0.stdin.as_mut().unwrap().write_all(part(&clip, picture..picture + 1)[1]).is_ok()
+    };
+    (front, is_taken)
+}
+
+#[test]
+fn an_end_cuts_off_a_camera_that_has_no_tiler() {
+    let service = Service::new();
+    let keys = service.cluster.plan().keys_file().unwrap();
+    let issue = format!("token --stream-key --record --call site --keys {}", keys.display());
+    let (_front, mut is_taken) = untiled(&service, &Process::start(&issue).line());
+    let end = format!("call site end --http {} --token={}", service.cluster.http(0), service.token);
+    assert!(is_taken() && Process::start(&end).succeeds());
+    eventually("it is cut off", || !is_taken());
+}
+
+#[test]
+fn a_camera_that_waits_for_a_tiler_is_reconnecting_and_then_gives_way_to_a_newer_one() {
+    let service = Service::new();
+    let (_front, mut is_taken) = untiled(&service, &service.recorded_key("site"));
+    eventually("the API tells of it", || {
+        let camera = service.ask(0, "GET calls/site", NONE)["camera"].take();
+        let is_recorded = camera["problem"].to_string().contains("it is being recorded");
+        is_taken() && camera["state"] == "reconnecting" && is_recorded
+    });
+    // The older stream's next take is numbered later than its loss by as long as its decoder takes to open.
+    assert!((0..60).all(|_| is_taken()));
+    let mut newer = service.publish("site", "");
+    while !newer.line().contains("Live through") {}
+    assert!((0..60).all(|_| is_taken()));
+    let _next = service.ingest_with("next", "--cores 8");
+    eventually("the older camera is cut off", || !is_taken());
+    assert!(newer.child.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn a_tiler_is_lent_no_stream_whose_camera_has_stalled_since_it_lost_the_last() {
+    let service = Service::new();
+    let [front, first] = service.pool([0, 8]);
+    let (clip, url) = (numbered(80, false), front.url("rtmp", &service.recorded_key("site")));
+    let mut camera = sending(&url, &part(&clip, 0..30).concat());
+    counts(&first, "saved", 20);
+    drop(first);
+    film(&mut camera, &clip, 30..50);
+    std::thread::sleep(Duration::from_secs(8));
+    let next = service.ingest_with("next", "--cores 2");
+    eventually("it is known", || front.status()["peers_free_cores"].as_f64().unwrap() % 8.0 > 0.0);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(next.status()["connections"], json!({}));
+    camera.0.stdin.take().unwrap().write_all(part(&clip, 50..80)[1]).unwrap();
+    await_saving(&service, &["ingest0"]);
+    has_numbered(&service, 80);
 }
