@@ -10,7 +10,7 @@
 
 The old input plays up to three times as fast meanwhile, so it may come near the new one's start, or meet a change of its stream. The new decoder is then dropped, since the old one may already have made frames that would be its own. The two share the call's cores, so the opening takes longer. How much longer was not measured.
 
-A camera may also fall silent during the opening. The new take then had no frame, and its publisher saved nothing of earlier takes for as long as that lasted, which `a_recorded_camera_stays_connected_for_as_long_as_it_has_no_tiler` showed in five runs of five that jumped. So a decoder without a frame is dropped too. Why such a take holds up the others was not traced.
+A camera may also fall silent during the opening. The new take then had no frame, and its publisher saved nothing of earlier takes for as long as that lasted, which `a_recorded_camera_stays_connected_for_as_long_as_it_has_no_tiler` showed in five runs of five that jumped. So a decoder without a frame is dropped too. [Why such a take held up the others](bugs/a-take-without-frames-held-up-earlier-ones.md) was traced later.
 
 `frames_go_on_while_the_decoder_of_a_jump_opens` holds the opening at a gate.
 

@@ -1,11 +1,11 @@
-# A later close keeps an unchecked stream in the spool
+# A later close kept an unchecked stream in the spool
 
 **Found by.** An independent test of the ingest's fixes (fixes-51).
 
 **How it showed.** A new ingest was cut off for a whole visit, and the call was closed before it read the calls. The stream was not recorded, and the call's `problem` said how to have it recorded.
 
-**Cause.** The check that keeps a replaced key's stream out also asks that the call is open now.
+**Cause.** The check that keeps a replaced key's stream out also asked that the call is open now. Leaving that out would record a camera that had dialled a closed call.
 
-**Fix.** None. Leaving that part out would record a camera that dialled a closed call. The check stays, since it loses nothing, and the fault that it mends was worse.
+**Fix.** The stream is also recorded if its log began before the call's end. That compares the ingest's clock with the cluster's, and an error either records a little that it need not, or leaves the stream in the spool as before. A deleted call's stream still stays there.
 
-**Test.** `known_issue_a_later_close_keeps_an_unchecked_stream_in_the_spool`.
+**Test.** `an_unchecked_stream_is_recorded_if_its_call_was_closed_only_after_it_began`.

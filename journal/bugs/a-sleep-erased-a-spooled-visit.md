@@ -10,6 +10,7 @@ So did a camera whose uplink returned to a relay that had been cut off while the
 **Fix.** The age includes the machine's suspensions. A paused virtual machine may leave no such trace, so a stream is also kept if it is ten seconds old or has over three seconds of frames.
 So a camera that starts after an end, and reaches no relay for that long, saves what it has filmed.
 
-**What is left.** A virtual machine whose clocks all stop within the first three seconds of a take that no relay has seen, until after an end, loses those seconds. So does a camera that a stale relay refuses within them.
+**What is left.** A virtual machine whose clocks all stop within the first three seconds of a take that no relay has seen, until after an end, loses those seconds. A camera that [a stale relay](a-stale-relay-erased-the-start-of-a-visit.md) refused within them did too.
+The limits cannot be lifted, since a camera whose clocks have stood still looks just like one that has started after the end.
 
 **Test.** `an_end_erases_only_a_short_stream_that_is_surely_younger`.

@@ -1,13 +1,13 @@
-# GStreamer cannot connect by WHIP, and the call's `problem` names no cause
+# The call's `problem` named no cause when a WHIP sender had an RSA certificate
 
-**Found by.** an independent test of WHIP (whip-12). It is open.
+**Found by.** An independent test of WHIP (whip-12).
 
-**How it showed.** GStreamer cannot connect by WHIP, and the call's `problem` names no cause.
+**How it showed.** GStreamer, and ffmpeg with an RSA certificate, got 201 and then no connection. The `problem` was "cannot use the input: it has no pictures".
 
-**What it takes.** The sender's certificate is of RSA.
+**Cause.** str0m's DTLS asks only for a certificate of ECDSA, so such a sender shows none, and the handshake fails. The ingest said so, in the library's words. But the stream of a recorded call has a decoder of its own, which then found no picture and replaced the `problem`. A peer that tiled it never heard the cause. Any other fault of a WHIP sender went the same way.
 
-**Cause.** It has not been placed in the code here.
+**Fix.** The fault is noted with the connection, and stands in for the decoder's words, at a peer too. It names RSA and ECDSA.
 
-**Fix.** None has been tried.
+**What is left.** Such a sender still cannot connect. The library's list of signatures is a constant, and the handshake's hash covers it, so only a fork could add RSA. Its other back end is OpenSSL, which the program does not link. Asking for no certificate would work, but would leave the sender unauthenticated. RFC 8827 requires only ECDSA.
 
-**Test.** None in `make test`.
+**Test.** `a_whip_sender_with_an_rsa_certificate_is_named_as_the_problem_wherever_it_is_tiled`.
