@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use super::files;
-use super::log::Shared;
+use super::log::{LogWatch, Shared};
 use super::position::Next;
-use super::segments::Place;
+use super::segments::{Place, Segment};
 use super::state::ReaderId;
 use crate::input::demux::Kind;
 use crate::input::push::{Books, Timed, undecoded};
@@ -64,13 +64,17 @@ impl Drop for Cursor {
     }
 }
 
+impl LogWatch {
+    /// Whether its folder still has each piece that it was left with. It reads them all.
+    pub fn is_intact(&self) -> bool {
+        let size = |it: &Segment| (it.name, (it.numbers.end - it.numbers.start) as usize);
+        let segments = Vec::from_iter(self.0.lock().state.segments.iter().map(size));
+        segments.into_iter().all(|(name, count)| load(&self.0, name, &Place::Folder, count).is_ok())
+    }
+}
+
 /// The pieces of a segment that is not in memory.
-pub(super) fn load(
-    log: &Shared,
-    name: i64,
-    place: &Place,
-    count: usize,
-) -> io::Result<Vec<Arc<Timed>>> {
+fn load(log: &Shared, name: i64, place: &Place, count: usize) -> io::Result<Vec<Arc<Timed>>> {
     let bytes = match (place, &log.folder) {
         (Place::Scratch(extent), _) => extent.read()?,
         (Place::Folder, Some(folder)) => std::fs::read(files::segment_path(folder, name))?,

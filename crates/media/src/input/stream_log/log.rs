@@ -12,10 +12,9 @@ use panorelay_proto::units::Rate;
 
 use super::backlog::Backlog;
 use super::bitrate::BitrateMeter;
-use super::cursor::load;
 use super::files::{self, LogSetup};
 use super::opening::Opening;
-use super::segments::{Place, Segment};
+use super::segments::Place;
 use super::share::Receipt;
 use super::state::State;
 use super::writer::{Entry, LogFolder, Writer};
@@ -334,7 +333,7 @@ impl Drop for StreamLog {
 }
 
 /// Follows the log of a share, until its lender needs to hear no more.
-pub struct LogWatch(Arc<Shared>);
+pub struct LogWatch(pub(super) Arc<Shared>);
 
 impl LogWatch {
     /// Its folder, if it has one.
@@ -352,13 +351,6 @@ impl LogWatch {
     pub fn is_left_whole(&self) -> bool {
         let inner = self.0.lock();
         inner.is_closed && inner.is_left && inner.hole.is_none()
-    }
-
-    /// Whether its folder still has each piece that it was left with. It reads them all.
-    pub fn is_intact(&self) -> bool {
-        let size = |it: &Segment| (it.name, (it.numbers.end - it.numbers.start) as usize);
-        let segments = Vec::from_iter(self.0.lock().state.segments.iter().map(size));
-        segments.into_iter().all(|(name, count)| load(&self.0, name, &Place::Folder, count).is_ok())
     }
 
     /// Notes that some of what was left in its folder will never reach relays from there.
