@@ -11,4 +11,4 @@ That alone left `fetch` succeeding. It asks for the notes by their take's number
 
 **Test.** `a_new_take_with_an_old_number_does_not_make_up_for_one_that_the_archive_has_lost`, `a_whole_note_does_not_end_the_doubt_about_the_other_notes_on_its_take`, `the_tally_of_an_earlier_release_is_kept`.
 
-**Still open.** By the code, an uncounted take still makes up for a lost one if it is older by both number and date, as when its retirement is held up, or if it is an import that has been deleted again.
+An uncounted take that is older by both number and date [still made up for a lost one](an-older-take-hid-a-loss-in-the-archive.md).

@@ -3,10 +3,10 @@
 //! Disks forget takes that only the archive holds, once those are counted here. If the catalog is lost and the archive loses such a
 //! take, only this count shows that one is missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::recording::{Key, Manifest};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{TakeId, checksum};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ use crate::params::params;
 use crate::rebuild::Epoch;
 use crate::results::{Results, if_unchanged};
 use crate::{groups, keys};
+
+/// The most uncounted takes that a tally names, since every disk keeps it.
+const MAX_PASSED_OVER: usize = 8192;
 
 /// The retired takes of some calls. The catalog forgets none, so it never has fewer up to that number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +46,32 @@ pub struct Tally {
     /// not make up for a lost take either.
     #[serde(deserialize_with = "crate::encoding::or_default")]
     heard_ms: BTreeMap<u64, u64>,
+    /// The hashes of the takes that it has not counted, although neither their numbers nor their dates show that.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    passed_over: BTreeSet<u32>,
+}
+
+/// What a tally goes by, to tell whether it has counted a take.
+#[derive(Clone, Copy, Debug)]
+struct Mark {
+    group: u64,
+    number: TakeId,
+    date_ms: Option<u64>,
+    hash: u32,
+    is_deleted: bool,
+}
+
+impl Mark {
+    fn of(take: &Manifest) -> Self {
+        Self {
+            group: groups::of(&take.call),
+            number: take.take.id,
+            // A deletion dates a take anew.
+            date_ms: if take.deleted { take.began_ms } else { take.heard_ms },
+            hash: checksum(keys::take("", &take.key()).as_bytes()),
+            is_deleted: take.deleted,
+        }
+    }
 }
 
 /// A tally without dates, as disks of earlier releases have it in the middle of their memory.
@@ -57,7 +86,7 @@ pub struct UndatedTally {
 
 impl From<UndatedTally> for Tally {
     fn from(UndatedTally { version, epoch, groups, counted_to }: UndatedTally) -> Self {
-        Self { version, epoch, groups, counted_to, heard_ms: BTreeMap::new() }
+        Self { version, epoch, groups, counted_to, ..Self::default() }
     }
 }
 
@@ -77,15 +106,22 @@ impl Tally {
         self.groups.range(groups::within(scope)).map(|(_, group)| group)
     }
 
-    /// Whether a take may be one of those that it has counted in a group.
-    fn may_include(&self, id: u64, take: &Manifest, epoch: &Epoch) -> bool {
-        let Some(group) = self.groups.get(&id) else { return false };
+    /// Whether nothing tells a take from those that it has counted.
+    fn seems_to_include(&self, take: &Mark) -> bool {
+        let is_later = self.heard_ms.get(&take.group).is_some_and(|&ms| take.date_ms > Some(ms));
+        self.groups.get(&take.group).is_some_and(|it| take.number <= it.last)
+            && !is_later
+            && !self.passed_over.contains(&take.hash)
+    }
+
+    /// Whether a take may be one of those that it has counted.
+    fn may_include(&self, take: &Mark, epoch: &Epoch) -> bool {
         // A take is heard again when its camera returns, which matters only once records have been lost.
-        let has_all_records = self.epoch == epoch.number && !group.is_short;
-        // A deletion dates a take anew.
-        let date_ms = if take.deleted { take.began_ms } else { take.heard_ms };
-        let is_later = self.heard_ms.get(&id).is_some_and(|&last_ms| date_ms > Some(last_ms));
-        take.take.id <= group.last && (has_all_records || !is_later)
+        let has_all_records = |it: &&Group| self.epoch == epoch.number && !it.is_short;
+        match self.groups.get(&take.group).filter(has_all_records) {
+            Some(group) => take.number <= group.last,
+            None => self.seems_to_include(take),
+        }
     }
 
     /// Whether a listing in this epoch has all retired takes.
@@ -146,6 +182,9 @@ struct Count {
     found: BTreeMap<u64, u64>,
     retired: BTreeMap<u64, Group>,
     heard_ms: BTreeMap<u64, u64>,
+    /// The takes that the new tally will not count, or that `old` did not.
+    uncounted: Vec<Mark>,
+    passed_over_before: Vec<Mark>,
 }
 
 impl Counter {
@@ -182,6 +221,7 @@ impl Counter {
             let (lookup, old_revision) =
                 (Lookup::new(&Scope::All, None, usize::MAX), results.revision_of(keys::TALLY));
             let (has_new, found, retired, heard_ms) = Default::default();
+            let (uncounted, passed_over_before) = Default::default();
             let began_at = results.revision;
             self.count = Some(Count {
                 lookup,
@@ -193,6 +233,8 @@ impl Counter {
                 found,
                 retired,
                 heard_ms,
+                uncounted,
+                passed_over_before,
             });
             (self.due, self.adopted) = (now, adopted);
         }
@@ -223,12 +265,21 @@ impl Counter {
 
 impl Count {
     fn add(&mut self, Item { key, record, is_retired, revision, .. }: &Item) {
-        let (id, take) = (groups::of(&key.call), record.manifest(key));
-        if self.old.may_include(id, &take, &self.epoch) {
+        let take = record.manifest(key);
+        let mark @ Mark { group: id, .. } = Mark::of(&take);
+        if self.old.may_include(&mark, &self.epoch) {
             *self.found.entry(id).or_default() += 1;
         }
-        if *is_retired {
-            self.has_new |= *revision > self.old.counted_to;
+        if self.old.passed_over.contains(&mark.hash) {
+            self.passed_over_before.push(mark);
+        }
+        // Any change brings a record back under the audit, although disks have forgotten its take.
+        let is_only_archived =
+            !take.deleted && !record.archived().is_empty() && record.relays().is_empty();
+        if !*is_retired && !(is_only_archived && self.old.seems_to_include(&mark)) {
+            self.uncounted.push(mark);
+        } else {
+            self.has_new |= *is_retired && *revision > self.old.counted_to;
             let first = Group { takes: 0, last: key.take, is_short: false };
             let group = self.retired.entry(id).or_insert(first);
             (group.takes, group.last) = (group.takes + 1, group.last.max(key.take));
@@ -249,24 +300,34 @@ impl Count {
             found,
             retired: mut groups,
             mut heard_ms,
+            mut uncounted,
+            passed_over_before,
             ..
         } = self;
         for (&id, group) in &old.groups {
             if found.get(&id).copied().unwrap_or(0) < group.takes {
                 groups.insert(id, Group { is_short: true, ..*group });
                 heard_ms.insert(id, old.heard_ms.get(&id).copied().unwrap_or(u64::MAX));
+                uncounted.retain(|it| it.group != id);
+                uncounted.extend(passed_over_before.iter().filter(|it| it.group == id));
             }
         }
         let is_outdated = old.epoch != epoch.number || old.counted_to == Revision::ABSENT;
-        let has_changed = groups != old.groups || heard_ms != old.heard_ms;
-        let has_news = has_new || has_changed || is_outdated && !groups.is_empty();
-        let new = Tally {
+        let mut new = Tally {
             version: old.version + 1,
             epoch: epoch.number,
             groups,
             counted_to: began_at,
             heard_ms,
+            passed_over: BTreeSet::new(),
         };
+        uncounted.retain(|it| new.seems_to_include(it));
+        // Tombstones come by the thousand, and retire within hours.
+        uncounted.sort_by_key(|it| it.is_deleted);
+        new.passed_over = uncounted.iter().take(MAX_PASSED_OVER).map(|it| it.hash).collect();
+        let has_changed = (&new.groups, &new.heard_ms, &new.passed_over)
+            != (&old.groups, &old.heard_ms, &old.passed_over);
+        let has_news = has_new || has_changed || is_outdated && !new.groups.is_empty();
         let put = Op::Put(keys::TALLY.into(), encode(&new));
         has_news.then(|| if_unchanged(keys::TALLY.into(), old_revision, vec![put]))
     }

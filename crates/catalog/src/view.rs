@@ -299,7 +299,7 @@ mod tests {
         let zones_and_missed = [0, 1, 0];
         let stored = [&[1, 0, 0, 0, 0, 0, 0, 0][..], &tally, &zones_and_missed].concat();
         let memory = Memory::read(&stored).unwrap();
-        assert_eq!(encode(&memory.tally), [&[1][..], &tally, &[0]].concat());
+        assert_eq!(encode(&memory.tally), [&[1][..], &tally, &[0, 0]].concat());
         assert_eq!(memory.missed.0, 1);
         assert_eq!(Memory::read(&encode(&memory)), Some(memory));
     }

@@ -1,6 +1,6 @@
 //! A loss that the catalog knows of, or has counted, outlasts the catalog.
 
-use panorelay_catalog::Scope;
+use panorelay_catalog::{Inspection, Scope};
 use panorelay_proto::recording::Manifest;
 
 use crate::cluster::{Cluster, manifest};
@@ -100,5 +100,51 @@ fn a_new_take_with_an_old_number_does_not_make_up_for_one_that_the_archive_has_l
         lose_store(&mut cluster);
         let doubt = doubt(&mut cluster, "hall");
         assert_eq!(doubt.as_ref().map(|it| it.contains("archive lacks")), is_lost.then_some(true));
+    }
+}
+
+/// Has every disk forget a take, and the archive too if it `is_lost`. Says whether a new catalog then misses it.
+fn is_missed(cluster: &mut Cluster, take: &Manifest, is_lost: bool) -> bool {
+    cluster.relays.iter_mut().for_each(|relay| drop(relay.disk.takes.remove(&take.key())));
+    cluster.archive.as_mut().unwrap().retain(|key, _| !is_lost || *key != take.key());
+    lose_store(cluster);
+    doubt(cluster, "hall").inspect(|it| assert!(it.contains("archive lacks"), "{it}")).is_some()
+}
+
+#[test]
+fn an_older_take_that_is_not_retired_does_not_make_up_for_one_that_the_archive_has_lost() {
+    for is_lost in [false, true] {
+        let mut cluster = Cluster::unstarted("aaaa", true);
+        cluster.run(1.0);
+        // The archive is down when this take is ended, and so never gets it.
+        let mut older = Manifest { began_ms: Some(0), heard_ms: Some(0), ..manifest("hall", 50) };
+        cluster.save(&mut older, 0..30, [0, 1]);
+        let newer = archive(&mut cluster, 100);
+        let archive = cluster.archive.take();
+        cluster.run(200.0);
+        cluster.archive = archive;
+        cluster.run(6000.0);
+        assert_eq!((cluster.count_keys("retired/"), cluster.count_keys("takes/")), (1, 1));
+        assert_eq!(is_missed(&mut cluster, &newer, is_lost), is_lost);
+    }
+}
+
+#[test]
+fn a_counted_take_stays_counted_while_a_change_has_it_audited_again() {
+    for is_lost in [false, true] {
+        let mut cluster = Cluster::unstarted("aaaa", true);
+        cluster.run(1.0);
+        let take = archive(&mut cluster, 100);
+        cluster.run(6000.0);
+        cluster.relays.iter_mut().for_each(|relay| drop(relay.disk.takes.remove(&take.key())));
+        // An inspection misses its frames, and the next finds them again.
+        for found in [0..0, 0..30] {
+            let inspection = Inspection { sought: (0..30).into(), found: found.into() };
+            cluster.relays[0].catalog.inspected(&take.key(), inspection);
+            cluster.run(5.0);
+        }
+        cluster.run(2000.0);
+        assert_eq!(cluster.count_keys("retired/"), 0);
+        assert_eq!(is_missed(&mut cluster, &take, is_lost), is_lost);
     }
 }

@@ -367,7 +367,7 @@ fn copied_folders_of_an_earlier_release_are_witnesses() {
         // That release's memory ends before the tally's revision, the two relays' zones, the epoch's losses,
         // the lost takes and the dated tally.
         let tail =
-            [&[0, 2, 0, 0, 1, b'a', 1, 0, 1, b'a'][..], &[0xff; 9], &[1, 0], &[0; 6]].concat();
+            [&[0, 2, 0, 0, 1, b'a', 1, 0, 1, b'a'][..], &[0xff; 9], &[1, 0], &[0; 7]].concat();
         disk.memory =
             disk.memory.strip_suffix(&tail[..]).expect("the memory has those last").into();
         disk.id.0 += 100;
