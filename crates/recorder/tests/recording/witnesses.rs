@@ -1,6 +1,7 @@
 //! After the catalog's store has restarted, reads need witnesses that it is no old copy, and no more than that.
 
 use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::units::TimeDelta;
 use panorelay_recorder::{ArchiveMode, Redundancy};
 
 use crate::checks::{assert_whole, lists_all_that_is_saved};
@@ -262,4 +263,40 @@ fn the_archive_gives_a_read_the_takes_of_relays_that_joined_unseen() {
     site.start_all();
     assert!(lists_all_that_is_saved(&mut site));
     assert!(site.verify().present.covers(&site.saved()));
+}
+
+/// Relay 2 is cut off for five seconds, in which relays 0 and 1 die and the store restarts. If `is_put_back`, those two
+/// first save a call, and the store is a copy from before that.
+fn short_break(is_put_back: bool) -> Site {
+    let mut site = Site::with_two_copies(3);
+    site.record(3.0);
+    (site.relays[2].catalog_down, site.apart) = (true, vec![2]);
+    let (copy, until) = (site.store.clone(), site.now + TimeDelta::secs(5.0));
+    if is_put_back {
+        site.begin_call("yard".parse().unwrap(), &[0, 1]);
+        assert!(!site.record(0.5).is_empty());
+    }
+    (0..2).for_each(|relay| site.kill(relay));
+    site.run((until - site.now).as_secs());
+    (site.store, site.relays[2].catalog_down, site.apart) = (copy, false, Vec::new());
+    site
+}
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_a_copy_that_is_put_back_within_ten_seconds_hides_takes() {
+    let mut site = short_break(true);
+    site.run(10.0);
+    assert!(site.listing().may_hide_takes(), "a take is missed in silence");
+}
+
+/// After so short a restart reads must succeed, so no rule can fail them in the other case.
+#[test]
+fn a_copy_that_is_put_back_within_ten_seconds_leaves_the_survivor_with_just_what_a_restart_does() {
+    let [restart, put_back] = [false, true].map(|is_put_back| {
+        let mut site = short_break(is_put_back);
+        site.run(10.0);
+        (Vec::from_iter(site.store.entries().cloned()), format!("{:?}", site.relays[2].disk))
+    });
+    assert!(restart == put_back);
 }
