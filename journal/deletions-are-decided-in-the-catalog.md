@@ -14,9 +14,10 @@ The rule is now that a deletion erases only what its listing has shown, and only
 **The cost.** Each recording's first tombstone waits for one more reading of its call, and the request has about ten bytes for each of its takes. A commit that writes a record writes one more empty key.
 A take can be deleted three seconds after its camera's crash, where that was a second and a half, and only after two minutes if one of its holders is silent too.
 
-**What is left.** The first tombstone spreads to a recording's other takes within a few transactions. A camera that comes back to one of those in that moment, at a home that knows its place, can have frames confirmed that are then erased.
-That takes two open takes in one recording, neither of which relays have ended yet, since open takes get their tombstones first and an ended one reads the call again.
+**What was left.** The first tombstone spreads to a recording's other takes within a few transactions, and a camera that came back to one of those meanwhile [had frames confirmed that were then erased](bugs/frames-were-confirmed-during-a-deletion.md).
+Now every commit to a take without a writer reads the call first.
 
 ## Wrong guesses
 
 - That a listing's count of frames would fit every take. One that only the archive had can be entered in the catalog between the listing and the tombstone, so it is shown by its name alone.
+- That the tombstone spreads in a moment. It waits for as long as the holders of the first take cannot reach the catalog.

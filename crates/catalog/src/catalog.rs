@@ -135,14 +135,13 @@ impl Catalog {
         let job = self.writer.job(&manifest.key());
         let commit = Commit { manifest: manifest.clone(), progress: Progress::of(manifest, held) };
         (job.demands.commit, job.committed_at) = (Some(commit), now);
-        // A camera that has been given up may come back to a visit that is just being deleted.
         if job.placement == Placement::NotBegun
-            && (manifest.lacks_place() || manifest.presumed_end.is_some())
+            && manifest.lacks_place()
             && job.attachment.is_none()
         {
             self.last_id += 1;
             let query = self.view.is_ready().then_some(QueryId(self.last_id));
-            job.placement = if query.is_some() { Placement::UnderWay } else { Placement::Over };
+            job.placement = if query.is_some() { Placement::UnderWay } else { job.placement };
             self.placer.admit(now, query, manifest, began);
         }
         if job.is_urgent(false) {

@@ -2,7 +2,7 @@
 //!
 //! One tombstone covers a whole visit, so its call is surveyed first. Two keys keep that survey true until the
 //! tombstone is written. Whatever adds to a call writes [`keys::growth`], which the tombstone compares. The
-//! tombstone writes [`keys::deletions`], which a surveyed commit compares. So a take either is seen by the deletion,
+//! tombstone writes [`keys::deletions`], which a commit compares if its take has no writer. So a take either is seen by the deletion,
 //! which then is refused, or sees the deletion before any of its frames is confirmed.
 
 use std::collections::BTreeSet;

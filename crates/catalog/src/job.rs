@@ -87,7 +87,7 @@ impl Demands {
     }
 }
 
-/// The search for a new take's place, for which its first commit waits.
+/// The survey that a commit waits for: a new take needs its place, and any without a writer may have been deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Placement {
     #[default]
@@ -133,6 +133,21 @@ impl Job {
             && !commit.progress.saved.is_empty()
             && commit.manifest.stalls.revision() <= attachment.stalls
             && commit.progress.copies.iter().all(|(holder, _)| attachment.holders.contains(&holder))
+    }
+
+    /// Whether its commit must wait for a survey, if the take has this record. No deletion passes while a take has a
+    /// writer, but without one it may be covered by a tombstone that has yet to spread.
+    pub fn needs_survey(&self, key: &Key, record: Option<&Record>) -> bool {
+        let Some(commit) = &self.demands.commit else { return false };
+        let is_safe = |it: &Record| {
+            let adds_nothing = it.manifest(key).is_ended_by_camera()
+                && it.progress.saved.covers(&commit.progress.saved);
+            it.deleted || it.has_writer(key) || adds_nothing
+        };
+        self.placement == Placement::NotBegun
+            && self.demands.surveyed_at.is_none()
+            && is_guarded(key)
+            && !record.is_some_and(is_safe)
     }
 
     /// Whether something waits for the record to be brought up to date. Deletions need a `ready` catalog.

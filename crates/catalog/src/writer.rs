@@ -59,8 +59,8 @@ pub struct Output {
     pub settled: Vec<Settled>,
     /// The deletions that wait for a survey.
     pub proposals: Vec<Proposal>,
-    /// The takes whose commits wait for another, since a visit has been deleted after the last.
-    pub overtaken: Vec<Manifest>,
+    /// The takes whose commits wait for one, since their visits may have been deleted.
+    pub unsurveyed: Vec<Manifest>,
 }
 
 /// One relay's writes.
@@ -221,6 +221,10 @@ impl Writer {
             let (id, shown) = (deletion.id, deletion.shown.clone());
             let stored = turn.inventory.stored(&key).map(|it| it.manifest);
             out.proposals.push(Proposal { id, key: key.clone(), stored, shown });
+        }
+        if turn.is_ready && job.needs_survey(&key, old.as_ref()) {
+            job.placement = Placement::UnderWay;
+            out.unsurveyed.extend(job.demands.commit.as_ref().map(|it| it.manifest.clone()));
         }
         if !job.needs_record(turn.is_ready)
             || job.demands.role(&key).is_some_and(|role| self.guards.excludes(&key, role))
@@ -395,7 +399,7 @@ impl Writer {
                 (demands.placed, demands.surveyed_at, demands.report) = (None, None, true);
                 if let Some(commit) = &demands.commit {
                     self.job(key).placement = Placement::UnderWay;
-                    out.overtaken.push(commit.manifest.clone());
+                    out.unsurveyed.push(commit.manifest.clone());
                 }
             }
             None => {}
@@ -415,6 +419,9 @@ impl Writer {
             self.has_written_record = true;
             let as_writer = record.as_ref().filter(|it| it.writers.contains(&config.relay));
             let job = self.job(key);
+            if demands.commit.is_some() && job.placement == Placement::Over {
+                job.placement = Placement::NotBegun;
+            }
             job.known = Some((
                 record.clone(),
                 record.as_ref().map_or(Revision::ABSENT, |_| results.revision),

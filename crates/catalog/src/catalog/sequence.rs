@@ -273,7 +273,7 @@ impl Catalog {
             let id = QueryId(self.next_id());
             self.placer.check(now, id, proposal);
         }
-        for take in &output.overtaken {
+        for take in &output.unsurveyed {
             let id = QueryId(self.next_id());
             self.placer.admit(now, Some(id), take, None);
         }

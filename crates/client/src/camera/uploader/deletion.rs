@@ -54,8 +54,12 @@ impl Uploader {
         let deleted_ms = tombstone.deleted_ms.filter(|_| self.is_dated())?;
         let time_ms = deleted_ms.checked_signed_diff(tombstone.began_ms?)?;
         let time_ms = time_ms.saturating_add(CLEARLY_LATER_MS);
-        // Whatever the clocks say, what was saved came before its deletion.
-        Some(self.filming.first_after(self.manifest.take.fps, time_ms)?.max(tombstone.saved.end()))
+        let first = self.filming.first_after(self.manifest.take.fps, time_ms)?;
+        // Whatever the clocks say, what was confirmed came before its deletion, and the last confirmations may not
+        // have arrived. A tombstone also names what its relay was given before it heard of the deletion.
+        let confirmed_end = self.manifest.saved.without(&self.receipts.frames()).end();
+        let last_run = tombstone.saved.runs().take_while(|it| it.start < confirmed_end).last();
+        Some(first.max(last_run.map_or(0, |it| it.end)))
     }
 
     /// Drops the unsaved frames of a deleted take, but for those whose chains begin no earlier than `kept_from`.

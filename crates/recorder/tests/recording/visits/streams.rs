@@ -1,5 +1,7 @@
 //! A stream is one recording, and is deleted whole.
 
+mod later_frames;
+
 use panorelay_client::camera::Output;
 
 use super::*;
