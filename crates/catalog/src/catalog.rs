@@ -17,6 +17,7 @@ use crate::interface::{CatalogError, Config, Drain, Event, Inspection, Inventory
 use crate::job::Placement;
 use crate::lease::Lease;
 use crate::lookup::Lookup;
+use crate::newcomers::Withheld;
 use crate::params::params;
 use crate::placer::{Placed, Placer, Surveyed};
 use crate::progress::Progress;
@@ -62,6 +63,7 @@ pub struct Catalog {
     view: View,
     ages: Ages,
     registration: Registration,
+    withheld: Withheld,
     writer: Writer,
     scan: Scan,
     unentered: Search,
@@ -88,6 +90,7 @@ impl Catalog {
             registration: Registration::new(&config, is_blank, &memory),
             view: View::new(config.relay, memory),
             ages: Ages::default(),
+            withheld: Withheld::new(),
             writer: Writer::default(),
             scan: Scan::default(),
             unentered: Search::default(),
@@ -132,6 +135,10 @@ impl Catalog {
         held: &[HeldTwice],
         began: Option<Time>,
     ) {
+        if !self.registration.may_confirm() {
+            self.withheld.insert(manifest.key(), (manifest.clone(), held.into(), began));
+            return;
+        }
         let job = self.writer.job(&manifest.key());
         let commit = Commit { manifest: manifest.clone(), progress: Progress::of(manifest, held) };
         (job.demands.commit, job.committed_at) = (Some(commit), now);

@@ -30,6 +30,7 @@ mod lease;
 pub mod liveness;
 mod lookup;
 mod lost;
+mod newcomers;
 mod params;
 mod placer;
 mod placing;

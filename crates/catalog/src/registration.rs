@@ -61,6 +61,9 @@ impl Registration {
         let has_served = self.has_served_earlier || view.memory.zones.contains_key(&self.relay);
         self.wanted.testimony =
             view.roster.first_testimony(self.relay, self.wanted.disk, has_served);
+        let own = view.roster.get(self.relay).filter(|it| it.disk == self.wanted.disk);
+        let is_new = self.wanted.disk.is_some() && !has_served && epoch.is_ready;
+        self.wanted.is_unnoted = own.map_or(is_new, |it| it.is_unnoted);
         self.has_joined = true;
         if has_takes && inventory.fingerprint().whole() != view.memory.fingerprint && !is_blank {
             self.wanted.unchecked = Unchecked::Takes;
@@ -75,6 +78,19 @@ impl Registration {
         if let Some(given) = witness.testify(&self.wanted, &view.roster, writer) {
             self.wanted.testimony = given;
         }
+    }
+
+    /// Takes in that an older disk has noted this one, or that none is left to wait for.
+    pub fn follow_elders(&mut self, view: &View) {
+        let own = view.roster.get(self.relay).filter(|it| it.disk == self.wanted.disk);
+        self.wanted.is_unnoted = self.wanted.is_unnoted
+            && own.is_none_or(|it| it.is_unnoted)
+            && view.roster.has_elders_of(self.relay);
+    }
+
+    /// Whether it is known that the disk waits for no older one.
+    pub fn may_confirm(&self) -> bool {
+        self.has_joined && !self.wanted.is_unnoted
     }
 
     /// Whether the relay has told the view's epoch what it remembers, which may open the rebuild again.

@@ -103,6 +103,9 @@ pub struct RelayRecord {
     pub also_reserved: (Option<Revision>, bool),
     #[serde(deserialize_with = "encoding::or_default")]
     pub testimony: Testimony,
+    /// Whether its disk is new, and [waits for an older one](crate::newcomers) to clear this.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub is_unnoted: bool,
 }
 
 impl RelayRecord {

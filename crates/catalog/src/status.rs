@@ -109,6 +109,9 @@ pub struct Status {
     pub archive_inspected_ms: Option<u64>,
     /// The regions that confirm no frames, since only one of their zones has a relay that is up and open.
     pub lacking_second_zone: BTreeSet<String>,
+    /// The relays that confirm no frames, since their disks are new and all older ones are down.
+    #[serde(default)]
+    pub unnoted: BTreeSet<RelayId>,
 }
 
 impl Status {
@@ -131,6 +134,7 @@ impl Status {
                 .filter(is_alone)
                 .map(|(_, it)| it.region.clone())
                 .collect(),
+            unnoted: roster.stranded_newcomers(),
             state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
             epoch: Some(epoch.number),
             awaited: if epoch.is_ready { BTreeSet::new() } else { epoch.awaited(roster) },

@@ -73,7 +73,7 @@ impl Catalog {
                 self.scan.begin_with_new_takes(inventory, &self.view.memory.fingerprint_parts);
             }
         }
-        self.registration.testify(&self.view, &mut self.witness, &mut self.writer);
+        self.follow_roster(now);
         let mut ops = Vec::from_iter(self.advance_scan(now, inventory));
         let (relays, mut output) = (self.relay_count(), Output::default());
         let turn = Turn {
@@ -99,13 +99,33 @@ impl Catalog {
         self.deliver(now, output);
         match self.registration.next_write(wall_clock_ms, &self.view) {
             Some(write) => ops.push(write),
-            None => ops.extend(self.witness.verdict(now, &self.view.roster)),
+            None => ops.extend(self.roster_chore(now).into_iter().flatten()),
         }
         if self.view.is_ready() && self.config.disk.is_some() {
             let counts = self.auditor.as_ref().and_then(|auditor| auditor.finished.as_ref());
             ops.extend(self.lease.renew(now, self.config.relay, counts));
         }
         ops
+    }
+
+    /// Has the relay's own record follow the others', and releases the commits that have waited for that.
+    fn follow_roster(&mut self, now: Time) {
+        self.registration.testify(&self.view, &mut self.witness, &mut self.writer);
+        self.registration.follow_elders(&self.view);
+        if self.registration.may_confirm() {
+            for (manifest, held, began) in std::mem::take(&mut self.withheld).into_values() {
+                self.commit(now, &manifest, &held, began);
+            }
+        }
+    }
+
+    /// What the relay can store about others. A transaction may write the roster only once.
+    fn roster_chore(&self, now: Time) -> Option<Vec<Op>> {
+        let verdict = self.witness.verdict(now, &self.view.roster).map(|it| vec![it]);
+        verdict.or_else(|| {
+            let (_, kept) = self.schedule.remembered.as_ref()?;
+            self.view.roster.note_newcomers(self.config.relay, kept.position.revision)
+        })
     }
 
     fn may_begin_handover(&self) -> bool {
@@ -213,14 +233,14 @@ impl Catalog {
         self.deliver(now, output);
         self.remember(now);
         if self.schedule.has_joined {
-            self.registration.testify(&self.view, &mut self.witness, &mut self.writer);
+            self.follow_roster(now);
         }
         if !self.schedule.has_joined
             || self.writer.is_urgent(self.view.is_ready())
             || self.scan.is_due(now)
             || self.may_begin_handover()
             || self.lease.is_free() && self.view.is_ready()
-            || self.witness.verdict(now, &self.view.roster).is_some()
+            || self.roster_chore(now).is_some()
             || self.registration.next_write(0, &self.view).is_some()
         {
             self.schedule.hurry(now);
@@ -248,10 +268,10 @@ impl Catalog {
         self.view.reset(results, sent.roster_version != Revision::ABSENT)
     }
 
-    /// Has the disk keep a new epoch at once, the relay's own writes within a heartbeat, and the
+    /// Has the disk keep a new epoch or disk at once, the relay's own writes within a heartbeat, and the
     /// store's revision now and then.
     fn remember(&mut self, now: Time) {
-        let (schedule, memory) = (&mut self.schedule, &self.view.memory);
+        let (schedule, memory, roster) = (&mut self.schedule, &self.view.memory, &self.view.roster);
         let is_due = schedule.remembered.as_ref().is_none_or(|(at, kept)| {
             let has_news = schedule.has_written
                 || kept.tally.version != memory.tally.version
@@ -259,7 +279,9 @@ impl Catalog {
                 || kept.zones != memory.zones
                 || kept.missed != memory.missed
                 || kept.fingerprint != memory.fingerprint;
+            let is_unknown = |relay| roster.revision_of(relay) > kept.position.revision;
             kept.position.epoch != memory.position.epoch
+                || roster.iter().any(|(relay, it)| it.is_unnoted && is_unknown(relay))
                 || now - *at >= params().heartbeat * if has_news { 1.0 } else { 10.0 }
         });
         if is_due {

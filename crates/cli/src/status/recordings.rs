@@ -62,6 +62,13 @@ fn troubles(catalog: &Status) -> Vec<String> {
              a relay in another, or give those up with `panorelay catalog remove-relay`."
         )
     }));
+    if !catalog.unnoted.is_empty() {
+        lines.push(format!(
+            "No frame is confirmed by {}, since no older disk has run beside the new ones. Start a \
+             relay that is down, or give those up with `panorelay catalog remove-relay`.",
+            relays(&catalog.unnoted)
+        ));
+    }
     let counts = &catalog.counts;
     for (frames, what) in [
         (counts.lost_frames, "LOST"),

@@ -215,21 +215,68 @@ fn a_second_rebuild_accepts_no_loss() {
     assert_whole(&mut site);
 }
 
-/// Relays 0 and 1 stop, and the store is copied. Two relays may then join and save a call, before they stop too.
-/// The store and the member list are put back, and no relay runs yet.
-fn put_back_to_before_newcomers(archive_mode: ArchiveMode, do_join: bool) -> Site {
+/// Relays 0 and 1 have saved a call and are down.
+fn without_first_relays(archive_mode: ArchiveMode) -> Site {
     let mut site = Site::prepared(4, |site| {
         (site.members, site.archive_mode) = (site.members[..2].into(), archive_mode);
     });
     site.record(3.0);
     (0..2).for_each(|relay| site.kill(relay));
+    site
+}
+
+/// Relays 2 and 3 join, and a camera begins to save to them.
+fn join_and_film(site: &mut Site) {
+    let newcomer =
+        |id| Member { id: RelayId(id), recorder_port: id as u16, ..site.members[0].clone() };
+    site.set_members(site.members.iter().cloned().chain([2, 3].map(newcomer)).collect());
+    (2..4).for_each(|relay| site.start(relay));
+    site.begin_call("yard".parse().unwrap(), &[2, 3]);
+}
+
+#[test]
+fn new_disks_confirm_nothing_until_an_older_one_has_run_beside_them_or_those_are_given_up() {
+    for mend in [Site::start, Site::remove_from_catalog] {
+        let mut site = without_first_relays(ArchiveMode::Off);
+        join_and_film(&mut site);
+        for _ in 0..2 {
+            site.run(10.0);
+            assert!(site.saved().is_empty() && !site.held_twice().is_empty());
+            assert_eq!(site.overview().status().unnoted, [2, 3].map(RelayId).into());
+            (2..4).for_each(|relay| site.start(relay));
+        }
+        mend(&mut site, 0);
+        assert_eq!(site.record(5.0), (0..site.frames).into());
+        assert!(site.overview().status().unnoted.is_empty());
+    }
+}
+
+#[test]
+fn a_disk_that_dies_as_the_first_frame_of_new_ones_is_confirmed_can_tell_an_older_copy() {
+    let mut site = without_first_relays(ArchiveMode::Off);
+    let (copy, first) = (site.store.clone(), site.members.clone());
+    join_and_film(&mut site);
+    site.run(5.0);
+    site.start(0);
+    while site.saved().is_empty() {
+        site.run(0.01);
+    }
+    site.kill_camera();
+    (0..4).for_each(|relay| site.kill(relay));
+    (site.store, site.members) = (copy, first);
+    site.start_all();
+    site.run(10.0);
+    assert_eq!(site.overview().status().awaited, [2, 3].map(RelayId).into());
+}
+
+/// Relays 0 and 1 stop, and the store is copied. They may then be given up, and two relays join and save a call before
+/// they stop too. The store and the member list are put back, and no relay runs yet.
+fn put_back_to_before_newcomers(archive_mode: ArchiveMode, do_join: bool) -> Site {
+    let mut site = without_first_relays(archive_mode);
     let (copy, first) = (site.store.clone(), site.members.clone());
     if do_join {
-        let newcomer =
-            |id| Member { id: RelayId(id), recorder_port: id as u16, ..first[0].clone() };
-        site.set_members(first.iter().cloned().chain([2, 3].map(newcomer)).collect());
-        (2..4).for_each(|relay| site.start(relay));
-        site.begin_call("yard".parse().unwrap(), &[2, 3]);
+        (0..2).for_each(|relay| site.remove_from_catalog(relay));
+        join_and_film(&mut site);
         assert!(!site.record(3.0).is_empty());
         site.run(10.0);
         (2..4).for_each(|relay| site.kill(relay));
