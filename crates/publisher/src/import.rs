@@ -12,6 +12,9 @@ use panorelay_proto::unit::TakeId;
 use crate::config::Config;
 use crate::spool::{CallSpool, Destination};
 
+/// A take's number is its date, unless relays have dated it so much later.
+const MAX_CLOCK_LAG_MS: u64 = 60_000;
+
 /// A fetched take that waits in a spool.
 pub struct SpooledTake {
     /// The camera as which it will be saved; none if it has no frames.
@@ -23,12 +26,15 @@ pub struct SpooledTake {
 /// The date that a fetched take is given, in milliseconds since 1970. `before` is the take that came before it in the
 /// file, with its date.
 ///
-/// A recording is dated by the number of its first take. A later take's number may have been counted on from that.
+/// A recording is dated by the number of its first take, unless that camera's clock was behind, which would have it
+/// expire early. A later take's number may have been counted on from that.
 pub fn date_fetched(source: &Manifest, before: Option<&(Manifest, u64)>) -> u64 {
     let dated = before
         .filter(|(it, _)| is_same_recording(it, source))
         .and_then(|(it, date_ms)| date_ms.checked_add(source.began_ms?)?.checked_sub(it.began_ms?));
-    dated.unwrap_or(source.take.id.0)
+    let number = source.take.id.0;
+    let by_relays = source.began_ms.filter(|&it| it.saturating_sub(number) > MAX_CLOCK_LAG_MS);
+    dated.or(by_relays).unwrap_or(number)
 }
 
 fn is_same_recording(one: &Manifest, other: &Manifest) -> bool {
@@ -177,4 +183,20 @@ pub(crate) fn new_state(manifest: Manifest, secret: TakeSecret) -> Box<TakeState
         filming: Default::default(),
         unconfirmed_by_level: Default::default(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::take::Take;
+
+    use super::*;
+
+    #[test]
+    fn a_take_whose_cameras_clock_was_behind_is_dated_as_its_relays_had_it() {
+        let take = Take { id: TakeId(1_000_000), ..panorelay_proto::sample::take() };
+        let source = Manifest::new("hall".parse().unwrap(), take);
+        let date_ms = |began_ms| date_fetched(&Manifest { began_ms, ..source.clone() }, None);
+        assert_eq!([None, Some(7), Some(1_000_300)].map(date_ms), [1_000_000; 3]);
+        assert_eq!(date_ms(Some(9_000_000)), 9_000_000);
+    }
 }
