@@ -1,7 +1,7 @@
 //! The server's relays: child processes, which are restarted if they end and end if it does.
 
 use std::ffi::OsString;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
@@ -29,6 +29,7 @@ const PORTS_EACH: u16 = SHARDS + 1;
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
 /// A relay gives up on its archive sooner than this, unless it hangs.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+const CATALOG_WAIT: Duration = Duration::from_secs(20);
 const READY_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Relays {
@@ -63,6 +64,19 @@ impl Upstream {
     }
 }
 
+/// Begins to serve the catalog. The process that has served it to a command stays for a moment after that.
+fn serve_catalog(folder: &Path) -> std::io::Result<StoreServer> {
+    let deadline = Instant::now() + CATALOG_WAIT;
+    loop {
+        match StoreServer::start(folder) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 impl Relays {
     pub fn start(
         config: &Config,
@@ -77,7 +91,7 @@ impl Relays {
         let members_file = folder.path("members.jsonl");
         write_members(&members_file, &[])?;
         let catalog = folder.path("catalog");
-        let _catalog = StoreServer::start(&catalog)
+        let _catalog = serve_catalog(&catalog)
             .with_context(|| format!("cannot open the catalog {}", catalog.display()))?;
         let disks = Vec::from_iter((0..RELAYS).map(|id| folder.path(&format!("recordings-{id}"))));
         founding::prepare(&catalog, &disks).context("cannot prepare the catalog")?;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use panorelay_node::keys::Keys;
 use panorelay_node::local;
 use panorelay_node::ports::reserve;
+use panorelay_node::store::StoreServer;
 use panorelay_proto::access::Right;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -247,6 +248,19 @@ fn a_visit_that_a_damaged_take_may_be_part_of_is_neither_exported_nor_deleted_as
 }
 
 #[test]
+fn a_server_waits_for_a_process_that_still_serves_its_catalog() {
+    let folder = TempDir::new().unwrap();
+    Server::start(folder.path(), "-k", "--address 127.0.0.1").stop();
+    let lingering = StoreServer::start(&folder.path().join("data/catalog")).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(2));
+        drop(lingering);
+    });
+    let server = Server::start(folder.path(), "-k", "--address 127.0.0.1");
+    assert_eq!(server.make_call()["title"], "Site");
+}
+
+#[test]
 fn a_data_folder_from_before_archives_had_identities_is_listed_and_exported() {
     let folder = TempDir::new().unwrap();
     let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unsigned-archive");
@@ -267,6 +281,11 @@ fn a_data_folder_from_before_archives_had_identities_is_listed_and_exported() {
     assert_eq!(server.ask("GET", "/api/recordings")["may_be_short"], false);
     add_damaged_take(&data, "yard");
     assert_eq!(server.ask("GET", "/api/recordings")["may_be_short"], true);
+    let share = |call| {
+        let path = format!("/api/recordings/{call}/7/shares");
+        server.request(&server.token, "POST", &path, &Value::Null).0
+    };
+    assert_eq!(["hall", "yard"].map(share), [404, 503]);
     let path = format!("/api/recordings/hall/{}", recording["id"]);
     eventually("it is exported", || {
         server.ask("POST", &format!("{path}/export"))["state"] == "ready"

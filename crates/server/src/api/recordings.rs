@@ -206,6 +206,12 @@ fn no_recording() -> Failure {
     not_found("there is no such recording")
 }
 
+/// The answer for a recording that a listing lacks, which may be in `doubt`.
+pub(super) fn unlisted(doubt: Option<String>) -> Failure {
+    let hidden = |why| io::Error::other(format!("it is not listed, but {why}")).into();
+    doubt.map_or_else(no_recording, hidden)
+}
+
 /// A visit that nothing is adding to, be it deleted. A take that has not ended must have been `quiet` for so long.
 async fn find_over(
     site: &Site,
@@ -216,8 +222,7 @@ async fn find_over(
     let (mut visits, doubt) = block_in_place(|| site.recordings_with(spooled).visits_of(name))?;
     site.note_camera(&mut visits).await?;
     let Some(visit) = visits.into_iter().find(|it| it.id == *id) else {
-        let hidden = |why| io::Error::other(format!("it is not listed, but {why}")).into();
-        return Err(doubt.map_or_else(no_recording, hidden));
+        return Err(unlisted(doubt));
     };
     match visit.state_after(quiet) {
         State::Growing(why) => Err(conflict(format!("it is still being recorded: {why}"))),

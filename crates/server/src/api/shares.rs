@@ -20,6 +20,7 @@ use utoipa_axum::routes;
 use super::answer::{Answer, Failure, Shared, check_range, conflict, not_found};
 use super::calls::MAX_LIFE_S;
 use super::owner::{IdempotencyKey, Owner};
+use super::recordings::unlisted;
 use crate::recordings::Recording;
 use crate::site::Site;
 use panorelay_control::{Call, MAX_SHARES, Share};
@@ -188,7 +189,7 @@ async fn share_recording(
             && !recordings.iter().any(|it| is_of(share, it) || has_take(it))
     };
     let Some(found) = recordings.iter().find(|it| it.id == id) else {
-        return Err(not_found("there is no such recording"));
+        return Err(unlisted(doubt));
     };
     let (recording, now_s) = (TakeId(id), site.keys.now().secs());
     let expires_s = now_s + valid_s.unwrap_or(USUAL_LIFE_S);

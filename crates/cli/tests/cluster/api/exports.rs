@@ -43,6 +43,8 @@ fn an_mp4_follows_the_links_url_and_every_relay_serves_it() {
         assert!(head.contains("x-accel-buffering: no"), "{head}");
         assert!(head.contains(&format!("content-length: {}", export["bytes"])), "{head}");
         assert!(download(relay, &path.replace("/download/", "/download/0"), &[]).is_empty());
+        let of_stranger = path.replace("relay=", "relay=7");
+        assert_eq!(download(relay, &of_stranger, &["-w", "%{http_code}"]), b"503");
     }
 }
 

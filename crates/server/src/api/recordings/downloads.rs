@@ -1,5 +1,7 @@
 //! Serves an MP4 at any relay, whichever has made it.
 
+use std::io;
+
 use axum::body::Body;
 use axum::extract::{Query, Request};
 use axum::http::HeaderValue;
@@ -9,7 +11,7 @@ use panorelay_node::http::Download;
 use panorelay_proto::member::RelayId;
 use serde::Deserialize;
 
-use crate::api::answer::{Answer, Shared, not_found};
+use crate::api::answer::{Answer, Shared};
 
 #[derive(Deserialize)]
 struct Maker {
@@ -23,7 +25,10 @@ pub async fn from_maker(site: Shared, request: Request, next: Next) -> Answer<Re
         None => next.run(request).await,
         Some((maker, _)) => {
             let maker = (site.cluster.members)().into_iter().find(|it| it.id == maker);
-            let maker = maker.ok_or(not_found("the relay that had this file is gone"))?;
+            // This relay may have yet to hear of it.
+            let why =
+                "the relay that has this file is not known here: try again, or export it anew";
+            let maker = maker.ok_or_else(|| io::Error::other(why))?;
             let head = request.into_parts().0;
             let path = format!("/download{}", head.uri.path());
             site.cluster.pass_on(&maker, &path, &head).await?.map(Body::new)
