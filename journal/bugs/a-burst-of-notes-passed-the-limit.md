@@ -12,4 +12,4 @@
 
 **Test.** `a_burst_in_one_call_gets_only_its_room_and_holds_up_no_other_call`.
 
-**What the fix broke.** A change waited for its turn while it held the note's claim, which lapsed, so it got 503 (twice-4, never released). It now waits before it takes the claim. Only that script has checked this.
+**What the fix broke.** A change waited for its turn while it held the note's claim, which lapsed, so it got 503 (twice-4, never released). It now waits before it takes the claim. The test is `changes_that_wait_for_their_calls_turn_hold_no_claims`.

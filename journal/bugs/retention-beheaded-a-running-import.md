@@ -13,4 +13,4 @@ The command also checks after each take that the earlier ones are still there, a
 
 **Test.** `an_old_import_does_not_expire_while_its_next_take_is_awaited`, `each_imported_take_names_the_next_of_its_recording`.
 
-**What the fix broke.** An import stopped as soon as an earlier take of it was gone, so a recording that rightly expired kept the later ones out (twice-1, never released). It now imports the rest before it fails. Only that script has checked this.
+**What the fix broke.** An import stopped as soon as an earlier take of it was gone, so a recording that rightly expired kept the later ones out (twice-1, never released). It now imports the rest before it fails. The test is `an_import_brings_the_rest_of_its_file_although_an_earlier_recording_goes_meanwhile`.

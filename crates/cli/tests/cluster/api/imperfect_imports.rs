@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::BufReader;
+use std::process::Stdio;
 
 use panorelay_node::recording::{FetchedWriter, Record, read_fetched};
 use panorelay_proto::recording::{LevelRun, Manifest, Roots};
@@ -157,4 +158,34 @@ fn an_import_goes_on_past_a_missing_frame_that_no_other_depends_on() {
     let imported = service.fetched("yard");
     assert!(imported[0].0.saved.covers(&(0..9).into()) && !imported[0].0.saved.contains(9));
     assert_eq!(imported[1].0.saved, takes[1].0.saved);
+}
+
+#[test]
+fn an_import_brings_the_rest_of_its_file_although_an_earlier_recording_goes_meanwhile() {
+    let service = Service::new();
+    (0..3).for_each(|_| assert!(service.publish("tour", "--record --duration-s 1").succeeds()));
+    let (takes, mut records) = (service.fetched("tour"), Vec::new());
+    for (mut manifest, frames) in takes.clone() {
+        // Each is a recording by itself.
+        manifest.visit.as_mut().unwrap().id = manifest.take.id.0;
+        records.push(Record::Manifest(manifest.into()));
+        records.extend(frames);
+    }
+    let relays = entries(&service.cluster);
+    let arguments = format!(
+        "recording import /dev/stdin --call yard --relay {relays} --token={}",
+        service.token
+    );
+    let mut command = Command::new(PROGRAM);
+    let mut import = Process::spawn(command.stdin(Stdio::piped()), &arguments);
+    let mut writer = FetchedWriter::new(import.child.stdin.take().unwrap());
+    // The second manifest shows that the first take is over.
+    let (first, rest) = records.split_at(takes[0].1.len() + 2);
+    first.iter().for_each(|it| writer.write(it).unwrap());
+    assert!(import.line().starts_with("Imported take"));
+    assert!(service.run_recording("delete yard"));
+    _ = rest.iter().try_for_each(|it| writer.write(it));
+    drop(writer);
+    assert!(!import.succeeds(), "it does not say that a take has gone");
+    assert_eq!(service.listed("yard", "takes"), [2, 1].map(|it| json!([takes[it].0.take.id])));
 }

@@ -10,10 +10,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
+use panorelay_node::store::StoreClient;
 use panorelay_node::tls::Trust;
 use panorelay_proto::note::Note;
 use panorelay_proto::unit::TakeId;
 use panorelay_server::recordings::Recordings;
+use panorelay_store::{List, Op, Outcome};
 
 use super::*;
 
@@ -149,6 +151,36 @@ fn of_two_changes_at_once_none_is_confirmed_and_then_lost() {
         let are_made = [stands["text"] == "New", stands["has_photo"] == true];
         assert_eq!(are_made, statuses.map(|it| it == 200), "{stands}");
     }
+}
+
+/// A claim would lapse during that wait, and its change would be overtaken.
+#[test]
+fn changes_that_wait_for_their_calls_turn_hold_no_claims() {
+    let service = &Service::new();
+    let take = record(service, "site");
+    let paths = Vec::from_iter((0..20).map(|_| add(service, take)));
+    let store = StoreClient::etcd(&service.etcd.config());
+    let claims = || {
+        let found = store.transact_blocking(vec![Op::List(List::under("note-claims/", 99))]);
+        match found.map(|mut it| it.outcomes.remove(0)) {
+            Ok(Outcome::Listed(page)) => page.entries.len(),
+            _ => 0,
+        }
+    };
+    let most = std::thread::scope(|scope| {
+        let change = |path| {
+            scope.spawn(move || service.ask(0, &format!("PATCH {path}"), json!({ "text": "New" })))
+        };
+        let (changes, mut most) = (Vec::from_iter(paths.iter().map(change)), 0);
+        while !changes.iter().all(|it| it.is_finished()) {
+            most = most.max(claims());
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        most
+    });
+    // Four have their turns, and those before them may have yet to give their claims back.
+    assert!(most <= 12, "{most} claims were held at once");
+    assert_eq!(texts(service, 1, "site"), ["New"; 20]);
 }
 
 #[test]
