@@ -33,4 +33,4 @@ The test is `a_relay_that_starts_first_on_the_wrong_catalog_does_not_shut_the_ot
 ## What is left
 
 A node that is left behind answers from the former store until it has reached a relay that has moved. That is under a second after its start, or five seconds after a partition. It never learns if all relays have new addresses, or if the cluster has no keys.
-Two stores are only logged if they have one date, as after a move without `restore`, or while no more than half of the relays are on the later one.
+Neither store is given up if they have one date, as after a move without `restore`, or while no more than half of the relays are on the later one. [Reads of recordings then fail](bugs/two-catalogs-gave-short-reads.md) if two relays are on the other, but calls and keys are still answered from each.

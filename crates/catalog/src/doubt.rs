@@ -22,8 +22,8 @@ pub struct Loss {
 
 /// The first reason that holds for a listing. `retired` is what the tally says of it.
 pub fn first(scope: &Scope, epoch: &Epoch, roster: &Roster, retired: Retired) -> Option<String> {
-    let loss = losses(scope, epoch, roster, retired).first().map(Loss::to_string);
-    loss.or_else(|| unreadable(scope, roster))
+    let loss = || losses(scope, epoch, roster, retired).first().map(Loss::to_string);
+    elsewhere(roster).or_else(loss).or_else(|| unreadable(scope, roster))
 }
 
 /// The reasons that an operator can accept.
@@ -69,6 +69,17 @@ pub fn losses(scope: &Scope, epoch: &Epoch, roster: &Roster, retired: Retired) -
         losses.push(Loss { cause, remedy: "wait while all relays reach the archive" });
     }
     losses
+}
+
+fn elsewhere(roster: &Roster) -> Option<String> {
+    let relays = roster.those(|it| it.is_elsewhere && it.is_expected());
+    (relays.len() > 1).then(|| {
+        format!(
+            "relays {} use another catalog, so this one lacks what only they save: give all the \
+             same, or give those up with `panorelay catalog remove-relay`",
+            names(&relays)
+        )
+    })
 }
 
 fn unreadable(scope: &Scope, roster: &Roster) -> Option<String> {

@@ -106,6 +106,9 @@ pub struct RelayRecord {
     /// Whether its disk is new, and [waits for an older one](crate::newcomers) to clear this.
     #[serde(deserialize_with = "encoding::or_default")]
     pub is_unnoted: bool,
+    /// Whether it has been found to use another catalog. Only the relay itself takes that back.
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub is_elsewhere: bool,
 }
 
 impl RelayRecord {

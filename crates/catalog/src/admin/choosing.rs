@@ -1,5 +1,8 @@
 //! The writes that make a store its cluster's catalog, or give it up for another.
 
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 
 use super::Overview;
@@ -8,6 +11,8 @@ use crate::cluster_id::fence;
 use crate::encoding::encode;
 use crate::keys;
 use crate::results::if_unchanged;
+use crate::roster::RelayRecord;
+use crate::update::MAX_BATCH;
 
 impl Overview {
     /// Makes this store the cluster's, in place of any other.
@@ -16,6 +21,16 @@ impl Overview {
         let chosen_ms = wall_clock_ms.max(chosen_ms.max(other_ms) + 1);
         let put = Op::Put(KEY.into(), encode(&Choice { chosen_ms, other_ms }));
         vec![if_unchanged(KEY.into(), self.choice_revision, vec![put])]
+    }
+
+    /// Notes that these relays use another catalog, unless that is known. Reads fail if they could save frames there.
+    pub fn note_elsewhere(&self, relays: &BTreeSet<RelayId>) -> Option<Vec<Op>> {
+        let new =
+            self.roster.iter().filter(|(relay, it)| relays.contains(relay) && !it.is_elsewhere);
+        let noted =
+            new.map(|(relay, it)| (relay, RelayRecord { is_elsewhere: true, ..it.clone() }));
+        let noted = Vec::from_iter(noted.take(MAX_BATCH));
+        (!noted.is_empty()).then(|| self.roster.write(noted))
     }
 
     /// Shuts every node out of this store, if a `rival` was chosen later. Nothing is erased.

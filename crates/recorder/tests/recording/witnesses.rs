@@ -347,3 +347,23 @@ fn a_copy_that_is_put_back_within_ten_seconds_leaves_the_survivor_with_just_what
     });
     assert!(restart == put_back);
 }
+
+#[test]
+fn reads_fail_while_two_relays_use_another_catalog_until_one_is_back_or_given_up() {
+    for mend in [Site::start, Site::remove_from_catalog] {
+        let mut site = Site::new(4);
+        site.record(3.0);
+        for relay in 0..2 {
+            assert!(lists_all_that_is_saved(&mut site));
+            site.kill(relay);
+            let ops = site.overview().note_elsewhere(&[RelayId(relay as u32)].into()).unwrap();
+            site.store.transact(&ops).unwrap();
+            site.run(10.0);
+        }
+        assert!(site.listing().doubt(None).unwrap().contains("use another catalog"));
+        assert!(!site.is_status_clean());
+        mend(&mut site, 0);
+        site.run(2.0);
+        assert!(lists_all_that_is_saved(&mut site));
+    }
+}

@@ -67,6 +67,7 @@ pub async fn rivals(
 
 impl Directory {
     /// Runs for ever. If most relays have moved to another catalog, it shuts all nodes out of this one.
+    /// Fewer are noted there, so that no read passes over what they save.
     pub async fn watch_rivals(self: Arc<Self>, trust: Trust, duty: Duty) -> Infallible {
         let mut rounds = 0;
         loop {
@@ -89,13 +90,18 @@ impl Directory {
         };
         tracing::error!(%relay, "that relay uses another catalog: give all nodes the same");
         let read = stored::transact(&self.store, Overview::ops()).await?;
-        let Some(ops) = Overview::read(read).map_err(io::Error::other)?.abandon_for(&rival) else {
+        let overview = Overview::read(read).map_err(io::Error::other)?;
+        let abandon = overview.abandon_for(&rival);
+        if abandon.is_none() && overview.note_elsewhere(&[relay].into()).is_none() {
             return Ok(());
-        };
+        }
         // A few relays may be on a store that was restored for a drill, or for a move that was called off.
         let all = self.relays();
         let moved = rivals(&self.store, &all, (&self.keys, trust)).await?;
-        if 2 * moved.iter().filter(|it| it.1.chosen_ms == rival.chosen_ms).count() > all.len() {
+        let are_most =
+            2 * moved.iter().filter(|it| it.1.chosen_ms == rival.chosen_ms).count() > all.len();
+        let note = || overview.note_elsewhere(&moved.iter().map(|it| it.0).collect());
+        if let Some(ops) = abandon.filter(|_| are_most).or_else(note) {
             stored::transact(&self.store, ops).await?;
         }
         Ok(())

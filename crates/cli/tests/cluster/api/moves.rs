@@ -6,15 +6,22 @@ use super::*;
 
 /// A cluster in which every relay knows the others, and a second etcd that has been restored for it.
 fn about_to_move() -> (Service, Etcd) {
-    let (service, mut new) = (Service::new(), Etcd::empty());
-    for relay in 0..3 {
+    about_to_move_with(3)
+}
+
+fn about_to_move_with(relays: usize) -> (Service, Etcd) {
+    let (mut service, mut new) = (Service::new(), Etcd::empty());
+    if relays > 3 {
+        service.cluster.add(relays - 3).unwrap();
+    }
+    for relay in 0..relays {
         let file = service.cluster.plan().members_file(relay);
         let known = || panorelay_node::relay::read_members(&file).map_or(0, |it| it.len());
-        eventually("it remembers the members", || known() == 3);
+        eventually("it remembers the members", || known() == relays);
         service.ask(relay, "GET calls", NONE);
     }
     new.id.clone_from(&service.etcd.id);
-    new.restore(3);
+    new.restore(relays);
     (service, new)
 }
 
@@ -98,6 +105,30 @@ fn a_relay_that_starts_first_on_the_wrong_catalog_does_not_shut_the_others_out()
         restart_on(cluster, 0, right).unwrap();
         service.ask(0, "POST calls", json!({ "name": "site" }));
     }
+}
+
+#[test]
+fn reads_of_a_former_catalog_fail_while_half_of_the_relays_use_another() {
+    let (mut service, new) = about_to_move_with(4);
+    let doubt = |service: &Service| {
+        let status = service.cluster.get(3, "/status").unwrap_or_default();
+        let status: Value = serde_json::from_str(&status).unwrap_or_default();
+        let catalog = &status["catalog"];
+        (catalog["state"] == "ready").then(|| catalog["doubt"].as_str().unwrap_or("").to_owned())
+    };
+    eventually("all have registered", || {
+        (0..4).all(|it| service.cluster.status(it).is_ok_and(|it| it.recorder.is_registered))
+    });
+    service.etcd.process = None;
+    for relay in 0..2 {
+        service.cluster.kill(relay).unwrap();
+        restart_on(&mut service.cluster, relay, &new).unwrap();
+    }
+    service.etcd.start("data");
+    eventually("the catalog is in doubt", || {
+        doubt(&service).is_some_and(|it| it.contains("relays 0, 1 use another catalog"))
+    });
+    assert_eq!(service.ask(3, "GET recordings", NONE)["may_be_short"], true);
 }
 
 #[test]
