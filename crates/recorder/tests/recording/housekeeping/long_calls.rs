@@ -93,3 +93,24 @@ fn a_read_of_ten_times_the_named_takes_lists_no_more_for_each_and_keeps_their_or
         [site.found_by_operator, site.catalog_bytes_read].map(|it| it / takes)
     }));
 }
+
+#[test]
+#[should_panic(expected = "takes are erased one by one")]
+fn known_issue_a_deletion_waits_for_each_of_its_takes_in_turn() {
+    let [few, many] = SIZES.map(|takes| {
+        let (mut site, _) = recorded(takes);
+        let began = site.now;
+        site.operate(Task::Delete, "").unwrap();
+        (site.now - began).as_secs()
+    });
+    assert!(many < 5.0 * few, "takes are erased one by one: {few} s, then {many} s");
+}
+
+#[test]
+#[should_panic(expected = "every tombstone is kept")]
+fn known_issue_a_relay_without_an_archive_loads_every_tombstone() {
+    let (mut site, _) = recorded(SIZES[0]);
+    site.operate(Task::Delete, "").unwrap();
+    site.run(60.0);
+    assert!(site.takes_on(0).len() < SIZES[0], "every tombstone is kept");
+}

@@ -81,6 +81,29 @@ fn with_take_begun_after_deletion() -> Site {
 }
 
 #[test]
+#[should_panic(expected = "a later take is erased")]
+fn known_issue_a_take_of_under_five_seconds_that_began_after_a_deletion_is_erased() {
+    let mut site = with_take_begun_after_deletion();
+    site.run(3.0);
+    site.end_take();
+    site.set_homes(&[0, 1]);
+    site.run(10.0);
+    assert_eq!(site.saved(), (0..site.frames).into(), "a later take is erased");
+}
+
+/// Its camera cannot tell these frames from those of [`a_take_that_began_after_a_deletion_is_kept_whole`].
+#[test]
+#[should_panic(expected = "deleted pictures are back")]
+fn known_issue_input_that_was_held_back_since_before_a_deletion_is_kept() {
+    let mut site = with_take_begun_after_deletion();
+    // It goes on where the deleted take has ended.
+    site.uploader().note_stream_time(TimeDelta::secs(1.0));
+    site.run(10.0);
+    let [_, kept] = return_and_read(&mut site);
+    assert!(kept.is_empty(), "deleted pictures are back");
+}
+
+#[test]
 fn a_take_that_began_after_a_deletion_is_kept_whole() {
     let mut site = with_take_begun_after_deletion();
     site.run(10.0);
