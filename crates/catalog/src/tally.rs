@@ -276,9 +276,7 @@ impl Count {
         // Any change brings a record back under the audit, although disks have forgotten its take.
         let is_only_archived =
             !take.deleted && !record.archived().is_empty() && record.relays().is_empty();
-        if !*is_retired && !(is_only_archived && self.old.seems_to_include(&mark)) {
-            self.uncounted.push(mark);
-        } else {
+        if *is_retired || is_only_archived && self.old.seems_to_include(&mark) {
             self.has_new |= *is_retired && *revision > self.old.counted_to;
             let first = Group { takes: 0, last: key.take, is_short: false };
             let group = self.retired.entry(id).or_insert(first);
@@ -287,6 +285,8 @@ impl Count {
             let heard_ms = take.heard_ms.or((!take.deleted).then_some(u64::MAX));
             let last_ms = self.heard_ms.entry(id).or_default();
             *last_ms = heard_ms.max(take.began_ms).unwrap_or(0).max(*last_ms);
+        } else {
+            self.uncounted.push(mark);
         }
     }
 
