@@ -301,6 +301,11 @@ impl Catalog {
         !self.view.is_ready() && self.view.roster.get(relay).is_none()
     }
 
+    /// The relays that an operator has given up, and that have not registered again. A lost store does not undo that.
+    pub fn given_up(&self) -> &BTreeSet<RelayId> {
+        &self.view.memory.removed
+    }
+
     /// The state of the cluster's catalog, as of the relay's last heartbeat.
     pub fn status(&self) -> Status {
         let status = || Status::new(self.view.epoch(), &self.view.roster, &self.lease.record);

@@ -6,7 +6,7 @@ use panorelay_catalog::{Catalog, Config, Drain, State};
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::Net;
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::{CameraId, Incarnation, Key};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
@@ -260,6 +260,11 @@ impl Recorder {
     /// Whether every frame that it holds has all the replicas that it can get, its own among them.
     pub fn is_drained(&self) -> bool {
         self.takes.has_read_all() && !self.takes.shortfalls.values().any(|it| it.can_be_mended)
+    }
+
+    /// See [`Catalog::given_up`].
+    pub fn given_up(&self) -> Vec<RelayId> {
+        self.catalog.get().into_iter().flat_map(Catalog::given_up).copied().collect()
     }
 
     /// What it is doing.

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use panorelay_node::local::Plan;
-use panorelay_node::relay::RelayStatus;
+use panorelay_node::relay::{RelayStatus, read_members};
 use panorelay_node::tls::Trust;
 use rustix::process::Signal;
 
@@ -42,6 +42,25 @@ fn dead_and_drained_relays_leave_and_a_restarted_one_returns() {
     live.cluster.restart(3).unwrap();
     agree(&live, [0, 1, 3], 3);
     live.watch();
+}
+
+#[test]
+fn a_relay_that_has_been_given_up_does_not_return_to_the_list_at_a_restart() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    all_say(&live, 0..3, "all have registered", |it| it.recorder.is_registered);
+    let file = live.cluster.plan().members_file(0);
+    let remembered = || read_members(&file).map_or(0, |it| it.len());
+    eventually("it remembers all three", || remembered() == 3);
+    live.cluster.drain(2).unwrap();
+    eventually("the relay ends", || !live.cluster.is_running(2));
+    eventually("it is given up", || etcd.administer("remove-relay 2").status.success());
+    eventually("it is forgotten", || remembered() == 2);
+    live.cluster.kill(0).unwrap();
+    live.cluster.restart(0).unwrap();
+    agree(&live, 0..2, 2);
+    live.cluster.restart(2).unwrap();
+    agree(&live, 0..3, 3);
 }
 
 #[test]

@@ -85,6 +85,12 @@ impl MemberList {
         }
     }
 
+    /// Forgets those of these relays that etcd lacks. Returns whether there were any.
+    pub fn forget_absent(&mut self, relays: &[RelayId]) -> bool {
+        let is_spent = |id: &RelayId, it: &mut Entry| it.absent.is_some() && relays.contains(id);
+        self.entries.extract_if(.., is_spent).count() > 0
+    }
+
     /// Ages the absent. Returns whether that changed the list.
     pub fn tick(&mut self) -> bool {
         let working = self.entries.values().filter(|entry| !entry.member.draining);
@@ -163,6 +169,13 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(list.members().iter().map(|it| it.id.0)), [0, 2, 3, 4]);
         assert_eq!(pass(&mut list, FORGET_TICKS), (1, vec![false; 3]));
+    }
+
+    #[test]
+    fn a_relay_that_has_been_given_up_is_forgotten_unless_it_is_back() {
+        let mut list = list_missing(&[1, 2]);
+        assert!(list.forget_absent(&[1, 3].map(RelayId)) && !list.forget_absent(&[RelayId(3)]));
+        assert_eq!(list.to_remember(), [0, 2, 3].map(member));
     }
 
     #[test]

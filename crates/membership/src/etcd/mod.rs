@@ -18,6 +18,7 @@ use std::time::Duration;
 pub use client::{Client, MAX_ANSWER_BYTES, TIMEOUT};
 pub use client::{EtcdError, Tls, Watch};
 use panorelay_proto::member::{Member, RelayId};
+use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 pub use tonic::transport::Uri;
@@ -50,6 +51,8 @@ pub trait Listed: Send + Sync {
     fn member(&self) -> Member;
     /// Takes a new member list.
     fn set_members(&self, members: Vec<Member>);
+    /// Answers with the relays that an operator has given up, if it knows of any. It must not wait.
+    fn ask_given_up(&self, _answer: oneshot::Sender<Vec<RelayId>>) {}
     /// Hears that etcd is being followed, or why not.
     fn set_etcd_trouble(&self, trouble: Option<String>);
 }
@@ -70,6 +73,8 @@ pub struct Membership {
     written: i64,
     /// Pings of the relays that etcd has lost. Each yields its relay if that has answered.
     pings: JoinSet<Option<RelayId>>,
+    /// The answer to [`Listed::ask_given_up`], while that is awaited.
+    given_up: Option<oneshot::Receiver<Vec<RelayId>>>,
 }
 
 impl Membership {
@@ -81,8 +86,20 @@ impl Membership {
         last_known.for_each(|member| list.insert(member));
         relay.set_members(list.members());
         let prefix = format!("/{}/members/", config.cluster);
-        let (changed, client, lease, seen, written, pings) = Default::default();
-        Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written, pings })
+        let (changed, client, lease, seen, written, pings, given_up) = Default::default();
+        Ok(Self {
+            config,
+            relay,
+            prefix,
+            list,
+            changed,
+            client,
+            lease,
+            seen,
+            written,
+            pings,
+            given_up,
+        })
     }
 
     /// Keeps the relay listed and its list current until `stop`, and then takes it out of etcd.
@@ -210,6 +227,18 @@ impl Membership {
         self.changed = true;
     }
 
+    /// Takes the relays that have been given up off the list, and so out of its file.
+    fn forget_given_up(&mut self) {
+        match self.given_up.as_mut().map(oneshot::Receiver::try_recv) {
+            Some(Err(TryRecvError::Empty)) => return,
+            Some(Ok(relays)) => self.changed |= self.list.forget_absent(&relays),
+            Some(Err(TryRecvError::Closed)) | None => {}
+        }
+        let (answer, answered) = oneshot::channel();
+        self.relay.ask_given_up(answer);
+        self.given_up = Some(answered);
+    }
+
     /// Changes reach the relay once a tick, because each new list has every call ranked anew.
     async fn tick(&mut self, renewed: &mut Instant) -> Result<(), EtcdError> {
         while let Some(answered) = self.pings.try_join_next() {
@@ -218,6 +247,7 @@ impl Membership {
         for (relay, address) in self.list.to_ping() {
             self.pings.spawn(async move { ping::answers(address).await.then_some(relay) });
         }
+        self.forget_given_up();
         if self.list.tick() | std::mem::take(&mut self.changed) {
             let members = self.list.to_remember();
             if let Some(path) = &self.config.last_known

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use panorelay_proto::access::{Authority, Open, Right, Secret};
 use panorelay_proto::call::CallName;
-use panorelay_proto::member::{Member, Web};
+use panorelay_proto::member::{Member, RelayId, Web};
 use panorelay_proto::room::Role;
 use panorelay_proto::units::Time;
 use panorelay_proto::wall_clock::WallTime;
 use panorelay_relay::Shard;
 use prometheus_client::metrics::histogram::Histogram;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use super::event_log::EventCounts;
 use crate::clock;
@@ -223,6 +223,10 @@ impl Listed for Control {
         let working = members.iter().filter(|member| !member.draining).count();
         tracing::info!(listed = members.len(), working, "member list");
         self.set_members(members);
+    }
+
+    fn ask_given_up(&self, answer: oneshot::Sender<Vec<RelayId>>) {
+        self.recorder.act(|_, recorder, _| _ = answer.send(recorder.given_up())).ok();
     }
 
     fn set_etcd_trouble(&self, trouble: Option<String>) {

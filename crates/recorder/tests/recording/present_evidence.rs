@@ -121,3 +121,25 @@ fn frames_that_a_power_cut_took_from_the_spool_are_not_called_lost_if_they_were_
     let account = site.verify();
     assert!(account.manifest.is_closed() && account.present.covers(&saved));
 }
+
+#[test]
+fn a_spool_that_a_power_cut_has_set_back_ends_its_take_after_all_saved_frames() {
+    for homes in [[0, 1], [1, 3], [3, 4]] {
+        let (mut site, mut spool) = (Site::with_two_copies(5), MemorySpool::new(0));
+        site.run(3.0);
+        let now = site.now;
+        site.uploader().spool_requests(now).for_each(|(key, it)| drop(spool.serve(&key, it)));
+        let left = spool.takes().remove(0);
+        site.run(2.0);
+        let saved = site.saved();
+        site.resume_camera(left);
+        site.set_homes(&homes);
+        site.run(10.0);
+        assert!(site.uploader().is_done());
+        let manifest = site.verify().manifest;
+        assert!(
+            manifest.is_closed() && manifest.ended >= Some(saved.end()),
+            "{homes:?}: {manifest:?}"
+        );
+    }
+}

@@ -110,3 +110,13 @@ fn a_take_that_began_after_a_deletion_is_kept_whole() {
     let [_, kept] = return_and_read(&mut site);
     assert_eq!(kept, (0..site.frames).into());
 }
+
+#[test]
+#[should_panic(expected = "confirmed frames are erased")]
+fn known_issue_frames_that_are_confirmed_in_a_rebuild_are_erased_with_their_deleted_stream() {
+    let mut site = with_unspread_tombstone();
+    site.rebuild_catalog();
+    site.run(2.0);
+    let [confirmed, kept] = return_and_read(&mut site);
+    assert!(kept.covers(&confirmed), "confirmed frames are erased");
+}
