@@ -3,7 +3,7 @@
 //! The store's files may be put back to before the new disk had registered. Only a disk that has seen the store since
 //! can tell that, so without one reads would succeed without all that the new disks have saved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{HeldTwice, Key, Manifest};
@@ -22,12 +22,6 @@ impl Roster {
     pub fn has_elders_of(&self, newcomer: RelayId) -> bool {
         let others = self.iter().filter(|&(relay, _)| relay != newcomer);
         others.filter(|(_, it)| is_elder(it)).count() > 1
-    }
-
-    /// The new disks that wait, although no older one is up.
-    pub fn stranded_newcomers(&self) -> BTreeSet<RelayId> {
-        let is_anyone_up = self.iter().any(|(_, it)| is_elder(it) && !it.is_down);
-        self.those(|it| it.is_unnoted && it.accepts_copies() && !is_anyone_up)
     }
 
     /// Stores that `elder` has noted the new disks, as far as its own disk `remembers` the store. The transaction must

@@ -109,7 +109,7 @@ pub struct Status {
     pub archive_inspected_ms: Option<u64>,
     /// The regions that confirm no frames, since only one of their zones has a relay that is up and open.
     pub lacking_second_zone: BTreeSet<String>,
-    /// The relays that confirm no frames, since their disks are new and all older ones are down.
+    /// The relays that confirm no frames, since their disks are new and no older one has run beside them yet.
     #[serde(default)]
     pub unnoted: BTreeSet<RelayId>,
 }
@@ -134,7 +134,7 @@ impl Status {
                 .filter(is_alone)
                 .map(|(_, it)| it.region.clone())
                 .collect(),
-            unnoted: roster.stranded_newcomers(),
+            unnoted: roster.those(|it| it.is_unnoted && it.accepts_copies()),
             state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
             epoch: Some(epoch.number),
             awaited: if epoch.is_ready { BTreeSet::new() } else { epoch.awaited(roster) },
@@ -154,6 +154,7 @@ impl Status {
         self.state == State::Ready
             && self.is_audited
             && self.doubt.is_none()
+            && self.unnoted.is_empty()
             && self.counts.short_takes == 0
     }
 }

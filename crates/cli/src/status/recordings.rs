@@ -64,8 +64,8 @@ fn troubles(catalog: &Status) -> Vec<String> {
     }));
     if !catalog.unnoted.is_empty() {
         lines.push(format!(
-            "No frame is confirmed by {}, since no older disk has run beside the new ones. Start a \
-             relay that is down, or give those up with `panorelay catalog remove-relay`.",
+            "No frame is confirmed by {} until an older disk has run beside the new ones. If all those \
+             are down, start one, or give them up with `panorelay catalog remove-relay`.",
             relays(&catalog.unnoted)
         ));
     }

@@ -243,6 +243,7 @@ fn new_disks_confirm_nothing_until_an_older_one_has_run_beside_them_or_those_are
             site.run(10.0);
             assert!(site.saved().is_empty() && !site.held_twice().is_empty());
             assert_eq!(site.overview().status().unnoted, [2, 3].map(RelayId).into());
+            assert!(!site.is_status_clean());
             (2..4).for_each(|relay| site.start(relay));
         }
         mend(&mut site, 0);
