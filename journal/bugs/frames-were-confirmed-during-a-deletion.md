@@ -11,3 +11,7 @@
 **Cost.** A camera that returns after over 3 s waits for one reading of its call.
 
 **Test.** `no_frame_is_confirmed_that_a_tombstone_which_has_yet_to_spread_will_erase`.
+
+**What is left.** During a rebuild no commit reads its call, so homes that lack the tombstone still confirm frames of a deleted stream, which are erased afterwards.
+A lost store gets that tombstone only when one of its holders reports. So a commit would have to wait for the rebuild, and saving is promised to go on through one.
+The expected failure is `known_issue_frames_that_are_confirmed_in_a_rebuild_are_erased_with_their_deleted_stream`.
