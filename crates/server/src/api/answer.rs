@@ -73,6 +73,16 @@ pub fn not_found(why: &str) -> Failure {
     Failure(StatusCode::NOT_FOUND, why.into())
 }
 
+pub fn no_recording() -> Failure {
+    not_found("there is no such recording")
+}
+
+/// The answer for a recording that a listing lacks, which may be in `doubt`.
+pub fn unlisted(doubt: Option<String>) -> Failure {
+    let hidden = |why| io::Error::other(format!("it is not listed, but {why}")).into();
+    doubt.map_or_else(no_recording, hidden)
+}
+
 pub fn conflict(why: impl Into<String>) -> Failure {
     Failure(StatusCode::CONFLICT, why.into())
 }

@@ -23,7 +23,9 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::answer::{Answer, Failure, Shared, check_limit, conflict, not_found};
+use super::answer::{
+    Answer, Failure, Shared, check_limit, conflict, no_recording, not_found, unlisted,
+};
 use super::owner::Owner;
 use super::shares::{RecordingPath, ReplayLinks};
 use crate::export_jobs;
@@ -200,16 +202,6 @@ async fn delete_takes(site: &Site, path: &RecordingPath) -> Answer {
         }
     })?;
     if visit.parts.is_empty() { Err(no_recording()) } else { Ok(StatusCode::NO_CONTENT) }
-}
-
-fn no_recording() -> Failure {
-    not_found("there is no such recording")
-}
-
-/// The answer for a recording that a listing lacks, which may be in `doubt`.
-pub(super) fn unlisted(doubt: Option<String>) -> Failure {
-    let hidden = |why| io::Error::other(format!("it is not listed, but {why}")).into();
-    doubt.map_or_else(no_recording, hidden)
 }
 
 /// A visit that nothing is adding to, be it deleted. A take that has not ended must have been `quiet` for so long.

@@ -17,10 +17,9 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::answer::{Answer, Failure, Shared, check_range, conflict, not_found};
+use super::answer::{Answer, Failure, Shared, check_range, conflict, not_found, unlisted};
 use super::calls::MAX_LIFE_S;
 use super::owner::{IdempotencyKey, Owner};
-use super::recordings::unlisted;
 use crate::recordings::Recording;
 use crate::site::Site;
 use panorelay_control::{Call, MAX_SHARES, Share};
