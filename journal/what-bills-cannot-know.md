@@ -4,15 +4,19 @@ These stay open. In each, two histories that need different answers leave the cl
 
 ## A folder or its backup
 
-All relays stop just after a call's end, and start on a new catalog. Either their folders are the latest, and the call has never been billed, or they are backups, and it has. Every byte that the cluster can read is the same.
+All relays stop just after a call's end, and start on a new catalog. Either their folders are the latest, and the call has never been billed, or they are backups, and it has. The contents of all files are the same.
 
 | Rule | If the folders are the latest | If they are backups |
 |---|---|---|
 | Repeat all reports, and bill what is open | Right | [A second bill in full](bugs/a-second-loss-drops-usage.md). This was built, and taken back |
 | Drop all that is open | The call is never billed | Right |
-| **Bill what the ledger's copy has, and say `may_be_short`** | Usage is lost if the copies lacked reports | [A second bill in part](bugs/backups-of-every-folder-bill-a-call-again.md) |
+| Bill what the ledger's copy has, and say `may_be_short` | Usage is lost if the copies lacked reports, as in [any move of the catalog during a call](bugs/a-move-of-the-catalog-lost-usage.md) | [A second bill in part](bugs/backups-of-every-folder-bill-a-call-again.md) |
+| Have a drain wait until the copies have its reports | Right, if a keeper and two copies outlast the wait. Every drain takes seconds longer | A second bill of all that was open |
+| **Repeat the reports only from the very files that a relay sealed as it stopped** | Right, unless the relay was killed | A second bill in part for copies of the files, and in full for snapshots of all disks |
 
-The same id would make a second bill harmless, but ids must grow, and nothing that is left knows the first one. Trusting a folder whose last process ended seconds ago would cover quick restarts. It rests on a wall clock, which a machine's snapshot puts back too, so it was not built.
+The first guess was that nothing tells a folder from its backup. Its files' inodes and times of change do, unless the whole disk is put back. A killed relay leaves no seal. Sealing each write would cover that, but snapshots of running machines would then pass too.
+
+The same id would make a second bill harmless, but ids must grow, and nothing that is left knows the first one. Dropping all that a copied folder has open would never bill the calls of a cluster that has been moved to new disks.
 Only the back end remembers. It can keep bills by call and `started_ms`.
 
 ## A new take while the homes are unheard

@@ -16,9 +16,9 @@ It repeated 2 times of 2, and once of one on a322ce73. Without the restarts the 
 A repeat also names the process that came before it. The ledger forgets the oldest processes first, so it knows that it has had nothing of one that follows a known one, and bills it. Before, it dropped the repeats of every process that it had not heard of.
 
 A process that has not seen the catalog since its start repeats none of the reports that its folder calls sent, and says that they are lost. The first version repeated them. An independent test (moves-3) then put all folders back from a backup and lost the catalog, and a call was billed in full a second time.
-That gave up one case again: a relay that starts after the second loss, or within about two seconds before it, loses those reports, with `may_be_short`. So the trial's pause before that loss, which had been 0 to 4 s, is now 2 to 6 s, and `known_issue_usage_is_lost_if_the_catalog_is_lost_again_just_after_a_restart` has the shorter ones.
+That gave up one case again: a relay that starts after the second loss, or within about two seconds before it, loses those reports, with `may_be_short`. That now holds only for a relay that was killed, or whose folder was copied: one that stops in order [seals its folder](a-move-of-the-catalog-lost-usage.md).
 As in release 0.5, a backup can still tell the end of a call again, for the part that the backup's ledger had and with `may_be_short`.
 
 For the short bills that did not say so, a run that begins within 7.5 s after lost reports now has `may_be_short`, since its start may have been among them.
 
-**Test.** `no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog` and `a_bill_is_whole_or_says_that_it_may_be_short_if_its_call_began_just_before_a_loss`, with 40 seeds each, and `reports_that_were_sent_are_repeated_only_by_a_process_that_has_seen_the_catalog_have_them`.
+**Test.** `no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog` and `a_bill_is_whole_or_says_that_it_may_be_short_if_its_call_began_just_before_a_loss`, with 40 seeds each, and `reports_that_were_sent_are_repeated_from_a_copy_of_the_folder_only_once_the_catalog_had_them`.

@@ -30,6 +30,7 @@ mod refill;
 pub mod reporter;
 mod reports;
 mod restore;
+mod seal;
 mod snapshot;
 #[cfg(test)]
 mod tests;

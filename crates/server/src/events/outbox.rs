@@ -1,6 +1,7 @@
 //! Keeps a relay's reports until the ledger's copies have them, and sends them again if the catalog is lost first.
 //!
 //! Its folder has a file for each report that had to wait for either, and `seen.json` for what the catalog was last seen to have.
+//! A relay that stops in order [seals](super::seal) that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
@@ -13,8 +14,8 @@ use panorelay_store::Revision;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::host;
 use super::reports::{self, MAX_BATCH, Seen};
+use super::{host, seal};
 use crate::data;
 use panorelay_control::events::reports::{Loss, Report, ReportId};
 
@@ -66,8 +67,8 @@ struct Queue {
     latest: Option<ReportId>,
     /// The report that tells of a loss of the catalog. It goes before all others.
     loss: Option<Arc<Waiting>>,
-    /// Whether this process has seen a catalog agree with it. Until then its folder may be a backup, from before
-    /// events that nobody remembers.
+    /// Whether this process has seen a catalog agree with it, or has its folder's seal from one that had. Until then
+    /// the folder may be a backup, from before events that nobody remembers.
     is_vouched_for: bool,
     /// Whether rows have been dropped since the last report.
     has_dropped: bool,
@@ -80,6 +81,8 @@ struct Folder {
     /// The number of each report, and whether it is a repeat.
     numbers: BTreeMap<u64, bool>,
     seen: Seen,
+    /// Whether the process is about to end, and so will not see the copies get its reports.
+    is_closing: bool,
 }
 
 pub struct Outbox {
@@ -97,6 +100,7 @@ impl Outbox {
             let found = files.filter_map(|it| it.file_name().to_str()?.parse::<u64>().ok());
             queue.seen = read(&path.join(SEEN)).unwrap_or_default();
             queue.latest = queue.seen.report;
+            queue.is_vouched_for = seal::is_on(&path.join(SEEN));
             for number in BTreeSet::from_iter(found) {
                 let file = path.join(number.to_string());
                 let waiting = read::<Waiting>(&file);
@@ -114,7 +118,8 @@ impl Outbox {
         let last_sent = queue.seen.report.map(|it| it.number);
         let number = numbers.keys().next_back().copied().max(last_sent).unwrap_or_default();
         queue.last = ReportId { process: fastrand::u64(..), number };
-        let folder = path.map(|path| Mutex::new(Folder { path, numbers, seen: queue.seen }));
+        let folder = path
+            .map(|path| Mutex::new(Folder { path, numbers, seen: queue.seen, is_closing: false }));
         Self { relay, queue: Mutex::new(queue), folder }
     }
 
@@ -174,7 +179,8 @@ impl Outbox {
 
     /// Acts on a catalog that lacks what this relay has `seen` there.
     async fn on_mismatch(&self, store: &StoreClient, seen: Seen) -> io::Result<()> {
-        let is_from_folder = !self.queue.lock().is_vouched_for;
+        let process = self.queue.lock().last.process;
+        let is_from_folder = seen.report.is_some_and(|it| it.process != process);
         if is_from_folder && reports::is_long_past(store, self.relay, seen).await? {
             self.queue.lock().leave_backup();
         } else {
@@ -185,26 +191,18 @@ impl Outbox {
 
     /// Brings the folder up to date. It blocks, and holds up no sending.
     pub fn keep(&self) -> io::Result<()> {
-        self.keep_after(COPY_TIME)
-    }
-
-    /// The same for a process that is about to end, and so will not see the copies get its reports.
-    pub fn keep_all(&self) -> io::Result<()> {
-        self.keep_after(Duration::ZERO)
-    }
-
-    fn keep_after(&self, patience: Duration) -> io::Result<()> {
         let Some(folder) = &self.folder else {
             let has_none = || io::Error::other("set STATE_DIRECTORY or --recordings");
             return self.is_empty().then_some(()).ok_or_else(has_none);
         };
-        let Folder { path, numbers, seen: kept } = &mut *folder.lock();
-        let (reports, first, seen) = {
-            let Queue { sent, reports, seen, .. } = &*self.queue.lock();
+        let Folder { path, numbers, seen: kept, is_closing } = &mut *folder.lock();
+        let patience = if *is_closing { Duration::ZERO } else { COPY_TIME };
+        let (reports, first, seen, is_vouched_for) = {
+            let Queue { sent, reports, seen, is_vouched_for, .. } = &*self.queue.lock();
             let first = sent.front().map(|it| &it.waiting).or(reports.front());
             let overdue = sent.iter().filter(|it| it.at.elapsed() >= patience);
             let due = overdue.map(|it| &it.waiting).chain(reports).cloned();
-            (Vec::from_iter(due), first.map_or(u64::MAX, |it| it.id.number), *seen)
+            (Vec::from_iter(due), first.map_or(u64::MAX, |it| it.id.number), *seen, *is_vouched_for)
         };
         for waiting in &reports {
             let (number, is_repeat) = (waiting.id.number, waiting.report.is_repeat);
@@ -217,11 +215,22 @@ impl Outbox {
             numbers.remove(&number);
             fs::remove_file(path.join(number.to_string()))?;
         }
+        let file = path.join(SEEN);
         if seen != *kept {
             write(path, SEEN, &seen)?;
+            seal::clear(&file);
             *kept = seen;
         }
+        if *is_closing && is_vouched_for && seen.report.is_some() && !seal::is_on(&file) {
+            seal::put_on(&file)?;
+        }
         Ok(())
+    }
+
+    /// The same for a process that is about to end.
+    pub fn keep_all(&self) -> io::Result<()> {
+        self.folder.iter().for_each(|it| it.lock().is_closing = true);
+        self.keep()
     }
 }
 
@@ -282,7 +291,7 @@ impl Queue {
     /// the reports that waited there, so those count as repeats.
     fn leave_backup(&mut self) {
         self.sent.clear();
-        (self.sent_rows, self.seen.report) = (0, None);
+        (self.sent_rows, self.seen.report, self.is_vouched_for) = (0, None, false);
         for waiting in self.reports.iter_mut().filter(|it| it.id.process != self.last.process) {
             let report = Report { is_repeat: true, follows: None, ..waiting.report.clone() };
             *waiting = Arc::new(Waiting { report, ..**waiting });

@@ -309,6 +309,13 @@ impl Cluster {
         self.start_all();
     }
 
+    /// Stops all relays in order, and starts them on an empty catalog.
+    pub fn move_catalog(&mut self) {
+        self.relays.iter_mut().for_each(|it| it.take().unwrap().outbox.keep_all().unwrap());
+        self.mend(Some(MemoryStore::default()));
+        self.start_all();
+    }
+
     pub fn hold_up_rebuilds(&mut self, is_held_up: bool) {
         self.catalog.lock().is_held_up = is_held_up;
     }

@@ -173,18 +173,23 @@ async fn lose_twice(seed: u64, pause_s: std::ops::Range<u64>) -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "usage is lost")]
-async fn known_issue_usage_is_lost_if_the_catalog_is_lost_again_just_after_a_restart() {
-    let mut short = 0;
+async fn no_usage_is_lost_if_the_catalog_is_lost_again_just_after_a_restart() {
     for seed in 0..40 {
-        // A relay that has not reached the catalog since its start cannot tell its folder from a backup.
         let cluster = lose_twice(seed, 0..2).await;
         let (events, may_be_short) = cluster.read_all().await.unwrap();
-        let (bytes, owed) = (bill(&events)[2], cluster.owed()[2]);
-        assert!(bytes == owed || bytes < owed && may_be_short, "seed {seed}: {bytes} of {owed}");
-        short += usize::from(bytes < owed);
+        assert_eq!((bill(&events)[2], may_be_short), (cluster.owed()[2], false), "seed {seed}");
     }
-    assert_eq!(short, 0, "usage is lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_of_the_catalog_at_any_moment_of_a_call_changes_no_bill() {
+    for at_s in 4..45 {
+        let mut cluster = filming(at_s, 1 + at_s as usize % 4);
+        cluster.run(at_s).await;
+        cluster.move_catalog();
+        cluster.run(200).await;
+        assert_exact(&cluster, at_s).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -283,7 +288,7 @@ async fn another_relay_takes_over_the_copy_of_one_that_dies_and_that_later_drops
     assert!(second.len() == 3 && !second.contains(&first[0]), "{first:?}, {second:?}");
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
 }
 

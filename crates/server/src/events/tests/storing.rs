@@ -163,15 +163,21 @@ async fn a_restored_folder_bills_nothing_again_to_a_catalog_that_was_lost() {
 }
 
 #[tokio::test]
-async fn reports_that_were_sent_are_repeated_only_by_a_process_that_has_seen_the_catalog_have_them()
-{
-    for has_seen_it in [false, true] {
+async fn reports_that_were_sent_are_repeated_from_a_copy_of_the_folder_only_once_the_catalog_had_them()
+ {
+    for (is_copy, has_seen_it) in [(true, false), (true, true), (false, false)] {
         let (lost, empty, folder) = (Catalog::new(), Catalog::new(), tempfile::tempdir().unwrap());
         let open = || Outbox::open(1, Some(folder.path().into()));
         let first = open();
         first.push(minutes_ago(&whole_call()));
         first.send(&lost.store).await.unwrap();
         first.keep_all().unwrap();
+        if is_copy {
+            let backup = tempfile::tempdir().unwrap();
+            super::copying::copy(folder.path(), backup.path());
+            std::fs::rename(backup.path().join("seen.json"), folder.path().join("seen.json"))
+                .unwrap();
+        }
         let second = open();
         if has_seen_it {
             second.send(&lost.store).await.unwrap();
@@ -180,7 +186,7 @@ async fn reports_that_were_sent_are_repeated_only_by_a_process_that_has_seen_the
         let entries = reports::page(&empty.store, "").await.unwrap().entries;
         let read = |value| serde_json::from_slice::<Report>(&super::super::packing::unpack(value));
         let is_repeated = entries.iter().any(|it| read(&it.value).is_ok_and(|it| it.rows() > 0));
-        assert_eq!(is_repeated, has_seen_it);
+        assert_eq!(is_repeated, has_seen_it || !is_copy);
     }
 }
 
