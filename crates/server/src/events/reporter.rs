@@ -28,6 +28,9 @@ use crate::camera_reports::CameraReport;
 use crate::duty::{Duty, Pace};
 use panorelay_control::events::reports::{LIVE_EVERY_S, Report, Row, batches};
 
+/// A camera names its first homes in so many versions of their record.
+const FIRST_EPOCHS: u32 = 2;
+
 /// Reports one relay's usage.
 pub struct Reporter {
     relay: Arc<Control>,
@@ -216,7 +219,9 @@ impl Cameras {
             let is_new_take = before.newest.unzip().0 != Some(take);
             // A new home gets a take's last frames however old they are, from a cache or from a camera
             // that has stopped filming.
-            let may_be_old = is_new_take && f64::from(frame) > 2.0 * homes.take.fps || !is_heard;
+            let has_first_homes = homes.epoch <= FIRST_EPOCHS && homes.replaces.is_none();
+            let has_just_begun = has_first_homes && f64::from(frame) <= 2.0 * homes.take.fps;
+            let may_be_old = is_new_take && !has_just_begun || !is_heard;
             let has_frame = (!may_be_old || ended) && before.newest != Some((take, captured));
             let still_s = if has_frame { 0 } else { before.still_s + 1 };
             // A slow camera is live between its pictures, which may come a little late.
@@ -336,6 +341,21 @@ mod tests {
         let mut swapped = reading(50);
         swapped[0].homes = Homes { ingest: RelayId(1), ..Homes::clone(&swapped[0].homes) }.into();
         assert!(matches!(cameras.review(swapped)[..], [(_, Row::Ingest(1))]));
+    }
+
+    #[test]
+    fn a_later_home_of_a_short_take_calls_it_live_only_once_it_gains_a_frame() {
+        let closed = Some((RelayId(1), panorelay_proto::wire::SwitchCause::Closed));
+        for (epoch, replaces) in [(3, None), (2, closed)] {
+            let mut cameras = Cameras::default();
+            let mut review = |frame| {
+                let mut later = reading(frame);
+                later[0].homes = Homes { epoch, replaces, ..Homes::clone(&later[0].homes) }.into();
+                cameras.review(later)
+            };
+            assert!((0..3).all(|_| review(20).is_empty()));
+            assert!(matches!(review(21)[..], [(_, Row::Live { .. })]));
+        }
     }
 
     #[test]
