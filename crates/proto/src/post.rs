@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::decisions::{Run, RunMark};
 use crate::room::{MAX_NAME_CHARS, ParticipantId, Turn};
 use crate::unit::TakeId;
 
@@ -191,10 +192,10 @@ pub enum OwnerAnswer {
 /// The messages that one relay has of a call.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptMessages {
-    /// It knows any from before this time on the call's clock to be of an earlier run.
-    pub since_ms: u64,
-    /// In the order in which it has learned of them.
-    pub messages: Vec<Post>,
+    /// The call's latest run, as far as it knows.
+    pub run: Run,
+    /// In the order in which it has learned of them, each with the run in which it was written.
+    pub messages: Vec<(Post, RunMark)>,
     /// The relays that it has lately seen to have a part in the call.
     pub met: std::collections::BTreeSet<crate::member::RelayId>,
 }

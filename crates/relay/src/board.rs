@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::{Run, RunMark};
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::post::{Content, Post, PostRefusal};
+use panorelay_proto::post::{Content, KeptMessages, Post, PostRefusal};
 use panorelay_proto::room::{ParticipantId, Turn};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
@@ -158,12 +158,18 @@ impl Board {
     }
 
     /// All messages that it keeps, the earlier ones included.
-    pub fn messages(&self) -> impl Iterator<Item = &Post> {
+    pub fn messages(&self) -> impl Iterator<Item = (&Post, RunMark)> {
         self.earlier
             .iter()
             .chain(self.posts())
             .filter(|it| it.note_id().is_none())
-            .map(|it| &it.post)
+            .map(|it| (&it.post, it.run))
+    }
+
+    /// Those messages as the API asks for them, in a call that has come to this `run`.
+    pub fn kept_messages(&self, run: Run) -> KeptMessages {
+        let messages = self.messages().map(|(post, mark)| (post.clone(), mark)).collect();
+        KeptMessages { run, messages, met: Default::default() }
     }
 
     pub fn posts(&self) -> impl Iterator<Item = &Arc<Encoded>> {
@@ -270,10 +276,10 @@ mod tests {
             bytes += new.bytes();
             board.add(new);
         }
-        assert!(board.messages().map(|it| it.turn.1).eq(1..=count));
+        assert!(board.messages().map(|it| it.0.turn.1).eq(1..=count));
         assert!(board.posts().map(|it| it.bytes()).sum::<usize>() <= params().board_bytes);
         board.forget_before(100);
-        assert!(board.messages().map(|it| it.turn.1).eq(100..=count));
+        assert!(board.messages().map(|it| it.0.turn.1).eq(100..=count));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::io;
 
 use futures_util::{StreamExt, stream};
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Run;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement::rank_from;
 use panorelay_proto::post::{Content, KeptMessages, Post, PostRefusal};
@@ -96,8 +97,8 @@ pub async fn tell(cluster: &Cluster, call: &CallName, request: &str, news: Conte
 }
 
 /// Most relays have the same messages or none, so only one of each kind is asked for them.
-/// Those that have no part in the call any longer have not heard that its run began at `since_ms`.
-pub async fn gather(cluster: &Cluster, call: &CallName, since_ms: u64) -> Gathered {
+/// Those that have no part in the call any longer have not heard of its latest `run`.
+pub async fn gather(cluster: &Cluster, call: &CallName, run: Run) -> Gathered {
     let path = &format!("/calls/{call}/messages");
     let Survey { kinds, may_hide, .. } = survey(cluster, call).await;
     let read = |relays: Vec<Member>| async move {
@@ -111,7 +112,7 @@ pub async fn gather(cluster: &Cluster, call: &CallName, since_ms: u64) -> Gather
     let answers: Vec<_> =
         stream::iter(kinds.into_values()).map(read).buffered(AT_ONCE).collect().await;
     let may_be_short = may_hide || answers.iter().any(Result::is_err);
-    let run = KeptMessages { since_ms, ..KeptMessages::default() };
+    let run = KeptMessages { run, ..KeptMessages::default() };
     let messages = merge(answers.into_iter().flatten().chain([run]).collect());
     Gathered { messages, may_be_short }
 }
@@ -131,11 +132,14 @@ pub fn directory(call: &CallName, members: &[Member]) -> BTreeSet<RelayId> {
 }
 
 fn merge(mut all: Vec<KeptMessages>) -> Vec<Post> {
-    let (since_ms, mut seen) = (all.iter().map(|it| it.since_ms).max(), BTreeSet::new());
+    let (runs, mut seen) = (Vec::from_iter(all.iter().map(|it| it.run)), BTreeSet::new());
     // The longest list gives the order of messages with one date.
     all.sort_by_key(|it| std::cmp::Reverse(it.messages.len()));
-    let mut messages = Vec::from_iter(all.into_iter().flat_map(|it| it.messages));
-    messages.retain(|it| Some(it.at_ms) >= since_ms && seen.insert((it.from, it.turn)));
+    let of_run = all.into_iter().flat_map(|it| it.messages).filter(|(post, mark)| {
+        runs.iter().all(|run| post.at_ms >= run.since_ms() && !run.has_left_behind(*mark))
+    });
+    let mut messages = Vec::from_iter(of_run.map(|it| it.0));
+    messages.retain(|it| seen.insert((it.from, it.turn)));
     messages.sort_by_key(|it| it.at_ms);
     // Relays' clocks differ a little, and a sender may change relay between two messages.
     let page = |it: &Post| (it.from, it.turn.0);
@@ -164,15 +168,20 @@ mod tests {
 
     use super::*;
 
+    fn run_since(since_ms: u64) -> Run {
+        serde_json::from_value(serde_json::json!({ "since_ms": since_ms })).unwrap()
+    }
+
     /// The messages of one sender, by their numbers and dates.
     fn kept(since_ms: u64, messages: &[(u32, u64)]) -> KeptMessages {
         let post = |&(number, at_ms): &(u32, u64)| {
             let draft = Draft { text: String::new(), to: Readers::Guide, asker: None };
             let content = Content::Message { name: String::new(), leads: false, draft };
-            Post { from: ParticipantId(1), turn: Turn(1, number), at_ms, content }
+            let post = Post { from: ParticipantId(1), turn: Turn(1, number), at_ms, content };
+            (post, Run::default().mark(Some(TakeId(1))))
         };
         KeptMessages {
-            since_ms,
+            run: run_since(since_ms),
             messages: messages.iter().map(post).collect(),
             met: BTreeSet::new(),
         }
@@ -217,14 +226,29 @@ mod tests {
     }
 
     async fn gather_from(members: Vec<Member>) -> Gathered {
-        gather(&cluster_of(members), &"hall".parse().unwrap(), 0).await
+        gather(&cluster_of(members), &"hall".parse().unwrap(), Run::default()).await
     }
 
     #[tokio::test]
     async fn a_relay_that_has_missed_an_opening_lists_nothing_of_the_run_before() {
         let cluster = cluster_of(vec![relay(0, Some(kept(0, &[(1, 10), (2, 30)]))).await]);
-        let found = gather(&cluster, &"hall".parse().unwrap(), 20).await.messages;
+        let found = gather(&cluster, &"hall".parse().unwrap(), run_since(20)).await.messages;
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.at_ms)), [30]);
+    }
+
+    #[tokio::test]
+    async fn a_list_has_nothing_of_a_run_that_the_catalog_or_any_relay_knows_to_have_finished() {
+        let void = serde_json::json!({ "void": { "rank": 1, "take": 1 } });
+        let (first, second) = (Run::default(), serde_json::from_value::<Run>(void).unwrap());
+        for (of_catalog, of_relay) in [(second, first), (first, second)] {
+            let mut later = KeptMessages { run: of_relay, ..kept(0, &[(3, 30)]) };
+            later.messages[0].1 = of_relay.mark(Some(TakeId(2)));
+            let shelved = kept(0, &[(1, 10), (2, 20)]);
+            let cluster =
+                cluster_of(vec![relay(0, Some(shelved)).await, relay(1, Some(later)).await]);
+            let found = gather(&cluster, &"hall".parse().unwrap(), of_catalog).await.messages;
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.at_ms)), [30]);
+        }
     }
 
     #[tokio::test]

@@ -93,10 +93,8 @@ impl CallRouter {
 
     /// The messages that this relay has, whatever its part in the call.
     pub(crate) fn kept_messages(&self) -> KeptMessages {
-        let since_ms = self.keeper.decisions.run().since_ms();
-        let messages = self.posts.board.messages().cloned().collect();
         let met = self.posts.met.keys().copied().chain(self.relays_in_call()).collect();
-        KeptMessages { since_ms, messages, met }
+        KeptMessages { met, ..self.posts.board.kept_messages(self.keeper.decisions.run()) }
     }
 
     fn relays_in_call(&self) -> impl Iterator<Item = RelayId> {

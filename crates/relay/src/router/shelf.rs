@@ -33,8 +33,7 @@ impl Shelf {
 
     pub fn kept_messages(&self, call: &CallName) -> Option<KeptMessages> {
         let (board, _, run) = self.0.get(call)?;
-        let messages = board.messages().cloned().collect();
-        Some(KeptMessages { since_ms: run.since_ms(), messages, ..KeptMessages::default() })
+        Some(board.kept_messages(*run))
     }
 
     pub fn forget_old(&mut self, now: Time) {

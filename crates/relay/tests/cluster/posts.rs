@@ -259,7 +259,7 @@ fn all_relays_but_any_one_have_every_message_although_a_new_first_home_lacks_som
         for relay in (0..4).filter(|&it| it != silent) {
             world.each_shard(RelayId(relay), |_, shard, _| {
                 let kept = shard.kept_messages(&"hall".parse().unwrap());
-                pages.extend(kept.messages.iter().map(|it| it.turn.0));
+                pages.extend(kept.messages.iter().map(|it| it.0.turn.0));
             });
         }
         assert_eq!(Vec::from_iter(pages), [1, 2, 3, 4], "without relay {silent}");

@@ -130,8 +130,8 @@ async fn list_messages(
     Target { site, name, .. }: Target,
     Query(MessageQuery { from_ms, partial }): Query<MessageQuery>,
 ) -> Answer<Json<MessageList>> {
-    let since_ms = rooms::read_one(&site.directory, &name).await?.run().since_ms();
-    let Gathered { messages, may_be_short } = gather(&site.cluster, &name, since_ms).await;
+    let run = rooms::read_one(&site.directory, &name).await?.run();
+    let Gathered { messages, may_be_short } = gather(&site.cluster, &name, run).await;
     if may_be_short && !partial {
         let why = "relays that do not answer may have messages that no other has \
                    (`?partial=true` lists the rest)";

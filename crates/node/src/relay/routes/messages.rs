@@ -50,10 +50,11 @@ async fn digest(
     if let Some(refusal) = refusal(&relay, &call, &headers) {
         return Ok(refusal);
     }
-    let KeptMessages { since_ms, messages, met } = kept(&relay, call).await?;
-    let mut names = Vec::from_iter(messages.iter().map(|it| (it.from.0, it.turn.0, it.turn.1)));
+    let KeptMessages { run, messages, met } = kept(&relay, call).await?;
+    let mut names =
+        Vec::from_iter(messages.iter().map(|(it, _)| (it.from.0, it.turn.0, it.turn.1)));
     names.sort_unstable();
     let mut hasher = DefaultHasher::new();
-    (since_ms, names).hash(&mut hasher);
+    (run.since_ms(), serde_json::to_vec(&run.mark(None)).ok(), names).hash(&mut hasher);
     Ok(Json((hasher.finish(), met)).into_response())
 }
