@@ -153,6 +153,11 @@ impl Seat {
         })
     }
 
+    /// The takes that it has been shown, oldest first.
+    pub fn shown(&self) -> &[TakeId] {
+        &self.shown
+    }
+
     /// Whether a take is of the same recording as its own. None unless both are recorded.
     fn shares_recording(&self, take: TakeId, place_of: Places<'_>) -> Option<bool> {
         Some(place_of(take)?.recording == place_of(self.take)?.recording)

@@ -18,9 +18,47 @@ use crate::messages::directory;
 
 /// So many silent relays can be all that have a camera's frames.
 const HOMES: usize = 2;
+/// A take may be live for so long before its frames say.
+const START_SLACK_S: f64 = 1.0;
+
+/// The take and the second of it that were an asker's present some seconds ago.
+pub async fn moment(
+    asker: &Asker,
+    book: &Notebook,
+    (now_ms, ago_s): (u64, f64),
+) -> Answer<(TakeId, f64)> {
+    let present = newest_frame(asker, book, now_ms).await?;
+    let Some(seat) = &asker.rights.seat else { return Ok(present) };
+    let span = |&take: &TakeId| {
+        let manifest = book.takes.get(&take).map(|it| &it.manifest);
+        let began_ms = manifest.map_or(take.0, |it| it.captured_ms().start);
+        let length_s = manifest.map_or(f64::MAX, |it| f64::from(it.settled) / it.take.fps);
+        Span { take, began_s: (began_ms as f64 - now_ms as f64) / 1000.0, length_s }
+    };
+    // A take whose clock has stood still has fewer seconds than have passed.
+    let had_begun = book.takes.contains_key(&present.0) && span(&present.0).began_s <= -ago_s;
+    let earlier = seat.shown().iter().filter(|&&it| it != present.0 && !had_begun).map(span);
+    Ok(go_back(present, ago_s, &Vec::from_iter(earlier)))
+}
+
+/// A take, with its start in seconds from now.
+struct Span {
+    take: TakeId,
+    began_s: f64,
+    length_s: f64,
+}
+
+/// The moment some seconds before the present one. It may be in an `earlier` take, of which the oldest is first.
+fn go_back((take, at_s): (TakeId, f64), ago_s: f64, earlier: &[Span]) -> (TakeId, f64) {
+    let then = earlier.iter().rfind(|it| it.began_s <= -ago_s).or(earlier.first());
+    match then.filter(|_| ago_s > at_s + START_SLACK_S) {
+        Some(it) => (it.take, (-ago_s - it.began_s).clamp(0.0, it.length_s)),
+        None => (take, (at_s - ago_s).max(0.0)),
+    }
+}
 
 /// The take that an asker calls the present one, and the seconds from its start to its newest frame.
-pub async fn moment(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)> {
+async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)> {
     let open = book.takes.values().filter(|it| !it.manifest.is_closed()).max_by_key(|it| it.rank);
     let holders = open.map(|it| it.manifest.holders.clone()).unwrap_or_default();
     let live = ask_homes(&asker.site.cluster, &asker.call, holders).await?;
@@ -81,5 +119,21 @@ pub async fn ask_homes(
             }
             None => return Ok(newest),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_without_a_take_is_pinned_to_when_it_was_begun_even_in_an_earlier_visit() {
+        let span = |take, began_s| Span { take: TakeId(take), began_s, length_s: 50.0 };
+        let (present, earlier) = ((TakeId(3), 20.0), [span(1, -400.0), span(2, -100.0)]);
+        let moments =
+            [0.0, 15.0, 30.0, 70.0, 390.0, 500.0].map(|it| go_back(present, it, &earlier));
+        let expected = [(3, 20.0), (3, 5.0), (2, 50.0), (2, 30.0), (1, 10.0), (1, 0.0)];
+        assert_eq!(moments, expected.map(|(take, at_s)| (TakeId(take), at_s)));
+        assert_eq!(go_back(present, 30.0, &[]), (TakeId(3), 0.0));
     }
 }

@@ -67,7 +67,8 @@ pub struct NewNote {
     /// Its moment, in seconds from the start of that take. By default it is the present.
     #[schema(minimum = 0)]
     at_s: Option<f64>,
-    /// From a viewer in the call: how many seconds ago that moment was. It dates a note whose take is not recorded.
+    /// From a viewer in the call: how many seconds ago that moment was. It dates a note whose take is not recorded, and
+    /// places one that names no take.
     #[schema(minimum = 0)]
     ago_s: Option<f64>,
     #[serde(default)]
@@ -138,7 +139,7 @@ pub async fn add_note(asker: Asker, Json(new): Json<NewNote>) -> Answer<(StatusC
     let made_ms = asker.site.keys.now().ms();
     let (take, at_s) = match (take, at_s) {
         (Some(take), Some(at_s)) => (TakeId(take), at_s),
-        (None, None) => present::moment(&asker, &book, made_ms).await?,
+        (None, None) => present::moment(&asker, &book, (made_ms, ago_s.unwrap_or(0.0))).await?,
         _ => return Err(invalid("give both take and at_s, or neither")),
     };
     let ago_ms = (ago_s.unwrap_or(0.0) * 1000.0) as u64;

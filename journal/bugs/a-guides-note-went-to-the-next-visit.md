@@ -1,0 +1,11 @@
+# A guide's note went to the next visit
+
+**Found by** an independent test of what a back end and its users meet (gate-5).
+
+**How it showed.** A guide typed a note on the guide's page, and the call was ended. Saved after the next opening, it was in the next guests' recording and report. Any note from that page was also as late as it took to type.
+
+**Cause.** A page without a picture names no take, and the server then took the moment of the request, whatever `ago_s` said.
+
+**Fix.** The server goes back by `ago_s`, if need be into an earlier take that the ticket names.
+
+**Test.** `a_note_without_a_take_is_pinned_to_when_it_was_begun_even_in_an_earlier_visit`.
