@@ -13,3 +13,5 @@ In an unrecorded call a viewer had the notes of one take, so [a stall of the cam
 Each of the two covers what the other lacks. The stored list counts only if it has a take of the ticket, so a stale one gives nothing away. The ledger was chosen because it already decides what users see as a visit.
 
 `POST /end` leaves viewers their tickets, so a note on an earlier take must also be from after the call's last end.
+
+The ledger's run ends when the camera finishes, and a visit does not, so [the next run inherits its takes](bugs/a-restarted-camera-hid-a-visits-notes.md).

@@ -11,16 +11,13 @@ use panorelay_store::Op;
 
 use crate::stored;
 
-/// Only so many of a visit's latest takes are stored.
-const MAX_TAKES: usize = 1000;
-
 fn key(call: &CallName) -> String {
     format!("visit-takes/{call}")
 }
 
 /// What stores a visit's takes, or forgets a visit for which none are given.
 pub fn write((call, takes): (CallName, Vec<TakeId>)) -> Op {
-    match &takes[takes.len().saturating_sub(MAX_TAKES)..] {
+    match &takes[..] {
         [] => Op::Delete(key(&call)),
         latest => stored::put(key(&call), &latest),
     }

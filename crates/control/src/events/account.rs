@@ -263,18 +263,20 @@ impl Account {
             let before = self.past.runs.last().filter(goes_on).map(|last| last.takes.clone());
             let (resumed, takes) = (before.is_some(), before.unwrap_or_default());
             news.tell(None, EventKind::Started { record, resumed });
-            if let Some(last) = self.past.runs.last_mut() {
-                last.followed_ms = Some(at_ms);
-                self.past.added_live_ms += last.on_stop(&mut self.live, relay, at_ms);
-            }
-            Run {
+            let mut run = Run {
                 started_ms: date_ms,
                 began_ms: at_ms,
                 record,
                 is_resumed: resumed,
                 takes,
                 ..Run::default()
+            };
+            if let Some(last) = self.past.runs.last_mut() {
+                last.followed_ms = Some(at_ms);
+                self.past.added_live_ms += last.on_stop(&mut self.live, relay, at_ms);
+                last.pass_visit_to(&mut run);
             }
+            run
         });
         if at_ms > run.heard_ms && run.finished_ms.is_none() && std::mem::take(&mut run.is_lost) {
             news.tell(None, EventKind::CameraReturned);
@@ -282,9 +284,9 @@ impl Account {
         if !run.takes.contains(&take) {
             let is_earlier = at_ms + GRACE_MS < run.heard_ms;
             run.takes.insert(if is_earlier { 0 } else { run.takes.len() }, take);
-            if run.takes.len() > 1 && !(run.record && record) {
-                news.continued = Some(run.takes.clone());
-            }
+            run.has_unrecorded |= !(run.record && record);
+            let takes = Some(run.visit_takes()).filter(|it| it.len() > 1 && run.has_unrecorded);
+            news.continued = takes.or(news.continued.take());
         }
         run.on_record(record, source.format, news);
         run.on_live(&mut self.live, take, relay, at_ms);
@@ -484,7 +486,7 @@ impl Account {
         };
         news.tell(Some(run.heard_date_ms()), EventKind::Ended { usage });
         news.recorded.extend(run.takes.iter().filter(|_| run.record));
-        let is_visit_over = run.takes.len() > 1 && !run.may_go_on_unheard();
+        let is_visit_over = run.visit_takes().len() > 1 && !run.may_go_on_unheard();
         news.continued = is_visit_over.then(Vec::new).or(news.continued.take());
         self.past.runs.push(Run { is_out_of_reach: false, ..run });
     }

@@ -14,7 +14,7 @@ pub struct News {
     pub left: Vec<Departure>,
     /// The takes of the recorded runs that have ended.
     pub recorded: Vec<TakeId>,
-    /// The takes of a run that has gone on with another, unless it is all recorded. Empty once that run has ended.
+    /// The takes of a visit that has gone on with another, unless it is all recorded. Empty once its run has ended.
     pub continued: Option<Vec<TakeId>>,
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::usage::MAX_CAMERA_WAIT_MS;
+use panorelay_catalog::MAX_PAUSE_MS;
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,9 @@ use super::news::News;
 use super::reports::{GRACE_MS, LIVE_EVERY_S, PATIENCE_MS};
 use super::spans::Spans;
 
+/// Only so many of a visit's latest takes are kept.
+const MAX_VISIT_TAKES: usize = 1000;
+
 /// Its times are the ledger's, but for `started_ms`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
@@ -21,6 +25,12 @@ pub struct Run {
     pub began_ms: u64,
     /// The last is the present one.
     pub takes: Vec<TakeId>,
+    /// Those of its visit's earlier runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_takes: Vec<TakeId>,
+    /// Whether any take of that visit is known to be unrecorded.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unrecorded: bool,
     pub record: bool,
     /// For how long frames came, and when they last did.
     pub live_ms: u64,
@@ -59,6 +69,23 @@ pub struct Run {
 }
 
 impl Run {
+    /// The latest takes of its visit.
+    pub fn visit_takes(&self) -> Vec<TakeId> {
+        let mut all = [&self.earlier_takes[..], &self.takes].concat();
+        all.split_off(all.len().saturating_sub(MAX_VISIT_TAKES))
+    }
+
+    /// Gives its visit's takes to the `next` run, if that is of the same visit. The notes of a recording that has
+    /// finished are only for those who may play it, or whose take joins it.
+    pub fn pass_visit_to(&mut self, next: &mut Self) {
+        if next.is_resumed || !self.record && next.began_ms <= self.heard_ms + MAX_PAUSE_MS {
+            next.earlier_takes = self.visit_takes();
+            next.earlier_takes.retain(|it| !next.takes.contains(it));
+            next.has_unrecorded = self.has_unrecorded || !self.record;
+        }
+        self.earlier_takes = Vec::new();
+    }
+
     /// When frames last came, by the clock that dated the start.
     pub fn heard_date_ms(&self) -> u64 {
         self.started_ms + self.heard_ms.saturating_sub(self.began_ms)

@@ -309,6 +309,19 @@ fn a_resumed_call_keeps_the_takes_by_which_its_viewers_get_notes() {
 }
 
 #[test]
+fn the_takes_by_which_viewers_get_notes_outlast_a_finish_of_the_camera_within_a_visit() {
+    for (pause_s, takes) in [(1, &[1, 2, 3][..]), (10, &[1, 2, 3]), (310, &[2, 3])] {
+        let (mut cluster, again_s) = (Cluster::default(), 20 + pause_s);
+        cluster.camera(1, &[1, 2], (1, 20), true);
+        cluster.camera(2, &[1, 2], (again_s, again_s + 20), true);
+        cluster.camera(3, &[1, 2], (again_s + 30, again_s + 60), true);
+        let stored = cluster.run_to(again_s + 40).continued.last().cloned();
+        assert_eq!(stored, Some(takes.iter().copied().map(TakeId).collect()), "{pause_s} s");
+        assert_eq!(cluster.run_to(again_s + 90).continued.last(), Some(&Vec::new()));
+    }
+}
+
+#[test]
 fn a_viewer_who_is_reported_before_the_camera_joins_after_the_start() {
     for camera_s in [2, 3, 9] {
         let mut cluster = Cluster::default();

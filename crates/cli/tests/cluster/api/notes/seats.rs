@@ -105,9 +105,23 @@ fn whoever_comes_to_an_unrecorded_visit_has_the_notes_of_all_its_takes_and_of_no
 
     camera.signal(rustix::process::Signal::INT);
     assert!(camera.succeeds());
-    let (_camera, third) = service.film(second);
-    let stranger = service.bearer(&[Right::Speak], 8, third);
-    assert!(service.texts_for(&stranger).is_empty());
+    let (mut camera, third) = service.film(second);
+    let latecomer = service.bearer(&[Right::Speak], 9, third);
+    eventually("the visit has gone on", || service.texts_for(&latecomer).len() == 2);
+
+    camera.signal(rustix::process::Signal::INT);
+    assert!(camera.succeeds());
+    for order in ["close", "open"] {
+        service.ask(0, &format!("POST calls/site/{order}"), NONE);
+    }
+    let (_camera, fourth) = service.film(third);
+    let stranger = service.bearer(&[Right::Speak], 8, fourth);
+    assert_eq!(service.request_by(&stranger, Some(note(fourth, "Next"))).0, 201);
+    eventually("the ledger has the take", || {
+        let events = service.ask(0, "GET events?call=site", NONE);
+        each(&events["events"], "type").iter().filter(|it| *it == "call.started").count() == 3
+    });
+    assert_eq!(service.texts_for(&stranger), ["Next"]);
     assert_eq!(service.request_by(&stranger, Some(note(first, "No"))).0, 403);
 }
 
