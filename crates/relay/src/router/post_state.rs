@@ -25,6 +25,8 @@ pub(super) struct Posts {
     pub clock: Option<CallClock>,
     pub cursors: BTreeMap<ConnId, Cursor>,
     pub unconfirmed: BTreeMap<(ParticipantId, Turn), Unconfirmed>,
+    /// Each seat's post that waits for its last one, and since when.
+    pub held_back: BTreeMap<ParticipantId, (Turn, Time)>,
     /// What viewers have posted at all relays, and what guides and the owner have.
     pub limits: [RateLimit; 2],
     /// This relay's share of the former. In a rush it hears too late of what other relays have taken.
@@ -44,6 +46,7 @@ impl Posts {
             clock: None,
             cursors,
             unconfirmed,
+            held_back: BTreeMap::new(),
             limits: [limit; 2],
             own_limit: limit,
             seats,

@@ -23,6 +23,10 @@ use crate::shard_message::ShardMessage;
 
 /// How often old posts are dropped.
 const SWEEP_INTERVAL: TimeDelta = TimeDelta::ms(1000);
+/// For how long a viewer names its last post as the one that must come first.
+const ORDER_TIME: TimeDelta = TimeDelta::secs(60.0);
+/// How long that one is waited for in a call that may have lost it.
+const EARLIER_PATIENCE: TimeDelta = TimeDelta::ms(3000);
 
 /// Whether no other relay could have a post. One that has failed counts, since a list would rely on its having none.
 fn is_only_relay(cx: &Context<'_>) -> bool {
@@ -37,12 +41,29 @@ impl CallRouter {
     pub(crate) fn on_submission(&mut self, submission: Submission, cx: &mut Context<'_>) {
         let Submission { post, after, asker: (shard, conn) } = submission;
         let turn = post.turn;
-        if !self.posts.board.has_had(post.from, Turn(turn.0, after)) {
+        if !self.posts.board.has_had(post.from, Turn(turn.0, after))
+            && !self.has_lost_earlier(post.from, turn, cx)
+        {
             return;
         }
         if let Some(outcome) = self.submit(post, Some((shard, conn)), cx) {
             cx.shard.post(shard, ShardMessage::Said(conn, turn, outcome.err()));
         }
+    }
+
+    /// Whether the post before this one has gone with a restart of all relays. The call's clock is then new, and the
+    /// post does not come although a home is heard and no relay is missed.
+    fn has_lost_earlier(&mut self, from: ParticipantId, turn: Turn, cx: &Context<'_>) -> bool {
+        let is_new = self.keeper.clock.is_some_and(|it| it.age(cx.now) < ORDER_TIME);
+        if !is_new || !self.call.hears_home(cx) || self.call.links.misses_any() {
+            self.posts.held_back.remove(&from);
+            return false;
+        }
+        let (held, since) = self.posts.held_back.entry(from).or_insert((turn, cx.now));
+        if std::mem::replace(held, turn) != turn {
+            *since = cx.now;
+        }
+        cx.now - *since >= EARLIER_PATIENCE
     }
 
     /// Takes the owner's post, or gives the owner all posts. One relay does that for the whole call, so they keep their order.
@@ -209,6 +230,7 @@ impl CallRouter {
         }
         let since_ms = self.kept_since_ms(cx).unwrap_or(0);
         let present = Vec::from_iter(self.relays_in_call());
+        self.posts.held_back.retain(|_, (_, since)| cx.now - *since < ORDER_TIME);
         let Posts { board, cursors, unconfirmed, seats, met, sweep_at, .. } = &mut self.posts;
         met.extend(present.into_iter().map(|relay| (relay, cx.now)));
         met.retain(|_, at| cx.now - *at < params().memory);

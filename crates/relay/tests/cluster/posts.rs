@@ -474,3 +474,18 @@ fn known_issue_a_newcomer_is_sent_only_the_latest_of_many_long_messages() {
     world.run(5000);
     assert!(read(&world, lea)[0].starts_with("1 "), "it lacks the first");
 }
+
+#[test]
+fn whoever_has_just_written_can_write_again_once_all_relays_have_restarted() {
+    for relays in [1, 3] {
+        let mut world = running(relays, 1000.0, 0);
+        let ann = join(&mut world, "speaker", "ann");
+        world.run(100_000);
+        assert_eq!(say_and_wait(&mut world, ann, "before", Readers::Everyone), "sent");
+        world.run(500);
+        crate::decisions::restart(&mut world, &Vec::from_iter(0..relays));
+        assert_eq!(say_and_wait(&mut world, ann, "after", Readers::Everyone), "sent");
+        world.run(1000);
+        assert_eq!(read(&world, ann), ["before", "after"]);
+    }
+}
