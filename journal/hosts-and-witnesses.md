@@ -63,9 +63,23 @@ We first meant to write the hosts when a host falls silent, as the witness then 
 
 **What is left.**
 
-- Most witnesses get new disks, and start in the three seconds before the catalog notices that a host is away. The catalog's heartbeats have no dates, and waiting for a later one would have left orders pending in any cluster that loses a relay in its first seconds.
-- The same holds for new disks that [waited for the catalog to return](bugs/an-order-overlooked-a-take-after-its-witnesses-restarted.md#what-the-fix-broke), however long ago the host went.
+- Most witnesses are relays that [start for the first time](#heartbeats-as-proof), in the three seconds before the catalog notices that a host is away.
 - Two cameras film one call on the two sides of a partition, and the one on the order's side has the later take, or nobody there knows of the other. That looks like a camera which has restarted after its relays died, whose orders must not wait.
+
+## Heartbeats as proof
+
+A new disk took the catalog's word of who was down, after three rounds if it had seen an outage. [It did not always see one](bugs/an-order-overlooked-a-take-after-its-witnesses-restarted.md#what-the-fix-broke), and the catalog misses a relay only after 3 s in any case.
+
+| Option | Why not |
+|---|---|
+| The start passes on that it has waited, and three rounds follow | It leaves the 3 s open, and a catalog that returns just before the start. It also guesses how long the auditor takes |
+| Every new disk waits for another heartbeat of each running relay | All disks of a new cluster are new. A relay that died in its first second would hold up the orders of every call without a camera |
+| **That, but for a relay's first start beside a catalog that answers** | Chosen. The catalog says whether it has had a disk of that relay |
+
+None of the others was built. We had thought that heartbeats were of no use since they have no dates, but their revisions show which came after the disk's first reading.
+The auditor rewrites the heartbeat of a relay that it has marked as down, so the roster is read after the heartbeats.
+
+**The cost.** Such a disk is new for about a second longer, and lists the heartbeats four times a second meanwhile. A relay that dies in that second counts as down since the disk's start.
 
 ## Clocks that stood still
 

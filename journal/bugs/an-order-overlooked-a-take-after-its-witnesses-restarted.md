@@ -21,4 +21,5 @@ The tests are `a_take_that_began_and_finished_without_the_catalog_holds_up_no_or
 **An upgrade left orders pending (twice-2).** Release 0.5 wrote no `decisions.json` until something was decided, and a missing file was taken for a new disk. A folder's stamp now says whether that file is expected, and a folder with an earlier stamp is given an empty one. Trusting any stamp would have been wrong: a new folder is stamped before its file is written, and a file can be lost.
 The test is `a_folder_in_which_release_0_5_decided_nothing_is_no_new_disk`.
 
-**Still open (twice-6).** Most witnesses restart on new disks while the catalog is out of reach and the homes are cut off. After the catalog has returned, the tester saw a lock confirmed that did not hold at the homes. The code suggests why: a relay with a new folder waits for the catalog before it starts, so its roster never sees the outage, and believes at once that nobody is down. The start would have to pass on that it has waited. We have not tried that.
+**A lock overlooked a take after new disks (twice-6).** Most witnesses restarted on new disks while the catalog was out of reach and the homes were cut off. After the catalog had returned, a lock was confirmed that did not hold at the homes. A relay with a new folder waits for the catalog before it starts, so its roster never saw the outage, and believed at once that nobody was down.
+A new disk now believes that a relay is running only once that has had [another heartbeat](../hosts-and-witnesses.md#heartbeats-as-proof). The test is `a_disk_that_replaces_another_is_new_however_late_the_catalog_misses_a_relay`.

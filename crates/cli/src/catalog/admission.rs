@@ -7,7 +7,8 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, bail};
-use panorelay_catalog::admin::{Claim, Unfit, memory_for_another_relay};
+use panorelay_catalog::Status;
+use panorelay_catalog::admin::{Claim, Overview, Unfit, memory_for_another_relay};
 use panorelay_node::founding::{self, STAMP, Stamp};
 use panorelay_node::recording::identity::{self, CATALOG_MEMORY, replace_durably};
 use panorelay_node::store::{Gate, StoreClient};
@@ -32,10 +33,20 @@ pub enum Folder<'a> {
     State(Option<PathBuf>),
 }
 
+/// What a node has learnt of its cluster at its start.
+pub struct Admitted {
+    /// The cluster's ids, if they are known.
+    pub ids: BTreeSet<u64>,
+    /// The relays that have had disks there. None if the catalog has failed to answer.
+    pub known_relays: Option<BTreeSet<RelayId>>,
+}
+
 /// What a catalog's answer means for a node: the cluster's ids, or why the node cannot use it.
 type Verdict = Result<BTreeSet<u64>, Unfit>;
+/// That, with the relays that have had disks.
+type Answer = (Verdict, BTreeSet<RelayId>);
 
-/// Returns the client that a node must use, and the ids of its cluster if they are known.
+/// Returns the client that a node must use.
 ///
 /// Live calls never wait for the catalog, so a node starts without it on a folder that has used the same one
 /// before, or that is new and will keep no recordings. Any other waits until the catalog has admitted it.
@@ -45,7 +56,7 @@ pub fn admit(
     store: StoreClient,
     peers: Option<Peers>,
     stop: &Stop,
-) -> anyhow::Result<(StoreClient, BTreeSet<u64>)> {
+) -> anyhow::Result<(StoreClient, Admitted)> {
     let stamp_file = match folder {
         Folder::Recordings(path, _) => Some(path.join(STAMP)),
         Folder::State(stamp_file) => stamp_file.clone(),
@@ -62,7 +73,9 @@ pub fn admit(
     let must_wait = is_new_disk || moved_from.is_some();
 
     let verdicts = ask(&store, &claim)?;
-    let ids = match await_verdict(&verdicts, must_wait, stop)? {
+    let (answer, has_failed) = await_answer(&verdicts, must_wait, stop)?;
+    let (verdict, known_relays) = answer.unzip();
+    let ids = match verdict {
         Some(Ok(ids)) => ids,
         None | Some(Err(Unfit::Empty)) => claim.ids.clone(),
         Some(Err(Unfit::Lost(ids))) if moved_from.is_none() => ids,
@@ -94,35 +107,43 @@ pub fn admit(
         _ => {}
     }
     vital::thread("cluster-id", move || keeper.run())?;
-    Ok((store.behind(gate), ids))
+    Ok((store.behind(gate), Admitted { ids, known_relays: known_relays.filter(|_| !has_failed) }))
 }
 
 /// Judges a claim on another thread, again and again, for as long as anyone listens.
-fn ask(store: &StoreClient, claim: &Claim) -> io::Result<Receiver<Option<Verdict>>> {
+fn ask(store: &StoreClient, claim: &Claim) -> io::Result<Receiver<Option<Answer>>> {
     let (sender, verdicts) = mpsc::sync_channel(0);
     let (store, claim) = (store.clone(), claim.clone());
     thread::Builder::new().name("admission".into()).spawn(move || {
-        let verdict = || founding::overview(&store).ok().map(|it| it.admit(&claim));
-        while sender.send(verdict()).is_ok() {
+        let answer = |overview: Overview| {
+            let Status { up, down, drained, .. } = overview.status();
+            let known = [up, down, drained, overview.removed()].into_iter().flatten();
+            (overview.admit(&claim), known.collect())
+        };
+        while sender.send(founding::overview(&store).ok().map(answer)).is_ok() {
             thread::sleep(LOOK_EVERY);
         }
     })?;
     Ok(verdicts)
 }
 
-/// The catalog's verdict, if one comes soon. A node that `must_wait` also outwaits an empty catalog.
-fn await_verdict(
-    verdicts: &Receiver<Option<Verdict>>,
+/// The catalog's answer, if one comes soon, and whether a request has failed before that. A node that `must_wait`
+/// also outwaits an empty catalog.
+fn await_answer(
+    verdicts: &Receiver<Option<Answer>>,
     must_wait: bool,
     stop: &Stop,
-) -> anyhow::Result<Option<Verdict>> {
-    let mut said = String::new();
+) -> anyhow::Result<(Option<Answer>, bool)> {
+    let (mut said, mut has_failed) = (String::new(), false);
     while !stop.is_asked() {
         let why = match verdicts.recv_timeout(START_WAIT) {
-            answer if !must_wait => return Ok(answer.ok().flatten()),
-            Ok(Some(Err(Unfit::Empty))) => Unfit::Empty.to_string(),
-            Ok(Some(verdict)) => return Ok(Some(verdict)),
-            Ok(None) => "the catalog does not answer".into(),
+            answer if !must_wait => return Ok((answer.ok().flatten(), false)),
+            Ok(Some((Err(Unfit::Empty), _))) => Unfit::Empty.to_string(),
+            Ok(Some(answer)) => return Ok((Some(answer), has_failed)),
+            Ok(None) => {
+                has_failed = true;
+                "the catalog does not answer".into()
+            }
             Err(RecvTimeoutError::Timeout) => continue,
             Err(RecvTimeoutError::Disconnected) => bail!("cannot read the catalog"),
         };

@@ -19,7 +19,7 @@ use panorelay_node::store::StoreClient;
 use panorelay_proto::member::RelayId;
 use panorelay_store::Op;
 
-pub use self::admission::{Folder, admit};
+pub use self::admission::{Admitted, Folder, admit};
 pub use self::former::Peers;
 pub use self::location::Location;
 use crate::failure::{Outcome, bad_input};

@@ -6,7 +6,6 @@ mod membership;
 mod secrets;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -217,7 +216,8 @@ impl Args {
         }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
         let identity = self.secrets.identity(self.certificate_file().as_deref())?;
-        let (catalog, ids) = self.catalog(keys.clone(), stop)?;
+        let (catalog, catalog::Admitted { ids, known_relays }) =
+            self.catalog(keys.clone(), stop)?;
         let store = store.map(|store| store.in_cluster(ids.iter().copied().collect()));
         Ok(Settings {
             member: Member {
@@ -244,6 +244,7 @@ impl Args {
             catalog: Some(catalog),
             store,
             decisions: self.decisions_file()?,
+            is_first_start: known_relays.is_some_and(|it| !it.contains(&RelayId(self.id))),
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
         })
     }
@@ -253,7 +254,7 @@ impl Args {
         &self,
         keys: Option<Arc<Keys>>,
         stop: &Stop,
-    ) -> anyhow::Result<(StoreClient, BTreeSet<u64>)> {
+    ) -> anyhow::Result<(StoreClient, catalog::Admitted)> {
         let stamp = self.lasting_path("cluster", ".json")?;
         if let Some((stamp, file)) = stamp.as_ref().zip(self.lasting_path("decisions", ".json")?)
             && let Err(error) = founding::supply_decisions(stamp, &file)

@@ -7,6 +7,7 @@ mod decisions;
 mod event_log;
 mod memory;
 mod metrics;
+mod new_disk;
 mod one_port;
 mod roster;
 mod routes;
@@ -74,7 +75,9 @@ pub struct Settings {
     pub store: Option<Store>,
     /// The file for those decisions, if it has no store.
     pub decisions: Option<PathBuf>,
-    /// How many copies of them it sees to.
+    /// Whether the catalog has answered at once, and has never had a disk of this relay.
+    pub is_first_start: bool,
+    /// How many copies of its recordings it sees to.
     pub redundancy: Redundancy,
     /// Where finished stretches of them go, [as this relay uses it](Archive::used_by).
     pub archive: Option<Archive>,
@@ -191,7 +194,8 @@ impl Relay {
         routes::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         let entered = runtime.enter();
         vital::task("wall clock", control.keep_time());
-        vital::task("roster", roster::follow(Arc::downgrade(&control), outputs.decisions));
+        let (weak, is_first_start) = (Arc::downgrade(&control), settings.is_first_start);
+        vital::task("roster", roster::follow(weak, outputs.decisions, is_first_start));
         vital::task("memory", memory::watch(Arc::downgrade(&control)));
         vital::task("cores", cores::watch(Arc::downgrade(&control)));
         drop(entered);
@@ -301,6 +305,7 @@ mod tests {
             catalog: None,
             store: None,
             decisions: None,
+            is_first_start: true,
             redundancy: Redundancy::default(),
             archive: None,
             grouping: None,
