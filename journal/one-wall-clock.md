@@ -12,7 +12,7 @@ Between polls the monotonic clock carries the date.
 |---|---|---|
 | Three clocks, one wrong either way | A point | All three go by the right time |
 | Two answer, and one steps | From one to the other | The date that both had agreed on is carried on |
-| Two answer, and have never agreed | The same | Each keeps its own, and logs that. Tokens and tickets are dated by the later, so neither shuts the other out |
+| Two answer, and have never agreed | The same | Each keeps its own, and logs that. Tokens and tickets are dated by the later, so neither shuts the other out. A token must be [good by both](bugs/the-slower-of-two-clocks-took-expired-tokens.md) |
 | Under half answer | None | The date is carried on |
 
 The third case has no cure: "A is right and B is fast" and "B is right and A is slow" give the same readings. It is now a condition of the promise.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the shards and the recorder waited for the first poll.
 
-**Fix.** The API and the routes for orders wait for it too, for up to 2 s, and then answer 503. `/status` and `/metrics` do not, since they must tell why a relay has no members. An expired token can still read those two in that time.
+**Fix.** The API and the routes for orders wait for it too, for up to 2 s, and then answer 503. `/status` and `/metrics` were first left out, since they tell why a relay has no members, and an expired token could read them in that time. They now wait too. The cost is that in a cluster with keys, only its log says why a relay has never had a member list.
 
-**Test.** `the_api_takes_no_expired_token_while_its_relay_waits_for_the_time`.
+**Test.** `the_api_takes_no_expired_token_while_its_relay_waits_for_the_time`, and `no_expired_token_reads_the_metrics_while_their_relay_waits_for_the_time`.

@@ -65,18 +65,20 @@ pub const TOLERANCE: TimeDelta = TimeDelta::ms(1000);
 /// What a node knows of the cluster's wall clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Estimate {
-    /// The setting by which it dates things, and judges what has expired.
+    /// The setting by which it dates things, and judges what has expired. A token must also outlast the `doubt`.
     pub setting: TimeDelta,
     /// Whether most clocks have ever agreed on it. It is then carried on while too few answer.
     pub is_borne_out: bool,
     /// Until they have, how far ahead the latest clock is that has answered. Its node may be going by that.
     pub lead: TimeDelta,
+    /// Until they have, how far ahead the median of those that answer may be. That is more than 0 only in a tie.
+    pub doubt: TimeDelta,
 }
 
 impl Estimate {
     /// The estimate of a node that has only this one clock to go by.
     pub fn of(setting: TimeDelta) -> Self {
-        Self { setting, is_borne_out: false, lead: TimeDelta::ZERO }
+        Self { setting, is_borne_out: false, lead: TimeDelta::ZERO, doubt: TimeDelta::ZERO }
     }
 
     /// The estimate of a node that knows most clocks to have agreed on this setting.
@@ -111,7 +113,10 @@ impl Estimate {
         let setting = setting.unwrap_or(last.clamp(earliest, latest));
         match is_borne_out {
             true => Self::agreed(setting),
-            false => Self { lead: heard[heard.len() - 1] - setting, ..Self::of(setting) },
+            false => {
+                let doubt = if agree(latest, setting) { TimeDelta::ZERO } else { latest - setting };
+                Self { lead: heard[heard.len() - 1] - setting, doubt, ..Self::of(setting) }
+            }
         }
     }
 }
@@ -186,7 +191,8 @@ mod tests {
     fn two_clocks_that_have_never_agreed_each_stand_and_know_of_the_later() {
         for (own, other, lead) in [(0, 60, 60), (60, 0, 0)] {
             let it = Estimate::of(minutes(own)).revised(minutes(own), &[Some(minutes(other))]);
-            assert_eq!(it, Estimate { lead: minutes(lead), ..Estimate::of(minutes(own)) });
+            let lead = minutes(lead);
+            assert_eq!(it, Estimate { lead, doubt: lead, ..Estimate::of(minutes(own)) });
         }
     }
 

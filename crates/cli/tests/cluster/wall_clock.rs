@@ -104,6 +104,15 @@ fn an_ingest_refuses_a_key_that_has_expired_by_the_majoritys_clock_from_its_star
 
 #[test]
 fn the_api_takes_no_expired_token_while_its_relay_waits_for_the_time() {
+    assert_takes_no_expired_token("/api/calls");
+}
+
+#[test]
+fn no_expired_token_reads_the_metrics_while_their_relay_waits_for_the_time() {
+    assert_takes_no_expired_token("/metrics");
+}
+
+fn assert_takes_no_expired_token(path: &'static str) {
     // The first poll waits for this member, which never answers.
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let mut cluster = beside_mocks(Some(silent.local_addr().unwrap().port()));
@@ -114,7 +123,7 @@ fn the_api_takes_no_expired_token_while_its_relay_waits_for_the_time() {
     cluster.relays.kill(0).unwrap();
     let asking = std::thread::spawn(move || {
         eventually("the relay judges the token", || {
-            let why = client.get_blocking(address, "/api/calls").expect_err("the token is taken");
+            let why = client.get_blocking(address, path).expect_err("the token is taken");
             why.to_string().contains("expired")
         });
     });

@@ -70,8 +70,9 @@ impl Claims {
         self.call.parse().map_err(|why| format!("the token names no call: {why}"))
     }
 
-    pub fn current_at(self, now_s: u64) -> Result<Self, &'static str> {
-        if self.exp.as_f64().is_none_or(|exp| exp < now_s as f64) {
+    /// These claims, if they hold whichever date between these two is right.
+    pub fn current_during(self, now_s: u64, latest_s: u64) -> Result<Self, &'static str> {
+        if self.exp.as_f64().is_none_or(|exp| exp < latest_s as f64) {
             return Err(EXPIRED);
         }
         if self.nbf.is_some_and(|nbf| nbf.round() > (now_s + NBF_LEEWAY_S) as f64) {

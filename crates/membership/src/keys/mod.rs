@@ -192,7 +192,11 @@ impl Keys {
         must_be_current: bool,
     ) -> Result<Claims, &'static str> {
         let (claims, ()) = self.decode_with(token, right, |_| ())?;
-        if must_be_current { claims.current_at(self.clock.now().secs()) } else { Ok(claims) }
+        if !must_be_current {
+            return Ok(claims);
+        }
+        let now = self.clock.now();
+        claims.current_during(now.secs(), (now + self.clock.estimate().doubt).secs())
     }
 
     /// A genuine token's claims, and what is made of the key that has signed it.

@@ -171,6 +171,24 @@ fn a_relay_that_has_found_its_wall_clock_to_be_behind_is_believed_by_the_others(
 }
 
 #[test]
+fn of_two_clocks_that_have_never_agreed_the_later_says_what_has_expired() {
+    let (right, slow) = (keys_ahead_by(0), keys_ahead_by(-1));
+    let (own, later) = (slow.clock.estimate(), Some(machine_setting()));
+    let check = |exp_s: i64| {
+        let exp = right.now().secs().saturating_add_signed(exp_s);
+        let claims = serde_json::json!({"call": "hall", "right": "watch", "exp": exp});
+        slow.check(&signed(Algorithm::HS256, claims), &hall(), Right::Watch)
+    };
+    slow.clock.set(Some(own.revised(own.setting, &[later, None])));
+    assert_eq!([-600, 600].map(check), [Err(EXPIRED.into()), Ok(())]);
+    assert_eq!(slow.check(&slow.peer_token(), &hall(), Right::Peer), Ok(()));
+    // A third clock outvotes the later one, even if most are silent.
+    let others = [later, Some(own.setting), None, None, None, None];
+    slow.clock.set(Some(own.revised(own.setting, &others)));
+    assert_eq!(check(-600), Ok(()));
+}
+
+#[test]
 fn a_token_is_judged_by_the_clusters_clock_whatever_the_machines_reads() {
     for hours in [-2, 2] {
         let keys = keys_ahead_by(hours);

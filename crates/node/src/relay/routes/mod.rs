@@ -50,7 +50,7 @@ pub(super) fn spawn(
         .route(crate::clock_poll::PATH, get(crate::clock_poll::tell))
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
-        .merge(operator::routes(&control, sync_log))
+        .merge(operator::routes(&control, sync_log).route_layer(dated.clone()))
         .merge(calls::routes().merge(messages::routes()).route_layer(dated.clone()))
         .fallback(files_of(page))
         .layer(middleware::map_response(add_headers))
@@ -75,8 +75,12 @@ async fn await_date(State(control): State<Arc<Control>>, request: Request, next:
     let until = Instant::now() + DATE_PATIENCE;
     while control.keys().is_some() && !control.has_polled_clocks() {
         if Instant::now() >= until {
-            let why =
-                "this relay has yet to learn the time from its cluster: ask again, or ask another";
+            let why = match control.members().is_empty() {
+                true => "this relay knows no members to ask for the time, and its log says why",
+                false => {
+                    "this relay has yet to learn the time from its cluster: ask again, or ask another"
+                }
+            };
             let answer = Json(serde_json::json!({ "error": why }));
             return add_headers((StatusCode::SERVICE_UNAVAILABLE, answer).into_response()).await;
         }
