@@ -178,7 +178,7 @@ impl Credentials {
     ) {
         let Terms { stays, stayed_ms, .. } = &mut self.terms;
         let has_stayed = self.witnessed_since.is_some()
-            || now_ms.abs_diff(*stayed_ms) as f64 <= MAX_ABSENCE.as_ms();
+            || (*stayed_ms > 0 && now_ms.abs_diff(*stayed_ms) as f64 <= MAX_ABSENCE.as_ms());
         // The frames of a camera's outage count, if the bearer was here meanwhile.
         let since = self.witnessed_since.unwrap_or(now);
         let max_gap = ((MAX_ABSENCE + (now - since)) / take.frame_interval()) as Frame;
@@ -305,8 +305,13 @@ impl Credentials {
             Some(earlier) if has_stayed => decisions.lasting_admission(seat, earlier),
             earlier => decisions.admission(seat, earlier),
         };
-        if self.terms.admission.replace(admission) != Some(admission) {
+        let before = self.terms.admission.replace(admission);
+        if before != Some(admission) {
             self.renew_soon();
+        }
+        // However briefly it was kept out, its last stay must not be drawn out over that time.
+        if before.is_some_and(|it| it.since_ms != admission.since_ms) {
+            (self.witnessed_since, self.terms.stayed_ms) = (None, 0);
         }
         admission
     }

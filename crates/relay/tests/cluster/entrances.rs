@@ -97,6 +97,28 @@ fn one_who_is_let_in_can_go_back_only_to_frames_whose_chains_begin_after_that() 
     assert!(stay.start >= keyframe + RENEWAL_FRAMES, "{stay:?}");
 }
 
+#[test]
+fn one_who_is_soon_let_back_in_cannot_go_back_to_the_time_when_it_was_out() {
+    let (token, seat) = ("good for eve", ViewerId::named("eve").into());
+    let mut world = World::new(2, 1000.0);
+    world.add_camera_of("hall", 0, take(1), RecordMode::Fit);
+    world.run(3000);
+    let (ticket, address) = (admitted(&mut world, token), shards(&world)[0]);
+    let eve = Puppet::join(&mut world, address, token, ticket);
+    eve.watch(&mut world, 2700);
+    order(&mut world, 0, Some(Order::Rule(seat, Ruling::Removed)));
+    assert_eq!(eve.refusal(&world), Some(Reason::Removed));
+    let unseen = begin_chain(&mut world);
+    world.run(300);
+    order(&mut world, 0, Some(Order::Rule(seat, Ruling::Admitted)));
+    let ticket = eve.ticket(&world);
+    let eve = Puppet::join(&mut world, address, token, ticket);
+    eve.watch(&mut world, 6000);
+    let pass = eve.ticket(&world).unwrap().open(&*world.keys, &"hall".parse().unwrap(), token);
+    let stays = Vec::from_iter(pass.unwrap().terms.stays.in_take(take(1).id));
+    assert!(stays.len() == 2 && stays.iter().all(|it| !it.contains(&unseen)), "{stays:?}");
+}
+
 /// Some cameras of version 4 ignore requests for keyframes, on which all of the above relies.
 #[test]
 fn a_camera_that_may_renew_no_chains_is_refused() {
