@@ -14,6 +14,9 @@ The answer `saturated` was lost if the router had other decisions pending, since
 
 **Cost.** Up to three more reads of the catalog for each order. A relay that has neither the catalog nor the call's frames leaves `unlock`, `admit` and `unmute` to another.
 
-**What is left.** A request without a key that a paused relay has not begun to read looks new. So does an order of `panorelay call`, which goes to a relay directly.
+**What is left.** A request without a key that a paused relay has not begun to read looks new, since nothing in it says when it was sent.
 
-**Test.** `relay/tests/cluster/late_orders.rs`.
+**Orders of `panorelay call`** go to a relay directly, and had the same fault. The command now reads that relay's clock first, and names the date at which it will stop waiting. The router drops an order that it comes to later. That compares one clock with itself, and costs one more request.
+Naming the decision that it replaces, as the API does, would have made `unlock` fail while the catalog is out of reach.
+
+**Test.** `relay/tests/cluster/late_orders.rs`, and `a_relay_carries_out_no_order_that_its_client_has_stopped_waiting_for`.

@@ -36,7 +36,11 @@ pub fn run(Args { call, order, cluster }: Args) -> Outcome {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut failures = Vec::new();
     for relay in cluster.addresses()? {
-        match runtime.block_on(client.order(relay, &call, order)) {
+        let answer = match order {
+            Some(order) => runtime.block_on(client.order_in_time(relay, &call, order)),
+            None => runtime.block_on(client.order(relay, &call, None)),
+        };
+        match answer {
             Ok(state) => {
                 answer!("{}", serde_json::to_string(&state)?);
                 // Tokens alone can make a call, and it can be locked beforehand, so no name can be refused.

@@ -85,6 +85,21 @@ impl Client {
         Ok(serde_json::from_str(&answer?)?)
     }
 
+    /// Gives an order that the relay drops once this client has stopped waiting, however long it is paused. The
+    /// deadline is by the relay's own clock, so no other need be right.
+    pub async fn order_in_time(
+        &self,
+        relay: SocketAddr,
+        call: &CallName,
+        order: Order,
+    ) -> io::Result<CallState> {
+        let date = self.get(relay, "/clock").await?;
+        let date_us: u128 = date.trim().parse().map_err(io::Error::other)?;
+        let before = date_us.saturating_add(self.timeout.as_micros());
+        let path = format!("/calls/{call}/{order}?before={before}");
+        Ok(serde_json::from_str(&self.request(relay, Method::POST, &path).await?)?)
+    }
+
     /// Like [`Self::get`], with any method and no body.
     pub async fn request(
         &self,

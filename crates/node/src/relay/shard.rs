@@ -105,15 +105,16 @@ pub(super) fn spawn_all(
 }
 
 impl Control {
-    /// As [`Shard::order`], on the shard that has the call's router.
+    /// As [`Shard::order`], on the shard that has the call's router. That first reads the time by which it dates
+    /// the `order`, and then asks for it, so that no pause between the two makes an old order look new.
     pub(crate) async fn order(
         &self,
         call: &CallName,
-        order: Option<Order>,
+        order: impl FnOnce() -> Option<Order> + Send + 'static,
     ) -> Result<Option<CallState>, Stopped> {
         let ((answer, answered), call) = (oneshot::channel(), call.clone());
         self.shards[router_shard(&call, &self.member())]
-            .act(move |now, shard, net| _ = answer.send(shard.order(now, (&call, order), net)))?;
+            .act(move |now, shard, net| _ = answer.send(shard.order(now, (&call, order()), net)))?;
         answered.await.map_err(|_| Stopped)
     }
 

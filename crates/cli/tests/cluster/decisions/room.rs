@@ -191,3 +191,20 @@ fn a_ticket_does_not_carry_an_expired_token_into_the_next_visit_though_all_relay
     site.watch(&token(&site.keys, "watch")).sees_more(&Value::Null);
     eventually("the ticket is void", || refusal(&site) == Some(Reason::Denied));
 }
+
+#[test]
+fn a_relay_carries_out_no_order_that_its_client_has_stopped_waiting_for() {
+    let site = Site::new();
+    let token = token(&site.keys, "administer");
+    let client = Client { trust: Trust::loopback(), token, timeout: TIMEOUT };
+    let (runtime, relay) = (tokio::runtime::Runtime::new().unwrap(), site.cluster.http(0));
+    // The request of a client whose time ran out while the relay was paused.
+    let date = client.get_blocking(relay, "/clock").unwrap();
+    let late = format!("/calls/{CALL}/unlock?before={}", date.trim());
+    site.order(Order::Lock);
+    let answer = runtime.block_on(client.request(relay, axum::http::Method::POST, &late));
+    assert!(site.order_as("administer", None).unwrap().locked, "the lock is undone");
+    assert!(answer.unwrap_err().to_string().contains("too late"));
+    Process::start(&format!("call {CALL} unlock --http {relay} --token={}", client.token)).line();
+    assert!(!site.order_as("administer", None).unwrap().locked);
+}

@@ -14,6 +14,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::post::{OwnerAnswer, PostRefusal};
 use panorelay_proto::room::{Order, ParticipantId, Ruling};
+use panorelay_transport::wall_clock::machine_date;
 use serde::Deserialize;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,19 @@ const ASK_EVERY: Duration = Duration::from_millis(5);
 struct Target {
     call: CallName,
     order: Option<Order>,
+}
+
+/// When a client stops waiting for its order, and may give it elsewhere and then undo it.
+#[derive(Clone, Copy, Default, Deserialize)]
+struct Deadline {
+    /// By this machine's clock, in microseconds since 1970.
+    before: Option<i64>,
+}
+
+impl Deadline {
+    fn has_passed(self) -> bool {
+        self.before.is_some_and(|it| machine_date().0 >= it)
+    }
 }
 
 /// A page of seats.
@@ -81,7 +95,7 @@ async fn has_camera(
         return Ok(refusal);
     }
     let deadline = Instant::now() + PATIENCE / 4;
-    relay.order(&call, None).await?;
+    relay.order(&call, || None).await?;
     while !relay.knows_take(&call).await? && Instant::now() < deadline {
         sleep(ASK_EVERY).await;
     }
@@ -135,7 +149,7 @@ async fn rule(
     headers: HeaderMap,
 ) -> Result<Response, Stopping> {
     let order = Some(Order::Rule(ParticipantId(seat), ruling));
-    obey(relay, Path(Target { call, order }), headers).await
+    obey(relay, Path(Target { call, order }), Query::default(), headers).await
 }
 
 async fn close(
@@ -144,7 +158,7 @@ async fn close(
     headers: HeaderMap,
 ) -> Result<Response, Stopping> {
     let order = Some(Order::Close { by_guide, opened_ms });
-    obey(relay, Path(Target { call, order }), headers).await
+    obey(relay, Path(Target { call, order }), Query::default(), headers).await
 }
 
 async fn reopen(
@@ -152,22 +166,30 @@ async fn reopen(
     Path((call, ended_ms)): Path<(CallName, u64)>,
     headers: HeaderMap,
 ) -> Result<Response, Stopping> {
-    obey(relay, Path(Target { call, order: Some(Order::Reopen { ended_ms }) }), headers).await
+    let order = Some(Order::Reopen { ended_ms });
+    obey(relay, Path(Target { call, order }), Query::default(), headers).await
 }
 
 async fn obey(
     State(relay): State<Arc<Control>>,
     Path(Target { call, order }): Path<Target>,
+    Query(given): Query<Deadline>,
     headers: HeaderMap,
 ) -> Result<Response, Stopping> {
     if let Some(refusal) = refusal(&relay, &call, &headers) {
         return Ok(refusal);
     }
-    let (deadline, mut state) = (Instant::now() + PATIENCE, relay.order(&call, order).await?);
+    let give =
+        |order: Option<Order>| relay.order(&call, move || order.filter(|_| !given.has_passed()));
+    let (deadline, mut state) = (Instant::now() + PATIENCE, give(order).await?);
     // To a router that has only just learnt of them, old decisions are pending too.
     while state.is_none_or(|it| it.pending) && Instant::now() < deadline {
         sleep(ASK_EVERY).await;
-        state = relay.order(&call, order.filter(|_| state.is_none())).await?.or(state);
+        state = give(order.filter(|_| state.is_none())).await?.or(state);
+    }
+    if given.has_passed() {
+        let why = "the relay came to the order too late, and may not have carried it out\n";
+        return Ok((StatusCode::SERVICE_UNAVAILABLE, why).into_response());
     }
     let why = "this relay reaches neither the call's relays nor the catalog: ask another\n";
     Ok(state.map(Json).ok_or((StatusCode::SERVICE_UNAVAILABLE, why)).into_response())
