@@ -338,9 +338,9 @@ pub enum Message {
     AskCensus {
         /// Whether to include the seats that are held.
         with_seats: bool,
-        /// When the asker locked the call, on the call's clock, if it has yet to name that lock's seats.
+        /// How long ago the asker locked the call, if it has yet to name that lock's seats.
         #[serde(default, skip_serializing_if = "Option::is_none")]
-        locked_ms: Option<u64>,
+        lock_age_ms: Option<u32>,
     },
     /// From a home: the answer to `AskCensus`.
     #[cfg_attr(target_family = "wasm", serde(skip))]

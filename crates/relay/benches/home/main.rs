@@ -161,7 +161,7 @@ impl Event {
     }
 
     fn census(&mut self) -> SeatSet {
-        self.ask(GUIDE, &Message::AskCensus { with_seats: true, locked_ms: None }, |answer| {
+        self.ask(GUIDE, &Message::AskCensus { with_seats: true, lock_age_ms: None }, |answer| {
             match answer {
                 Message::Census(census) => census.held.clone(),
                 _ => None,

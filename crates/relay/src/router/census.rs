@@ -29,10 +29,10 @@ impl CallRouter {
     pub(super) fn own_census(
         &mut self,
         with_seats: bool,
-        locked_ms: Option<u64>,
+        lock_age_ms: Option<u32>,
         cx: &Context<'_>,
     ) -> Census {
-        let came_by = self.closed_at(cx.now, locked_ms);
+        let came_by = self.closed_at(cx.now, lock_age_ms);
         let (held, (knocking, knocks)) = self.with_ledger(cx.now, |ledger, setting| {
             (with_seats.then(|| ledger.held(came_by)), ledger.knocks(setting))
         });
@@ -52,11 +52,10 @@ impl CallRouter {
         }
     }
 
-    /// When a lock of this date would have closed the call, if a partition has kept it from this home until after
+    /// When a lock of this age would have closed the call, if a partition has kept it from this home until after
     /// that. A home that has been catching up on seats since the lock cannot tell who came when.
-    fn closed_at(&self, now: Time, locked_ms: Option<u64>) -> Option<Time> {
-        let age_ms = self.keeper.clock?.ms(now).checked_sub(locked_ms?)?;
-        let locked_at = now - TimeDelta::ms(age_ms as i64);
+    fn closed_at(&self, now: Time, lock_age_ms: Option<u32>) -> Option<Time> {
+        let locked_at = now - TimeDelta::ms(lock_age_ms?.into());
         let closed_at = locked_at + params().census_interval;
         let was_current = !self.seats.is_partial()
             && self.call.home_since? < locked_at
@@ -64,11 +63,10 @@ impl CallRouter {
         (was_current && closed_at < now).then_some(closed_at)
     }
 
-    /// When this relay locked the call, if it has yet to name the seats. Until it has heard of the homes, its clock
-    /// may be its own and not the call's.
-    fn locked_ms(&self) -> Option<u64> {
-        let clock = self.keeper.clock.filter(|_| self.call.homes.is_some())?;
-        Some(clock.ms(self.censuses.naming.as_ref()?.locked_at?))
+    /// How long ago this relay locked the call, if it has yet to name the seats. A date would not do, since a relay
+    /// with no part in the call lacks its clock.
+    fn lock_age_ms(&self, now: Time) -> Option<u32> {
+        Some((now - self.censuses.naming.as_ref()?.locked_at?).as_ms() as u32)
     }
 
     pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {
@@ -144,13 +142,14 @@ impl CallRouter {
             (self.censuses.asked_at, self.censuses.seats_asked_at) = (Some(cx.now), Some(cx.now));
         }
         for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.call.links.to(it)) {
-            cx.net.send(conn, Message::AskCensus { with_seats, locked_ms: self.locked_ms() });
+            let lock_age_ms = self.lock_age_ms(cx.now);
+            cx.net.send(conn, Message::AskCensus { with_seats, lock_age_ms });
         }
     }
 
     /// All the seats that are known to be held, unless this relay has never known the whole call's.
     fn held_seats(&self, cx: &Context<'_>) -> Option<SeatSet> {
-        let own = self.seats.ledger.held(self.closed_at(cx.now, self.locked_ms()));
+        let own = self.seats.ledger.held(self.closed_at(cx.now, self.lock_age_ms(cx.now)));
         let mut others =
             self.censuses.latest.values().filter_map(|(it, _)| it.held.as_ref()).peekable();
         let knows_call =
@@ -178,7 +177,9 @@ impl CallRouter {
         let is_time = if is_own {
             keepers.iter().all(has_answered) || cx.now - since >= params().census_interval
         } else {
-            let is_keeper = self.call.is_home(cx) || self.call.homes.is_none();
+            // A mere witness has neither seats nor a search to tell it that the call is empty.
+            let has_part = !keepers.is_empty() || self.seats.ledger.count() > 0;
+            let is_keeper = self.call.is_home(cx) || (self.call.homes.is_none() && has_part);
             is_keeper && cx.now - since >= params().census_interval + params().catch_up
         };
         // A new home takes seconds to learn all seats of a large call, so the lock needs one that has.

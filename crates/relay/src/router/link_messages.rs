@@ -91,8 +91,8 @@ impl CallRouter {
                 self.with_keeper(cx, |keeper, call, cx| keeper.on_hosts(call, from, &word, cx));
             }
             Message::Refused(_) => cx.close(conn),
-            Message::AskCensus { with_seats, locked_ms } => {
-                let census = self.own_census(with_seats, locked_ms, cx);
+            Message::AskCensus { with_seats, lock_age_ms } => {
+                let census = self.own_census(with_seats, lock_age_ms, cx);
                 cx.net.send(conn, Message::Census(Box::new(census)));
             }
             Message::Census(census) => {

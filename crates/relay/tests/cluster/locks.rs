@@ -1,5 +1,7 @@
 //! Who keeps a seat in a locked call through an absence, and what a cut's end takes back.
 
+use std::sync::atomic::Ordering;
+
 use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
@@ -423,4 +425,67 @@ fn a_relay_that_has_yet_to_hear_of_a_replaced_link_gets_no_seat_for_it_from_the_
     world.run(1000);
     assert_eq!((old.refusal(&world), old.ticket(&world)), (Some(Reason::Denied), None));
     assert!(new.is_assigned(&world));
+}
+
+/// Has the owner lock a call at a relay that has no part in it, beyond a partition that ends 5 s later. Returns what
+/// one is then told who was in before the lock, and one who has come 2 s after it.
+fn after_a_lock_from_afar(
+    nth: usize,
+    homes_have_catalog: bool,
+    behind_s: u64,
+) -> [Option<Reason>; 2] {
+    let mut world = running(8, 1000.0, 0);
+    let home = ingest(&world).0;
+    let enter = |world: &mut World| {
+        let ticket = knock(world, home, LINK).ticket(world);
+        show(world, home, ticket)
+    };
+    let old = enter(&mut world);
+    stay(&mut world, &[old], 30_000);
+    let has_part = |relay: &RelayId| world.hall().iter().any(|(id, _)| id == relay);
+    let (near, far): (Vec<_>, Vec<_>) = (0..8).map(RelayId).partition(has_part);
+    let owners = far[nth];
+    world.keys.date_s.store(world.now().0 as u64 / 1_000_000, Ordering::Relaxed);
+    world.keys.behind_s.lock().unwrap().insert(owners, behind_s);
+    world.catalog.cut_off = if homes_have_catalog { Vec::new() } else { near };
+    world.is_cut = Box::new(move |from, to| far.contains(&from) != far.contains(&to));
+    stay(&mut world, &[old], 3000);
+    assert!(order(&mut world, owners.0, Some(Order::Lock)).pending);
+    let late = enter(&mut world);
+    stay(&mut world, &[old, late], 5000);
+    assert!(late.was_fed(&world), "the homes had not heard of the lock");
+    heal(&mut world);
+    stay(&mut world, &[old, late], 10_000);
+    [old, late].map(|it| it.refusal(&world))
+}
+
+#[test]
+fn the_owners_lock_at_a_relay_with_no_part_in_the_call_names_those_who_were_in() {
+    for (nth, homes_have_catalog, behind_s) in [(0, false, 0), (1, true, 0), (2, false, 20)] {
+        let refusals = after_a_lock_from_afar(nth, homes_have_catalog, behind_s);
+        assert_eq!(refusals, [None, Some(Reason::Locked)], "{nth}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the replaced link is in")]
+fn known_issue_a_replaced_link_does_not_return_by_an_old_ticket_at_a_relay_that_has_yet_to_hear_of_that()
+ {
+    let (mut world, [behind, _]) = homes_and_others();
+    let [stayer, leaver, other] = [LINK, LINK, "good listener"].map(|token| {
+        let ticket = admitted(&mut world, token);
+        let address = door(&world, 0);
+        Puppet::join(&mut world, address, token, ticket)
+    });
+    stay(&mut world, &[stayer, leaver, other], 3000);
+    [leaver, other].iter().for_each(|it| world.wires.close(it.conn));
+    stay(&mut world, &[stayer], 60_000);
+    *world.keys.behind.lock().unwrap() = vec![behind];
+    replace_link(&world, LINK);
+    stay(&mut world, &[stayer], 1000);
+    let [moved, back] =
+        [stayer, leaver].map(|it| it.ticket(&world)).map(|it| show(&mut world, behind.0, it));
+    stay(&mut world, &[moved, back], 2000);
+    assert!(moved.was_fed(&world) && moved.refusal(&world).is_none());
+    assert!(!back.was_fed(&world), "the replaced link is in");
 }
