@@ -6,6 +6,6 @@
 
 **Cause.** The second home passed such a request to the first. The first, when it could not decide, passed it back. Each hop made a new request with a new age, and each copy that waited was given a seat in the end.
 
-**Fix.** The first home passes on no other relay's request. One that has been forwarded says how old it is, and goes no further. A newcomer's request replaces its earlier one. What is left, by reading, is that a viewer on a shared link who gets no answer at once asks a second relay, and may hold two places for 1.5 s. In the simulated cluster that refused one of 40 viewers at a limit of exactly 40.
+**Fix.** The first home passes on no other relay's request. One that has been forwarded says how old it is, and goes no further. A newcomer's request replaces its earlier one. One of 40 viewers was [still refused](a-request-took-two-places.md) at a limit of exactly 40.
 
 **Test.** `requests_of_those_who_waited_for_the_camera_die_with_them_and_take_no_place`, which counts 28,928 messages in 2 s without the fix, where an idle call has 112. A test of a new call's rush passed without the fix too, and was not kept.

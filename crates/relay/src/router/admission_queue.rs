@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::RelayId;
+use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::room::{ParticipantId, Presence};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Newcomer};
@@ -27,6 +27,8 @@ pub(super) struct AdmissionQueue {
     pub waiting: BTreeMap<u64, Request>,
     /// The numbers of those that other relays have sent for newcomers.
     by_seat: BTreeMap<ParticipantId, u64>,
+    /// What newcomers to a call with a limit have just been given, by the numbers under which they asked.
+    pub seated: BTreeMap<ParticipantId, Seated>,
     pub numbered: u64,
     /// How many requests for assignments or blocks have come since the last tick.
     pub recent: usize,
@@ -40,6 +42,13 @@ pub(super) struct AdmissionQueue {
     pub widened: Option<(usize, Time)>,
     /// The regions that viewers wait to return to, and when one last asked.
     pub awaited_regions: BTreeMap<String, Time>,
+}
+
+/// An answer that is kept for a copy of its request.
+pub(super) struct Seated {
+    pub seat: ParticipantId,
+    pub endpoints: Vec<Endpoint>,
+    pub until: Time,
 }
 
 pub(super) struct Request {

@@ -12,7 +12,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Message, Newcomer, SeatChange, SeatUse};
 
 use super::CallRouter;
-use super::admission_queue::{Asker, Request};
+use super::admission_queue::{Asker, Request, Seated};
 use super::links::MAX_WIDTH;
 use super::seats::NO_SHARD;
 use crate::admission::params::params;
@@ -149,6 +149,12 @@ impl CallRouter {
                 let outcome = if is_decided { outcome } else { AssignOutcome::Nobody(None) };
                 return self.answer(&request, outcome, cx);
             }
+        } else if let Some(given) =
+            request.newcomer.and_then(|it| self.admissions.seated.get(&it.seat))
+        {
+            // A request that has gone to both homes comes to the ingest twice, and must take only one place.
+            let outcome = AssignOutcome::Assigned(given.endpoints.clone(), Some(given.seat));
+            return self.answer(&request, outcome, cx);
         } else if let Some(outcome) = self.answer_from_stock(&request, cx) {
             return self.answer(&request, outcome, cx);
         } else if self.decides(&request, cx)
@@ -167,6 +173,14 @@ impl CallRouter {
                 endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
                 let admitted = request.newcomer.filter(|_| !endpoints.is_empty());
                 let seat = admitted.map(|newcomer| self.give_seat(newcomer, cx));
+                if let Some((Newcomer { seat: asked, .. }, seat)) = admitted.zip(seat)
+                    && asked != seat
+                    && self.is_capped(&request, cx)
+                {
+                    let (endpoints, until) =
+                        (endpoints.clone(), cx.now + params().assignment_timeout);
+                    self.admissions.seated.insert(asked, Seated { seat, endpoints, until });
+                }
                 return self.answer(&request, AssignOutcome::Assigned(endpoints, seat), cx);
             }
         } else if is_overdue {

@@ -115,6 +115,7 @@ impl CallRouter {
         self.report_issued_seats(cx);
         self.seats.ledger.expire_reporters(cx.now, |conn| self.call.links.open.contains_key(&conn));
         self.seats.partial.retain(|conn| self.call.links.open.contains_key(conn));
+        self.admissions.seated.retain(|_, it| cx.now < it.until);
         self.tend_cap(cx);
         self.report_seats(cx);
         self.review_seats(cx);

@@ -254,8 +254,7 @@ fn requests_of_those_who_waited_for_the_camera_die_with_them_and_take_no_place()
 }
 
 #[test]
-#[should_panic(expected = "a viewer within the limit is refused")]
-fn known_issue_a_viewer_who_asks_at_two_relays_holds_two_places() {
+fn a_request_that_goes_to_both_homes_takes_one_place() {
     let mut world = World::new(3, 10_000.0);
     *world.keys.max_viewers.lock().unwrap() = Some(40);
     world.run(1000);
