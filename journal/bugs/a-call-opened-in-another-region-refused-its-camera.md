@@ -10,6 +10,8 @@
 
 Waiting for the catalog before a refusal would not have been enough. A relay that has already taken the camera can hear of the old end from another.
 
-**What is left.** `panorelay call open` does not wait for the copies, which follow within about two seconds. A cluster without keys has none.
+`panorelay call open` does not wait for the copies, and a cluster without keys has none. So a relay that knows of an end also reads the catalog before it welcomes a camera, for up to 250 ms. We first waited for 500 ms, after which a camera dials anew, so with a silent catalog it was never answered.
 
-**Test.** `relays_that_remember_an_end_refuse_no_camera_once_their_copies_have_the_opening` in `relay/tests/cluster/late_orders.rs`.
+**What is left.** Where the copies lag or there are none, a relay that has forgotten the end can hear of it from another before the catalog answers. A relay that reaches neither the catalog nor any relay that knows of the opening cannot learn of it at all.
+
+**Test.** `relays_that_remember_an_end_refuse_no_camera_once_their_copies_have_the_opening` and `relays_that_remember_an_end_and_have_no_copy_read_the_catalog_before_they_refuse_a_camera` in `relay/tests/cluster/late_orders.rs`.

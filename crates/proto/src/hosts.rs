@@ -32,6 +32,9 @@ pub struct Testimony {
     /// Whether its disk is so new that a relay which is down may serve a take that it never saw.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_new_disk: bool,
+    /// For how many more milliseconds a guide's lock may stand that has lapsed by the date alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt_ms: Option<u32>,
 }
 
 impl Hosts {

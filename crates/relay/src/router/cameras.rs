@@ -35,12 +35,25 @@ impl CallRouter {
         let mut source = Source::new(credentials, camera, cx);
         source.send_condition(conn, self.reach.is_partitioned(cx), cx);
         if source.credentials.overdue.is_none() {
-            cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+            match self.keeper.recheck_end(cx.now) {
+                Some(since) => (source.is_held_back, source.checked_since) = (true, since),
+                None => cx.net.send(conn, Message::Welcome { relay: cx.shard.id() }),
+            }
         }
         self.call.sources.insert(conn, source);
         self.admit_overdue_cameras(cx);
         self.reconcile(cx);
         self.tend_stored(cx);
+    }
+
+    /// Welcomes the cameras that have waited for the catalog. If the call is still ended, their takes are refused.
+    pub(super) fn welcome_held_cameras(&mut self, cx: &mut Context<'_>) {
+        for (&conn, source) in &mut self.call.sources {
+            if source.is_held_back && !self.keeper.may_lack_opening(source.checked_since, cx.now) {
+                source.is_held_back = false;
+                cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+            }
+        }
     }
 
     /// Welcomes each camera whose token and ticket are both past their date, if another relay says that
@@ -109,7 +122,10 @@ impl CallRouter {
         let homes = match message {
             Message::Homes(homes) if is_over(homes.take.id) => {
                 let now_ms = cx.shard.config.authority.now().ms();
-                let ago_ms = self.keeper.decisions.ended_ms().map(|it| now_ms.saturating_sub(it));
+                // A camera erases what began after that date, so the call must not have been opened since.
+                let is_upheld = self.keeper.has_read_since(source.checked_since);
+                let ended_ms = self.keeper.decisions.ended_ms().filter(|_| is_upheld);
+                let ago_ms = ended_ms.map(|it| now_ms.saturating_sub(it));
                 let ended_ago_ms = ago_ms.map(|it| it.try_into().unwrap_or(u32::MAX));
                 return Err(Refusal { ended_ago_ms, ..ended() });
             }

@@ -123,5 +123,6 @@ impl CallRouter {
         let (are_asking, are_waiting) =
             (self.admissions.is_busy(cx.now), self.seats.has_newcomers());
         self.keeper.tend_stored(&self.call, Newcomers { are_asking, are_waiting }, cx);
+        self.welcome_held_cameras(cx);
     }
 }

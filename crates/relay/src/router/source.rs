@@ -49,6 +49,10 @@ pub(super) struct Source {
     /// When it connected, and when it was last heard.
     pub since: Time,
     pub heard: Time,
+    /// Whether it has yet to be welcomed, while the catalog is asked whether the call is still ended.
+    pub is_held_back: bool,
+    /// Since when the catalog must have been read to show that.
+    pub checked_since: Time,
     /// What it was last told is being watched.
     pub watched: Watched,
     /// The frame from which it was last asked for keyframes.
@@ -80,6 +84,8 @@ impl Source {
             backlog: None,
             since: cx.now,
             heard: cx.now,
+            is_held_back: false,
+            checked_since: cx.now,
             watched: Watched::default(),
             keyframes_from: 0,
             partitioned: false,

@@ -1,15 +1,17 @@
 //! An order that comes late, or that a relay remembers, undoes none that was given after it.
 
+use panorelay_client::camera::Output;
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::decisions::{Decision, Decisions};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{Order, Ruling};
+use panorelay_proto::wire::Refusal;
 use panorelay_relay::room_key;
 
 use crate::calls::running;
 use crate::runs::order;
 use crate::tickets::publish_at;
-use crate::world::{TOKEN, World};
+use crate::world::{Node, TOKEN, World, take};
 
 fn stored(world: &World) -> Decisions {
     let entry = world.catalog.store.entries().find(|it| it.key == room_key("hall"));
@@ -84,5 +86,47 @@ fn relays_that_remember_an_end_refuse_no_camera_once_their_copies_have_the_openi
         let camera = publish_at(&mut world, entry, TOKEN, None, 3_600_000);
         world.run(2000);
         assert_eq!(camera.refusal(&world), None, "at relay {entry}");
+    }
+}
+
+#[test]
+fn relays_that_remember_an_end_and_have_no_copy_read_the_catalog_before_they_refuse_a_camera() {
+    for (entry, is_opened) in (0..3).flat_map(|entry| [(entry, true), (entry, false)]) {
+        let mut world = World::new(4, 1000.0);
+        assert!(!order(&mut world, 0, Some(Order::End)).pending);
+        world.run(10_000);
+        world.island = vec![RelayId(3)];
+        assert_eq!(order(&mut world, 3, is_opened.then_some(Order::Open)).ended, !is_opened);
+        world.run(10_000);
+        let camera = world.add_camera(entry, take(3_600_000));
+        world.run(2000);
+        let has_take = world.catalog.store.entries().any(|it| it.key == "rooms/hosts/hall");
+        assert_eq!(has_take, is_opened, "at relay {entry}");
+        let Node::Camera(.., outputs) = &world.nodes[camera] else { panic!("not a camera") };
+        let is_refused = outputs.iter().any(|it| matches!(it, Output::Refused(_)));
+        assert_eq!(is_refused, !is_opened, "at relay {entry}: {outputs:?}");
+    }
+}
+
+/// How a new camera is refused by the first relay.
+fn refusal(world: &mut World) -> Option<Refusal> {
+    let camera = world.add_camera(0, take(1));
+    world.run(3000);
+    let Node::Camera(.., outputs) = &world.nodes[camera] else { panic!("not a camera") };
+    outputs.iter().find_map(|output| match output {
+        Output::Refused(refusal) => Some(refusal.clone()),
+        _ => None,
+    })
+}
+
+/// A camera erases a stream that began after that date.
+#[test]
+fn a_relay_dates_an_end_for_a_camera_only_if_the_catalog_has_just_upheld_it() {
+    for hears_catalog in [true, false] {
+        let mut world = World::new(1, 1000.0);
+        assert!(!order(&mut world, 0, Some(Order::End)).pending);
+        world.run(1000);
+        world.catalog.cut_off.extend((!hears_catalog).then_some(RelayId(0)));
+        assert_eq!(refusal(&mut world).unwrap().ended_ago_ms.is_some(), hears_catalog);
     }
 }

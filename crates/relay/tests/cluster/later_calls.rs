@@ -294,9 +294,10 @@ fn a_cameras_ticket_outlasts_its_date_but_the_decisions_in_it_do_not() {
     }
 }
 
-#[test]
-fn with_the_catalog_down_a_jump_of_the_date_lets_no_stranger_past_a_lock_before_its_time() {
-    let (mut world, _) = guarded(2);
+/// Has everyone leave a call that a guide has locked, and the catalog fail. The date then jumps, and a camera comes.
+fn assert_lock_outlasts_jump(relays: u32, forgetful: impl Fn(&World) -> Vec<u32>) {
+    let (mut world, _) = guarded(relays);
+    let forgetful = forgetful(&world);
     for node in 0..world.nodes.len() {
         if !matches!(world.nodes[node], Node::Shard(..)) {
             (world.nodes[node], world.wires.sender) = (Node::Dead, node);
@@ -306,14 +307,30 @@ fn with_the_catalog_down_a_jump_of_the_date_lets_no_stranger_past_a_lock_before_
     world.run(200_000);
     assert!(world.hall().is_empty(), "a relay still has the call");
     let mut world = world.without_catalog();
+    if !forgetful.is_empty() {
+        crate::decisions::restart(&mut world, &forgetful);
+    }
     world.keys.date_s.store(910, Ordering::Relaxed);
     world.add_camera(0, take(2));
     world.run(2000);
-    for relay in 0..2 {
+    for relay in 0..relays {
         let stranger = knock(&mut world, relay, LINK);
         world.run(5000);
         assert!(!stranger.is_assigned(&world));
     }
     world.run(400_000);
     assert!(knock(&mut world, 0, LINK).is_assigned(&world));
+}
+
+#[test]
+fn with_the_catalog_down_a_jump_of_the_date_lets_no_stranger_past_a_lock_before_its_time() {
+    assert_lock_outlasts_jump(2, |_| Vec::new());
+}
+
+#[test]
+fn homes_that_never_had_a_call_are_told_that_a_jump_of_the_date_may_hide_its_lock() {
+    assert_lock_outlasts_jump(3, |world| {
+        let homes = world.hall().into_iter().filter(|(_, call)| call.camera);
+        homes.map(|(relay, _)| relay.0).collect()
+    });
 }

@@ -15,6 +15,7 @@ use panorelay_proto::hosts::{Hosts, Testimony};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Message;
 
 use super::DecisionKeeper;
@@ -84,6 +85,9 @@ impl DecisionKeeper {
         word: &Testimony,
         cx: &mut Context<'_>,
     ) {
+        if let Some(ms) = word.doubt_ms {
+            self.share_doubt(cx.now + TimeDelta::ms(ms.into()).min(params().memory));
+        }
         if self.merge_hosts(&word.hosts) {
             self.spread_hosts(call, cx);
         }
@@ -110,7 +114,8 @@ impl DecisionKeeper {
 
     /// Tells the relay on a new link of the hosts, unless silence says the same.
     pub(super) fn send_hosts(&self, conn: ConnId, cx: &mut Context<'_>) {
-        if !self.hosting.hosts.relays.is_empty() || cx.shard.hosts_disk.is_new {
+        let has_doubt = self.doubt_time(cx.now).is_some();
+        if !self.hosting.hosts.relays.is_empty() || cx.shard.hosts_disk.is_new || has_doubt {
             cx.net.send(conn, self.testimony(cx));
         }
     }
@@ -120,6 +125,7 @@ impl DecisionKeeper {
             hosts: self.hosting.hosts.clone(),
             is_unsaved: self.are_hosts_unsaved(cx),
             has_new_disk: cx.shard.hosts_disk.is_new,
+            doubt_ms: self.doubt_time(cx.now).map(|it| it.as_ms() as u32),
         }))
     }
 

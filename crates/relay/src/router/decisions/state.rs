@@ -112,6 +112,8 @@ pub(super) struct Stored {
     pub doubted_until: Option<Time>,
     /// Since when that copy has been known to hold a lock or an end.
     pub kept_since: Option<Time>,
+    /// When a camera last had it begin to find out whether the call is still ended.
+    pub rechecked_at: Option<Time>,
     /// When the last request was made.
     pub answers: Option<Time>,
     pub under_way: Option<(RequestId, Exchange)>,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use panorelay_proto::hosts::Hosts;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::{Applied, Op, Outcome, RequestId, Revision};
 
 use super::DecisionKeeper;
@@ -24,7 +24,8 @@ impl DecisionKeeper {
         let keeps_run = !call.is_live(cx.now)
             && self.decisions.has_any()
             && self.is_active(call, newcomers, cx.now);
-        let untied = call.sources.values().filter(|source| source.untied_take().is_some());
+        let untied =
+            call.sources.values().filter(|it| it.untied_take().is_some() || it.is_held_back);
         let untied_since = untied.map(|source| source.since).max();
         let hosts = self.hosts_to_store(call, cx);
         let changes_hosts = hosts.as_ref() != self.stored_hosts();
@@ -143,6 +144,19 @@ impl DecisionKeeper {
         self.stored.is_informed = true;
     }
 
+    /// For how much longer a guide's lock may stand of which only the catalog could tell.
+    pub(super) fn doubt_time(&self, now: Time) -> Option<TimeDelta> {
+        let until = self.stored.doubted_until.filter(|&it| now < it && !self.stored.is_informed);
+        until.map(|it| it - now)
+    }
+
+    /// Takes on another relay's doubt about that, unless the catalog has answered here.
+    pub(super) fn share_doubt(&mut self, until: Time) {
+        if self.stored.hosts.is_none() && self.stored.doubted_until.is_none() {
+            (self.stored.doubted_until, self.stored.is_informed) = (Some(until), false);
+        }
+    }
+
     /// Takes in a later opening from that copy. No link may bring one to a relay that remembers the end before it.
     pub(super) fn recall_opening(&mut self, call: &mut Call, cx: &mut Context<'_>) {
         let kept = cx.shard.config.authority.kept_decisions(&call.name);
@@ -158,6 +172,26 @@ impl DecisionKeeper {
         let may_have_forgotten =
             !self.stored.is_informed && (!passes_lock || self.stored.kept_since.is_some());
         may_have_forgotten || (call.homes.is_some() && !call.is_cleared)
+    }
+
+    /// Since when the catalog must have been read for a camera that comes now to an ended call. A camera that is not
+    /// answered dials again and again, so its connections share one wait.
+    pub fn recheck_end(&mut self, now: Time) -> Option<Time> {
+        self.stored.rechecked_at.take_if(|at| now - *at >= params().briefing_timeout);
+        self.decisions.is_ended().then(|| *self.stored.rechecked_at.get_or_insert(now))
+    }
+
+    /// Whether the end that it knows of may have been undone before then, without its knowledge. An opening goes
+    /// only along the links that there are, and to the catalog.
+    pub fn may_lack_opening(&self, since: Time, now: Time) -> bool {
+        self.decisions.is_ended()
+            && self.stored.answers < Some(since)
+            && now - since < params().briefing_timeout * 0.5
+    }
+
+    /// Whether the catalog has answered a request that was made since then.
+    pub fn has_read_since(&self, since: Time) -> bool {
+        self.hears_catalog() && self.stored.answers >= Some(since)
     }
 
     /// Whether the catalog answered the last request.
