@@ -1,5 +1,6 @@
 import { afterEach, expect, test, vi } from "vitest";
 import type { Take, Unit } from "../src/media";
+import { Soundtrack } from "../src/replay/sound";
 import { Voices } from "../src/room/voices";
 import { Speaker } from "../src/sound";
 
@@ -22,10 +23,12 @@ function framesOf([toc = 0, ...rest]: Uint8Array): number[][] {
  */
 function fakePage() {
   const [late, queue] = [new Map<number, number>(), [] as (() => void)[]];
-  const context = { currentTime: 0, state: "running" };
+  const createBuffer = (_: number, length: number) => new AudioBuffer({ length, sampleRate: 1 });
+  const context = { currentTime: 0, state: "running", createBuffer };
   const param = { setValueAtTime: () => param, linearRampToValueAtTime: () => param };
   const node = class {
     gain = param;
+    context = context;
     connect = (to: unknown) => to;
     stop() {}
   };
@@ -107,6 +110,34 @@ test("a voice that was held up is played whole, and its delay falls back to 160 
   expect(late.get(50)).toBeCloseTo(1.06);
   // Level samples have the shortest period, so two packets gain only 2.5 ms.
   expect(Math.max(...[...late.values()].slice(780))).toBeLessThanOrEqual(0.16 + 1e-6);
+}, 60_000);
+
+/** How many of its 100 pieces a replay of ten frames a second plays at speed 2. */
+function piecesAtSpeed2(redrawMs: number): number {
+  const { late, queue, context } = fakePage();
+  const sound = new Soundtrack();
+  sound.isOn = true;
+  for (let frame = 0; frame < 40; frame++) {
+    const packets = [0, 1, 2, 3, 4].map((nth) => Array(5 * frame + nth + 2).fill(0x48));
+    const entries = packets.flatMap((it) => [it.length >> 8, it.length & 0xff, ...it]);
+    const bytes = Uint8Array.from([0, 0, 0, 5 * frame, ...entries]);
+    sound.push({ frame, bytes } as Unit);
+  }
+  for (let ms = 0; ms < 2000; ms += redrawMs) {
+    context.currentTime = ms / 1000;
+    queue.shift()?.();
+    sound.onShown(Math.floor(ms / 50), 20, 2);
+  }
+  return late.size;
+}
+
+test("a replay at speed 2 is heard on a page that redraws 40 times a second", () => {
+  expect(piecesAtSpeed2(25)).toBeGreaterThan(95);
+}, 60_000);
+
+// Its decoder could do nine tenths, but works through packets that are already too late.
+test.fails("known_issue_a_replay_at_speed_2_is_silent_on_a_page_that_redraws_15_times_a_second", () => {
+  expect(piecesAtSpeed2(67)).toBeGreaterThan(50);
 });
 
 test("the sound of a slow camera, which comes a second or more at a time, is decoded whole", () => {

@@ -70,7 +70,12 @@ test("a snapshot is named by the date of its frame", async () => {
   await showsSharp(page, 6 * FPS);
   const [download, filmed] = await Promise.all([
     page.waitForEvent("download"),
-    page.evaluate(() => new Date((replay.takes[0]?.beganMs ?? 0) + 6000).toLocaleString("sv")),
+    page.evaluate(() => {
+      // On a busy machine the camera may have stalled, which makes its later frames later.
+      const start = { atS: 0, filmedMs: replay.takes[0]?.beganMs ?? 0 };
+      const { atS, filmedMs } = replay.restarts.findLast((it) => it.atS <= 6) ?? start;
+      return new Date(Math.round(filmedMs + 1000 * (6 - atS))).toLocaleString("sv");
+    }),
     page.keyboard.press("p"),
   ]);
   expect(download.suggestedFilename()).toBe(`hall ${filmed.replaceAll(":", ".")}.jpg`);

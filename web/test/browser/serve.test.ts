@@ -48,6 +48,8 @@ test("a camera that drops out and returns by each protocol stays one call and on
     ["RTMPS", "libx264", "SIGKILL"],
     ["SRT", "libx265", "SIGSTOP"],
     ["SRT", "libx264", "SIGKILL"],
+    // Sound that outlasted the last picture could end the take with a still, which a file leaves out.
+    ["RTMP", "libx264 -af atrim=end=0.5", "SIGKILL"],
   ] as const) {
     const camera = await site.push(guide, protocol, `${SOURCE} -c:v ${codec}`, { stdio: "ignore" });
     await page.waitForFunction(() => viewer.status === "live");
@@ -108,9 +110,8 @@ test("a camera that drops out and returns by each protocol stays one call and on
     (await site.server.printed(/Ended after/)).match(/s: (\d+) frames/)?.[1],
   );
   expect(published).toBeGreaterThan(lastFrame);
-  // The take may end with one still for the padding of its sound, of which the file has only that sound.
   expect(Math.round(sound.duration * 15)).toBe(published);
-  expect([published - 1, published]).toContain(Number(pictures.nb_frames));
+  expect(Number(pictures.nb_frames)).toBe(published);
   expect(Math.abs(sound.duration - pictures.duration)).toBeLessThan(0.1);
   expect(await owner.locator("#recordings li").count()).toBe(1);
 });

@@ -121,13 +121,17 @@ mod tests {
 
     use super::*;
 
-    /// The order of a lost tiler's take, of which relays have these unconfirmed frames, and of a backlog of twelve.
-    fn order(runs: [Range<Frame>; 2]) -> Vec<(usize, Frame)> {
-        let take = Manifest {
+    fn unconfirmed() -> Manifest {
+        Manifest {
             stream: Some(StreamId::new(&[1])),
             stream_ms: Some(0),
             ..Manifest::new("hall".parse().unwrap(), panorelay_proto::sample::take())
-        };
+        }
+    }
+
+    /// The order of a lost tiler's take, of which relays have these unconfirmed frames, and of a backlog of twelve.
+    fn order(runs: [Range<Frame>; 2]) -> Vec<(usize, Frame)> {
+        let take = unconfirmed();
         let mut present = FrameSet::default();
         runs.into_iter().flatten().for_each(|frame| present.insert(frame));
         let backlog = Manifest { saved: (0..12).into(), ..take.clone() };
@@ -140,6 +144,13 @@ mod tests {
         assert_eq!(order([0..1, 3..14]), [(0, 0), (1, 0), (0, 1)]);
         assert_eq!(order([2..3, 3..14]), [(1, 0), (0, 0)]);
         assert_eq!(order([0..3, 3..14]), [(0, 0), (1, 0)]);
+    }
+
+    #[test]
+    fn they_come_before_a_take_that_begins_later_although_the_file_has_that_first() {
+        let later = Manifest { saved: (5..12).into(), ..unconfirmed() };
+        let all = stretches(&[(&later, &later.saved), (&unconfirmed(), &(0..5).into())]);
+        assert_eq!(Vec::from_iter(all.iter().map(|it| it.nth)), [1, 0]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod files;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::os::unix::fs::FileExt;
@@ -96,9 +97,13 @@ impl RecordedCall {
         let output = self.run("fetch hall");
         assert!(output.status.success(), "{output:?}");
         let file = BufReader::new(File::open(self.fetched()).unwrap());
-        let numbers = read_fetched(file).filter_map(|record| match record.unwrap() {
-            Record::Manifest(_) => None,
-            Record::Frame(whole) => Some((whole.frame as usize, whole.units.len())),
+        let mut levels = BTreeSet::new();
+        let numbers = read_fetched(file).filter_map(|record| {
+            let Record::Frame(whole) = record.unwrap() else { return None };
+            // A busy machine can lower the level, and only after such a change may a frame carry ancestors.
+            levels.insert(whole.level());
+            let counted = if levels.len() > 1 { whole.split().1 } else { &whole.units };
+            Some((whole.frame as usize, counted.len()))
         });
         assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..frames).map(|frame| (frame, 33))));
         fs::remove_file(self.fetched()).unwrap();
