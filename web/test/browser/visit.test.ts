@@ -56,7 +56,9 @@ test("a call that was not recorded has a page that says who came and how the pic
 
   const guides = owner.locator(".list summary", { hasText: "Guide" });
   expect(await guides.textContent()).toMatch(/stayed (?!0:00)\d+:\d\d/);
-  await owner.locator(".list summary", { hasText: "Viewer" }).click();
+  const viewers = owner.locator(".list summary", { hasText: "Viewer" });
+  expect(await viewers.textContent()).toMatch(/stayed (?!0:00)\d+:\d\d/);
+  await viewers.click();
   await owner.locator(".list .plot").first().press("ArrowRight");
   expect(await captionOf(owner, "Bitrate")).toMatch(/: \d+\.\d Mbit\/s$/);
   expect(await fitsWindow(owner)).toBe(true);

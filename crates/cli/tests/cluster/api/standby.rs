@@ -127,7 +127,16 @@ fn leaves_a_tiler_that_reaches_no_relay(has_standby: bool) {
     eventually("it knows its peers", || front.status()["peers_free_cores"] == 10.0);
     let asked = json!({ "name": "site", "record": true, "standby": has_standby });
     let call = service.ask(0, "POST calls", asked);
-    let _pushing = camera(PATTERN, &front.url("rtmp", text(&call["stream_key"])));
-    standby.saves_more("site");
+    let (clip, mut sent) = (numbered(600, false), 1);
+    let url = front.url("rtmp", text(&call["stream_key"]));
+    let mut camera = sending(&url, &part(&clip, 0..sent).concat());
+    eventually("the other saves it", || {
+        film(&mut camera, &clip, sent..sent + 1);
+        sent += 1;
+        standby.status()["calls"]["site"]["saved"].as_u64() > Some(10)
+    });
     assert!(tiler.status()["calls"]["site"].is_object(), "it has had the call");
+    drop(camera.0.stdin.take());
+    super::pool::await_saving(&service, &["front"]);
+    has_numbered(&service, sent);
 }
