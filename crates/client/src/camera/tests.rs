@@ -64,6 +64,18 @@ fn an_end_erases_only_a_short_stream_that_is_surely_younger() {
 }
 
 #[test]
+#[should_panic(expected = "it is kept")]
+fn known_issue_a_stream_that_began_after_an_end_is_saved_if_no_relay_answers_for_seconds() {
+    let stream = Some(StreamId::new(b"one"));
+    let mut camera = Camera::new(Time(0), Config { stream, ..config(sample::take().id) });
+    camera.note_accepted(Acceptance { at: Time(0), suspended: Box::new(|| TimeDelta::ZERO) });
+    camera.push(Time(0), [Arc::new(sample::unit(Track::BASE, 0))]);
+    let refusal = Refusal { ended_ago_ms: Some(60_000), ..Refusal::new(Reason::Ended, "") };
+    camera.on_final_refusal(Time(15_000_000), refusal, &mut sample::Wire(0));
+    assert_eq!(camera.unsaved().in_memory, 0, "it is kept");
+}
+
+#[test]
 fn a_refusal_drops_the_frames_only_of_a_first_take_whose_token_is_wrong() {
     let cases = [(1, Reason::Denied, 0), (1, Reason::Ended, 1), (2, Reason::Denied, 1)];
     for (takes, reason, kept) in cases {
