@@ -32,6 +32,21 @@ async function open(wish: MediaStreamConstraints): Promise<MediaStreamTrack> {
   return (await navigator.mediaDevices.getUserMedia(wish)).getTracks()[0] as MediaStreamTrack;
 }
 
+/**
+ * Whether the browser shows a camera by the matrix of BT.601, as it does one that states none. Its H.264 may
+ * not say so.
+ */
+export function isBt601(preview: HTMLVideoElement): boolean {
+  try {
+    const frame = new VideoFrame(preview);
+    const { matrix } = frame.colorSpace;
+    frame.close();
+    return matrix === null || matrix === "smpte170m" || matrix === "bt470bg";
+  } catch {
+    return false;
+  }
+}
+
 /** Why a device does not open, as a sentence for the user. */
 export function explainFailure({ name }: Error, device: string): string {
   if (name === "NotAllowedError") {

@@ -6,6 +6,7 @@ import {
   devicesOf,
   explainFailure,
   explainShape,
+  isBt601,
   likeliest,
   openCamera,
   openMicrophone,
@@ -199,7 +200,10 @@ export class GoLive {
 
   private start(): AbortController {
     const running = new AbortController();
-    const target = () => ({ url: this.call.whip_url ?? "", key: this.call.stream_key });
+    const target = () => ({
+      url: `${this.call.whip_url ?? ""}${isBt601(this.video) ? "?matrix=bt601" : ""}`,
+      key: this.call.stream_key,
+    });
     const show = (standing: Standing) => {
       this.standing = standing;
       this.describeUplink =

@@ -108,7 +108,10 @@ test("a guide goes live on a phone by keyboard, is not heard twice, and gives wa
   await guide.keyboard.press("Enter");
   const start = guide.getByRole("button", { name: "Go live", exact: true });
   await start.and(guide.locator("[aria-disabled=false]")).waitFor();
+  const offer = guide.waitForRequest((it) => it.method() === "POST" && it.url().includes("/whip"));
   for (const key of ["Tab", "Tab", "Enter"]) await guide.keyboard.press(key);
+  // A file states no colours, so Chromium shows it as BT.601.
+  expect((await offer).url()).toContain("?matrix=bt601");
   await guide.getByText("You are live.").waitFor();
   await guide.getByText(/Sending \d+×\d+ at \d+ frames\/s.*The uplink carries/).waitFor();
   await guide.locator(".go-live").scrollIntoViewIfNeeded();

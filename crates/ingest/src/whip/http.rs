@@ -8,7 +8,7 @@ use std::time::Instant;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::header::{self, CONTENT_TYPE, HOST, LOCATION, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, post};
 use axum::{Extension, Json, Router, middleware};
@@ -86,6 +86,7 @@ async fn offer(
     State(whip): State<Arc<Whip>>,
     Extension(peer): Extension<SocketAddr>,
     dialled: Option<Extension<Dialled>>,
+    uri: Uri,
     headers: HeaderMap,
     offer: String,
 ) -> Response {
@@ -103,7 +104,10 @@ async fn offer(
     let host = text(&headers, HOST).parse::<Authority>().ok();
     let literal = host.and_then(|it| it.host().trim_matches(['[', ']']).parse().ok());
     let addresses = whip.addresses(literal.into_iter().chain(dialled.map(|it| it.0.0))).await;
-    match Session::answer(Instant::now(), &offer, addresses) {
+    let is_bt601 = uri.query().is_some_and(|it| it.split('&').any(|it| it == "matrix=bt601"));
+    let mut answered = Session::answer(Instant::now(), &offer, addresses);
+    answered.iter_mut().for_each(|(session, _)| session.is_bt601 = is_bt601);
+    match answered {
         Ok((session, answer)) => match whip.start(session, key, peer) {
             Ok(name) => {
                 let headers = [(CONTENT_TYPE, SDP.into()), (LOCATION, format!("{PATH}/{name}"))];

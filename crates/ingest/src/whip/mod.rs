@@ -8,6 +8,7 @@ mod ceiling;
 mod check;
 mod http;
 mod lip_sync;
+mod matrix;
 mod offer;
 mod opening;
 #[cfg(test)]
@@ -48,6 +49,7 @@ const MAX_ENDED: usize = 1024;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Why a session is closed that its sender has deleted.
 const GOODBYE: &str = "the camera has ended its stream";
+const LEFT_HANDSHAKE: &str = "the camera has hung up during the handshake of DTLS: if its certificate is of RSA, give it one of ECDSA";
 const LOST_AT_END: &str =
     "the last pictures are missing, because part of the stream was lost on its way";
 
@@ -106,7 +108,7 @@ impl Whip {
             if let lost @ 1.. = session.lost_at_end() {
                 registry.note_dropped(&call, lost, LOST_AT_END);
             }
-            tell_of(ending, &registry, &call, &writer.closer, port);
+            tell_of(ending, &session, &registry, &call, &writer.closer, port);
         });
         Ok(name)
     }
@@ -141,8 +143,22 @@ async fn receive(session: &mut Session, mut line: Line, writer: &Writer) -> Endi
 }
 
 /// Has the call's status say what has ended a session, unless that is as it should be.
-fn tell_of(ending: Ending, registry: &Registry, call: &CallName, camera: &Closer, port: u16) {
+fn tell_of(
+    ending: Ending,
+    session: &Session,
+    registry: &Registry,
+    call: &CallName,
+    camera: &Closer,
+    port: u16,
+) {
+    let has_left = camera.reason().is_none_or(|it| it == GOODBYE);
     let why = match ending {
+        // Its own goodbye may have closed it already.
+        Ending::Closed if has_left && session.is_in_handshake() => {
+            camera.note_fault(LEFT_HANDSHAKE);
+            registry.update(call, |status| status.problem = Some(LEFT_HANDSHAKE.into()));
+            LEFT_HANDSHAKE.into()
+        }
         Ending::Closed => return,
         Ending::BrokenOff => return registry.note_broken_off(call, camera),
         Ending::Unreached => {

@@ -43,11 +43,15 @@ impl Offered {
 
     /// Has a session answer, and lets the two connect.
     pub fn connect(self) -> Pair {
+        self.connect_over(Box::new(|_| false))
+    }
+
+    /// The same over a link that loses packets from the start.
+    pub fn connect_over(self, is_lost: Link) -> Pair {
         let Self { offer, mut rtc, pending, tracks, now } = self;
         let (session, answer) = Session::answer(now, &offer, vec![SERVER]).unwrap();
         rtc.sdp_api().accept_answer(pending, SdpAnswer::from_sdp_string(&answer).unwrap()).unwrap();
         let (numbers, flv, requests, ending, overtakes, overtaken) = Default::default();
-        let is_lost = Box::new(|_: &[u8]| false);
         let mut pair = Pair {
             rtc,
             session,

@@ -65,9 +65,13 @@ pub enum Ending {
 
 /// One sender's connection.
 pub struct Session {
+    /// Whether H.264 without colour tags has the matrix of BT.601.
+    pub is_bt601: bool,
     rtc: Rtc,
     /// Where the sender was told to send.
     addresses: Vec<SocketAddr>,
+    /// Whether any packet has come, and whether the handshake has succeeded.
+    is_reached: bool,
     has_connected: bool,
     /// When it had connected, until any picture or sound has come.
     awaits_media: Option<Instant>,
@@ -108,8 +112,10 @@ impl Session {
     ) -> Result<(Self, String), BadOffer> {
         let Agreement { rtc, answer, has_sound } = agree(offer, &addresses, now)?;
         let session = Self {
+            is_bt601: false,
             rtc,
             addresses,
+            is_reached: false,
             has_connected: false,
             awaits_media: None,
             tail: Tail::default(),
@@ -152,6 +158,7 @@ impl Session {
         // Behind NAT, a packet arrives at another address than it was sent to.
         let to = self.addresses.iter().find(|it| it.is_ipv4() == from.is_ipv4());
         if let Some(Ok(packet)) = to.map(|&to| Receive::new(Protocol::Udp, from, to, packet)) {
+            self.is_reached = true;
             self.heard = if self.has_connected { now } else { self.heard };
             self.handle(Input::Receive(now, packet));
         }
@@ -176,6 +183,11 @@ impl Session {
             stream.suppress_nack(true);
             self.handle(Input::Timeout(self.heard + LONGEST_REPAIR));
         }
+    }
+
+    /// Whether its sender has reached it, and they have not agreed on keys.
+    pub fn is_in_handshake(&self) -> bool {
+        self.is_reached && !self.has_connected
     }
 
     /// To be asked once it has ended: how many pictures were sent after the last whole one, and lack a packet.
@@ -304,6 +316,7 @@ impl Session {
             (Some(time_ms), _) => self.flv.extend(tags::h264(
                 time_ms,
                 is_key,
+                self.is_bt601,
                 joined.as_deref().unwrap_or(&data.data),
             )),
             (None, _) => self.lost_before += 1,

@@ -8,6 +8,7 @@ use h264_reader::nal::{Nal, RefNal};
 use h264_reader::push::NalInterest;
 use panorelay_media::Container;
 
+use super::matrix;
 use crate::flv;
 
 const SOUND: u8 = 8;
@@ -59,9 +60,18 @@ pub fn vp8(time_ms: u32, is_key: bool, picture: &[u8]) -> Bytes {
 }
 
 /// The tags of a picture whose units have start codes. Any parameter sets among them make a configuration too.
-pub fn h264(time_ms: u32, is_key: bool, picture: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
-    let (units, mut framed) = (units(picture), Vec::with_capacity(picture.len()));
-    for unit in &units {
+/// Those without colour tags are given some if it `is_bt601`.
+pub fn h264(
+    time_ms: u32,
+    is_key: bool,
+    is_bt601: bool,
+    picture: &[u8],
+) -> impl Iterator<Item = Bytes> + use<> {
+    let (mut units, mut framed) = (units(picture), Vec::with_capacity(picture.len()));
+    for unit in &mut units {
+        if is_bt601 && let Some(tagged) = matrix::with_bt601(unit) {
+            *unit = tagged;
+        }
         framed.put_u32(unit.len() as u32);
         framed.put_slice(unit);
     }
@@ -70,7 +80,7 @@ pub fn h264(time_ms: u32, is_key: bool, picture: &[u8]) -> impl Iterator<Item = 
     setup.into_iter().chain([tag(PICTURE, time_ms, first, b"avc1", &framed)])
 }
 
-fn units(picture: &[u8]) -> Vec<Vec<u8>> {
+pub(super) fn units(picture: &[u8]) -> Vec<Vec<u8>> {
     let mut units = Vec::new();
     let mut reader = AnnexBReader::accumulate(|unit: RefNal<'_>| {
         let mut bytes = Vec::new();

@@ -269,3 +269,18 @@ fn a_goodbye_is_told_from_a_silence_and_from_a_sender_that_never_came() {
     let mut outputs = std::iter::repeat_with(|| session.poll(later)).take(10);
     assert!(outputs.any(|it| matches!(it, super::Output::End(Ending::Unreached))));
 }
+
+#[test]
+fn only_a_sender_that_leaves_during_the_handshake_is_asked_about_its_certificate() {
+    for is_dtls_lost in [true, false] {
+        let is_lost = move |packet: &[u8]| is_dtls_lost && (20..64).contains(&packet[0]);
+        let pair = Offered::new(Rtc::builder()).connect_over(Box::new(is_lost));
+        let ((registry, _), call) = (crate::testing::registry(), "site".parse().unwrap());
+        let camera = crate::connection::pipe().0.closer.clone();
+        camera.close(super::GOODBYE);
+        super::tell_of(Ending::Closed, &pair.session, &registry, &call, &camera, 0);
+        let problem = registry.status().calls.remove(&call).and_then(|it| it.problem);
+        assert_eq!(problem.is_some_and(|it| it.contains("RSA")), is_dtls_lost);
+        assert_eq!(camera.fault().is_some(), is_dtls_lost);
+    }
+}
