@@ -1,5 +1,8 @@
 //! Getting an MP4, or the reason why there is none, from any relay.
 
+use panorelay_node::store::StoreClient;
+use panorelay_store::Op;
+
 use super::*;
 
 impl Service {
@@ -60,4 +63,23 @@ fn an_export_that_has_failed_says_so_before_it_is_tried_again() {
             "failed"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "the backlog is passed over in silence")]
+fn known_issue_an_export_says_nothing_of_a_backlog_at_its_recordings_start() {
+    let service = Service::new();
+    service.export_request("--width 768");
+    let listed = || service.ask(0, "GET recordings", NONE)["recordings"][0].take();
+    // An ingest's spool has input from half a minute before the first take.
+    let spooled = json!({ "ingest": [listed()["id"].as_u64().unwrap() - 30_000] });
+    let put = || vec![Op::Put("spools/site".into(), spooled.to_string().into())];
+    let store = StoreClient::etcd(&service.etcd.config());
+    eventually("it is not whole", || {
+        store.transact_blocking(put()).is_ok() && listed()["whole"] == false
+    });
+    let out = service.etcd.folder.path().join("site.mp4");
+    let export = format!("recording export site -o {}", out.display());
+    let is_exported = service.start(&export, &service.token).succeeds();
+    assert!(!is_exported, "the backlog is passed over in silence");
 }
