@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::event::{Arrival, CallUsage, EventKind};
 use super::format::{Format, Source};
-use super::hearing::Hearing;
+use super::hearing::{Hearing, MAX_RELAY_WAIT_MS};
 use super::minute::Watched;
 use super::news::News;
 use super::noted::NoteState;
@@ -262,7 +262,9 @@ impl Account {
                 |last: &&Run| source.format >= Format::Sixth && last.is_resumed_by(take, at_ms);
             let before = self.past.runs.last().filter(goes_on).map(|last| last.takes.clone());
             let (resumed, takes) = (before.is_some(), before.unwrap_or_default());
-            news.tell(None, EventKind::Started { record, resumed });
+            // A row that was held is told seconds after its date.
+            let time_ms = (source.format >= Format::Sixth).then_some(date_ms);
+            news.tell(time_ms, EventKind::Started { record, resumed });
             let mut run = Run {
                 started_ms: date_ms,
                 began_ms: at_ms,
@@ -504,7 +506,9 @@ impl Account {
     pub fn advance(&mut self, now_ms: u64, hearing: &Hearing, format: Format, news: &mut News) {
         self.release(now_ms, news);
         if self.run.is_none() {
-            self.tell_arrivals(now_ms.saturating_sub(PATIENCE_MS), news);
+            // Any relay that cannot report may be a home.
+            let wait_ms = if hearing.is_any_down() { MAX_RELAY_WAIT_MS } else { PATIENCE_MS };
+            self.tell_arrivals(now_ms.saturating_sub(wait_ms), news);
         }
         self.advance_minute(now_ms, news);
         self.troubles.advance(now_ms, news);

@@ -50,6 +50,11 @@ impl Hearing {
         self.down.contains_key(&relay)
     }
 
+    /// Whether any is.
+    pub fn is_any_down(&self) -> bool {
+        !self.down.is_empty()
+    }
+
     /// Whether a relay that spoke of something at `said_ms` has yet to report the time of its next word on it.
     pub fn owes(&self, relay: u32, said_ms: u64, due_ms: u64) -> bool {
         self.reported_ms.get(&relay).is_none_or(|at_ms| *at_ms < due_ms + GRACE_MS)

@@ -29,7 +29,7 @@ pub struct Visit {
     pub participants: u64,
     /// For how long its camera was sending, likewise.
     pub live_seconds: f64,
-    /// The id of its first event, and that of its last unless it goes on.
+    /// The id after which its page's events begin, and that of its last unless it goes on.
     #[serde(skip)]
     pub ids: (String, Option<String>),
     /// The ids of its `usage.added` events, which may come after its last and during a later visit.
@@ -126,7 +126,10 @@ impl Visits {
         let goes_on =
             |it: &Visit| it.end_ms.is_some_and(|end_ms| began_ms <= end_ms + MAX_PAUSE_MS);
         if !self.0.last().is_some_and(goes_on) {
-            self.0.push(Visit { began_ms, ids: (id.into(), None), ..Visit::default() });
+            // Edges may have told of its viewers long before its homes could tell of its start.
+            let before = self.0.last().and_then(|it| it.ids.1.clone()).unwrap_or_default();
+            let first = Event::id_of(began_ms.saturating_mul(1000)).max(before).min(id.into());
+            self.0.push(Visit { began_ms, ids: (first, None), ..Visit::default() });
         }
         let visit = self.0.last_mut().expect("it has one");
         (visit.end_ms, visit.ids.1) = (None, None);

@@ -9,6 +9,7 @@ use super::Visit;
 use super::findings::{self, Cause, Finding, share};
 use crate::events::event::{Addition, Arrival, Departure, Event, EventKind, ProblemKind};
 use crate::events::minute::{MINUTE_MS, Minute, Watched};
+use crate::events::reports::GRACE_MS;
 
 /// A page has so many minutes at most.
 pub const MAX_MINUTES: u64 = 360;
@@ -290,6 +291,7 @@ impl PageBuilder {
         let has_more =
             self.viewers.len() > self.selection.limit && self.viewers.pop_last().is_some();
         let next = self.viewers.keys().last().copied().filter(|_| has_more);
+        self.take_back_losses();
         let (findings, mut minutes) = (self.findings(), Vec::new());
         for (time_ms, Minute { width, lag_ms, problems, all, viewers, .. }) in self.minutes {
             for (id, watched) in viewers {
@@ -314,6 +316,25 @@ impl PageBuilder {
             viewers,
             next,
             may_be_short: may_be_short || self.is_unheard || !self.unheard.is_empty(),
+        }
+    }
+
+    /// Clears the minutes in which the camera passed for lost, while it was at relays that have reported only later.
+    fn take_back_losses(&mut self) {
+        let times_of = |kind: EventKind| {
+            let events = self.events.iter().filter(|it| it.kind == kind);
+            BTreeSet::from_iter(events.map(|it| it.time_ms))
+        };
+        let [losses, returns] = [EventKind::CameraLost, EventKind::CameraReturned].map(times_of);
+        for (time_ms, minute) in &mut self.minutes {
+            let Some(lost_ms) = minute.lost_from_ms else { continue };
+            // No pause so short is told as a loss.
+            let was_never_lost =
+                |back_ms| back_ms < lost_ms + GRACE_MS && losses.contains(&lost_ms);
+            let back_ms = returns.range(lost_ms..).next();
+            if back_ms.is_some_and(|&it| it <= *time_ms || was_never_lost(it)) {
+                minute.problems.remove(&ProblemKind::Lost);
+            }
         }
     }
 

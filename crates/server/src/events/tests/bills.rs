@@ -6,7 +6,7 @@ use super::*;
 use crate::events::Class;
 use panorelay_control::events::reports::Loss;
 use panorelay_control::events::setting::ClockSetting;
-use panorelay_control::visit::{PageBuilder, Selection, Visit, Visits};
+use panorelay_control::visit::{Cause, PageBuilder, Selection, Visit, VisitPage, Visits};
 
 const DATE_MS: u64 = 1_800_000_000_000;
 
@@ -31,8 +31,8 @@ struct Cluster {
     is_given_up: [bool; 3],
     skews_s: [i64; 3],
     events: Vec<Event>,
-    /// What the API makes its list of visits of.
-    of_runs: Vec<Event>,
+    /// The same, with those that are kept only for visits.
+    log: Vec<Event>,
     /// What the keeper has stored as the takes of the visit.
     continued: Vec<Vec<TakeId>>,
 }
@@ -83,8 +83,7 @@ impl Cluster {
                 let down =
                     (0..3).filter(|&it| self.is_cut[it as usize] && !self.is_given_up[it as usize]);
                 let events = self.ledger.apply(tick(self.date_ms(keeper), down));
-                let of_runs = events.iter().filter(|it| Class::OF_RUNS.contains(&Class::of(it)));
-                self.of_runs.extend(of_runs.cloned());
+                self.log.extend(events.clone());
                 self.events.extend(without_minutes(events));
             }
         }
@@ -136,11 +135,25 @@ impl Cluster {
         visits.0.iter().map(|it| (length_s(it), it.live_seconds, it.participants)).collect()
     }
 
-    /// Whether each visit is listed as recorded.
-    fn are_recorded(&self) -> Vec<bool> {
+    /// The visits as the API lists them.
+    fn listed(&self) -> Vec<Visit> {
+        let of_runs = self.log.iter().filter(|it| Class::OF_RUNS.contains(&Class::of(it)));
         let mut visits = Visits::default();
-        self.of_runs.iter().for_each(|event| visits.add(event));
-        visits.0.iter().map(|it| it.record).collect()
+        of_runs.for_each(|event| visits.add(event));
+        visits.0
+    }
+
+    fn are_recorded(&self) -> Vec<bool> {
+        self.listed().iter().map(|it| it.record).collect()
+    }
+
+    /// The last one's page, as the API reads it.
+    fn last_page(&self) -> VisitPage {
+        let visit = self.listed().pop().unwrap();
+        let first = visit.ids.0.clone();
+        let mut page = PageBuilder::new(visit, Selection { limit: 50, ..Selection::default() });
+        self.log.iter().filter(|it| it.id > first).for_each(|event| page.add(event.clone()));
+        page.finish(false)
     }
 
     /// A flag of the first participant in each event of a kind.
@@ -333,6 +346,37 @@ fn a_viewer_who_is_reported_before_the_camera_joins_after_the_start() {
 }
 
 #[test]
+fn a_viewer_who_is_reported_long_before_the_homes_can_report_is_on_the_page() {
+    for back_s in [450, 700] {
+        let mut cluster = one_call();
+        cluster.camera(2, &[1, 2], (402, 800), true);
+        cluster.viewer(8, 0, (405, 800), Some(true));
+        for to_s in [back_s + 30, 900] {
+            let page = cluster.cut(&[1, 2], (400, back_s)).run_to(to_s).last_page();
+            let viewers = Vec::from_iter(page.viewers.iter().map(|it| it.id));
+            assert_eq!((viewers, page.stays), (vec![8], 1), "{back_s}, {to_s}");
+        }
+        assert!(back_s > 520 || cluster.story() == [USUAL, USUAL].concat());
+    }
+}
+
+#[test]
+fn a_camera_that_passed_for_lost_at_a_relay_that_could_not_report_is_blamed_only_for_its_pause() {
+    for (again_s, lost_s) in [(21, 0), (30, 60)] {
+        let mut cluster = Cluster::default();
+        cluster.camera(1, &[0], (1, 20), false);
+        cluster.plan.push((21, 0, Row::Silent));
+        cluster.camera(1, &[1], (again_s, 200), true);
+        cluster.viewer(7, 0, (1, 200), Some(true));
+        let page = cluster.cut(&[1], (5, 100)).run_to(300).last_page();
+        assert_eq!(cluster.told("camera.lost").len(), 1);
+        let blamed = page.findings.iter().filter(|it| it.cause == Cause::Camera);
+        let blamed_ms: u64 = blamed.map(|it| it.to_ms - it.from_ms).sum();
+        assert_eq!(blamed_ms, 1000 * lost_s, "{again_s}");
+    }
+}
+
+#[test]
 fn a_call_goes_on_while_an_edge_has_its_viewers_though_its_homes_cannot_report() {
     let mut cluster = Cluster::default();
     cluster.camera(1, &[1, 2], (1, 701), true);
@@ -405,6 +449,8 @@ fn a_viewer_who_sees_the_end_has_left_though_the_next_take_is_reported_first() {
         cluster.viewer(8, 1, again, Some(true));
         assert_eq!(types(&cluster.run_to(60).events), [USUAL, USUAL].concat());
         assert_eq!(cluster.stays(), [((4 + lag_s) as f64, false), (15.0, false)]);
+        let (start, end) = (&cluster.told("call.started")[1], &cluster.told("call.ended")[1]);
+        assert_eq!(start["time_ms"], end["usage"]["started_ms"]);
     }
 }
 
